@@ -1,0 +1,44 @@
+/* What the three libraries inside a rank share. libtowline-image.so implements it; the fabric and files
+ * libraries link against that one, so its constructor runs first. Everything here is async-signal-safe. */
+#ifndef TOWLINE_SHIM_H
+#define TOWLINE_SHIM_H
+#include <stdatomic.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#define EXPORT __attribute__((visibility("default")))
+
+/* The file `node.page` in the run directory, shared by the proxy and all ranks of one incarnation on one
+ * node. Mirrored in pilot/page.py. Each field has a cache line to itself. */
+struct node_page {
+    _Alignas(64) _Atomic int64_t lease_until_ns; /* on CLOCK_BOOTTIME; the proxy writes it */
+    _Alignas(64) _Atomic uint64_t files_changed; /* counts changes to files that other nodes must see */
+    _Alignas(64) _Atomic uint64_t files_settled; /* how many of those the other nodes now see */
+};
+
+/* False in a process that was not started by a proxy: the libraries then only pass calls through. */
+int shim_active(void);
+int shim_rank(void);
+/* The directory that holds this incarnation's sockets and shared pages. It changes at a restore. */
+const char *shim_run_dir(void);
+/* The address stays the same across restores. */
+struct node_page *shim_page(void);
+/* Returns once the lease is good. Call it before delivering a message or changing a file. */
+void shim_await_lease(void);
+
+/* The calling thread is not parked between these two; they nest. A cut waits for shim_leave, so what lies
+ * between may wait for this node's proxy, but never for the program or for another rank. */
+void shim_enter(void);
+void shim_leave(void);
+
+/* Runs `hook` in a restored process, after memory and descriptors are back and before the program goes on. */
+void shim_on_restore(void (*hook)(void));
+/* Leaves a mapping out of images: it comes back as private zeros, for a hook to map over. Length 0 undoes it. */
+void shim_exclude(void *start, size_t length);
+/* Moves `fd` to a high number, close-on-exec, and returns that. Such descriptors are in no image. */
+int shim_hide_fd(int fd);
+int shim_is_hidden_fd(int fd);
+/* A hidden descriptor connected to the Unix socket `name` in the run directory, or -1. */
+int shim_connect(const char *name, int socket_type);
+
+#endif

@@ -1,0 +1,1 @@
+"""Towline runs one unchanged MPI program across batch clusters and an on-demand pool."""

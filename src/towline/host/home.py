@@ -1,0 +1,39 @@
+"""A deployment's home directory: `deployment.toml`, and the credentials that this host holds."""
+
+from functools import cached_property
+from pathlib import Path
+
+import msgspec
+
+from towline.host.disk import replace_file
+from towline.host.toml import read_toml
+from towline.protocol.base import Refusal
+from towline.protocol.deployment import DEPLOYMENT_VERSION, Deployment
+from towline.protocol.identity import Identity
+
+
+class Home:
+    def __init__(self, path: Path) -> None:
+        self.path = path.absolute()
+        self.file = self.path / "deployment.toml"
+        self.credentials = self.path / "credentials"
+        self.authority = self.credentials / "authority.crt"
+
+    @cached_property
+    def deployment(self) -> Deployment:
+        deployment = read_toml(self.file, Deployment)
+        if deployment.version != DEPLOYMENT_VERSION:
+            raise Refusal(f"{self.file} has version {deployment.version}; this Towline reads {DEPLOYMENT_VERSION}")
+        return deployment
+
+    def save(self, deployment: Deployment) -> None:
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        replace_file(self.file, msgspec.toml.encode(deployment))
+        self.deployment = deployment
+
+    def credential(self, identity: Identity) -> Path:
+        """The file with this identity's key and certificate."""
+        return self.credentials / f"{identity}.pem"
+
+    def resolve(self, path: str) -> Path:
+        return self.path / Path(path).expanduser()

@@ -1,0 +1,1 @@
+"""Emulated sites on one machine."""

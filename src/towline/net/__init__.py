@@ -1,0 +1,1 @@
+"""Authentication, framing and connections between daemons."""

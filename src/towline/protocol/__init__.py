@@ -1,0 +1,1 @@
+"""Typed records and messages. Imports nothing else of Towline's."""

@@ -1,0 +1,135 @@
+"""What a client asks the coordinator. Each docstring names the reply.
+
+A replica that does not lead refuses with the code `not_leader`, and the client tries the others. Every request
+may be sent again safely. A user reads and changes only their own jobs; an admin, all.
+"""
+
+from typing import Literal
+
+from towline.protocol.base import Digest, JobId, Message, PilotId, Record
+from towline.protocol.jobs import JobSpec, JobStatus
+
+
+class BeginUpload(Message):
+    """-> UploadPlan"""
+
+    key: str
+    sites: list[str] = []  # where the jobs may run
+
+
+class UploadPlan(Record):
+    hold: str  # write under this hold, so that nothing is collected before Submit
+    sites: list[str]  # reachable stores, best first; write to any one
+
+
+class Submit(Message):
+    """-> list[JobId], once the records are stored and every spec's trees are durable at two sites."""
+
+    key: str
+    specs: list[JobSpec]
+    uploaded_to: str
+    dry_run: bool = False  # only check that the jobs could be accepted; the reply is empty
+
+
+class GetJobs(Message):
+    """-> list[JobStatus]. No ids: all of the caller's. The id `last` means the caller's newest."""
+
+    ids: list[JobId] = []
+
+
+class AwaitChange(Message):
+    """-> Changes, as soon as one of the jobs has changed since `since`, or after `wait_s`."""
+
+    ids: list[JobId]
+    since: str = ""  # the cursor of an earlier reply; empty for an answer at once
+    wait_s: float = 10.0
+
+
+class Changes(Record):
+    cursor: str
+    jobs: list[JobStatus]  # those that changed; all of them if the cursor was empty or another leader's
+
+
+class GetStory(Message):
+    """-> list[StoryLine]"""
+
+    id: JobId
+
+
+class Explain(Message):
+    """-> str: why the job waits, and when it should start."""
+
+    id: JobId
+
+
+class Cancel(Message):
+    """-> list[JobStatus]"""
+
+    ids: list[JobId]
+
+
+class Rerun(Message):
+    """-> list[JobId]: new jobs with the specs of these ended ones."""
+
+    key: str
+    ids: list[JobId]
+
+
+class Remove(Message):
+    """-> None. Forgets ended jobs and lets their data be collected."""
+
+    ids: list[JobId]
+
+
+class Pin(Message):
+    """-> None. Keeps a root that the caller is reading from being collected for `for_s`."""
+
+    id: JobId
+    root: Digest
+    for_s: float
+
+
+class Drain(Message):
+    """-> None. Admins only."""
+
+    site: str
+    draining: bool
+
+
+class GetSites(Message):
+    """-> list[SiteStatus]"""
+
+
+class GetPilots(Message):
+    """-> list[PilotStatus]"""
+
+    include_ended: bool = False
+
+
+class SiteStatus(Record):
+    name: str
+    reachable: bool
+    draining: bool = False
+    problem: str | None = None
+    pilots_queued: int = 0
+    pilots_running: int = 0
+    slots: int = 0
+    slots_busy: int = 0
+    granted_slot_s: float = 0.0
+    useful_slot_s: float = 0.0
+    stored_bytes: int = 0
+    sent_bytes: int = 0
+
+
+class PilotStatus(Record):
+    id: PilotId
+    site: str
+    state: Literal["queued", "running", "ended"]
+    nodes: int
+    slots: int
+    requested_at: float  # Unix times, for display only
+    started_at: float | None = None
+    deadline_at: float | None = None
+    ended_at: float | None = None
+    jobs: list[JobId] = []
+    reason: str = ""  # why it is held, or why it ended

@@ -1,0 +1,110 @@
+"""A deployment, as `deployment.toml` in its home directory describes it.
+
+An address is `host:port` or `unix:PATH`. Relative paths, those of Unix sockets too, start at the home directory.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from towline.protocol.base import Endpoint
+from towline.protocol.providers import ProviderConfig
+
+DEPLOYMENT_VERSION = 1
+
+
+class Config(msgspec.Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    pass
+
+
+class Timing(Config):
+    lease_s: float = 20.0  # coordinator to agent; each lease below it is shorter. Other time-outs scale with it.
+    patience_s: float = 90.0  # how long a silent site or pilot is waited for before its jobs restart elsewhere
+    idle_pilot_s: float = 300.0  # how long a pilot that nothing needs is kept
+    orphan_s: float = 900.0  # a pilot that has had no agent for this long ends itself
+
+
+class CoordinatorConfig(Config):
+    site: str
+    address: str
+    path: str  # its control store
+    web: str | None = None  # where the web page and the metrics are served
+    etcd_peer: str | None = None  # set on all replicas if there are several; must be reachable from the others
+    etcd_client: str | None = None
+
+    @property
+    def endpoint(self) -> Endpoint:
+        return Endpoint(self.site, self.address)
+
+
+class AgentConfig(Config):
+    """The first agent of a site that is up acts; the others stand by."""
+
+    address: str
+    path: str
+
+
+class GatewayConfig(Config):
+    address: str  # as the site's own nodes reach it
+    public: str | None = None  # as other sites reach it; None where the site allows only outbound connections
+    entry: str | None = None  # as clients reach it, if not at `public`
+    listen: str | None = None  # what to bind for `public`, if that is not an address of this host
+
+
+class StoreConfig(Config):
+    address: str
+    path: str
+    s3_url: str | None = None  # s3://bucket/prefix; `path` then holds only bookkeeping
+    s3_endpoint: str | None = None
+    quota_bytes: int | None = None
+
+
+class SiteConfig(Config):
+    """A site with no provider runs no ranks: it only hosts a coordinator or a store."""
+
+    provider: ProviderConfig | None = None
+    agents: list[AgentConfig] = []
+    gateways: list[GatewayConfig] = []
+    stores: list[StoreConfig] = []
+    node_path: str = "/tmp"  # on each compute node: where a proxy keeps working directories
+    kind: Literal["batch", "on_demand"] = "batch"
+    slots_per_node: int = 1
+    memory_per_node_bytes: int | None = None
+    cpu_flags: list[str] = []  # of its compute nodes; learned from the first pilot if left out
+    node_limit: int = 1
+    max_nodes_per_pilot: int = 1
+    max_pilots: int = 100  # queued or running
+    wall_limit_s: float | None = None
+    kill_after_term_s: float = 0.0
+    notice_s: float = 0.0
+    budget_slot_hours: float | None = None
+    # First guesses for the scheduler, which measures them as it goes.
+    queue_wait_s: float | None = None
+    preemptions_per_pilot_hour: float | None = None
+    uplink_bytes_s: float | None = None
+    node_bytes_s: float | None = None
+    storage_bytes_s: float | None = None
+
+
+class LinkConfig(Config):
+    between: tuple[str, str]
+    rtt_ms: float
+    bytes_s: float
+
+
+class Deployment(Config):
+    version: int
+    name: str
+    coordinators: list[CoordinatorConfig]
+    sites: dict[str, SiteConfig]
+    links: list[LinkConfig] = []
+    timing: Timing = msgspec.field(default_factory=Timing)
+
+    @property
+    def storage_sites(self) -> list[str]:
+        return [name for name, site in self.sites.items() if site.stores]
+
+    @property
+    def copies(self) -> int:
+        """How many sites must hold data before it counts."""
+        return min(2, len(self.storage_sites))

@@ -1,0 +1,99 @@
+"""What a user asks to run, and what becomes of it."""
+
+from typing import Literal
+
+from towline.protocol.base import Digest, Endpoint, JobId, Record
+
+JobState = Literal["queued", "starting", "running", "paused", "completed", "failed", "cancelled"]
+ENDED: frozenset[JobState] = frozenset({"completed", "failed", "cancelled"})
+
+
+class Program(Record):
+    """One executable of a job, and how many ranks run it.
+
+    `executable` is relative to the working directory (`input`), relative to the job's bundle (`bundle`), or
+    installed at every site as a path or a name on PATH (`site`). `argv[0]` is as the user typed it.
+    """
+
+    ranks: int
+    argv: list[str]
+    executable: str
+    source: Literal["input", "bundle", "site"] = "input"
+
+
+class SuccessCheck(Record):
+    """A job that exits 0 has failed all the same unless `file` (a glob; None for stdout) contains `text`."""
+
+    text: str
+    file: str | None = None
+
+
+class JobSpec(Record):
+    programs: list[Program]
+    inputs: Digest  # a tree: the working directory at the start
+    bundle: Digest | None = None  # a tree: `bin/` and `lib/`, the programs and libraries that travel with the job
+    input_path: str = ""  # where the inputs were on the submitter's machine
+    name: str = ""
+    member: int | None = None
+    env: dict[str, str] = {}
+    time_s: float | None = None
+    checkpoint: Literal["process", "files"] = "process"
+    checkpoint_every_s: float | None = None
+    restart_marker: str | None = None  # `files` mode: a glob; a restart set is whole once a match is written
+    cores_per_rank: int = 1
+    memory_per_rank_bytes: int | None = None
+    sites: list[str] = []  # empty: any
+    priority: int = 0
+    retries: int = 0
+    stdin: str | None = None  # a file in the working directory, for rank 0
+    before: str | None = None  # shell commands, run once per job in the working directory
+    after: str | None = None
+    success: SuccessCheck | None = None
+
+    @property
+    def ranks(self) -> int:
+        return sum(program.ranks for program in self.programs)
+
+
+class Stored(Record):
+    """A root manifest, and the sites whose storage holds all that it reaches."""
+
+    root: Digest
+    sites: list[str]
+
+
+class IncarnationStatus(Record):
+    epoch: int
+    sites: dict[str, int]  # ranks at each
+    resumed_from: int | None
+
+
+class CheckpointStatus(Record):
+    number: int
+    epoch: int
+    sites: list[str]
+
+
+class JobStatus(Record):
+    id: JobId
+    state: JobState
+    reason: str | None
+    ranks: int
+    incarnations: list[IncarnationStatus]
+    checkpoints: list[CheckpointStatus]
+    user: str = ""
+    name: str = ""
+    member: int | None = None
+    submitted_at: float = 0.0  # Unix times, for display only
+    ended_at: float | None = None
+    exit_status: int | None = None
+    inputs: Stored | None = None
+    snapshot: Stored | None = None  # the final output, else the newest checkpoint
+    lead: Endpoint | None = None  # the proxy to ask for live output, while there is one
+
+
+class StoryLine(Record):
+    at: float  # Unix time
+    kind: str  # submitted, placed, started, checkpointed, stopped, completed, ...
+    text: str
+    epoch: int | None = None

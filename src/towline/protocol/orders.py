@@ -1,0 +1,130 @@
+"""Orders that travel coordinator -> agent -> proxy, and the reports that travel back.
+
+Any of them may arrive twice, so each is idempotent. The sender repeats an order until a report shows its effect.
+A proxy and an agent keep an incarnation's newest reports, and send them again after a reconnection.
+"""
+
+from typing import Literal
+
+from towline.protocol.base import Digest, Endpoint, Incarnation, Message, PilotId, Record
+from towline.protocol.jobs import JobSpec, Stored
+
+
+class Assignment(Record):
+    """The ranks that one node runs."""
+
+    pilot: PilotId
+    node: int  # index within the pilot
+    endpoint: Endpoint  # its proxy
+    ranks: list[int]
+
+
+class Launch(Message):
+    """Sent to every node in `nodes`; the first one leads. No rank runs until all nodes are ready."""
+
+    incarnation: Incarnation
+    user: str
+    spec: JobSpec
+    nodes: list[Assignment]
+    input_sites: list[str]
+    resume: Stored | None = None
+    cpu_flags: list[str] = []  # the job's baseline, fixed at its first launch; empty: this node's own
+
+
+class TakeCut(Message):
+    """For the lead. `cut` counts up within the incarnation, and a proxy runs one cut at a time."""
+
+    incarnation: Incarnation
+    cut: int
+    copy_to: list[str] = []  # the sites that will be asked to hold it, so that copying can start early
+    stay_parked: bool = False  # for a move: the ranks stay still until Stop or Unpark
+
+
+class Unpark(Message):
+    incarnation: Incarnation
+    cut: int
+
+
+class Stop(Message):
+    """Kill the incarnation's ranks and forget it. Answered with Gone, even if it was never launched."""
+
+    incarnation: Incarnation
+
+
+Order = Launch | TakeCut | Unpark | Stop
+
+
+class Started(Message):
+    """From the lead: every rank runs."""
+
+    incarnation: Incarnation
+    launch_s: float = 0.0
+
+
+class Stalled(Message):
+    """From the lead: the ranks wait for a lease or for a peer that is out of reach. None: they go on again."""
+
+    incarnation: Incarnation
+    reason: str | None
+
+
+class Profile(Message):
+    """From the lead, now and then: what the job has measured of itself."""
+
+    incarnation: Incarnation
+    exchanges_per_s: float = 0.0  # one after another, per second of computing
+    sent_bytes_s: float = 0.0  # by all ranks together
+    cross_site_bytes_s: float = 0.0
+    state_bytes: int = 0
+    pairs: list[tuple[int, int, int]] = []  # the heaviest (rank, rank, bytes)
+
+
+class CutStored(Message):
+    """From the lead: every part of the cut is synced at one of `sites`. It does not count yet."""
+
+    incarnation: Incarnation
+    cut: int
+    root: Digest
+    sites: list[str]
+    size_bytes: int = 0
+    pause_s: float = 0.0
+    store_s: float = 0.0
+
+
+class CutFailed(Message):
+    """From the lead; the ranks run on. `lasting`: this program can never be cut, and `reason` gives the remedy."""
+
+    incarnation: Incarnation
+    cut: int
+    reason: str
+    lasting: bool = False
+
+
+class Exited(Message):
+    """From the lead: the program itself has ended, and its output is synced at `sites`. `failure` None: success."""
+
+    incarnation: Incarnation
+    root: Digest | None
+    sites: list[str]
+    failure: str | None = None  # names the rank and the status, and ends with the last of its stderr
+    exit_status: int = 0
+
+
+class Broken(Message):
+    """From any proxy or agent: the incarnation cannot go on, through no fault of the program.
+
+    `restore`: a restore failed on a healthy pilot. `data`: the checkpoint could not be read from any store.
+    """
+
+    incarnation: Incarnation
+    reason: str
+    cause: Literal["pilot", "network", "restore", "data"] = "pilot"
+
+
+class Gone(Message):
+    """From a proxy: its ranks are dead. From an agent: all at its site are dead, or their leases have run out."""
+
+    incarnation: Incarnation
+
+
+Report = Started | Stalled | Profile | CutStored | CutFailed | Exited | Broken | Gone

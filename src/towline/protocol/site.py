@@ -1,0 +1,78 @@
+"""The one connection between a site's agent and the leading coordinator.
+
+The agent dials, calls SiteHello, and from then on calls RenewLease and sends SiteNews. The coordinator sends
+SiteOrders. An agent remembers the highest term that it has seen, and each job's highest epoch, and refuses less.
+"""
+
+from typing import Literal
+
+from towline.protocol.base import Endpoint, Incarnation, JobId, Message, PilotId, Record
+from towline.protocol.orders import Order, Report
+
+
+class NodeInfo(Record):
+    endpoint: Endpoint
+    slots: int
+    memory_bytes: int = 0
+    cpu_flags: list[str] = []
+
+
+class PilotNews(Record):
+    """A pilot's whole state. It is `running` once the proxies of all its nodes have joined, and is lost whole."""
+
+    id: PilotId
+    state: Literal["queued", "running", "ended"]
+    node_count: int
+    nodes: list[NodeInfo] = []
+    age_s: float = 0.0  # since it entered this state
+    ends_in_s: float | None = None  # until its wall limit or, once warned, its kill
+    warned: bool = False
+    end: Literal["expired", "preempted", "lost", "released", "refused"] | None = None
+    detail: str = ""
+
+
+class SiteHello(Message):
+    """-> Welcome. Holds the agent's whole state: a pilot that is not listed is unknown to it."""
+
+    pilots: list[PilotNews]
+    incarnations: list[Incarnation]  # those that may have ranks here
+    reports: list[Report]
+    highest_term: int
+    highest_epochs: dict[JobId, int]
+
+
+class Welcome(Record):
+    term: int
+
+
+class RenewLease(Message):
+    """-> SiteLease. The lease counts from when this was sent."""
+
+
+class SiteLease(Record):
+    term: int
+    lease_s: float
+    incarnations: list[Incarnation]  # all that may run at this site
+
+
+class SiteNews(Message):
+    pilots: list[PilotNews] = []
+    reports: list[Report] = []
+    problem: str | None = None  # what is wrong with the site's queue at present
+
+
+class RequestPilot(Message):
+    id: PilotId
+    nodes: int
+    wall_s: float | None
+
+
+class ReleasePilot(Message):
+    """Cancels the pilot whether it is queued or running."""
+
+    id: PilotId
+
+
+class SiteOrders(Message):
+    term: int
+    orders: list[RequestPilot | ReleasePilot | Order]

@@ -1,0 +1,42 @@
+"""Stored formats that both proxies and clients read: a snapshot of a job, and its ranks' output."""
+
+from towline.protocol.base import Digest, Incarnation, Message, Record
+
+SNAPSHOT_VERSION = 1
+
+
+class Stream(Record):
+    """All that one rank has written to stdout or stderr: these chunks, end to end."""
+
+    size_bytes: int = 0
+    chunks: list[Digest] = []
+
+
+class RankOutput(Record):
+    rank: int  # -1 for the `before` step, and the number of ranks for the `after` step
+    stdout: Stream
+    stderr: Stream
+
+
+class Snapshot(Record):
+    """The payload of the root manifest of a checkpoint or a final output. Every digest names a manifest."""
+
+    version: int
+    files: Digest  # a tree: the working directory
+    output: list[Digest]  # each payload is a list[RankOutput]
+    parts: dict[str, list[Digest]] = {}  # what only a restore reads, by the name of the part that wrote it
+
+
+class Follow(Message):
+    """From the job's owner to its lead proxy. -> list[Printed], as soon as there is any, or empty after `wait_s`."""
+
+    incarnation: Incarnation
+    seen: dict[int, tuple[int, int]]  # bytes of stdout and of stderr that the caller has, by rank
+    wait_s: float = 5.0
+
+
+class Printed(Record):
+    rank: int
+    stderr: bool
+    offset: int
+    data: bytes

@@ -1,0 +1,1 @@
+"""Placement, provisioning and checkpoint planning, as a pure function of events and time."""

@@ -1,0 +1,1 @@
+"""Content-addressed chunks and manifests on storage that outlives pilots."""

@@ -1,0 +1,43 @@
+"""What the rest of Towline sees of the store.
+
+A chunk is up to MAX_CHUNK_BYTES of opaque data. A manifest has an opaque payload and names the chunks and other
+manifests that it needs, so the store can copy, check and collect all that a root reaches without understanding it.
+A manifest may name what is so far held only at another site.
+"""
+
+from collections.abc import Iterable
+from typing import Protocol
+
+from towline.protocol.base import Digest
+
+MAX_CHUNK_BYTES = 4 << 20
+
+Data = bytes | bytearray | memoryview
+
+
+class StoreError(Exception):
+    """The store is out of reach or full, or no whole copy was found."""
+
+
+class Writer(Protocol):
+    """Writes to one site's store, under a hold that keeps the data from being collected."""
+
+    async def put(self, data: Data) -> Digest:
+        """Returns once `data` may be reused, which may be before it is stored. Waits when too much is in flight."""
+
+    async def put_manifest(
+        self, payload: bytes, chunks: Iterable[Digest] = (), manifests: Iterable[Digest] = ()
+    ) -> Digest:
+        """The payload and the lists may be of any size."""
+
+    async def sync(self) -> None:
+        """Returns once all that was put is hash-checked and fsynced."""
+
+
+class Reader(Protocol):
+    """Reads from the nearest site that has a whole copy. Every answer is hash-checked. Calls may overlap."""
+
+    async def get(self, chunk: Digest) -> Data: ...
+
+    async def get_manifest(self, manifest: Digest) -> bytes:
+        """Its payload."""
