@@ -1,0 +1,51 @@
+"""What the coordinator needs from a control store.
+
+A replica wins a term, loads every record, and from then on is the only writer until it loses the term. Records are
+opaque bytes under short text keys. One task makes the commits, one at a time; `confirm` may overlap with them.
+"""
+
+from collections.abc import Mapping
+from typing import Protocol
+
+MAX_COMMIT_KEYS = 50_000
+MAX_COMMIT_BYTES = 48 << 20
+MAX_RECORD_BYTES = 1 << 20
+
+Changes = Mapping[str, bytes | None]  # None deletes
+
+
+class Deposed(Exception):
+    """The term is over, or can no longer be shown to hold. The replica drops its state and campaigns again."""
+
+
+class Term(Protocol):
+    """One replica's time as the leader."""
+
+    @property
+    def number(self) -> int:
+        """Stored before the term began, and higher than that of every earlier term."""
+
+    async def load(self) -> dict[str, bytes]:
+        """Every record, with the effect of every commit of earlier terms that succeeded or ever will."""
+
+    async def commit(self, changes: Changes) -> None:
+        """Stores all of `changes` durably or none, and only if no later term has begun.
+
+        Raises Deposed on any failure, also one that leaves the outcome unknown: the next `load` settles it.
+        """
+
+    async def confirm(self) -> None:
+        """Returns only if, at some instant after the call, a quorum knew of no later term. Else raises Deposed."""
+
+    async def ended(self) -> None:
+        """Returns once the term is known to be lost, so that an idle leader steps down too."""
+
+    async def resign(self) -> None:
+        """Lets another replica lead without waiting for a time-out. Best effort; never raises."""
+
+
+class ControlStore(Protocol):
+    async def campaign(self, above: int = 0) -> Term:
+        """Waits until this replica leads, in a term whose number is greater than `above`. Rides out any outage."""
+
+    async def close(self) -> None: ...
