@@ -16,6 +16,8 @@ struct node_page {
     _Alignas(64) _Atomic uint64_t files_settled; /* how many of those the other nodes now see */
 };
 
+#pragma GCC visibility push(default)
+
 /* False in a process that was not started by a proxy: the libraries then only pass calls through. */
 int shim_active(void);
 int shim_rank(void);
@@ -38,7 +40,10 @@ void shim_exclude(void *start, size_t length);
 /* Moves `fd` to a high number, close-on-exec, and returns that. Such descriptors are in no image. */
 int shim_hide_fd(int fd);
 int shim_is_hidden_fd(int fd);
+/* The only way to close a hidden descriptor. After a restore they are all gone: forget them, and connect again. */
+void shim_close_fd(int fd);
 /* A hidden descriptor connected to the Unix socket `name` in the run directory, or -1. */
 int shim_connect(const char *name, int socket_type);
 
+#pragma GCC visibility pop
 #endif

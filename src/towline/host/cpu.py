@@ -1,0 +1,26 @@
+"""The processor features that a process image can come to depend on."""
+
+from collections.abc import Iterable
+from functools import cache
+from pathlib import Path
+
+# Instructions that a compiler or a library may pick at run time, by their names in /proc/cpuinfo.
+_USER_FLAGS = frozenset(
+    {
+        *("pni", "ssse3", "sse4_1", "sse4_2", "sse4a", "popcnt", "cx16", "movbe", "abm", "bmi1", "bmi2", "adx"),
+        *("aes", "pclmulqdq", "sha_ni", "gfni", "vaes", "vpclmulqdq", "rdrand", "rdseed", "rtm", "xsave", "xsavec"),
+        *("avx", "avx2", "f16c", "fma", "fma4", "xop", "avx_vnni"),
+    }
+)
+
+
+@cache
+def cpu_flags() -> list[str]:
+    """This node's features, sorted."""
+    line = next(line for line in Path("/proc/cpuinfo").read_text().splitlines() if line.startswith("flags"))
+    return sorted(flag for flag in line.split() if flag in _USER_FLAGS or flag.startswith(("avx512", "amx_")))
+
+
+def missing_flags(needed: Iterable[str]) -> list[str]:
+    """Those of `needed` that this node lacks."""
+    return sorted(set(needed).difference(cpu_flags()))
