@@ -1,0 +1,167 @@
+"""What the scheduler is told. Each event is a fact that has already happened.
+
+An event about a job or pilot that the scheduler does not know, or that no longer applies, is ignored. Events about
+an incarnation (started, stalled, profiled, cuts) must be about the job's newest one.
+
+After a failover, build a fresh scheduler and tell it: SiteChanged and StorageChanged for each site, PilotChanged for
+each pilot, JobSubmitted for each job that has not ended, then JobFound (and JobStopping, if so) for each incarnation
+that may still have ranks. Only then call `decide`.
+"""
+
+import msgspec
+
+from towline.protocol.base import JobId, PilotId, Record
+from towline.protocol.orders import Profile
+from towline.protocol.site import PilotNews
+
+
+class Share(msgspec.Struct, frozen=True):
+    """The ranks of one job on one node."""
+
+    pilot: PilotId
+    node: int
+    ranks: list[int]
+
+
+class JobSubmitted(Record):
+    job: JobId
+    user: str
+    ranks: int
+    cores_per_rank: int = 1
+    memory_per_rank_bytes: int | None = None
+    sites: list[str] = []  # where it may run; empty: anywhere
+    time_s: float | None = None
+    checkpoint_every_s: float | None = None
+    priority: int = 0
+    # The rest is for a job that is told again after a failover.
+    age_s: float = 0.0
+    cpu_flags: list[str] = []  # its baseline, once fixed
+    progress_s: float = 0.0  # `Scheduler.progress_s` as of its newest checkpoint
+    checkpoint_sites: list[str] = []
+    state_bytes: int = 0
+
+
+class JobFound(Record):
+    """An earlier leader placed this incarnation."""
+
+    job: JobId
+    shares: list[Share]
+    started: bool
+    age_s: float = 0.0  # since its newest checkpoint, or its start if that is later
+
+
+class JobStarted(Record):
+    job: JobId
+    launch_s: float = 0.0
+
+
+class JobStalled(Record):
+    """The ranks stand still (`stalled`), or go on again."""
+
+    job: JobId
+    stalled: bool
+
+
+class JobProfiled(Record):
+    job: JobId
+    profile: Profile
+
+
+class JobStopping(Record):
+    """The incarnation is over, though ranks may remain: it broke, was stopped, or lost a pilot or a site."""
+
+    job: JobId
+
+
+class JobVacated(Record):
+    """All ranks are dead or past their lease. The slots are free, and a job that has not ended is queued again.
+
+    Also the answer to a PlaceJob that could not be carried out.
+    """
+
+    job: JobId
+
+
+class JobBlocked(Record):
+    """The job must not be placed, for `reason`: its data is out of reach, say, or it has exited. None: it may be."""
+
+    job: JobId
+    reason: str | None
+
+
+class JobEnded(Record):
+    """Completed, failed or cancelled. Any slots stay held until JobVacated."""
+
+    job: JobId
+
+
+class CutStored(Record):
+    """The cut that was asked for is whole at `sites`. It replaces any older cut that is not being copied."""
+
+    job: JobId
+    cut: int
+    sites: list[str]
+    size_bytes: int = 0
+    pause_s: float = 0.0
+    store_s: float = 0.0
+
+
+class CutCommitted(Record):
+    """The cut counts as a checkpoint."""
+
+    job: JobId
+    cut: int
+    sites: list[str]
+
+
+class CutFailed(Record):
+    """The cut could not be taken (`cut` None), or it was stored and will never count. `lasting`: none ever can be."""
+
+    job: JobId
+    cut: int | None = None
+    lasting: bool = False
+
+
+class PilotChanged(Record):
+    """A pilot's whole state. Tell `ended` also for a pilot whose request or agent is known to have lost it."""
+
+    site: str
+    news: PilotNews
+
+
+class SiteChanged(Record):
+    """Every site is unreachable until told otherwise. Pilots at an unreachable site get no new jobs."""
+
+    site: str
+    reachable: bool
+    drained: bool = False  # its jobs are moved away and its pilots released
+    problem: str | None = None  # what is wrong with its queue
+    used_slot_hours: float | None = None  # after a failover: `Scheduler.used_slot_hours`, as last stored
+
+
+class StorageChanged(Record):
+    """Storage is taken to be writable and without a quota until told otherwise."""
+
+    site: str
+    writable: bool = True
+    used_bytes: int = 0
+    quota_bytes: int | None = None
+
+
+Event = (
+    JobSubmitted
+    | JobFound
+    | JobStarted
+    | JobStalled
+    | JobProfiled
+    | JobStopping
+    | JobVacated
+    | JobBlocked
+    | JobEnded
+    | CutStored
+    | CutCommitted
+    | CutFailed
+    | PilotChanged
+    | SiteChanged
+    | StorageChanged
+)

@@ -1,0 +1,79 @@
+"""What the scheduler asks for. It gives each instruction once, and assumes that it is carried out.
+
+No promise rests on the scheduler: whoever drives it stores epochs, waits out leases and commits checkpoints.
+
+A move is: CutJob(stay_parked), CutStored, StopJob, JobVacated, CutCommitted, PlaceJob. So a stored cut must still be
+copied and committed after its ranks are gone. The scheduler places no job while it waits for such a commit.
+"""
+
+from towline.protocol.base import JobId, PilotId, Record
+from towline.scheduler.events import Share
+
+
+class RequestPilot(Record):
+    site: str
+    pilot: PilotId
+    nodes: int
+    wall_s: float | None
+
+
+class ReleasePilot(Record):
+    """The pilot, queued or running, holds no job. The scheduler has already forgotten it."""
+
+    site: str
+    pilot: PilotId
+    why: str
+
+
+class PlaceJob(Record):
+    """Start a new incarnation from the newest checkpoint. `shares` covers every rank once."""
+
+    job: JobId
+    shares: list[Share]
+    cpu_flags: list[str]  # the job's baseline; store it at the first placement
+    why: str
+
+
+class CutJob(Record):
+    """Answered by CutStored or CutFailed, unless the incarnation ends first.
+
+    `copy_to` lists the sites that should hold the checkpoint, best first, the job's own among them: copy it to the
+    first two, and fall back on later ones. Empty: store it only where the ranks are, and keep it until a newer cut is
+    stored or CopyCut asks for it. (With one storage site, it counts at once.)
+    """
+
+    job: JobId
+    copy_to: list[str]
+    stay_parked: bool
+    why: str
+
+
+class CopyCut(Record):
+    """Make a stored cut count. Answered by CutCommitted or CutFailed. `copy_to` is as in CutJob."""
+
+    job: JobId
+    cut: int
+    copy_to: list[str]
+
+
+class UnparkJob(Record):
+    """A move is called off."""
+
+    job: JobId
+
+
+class StopJob(Record):
+    """Answered by JobVacated."""
+
+    job: JobId
+    why: str
+
+
+class RefuseJob(Record):
+    """The job can never run, and fails with this reason. The scheduler has already forgotten it."""
+
+    job: JobId
+    reason: str
+
+
+Instruction = RequestPilot | ReleasePilot | PlaceJob | CutJob | CopyCut | UnparkJob | StopJob | RefuseJob
