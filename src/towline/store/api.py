@@ -3,20 +3,37 @@
 A chunk is up to MAX_CHUNK_BYTES of opaque data. A manifest has an opaque payload and names the chunks and other
 manifests that it needs, so the store can copy, check and collect all that a root reaches without understanding it.
 A manifest may name what is so far held only at another site.
+
+A cut may name a chunk or manifest without putting it again if the job's inputs or the checkpoint that it resumed from
+reach it, or if an earlier cut put it, a `sync` after that returned, and every cut since then has named it.
 """
 
 from collections.abc import Iterable
-from typing import Protocol
+from typing import Literal, Protocol
+
+from blake3 import blake3
 
 from towline.protocol.base import Digest
 
 MAX_CHUNK_BYTES = 4 << 20
 
 Data = bytes | bytearray | memoryview
+ErrorCode = Literal["unreachable", "full", "lost", "invalid", "denied", "fenced", "behind"]
 
 
 class StoreError(Exception):
-    """The store is out of reach or full, or no whole copy was found."""
+    """`unreachable` and `full` may pass. `lost`: every server that could have a whole copy says that it has none.
+
+    `fenced`: a newer epoch or term has been seen. `behind`: the coordinator's state is older than one seen before.
+    """
+
+    def __init__(self, text: str, code: ErrorCode = "unreachable") -> None:
+        super().__init__(text)
+        self.code = code
+
+
+def digest_of(data: Data) -> Digest:
+    return blake3(data).hexdigest()
 
 
 class Writer(Protocol):

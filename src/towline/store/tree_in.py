@@ -1,0 +1,179 @@
+"""Stores a real directory as a tree.
+
+A symbolic link that stays inside the directory is kept. One that leads out is replaced by what it leads to, because
+its target does not exist at the sites. Sockets, pipes and devices are left out.
+"""
+
+import asyncio
+import os
+import stat
+from collections.abc import Collection, Iterator, Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from towline.protocol.base import Digest, Refusal
+from towline.store.api import MAX_CHUNK_BYTES, Writer
+from towline.store.tasks import for_each
+from towline.store.tree import Directory, Entry, Extent, File, HardLink, Progress, Symlink, put_tree
+
+PACKED_BELOW_BYTES = 256 << 10  # smaller files share chunks
+MAX_ENTRIES = 2_000_000
+_READS_AT_ONCE = 4
+
+_Version = tuple[int, int, int, int, int]
+
+
+def _version(status: os.stat_result) -> _Version:
+    return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
+@dataclass
+class _Source:
+    path: bytes
+    version: _Version
+    file: File
+
+    def read(self, offset: int, length: int) -> bytes:
+        with open(self.path, "rb") as file:
+            file.seek(offset)
+            data = file.read(length)
+            if len(data) != length or _version(os.fstat(file.fileno())) != self.version:
+                raise Refusal(f"{os.fsdecode(self.path)} changed while it was being read")
+        return data
+
+
+_Piece = tuple[_Source, int, int]  # offset and length
+
+
+@dataclass
+class _Scan:
+    root: bytes = b""
+    exclude: Collection[bytes] = ()
+    entries: list[Entry] = field(default_factory=list)
+    sources: list[_Source] = field(default_factory=list)
+    first_names: dict[_Version, bytes] = field(default_factory=dict)
+
+    def add_file(self, real: bytes, path: bytes, status: os.stat_result, *, may_link: bool) -> None:
+        if may_link and status.st_nlink > 1 and (first := self.first_names.setdefault(_version(status), path)) != path:
+            self.entries.append(HardLink(path, first))
+            return
+        file = File(path, stat.S_IMODE(status.st_mode), status.st_mtime_ns, status.st_size)
+        self.entries.append(file)
+        self.sources.append(_Source(real, _version(status), file))
+
+    def add_children(self, real: bytes, prefix: bytes, parents: dict[bytes, bytes]) -> None:
+        """`parents` maps the real directories that enclose this point to their paths in the tree."""
+        for name in sorted(os.listdir(real)):
+            self.add(os.path.join(real, name), prefix + name, parents)
+            if len(self.entries) > MAX_ENTRIES:
+                raise Refusal(f"{os.fsdecode(self.root)} holds more than {MAX_ENTRIES:,} files")
+
+    def add(self, real: bytes, path: bytes, parents: dict[bytes, bytes]) -> None:
+        status = os.lstat(real)
+        if real in self.exclude:
+            return
+        if stat.S_ISLNK(status.st_mode):
+            self.add_link(real, path, status, parents)
+        elif stat.S_ISDIR(status.st_mode):
+            self.entries.append(Directory(path, stat.S_IMODE(status.st_mode), status.st_mtime_ns))
+            self.add_children(real, path + b"/", {**parents, real: path})
+        elif stat.S_ISREG(status.st_mode):
+            self.add_file(real, path, status, may_link=True)
+
+    def add_link(self, real: bytes, path: bytes, status: os.stat_result, parents: dict[bytes, bytes]) -> None:
+        text, target = os.readlink(real), os.path.realpath(real)
+        inside = parents.get(target)
+        if inside is None and target.startswith(self.root + b"/"):
+            inside = target[len(self.root) + 1 :]
+        if inside is not None:
+            here = os.path.dirname(path)
+            walked = os.path.normpath(os.path.join(here, text))
+            if walked.startswith((b"/", b"../")) or walked == b".." or real != os.path.join(self.root, path):
+                text = os.path.relpath(b"/" + inside, b"/" + here)
+            self.entries.append(Symlink(path, text, status.st_mtime_ns))
+        elif (self.root + b"/").startswith(target.rstrip(b"/") + b"/"):
+            raise Refusal(f"{os.fsdecode(real)} links to {os.fsdecode(target)}, which contains the input directory")
+        elif os.path.isfile(target) or os.path.isdir(target):
+            self.add(target, path, parents)
+        else:  # dangling, or a device such as /dev/null
+            self.entries.append(Symlink(path, text, status.st_mtime_ns))
+
+
+def _group_pieces(sources: list[_Source]) -> Iterator[list[_Piece]]:
+    """Each group becomes one chunk. A large file has chunks of its own, so that every tree with it shares them."""
+    pack: list[_Piece] = []
+    pack_bytes = 0
+    for source in sources:
+        size = source.file.size_bytes
+        if size >= PACKED_BELOW_BYTES:
+            for offset in range(0, size, MAX_CHUNK_BYTES):
+                yield [(source, offset, min(MAX_CHUNK_BYTES, size - offset))]
+        elif size:
+            if pack_bytes + size > MAX_CHUNK_BYTES:
+                yield pack
+                pack, pack_bytes = [], 0
+            pack.append((source, 0, size))
+            pack_bytes += size
+    if pack:
+        yield pack
+
+
+def _read_pieces(pieces: list[_Piece]) -> bytes:
+    return b"".join([source.read(offset, length) for source, offset, length in pieces])
+
+
+class TreeUploader:
+    """Stores directories through one writer, which the caller syncs. A large file that they share is read once."""
+
+    def __init__(self, writer: Writer) -> None:
+        self._writer = writer
+        self._known: dict[_Version, list[Extent]] = {}
+
+    async def put_directory(
+        self, directory: Path, progress: Progress | None = None, exclude: Collection[Path] = ()
+    ) -> Digest:
+        """Raises Refusal, with the file's name, if something cannot be read."""
+        root = os.path.realpath(os.fsencode(directory))
+        scan = _Scan(root, {os.path.realpath(os.fsencode(path)) for path in exclude})
+        try:
+            await asyncio.to_thread(scan.add_children, root, b"", {root: b"."})
+            return await self._put(scan, progress)
+        except OSError as error:
+            raise Refusal(f"cannot read {os.fsdecode(error.filename or root)}: {error.strerror}") from None
+
+    async def put_files(self, files: Mapping[str, Path], progress: Progress | None = None) -> Digest:
+        """A tree with each of these real files at the given relative path."""
+        scan = _Scan()
+        parents = {os.fsencode(parent) for name in files for parent in Path(name).parents[:-1]}
+        scan.entries += [Directory(parent) for parent in sorted(parents)]
+        try:
+            for name, real in sorted(files.items()):
+                scan.add_file(os.fsencode(real), os.fsencode(name), real.stat(), may_link=False)
+            return await self._put(scan, progress)
+        except OSError as error:
+            raise Refusal(f"cannot read {os.fsdecode(error.filename or '')}: {error.strerror}") from None
+
+    async def _put(self, scan: _Scan, progress: Progress | None) -> Digest:
+        fresh = {source.version: source for source in scan.sources if source.version not in self._known}
+        total_bytes, done_bytes = sum(source.file.size_bytes for source in fresh.values()), 0
+
+        async def put_chunk(pieces: list[_Piece]) -> None:
+            nonlocal done_bytes
+            chunk = await self._writer.put(await asyncio.to_thread(_read_pieces, pieces))
+            at = 0
+            for source, offset, length in pieces:
+                source.file.extents.append(Extent(offset, length, chunk, at))
+                at += length
+            done_bytes += at
+            if progress:
+                progress(done_bytes, total_bytes)
+
+        await for_each(_group_pieces(list(fresh.values())), put_chunk, _READS_AT_ONCE)
+        for version, source in fresh.items():
+            source.file.extents.sort(key=lambda extent: extent.offset)
+            if source.file.size_bytes >= PACKED_BELOW_BYTES:
+                self._known[version] = source.file.extents
+        for source in scan.sources:
+            twin = fresh.get(source.version)
+            source.file.extents = twin.file.extents if twin else self._known[source.version]
+        return await put_tree(self._writer, scan.entries)
