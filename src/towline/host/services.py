@@ -1,0 +1,57 @@
+"""The daemons that a deployment lists, and how to start each."""
+
+import subprocess
+import sys
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Literal
+
+from towline.host.home import Home
+from towline.protocol.deployment import Deployment
+
+Kind = Literal["coordinator", "agent", "gateway", "store"]
+_MODULES: dict[Kind, str] = {
+    "coordinator": "towline.coordinator",
+    "agent": "towline.site.agent",
+    "gateway": "towline.site.gateway",
+    "store": "towline.store",
+}
+
+
+@dataclass(frozen=True)
+class Service:
+    kind: Kind
+    site: str
+    index: int
+    address: str
+
+    @property
+    def name(self) -> str:
+        return f"{self.kind}-{self.site}-{self.index}"
+
+    def command(self, home: Home) -> list[str]:
+        options = ["--home", str(home.path), "--site", self.site, "--index", str(self.index)]
+        return [sys.executable, "-m", _MODULES[self.kind], *options]
+
+    def start(self, home: Home, prefix: Sequence[str] = ()) -> subprocess.Popen[bytes]:
+        """In a session of its own, logging to `logs/NAME.log` in the home directory."""
+        logs = home.path / "logs"
+        logs.mkdir(exist_ok=True)
+        with open(logs / f"{self.name}.log", "ab") as log:
+            return subprocess.Popen(
+                [*prefix, *self.command(home)],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                cwd=home.path,
+                start_new_session=True,
+            )
+
+
+def services(deployment: Deployment) -> list[Service]:
+    found = [Service("coordinator", c.site, index, c.address) for index, c in enumerate(deployment.coordinators)]
+    for name, site in deployment.sites.items():
+        found += [Service("store", name, index, store.address) for index, store in enumerate(site.stores)]
+        found += [Service("gateway", name, index, gateway.address) for index, gateway in enumerate(site.gateways)]
+        found += [Service("agent", name, index, agent.address) for index, agent in enumerate(site.agents)]
+    return found

@@ -1,0 +1,280 @@
+"""Typed messages and calls, in both directions, over one link.
+
+A frame is a 4-byte length and a sealed Envelope. Messages reach the handler in the order in which they were sent;
+if the handler is a coroutine function, its runs start in that order and then overlap. A frame that is too long,
+altered or not of an accepted type closes the channel, and so does a peer that says nothing for `silence_s`.
+"""
+
+import asyncio
+import functools
+import inspect
+import itertools
+import logging
+from collections.abc import Awaitable, Callable
+from typing import Any, Literal, TypeVar, cast, overload
+
+import msgspec
+
+from towline.net.link import TAG_BYTES, Cipher, Link
+from towline.protocol.base import Message, Refusal
+
+log = logging.getLogger(__name__)
+
+MAX_FRAME_BYTES = 64 << 20
+_MAX_UNSENT_BYTES = 256 << 20  # a peer that lets this much pile up is cut off
+_MAX_HANDLED_BYTES = 128 << 20  # reading pauses while unfinished handlers hold this much
+_HANDLER_WEIGHT_BYTES = 8 << 10
+_DRAIN_ABOVE_BYTES = 4 << 20
+_FIRST_BUFFER_BYTES = 16 << 10
+_TICKS_OF_SILENCE = 4
+_UNDECODABLE = (msgspec.DecodeError, UnicodeError, RecursionError)
+
+Kind = Literal["note", "call", "reply", "refusal", "ping", "pong"]
+Handler = Callable[["Channel", Any], object]
+R = TypeVar("R")
+
+
+class Envelope(msgspec.Struct, array_like=True):
+    kind: Kind
+    number: int
+    body: msgspec.Raw
+
+
+@functools.cache
+def _decoder(shape: Any) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(shape)
+
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Channel(asyncio.BufferedProtocol):
+    """Usable as soon as it is made. `accepts` is the union of Message types that `handler(channel, message)` takes.
+
+    What the handler returns answers a call, and a Refusal that it raises is raised again in the caller. Fields of
+    type `memoryview` are decoded without a copy. Closing does not cancel handlers that are under way.
+    """
+
+    def __init__(
+        self, link: Link, accepts: Any = None, handler: Handler | None = None, *, silence_s: float | None = None
+    ) -> None:
+        self.link, self.peer = link, link.peer
+        self._loop = asyncio.get_running_loop()
+        self.closed: asyncio.Future[str] = self._loop.create_future()  # its result says why
+        self._accepts, self._handler = accepts, handler
+        self._sealer, self._opener = Cipher(link.send_key), Cipher(link.receive_key)
+        self._transport: asyncio.Transport | None = None
+        self._early: list[bytearray] = []
+        self._writable = asyncio.Event()
+        self._buffer, self._filled = bytearray(_FIRST_BUFFER_BYTES), 0
+        self._numbers = itertools.count(1)
+        self._calls: dict[int, asyncio.Future[Envelope]] = {}
+        self._handling: set[asyncio.Task[None]] = set()
+        self._handled_bytes = 0
+        self._tick_s = (silence_s or link.silence_s) / _TICKS_OF_SILENCE
+        self._silent_ticks, self._spoke = 0, False
+        self._timer = self._loop.call_later(self._tick_s, self._tick)
+        self._attaching = self._loop.create_task(self._attach())
+
+    @property
+    def is_open(self) -> bool:
+        return not self.closed.done()
+
+    def send(self, message: Message) -> None:
+        """Never waits, and does nothing once the channel is closed."""
+        self._write("note", 0, message)
+
+    @overload
+    async def call(self, request: Message, reply: type[R], timeout_s: float | None = None) -> R: ...
+    @overload
+    async def call(self, request: Message, reply: Any = None, timeout_s: float | None = None) -> Any: ...
+    async def call(self, request: Message, reply: Any = None, timeout_s: float | None = None) -> Any:
+        """Raises the peer's Refusal, or OSError if the channel closes or the time runs out."""
+        number = next(self._numbers)
+        async with asyncio.timeout(timeout_s):
+            await self.drain()
+            answer = self._calls[number] = self._loop.create_future()
+            try:
+                self._write("call", number, request)
+                envelope = await answer
+            finally:
+                del self._calls[number]
+        try:
+            if envelope.kind == "refusal":
+                raise Refusal(*_decoder(tuple[str, str]).decode(envelope.body))
+            return _decoder(reply).decode(envelope.body)
+        except _UNDECODABLE as error:
+            raise ConnectionError(f"{self.peer} sent a malformed reply: {error}") from None
+
+    async def drain(self) -> None:
+        """Waits until little is left unsent."""
+        while self.is_open and not self._writable.is_set():
+            await self._writable.wait()
+        if not self.is_open:
+            raise self._lost()
+
+    async def wait_closed(self) -> str:
+        """Returns the reason. Cancelling this closes the channel, so a listener's `on_link` can end with it."""
+        try:
+            return await asyncio.shield(self.closed)
+        finally:
+            self.close()
+
+    def close(self, reason: str = "closed here") -> None:
+        """What was sent before still leaves, if the peer takes it soon."""
+        if not self._timer.cancelled():
+            self._timer.cancel()
+            if self.is_open:
+                self.closed.set_result(reason)
+            self._writable.set()
+            for answer in self._calls.values():
+                if not answer.done():
+                    answer.set_exception(self._lost())
+            self._hang_up()
+
+    def _lost(self) -> ConnectionError:
+        reason = "closed here" if self.closed.cancelled() else self.closed.result()
+        return ConnectionError(f"the connection to {self.peer} ended: {reason}")
+
+    def _hang_up(self) -> None:
+        if self._transport:
+            if self._transport.get_write_buffer_size():
+                self._loop.call_later(self._tick_s, self._transport.abort)
+            self._transport.close()
+
+    async def _attach(self) -> None:
+        try:
+            await self._loop.connect_accepted_socket(lambda: self, self.link.sock)
+        except OSError as error:
+            self.link.close()
+            self.close(str(error))
+
+    def _tick(self) -> None:
+        """Counts ticks rather than time, so that a pause of this process is not blamed on the peer."""
+        self._timer = self._loop.call_later(self._tick_s, self._tick)
+        if self._handled_bytes <= _MAX_HANDLED_BYTES:
+            self._silent_ticks += 1
+        if self._silent_ticks > _TICKS_OF_SILENCE or not self.is_open:
+            self.close("it fell silent")
+        elif self._silent_ticks > 1 or not self._spoke:
+            self._write("ping" if self._silent_ticks > 1 else "pong", 0, None)
+        self._spoke = False
+
+    def _write(self, kind: Kind, number: int, body: object) -> None:
+        if not self.is_open:
+            return
+        plain = _encode((kind, number, body))
+        size = len(plain) + TAG_BYTES
+        if size > MAX_FRAME_BYTES:
+            raise Refusal(f"a message of {size} bytes is over the limit of {MAX_FRAME_BYTES}", "too_large")
+        frame = bytearray(4 + size)
+        frame[:4] = size.to_bytes(4, "big")
+        self._sealer.seal_into(plain, memoryview(frame)[4:])
+        self._spoke = True
+        if self._transport is None:
+            self._early.append(frame)
+        elif self._transport.get_write_buffer_size() > _MAX_UNSENT_BYTES:
+            self.close("it does not read what it is sent")
+        elif not self._transport.is_closing():
+            self._transport.write(frame)
+
+    def _receive(self, plain: bytes) -> None:
+        envelope: Envelope = _decoder(Envelope).decode(plain)
+        if envelope.kind in ("reply", "refusal"):
+            if (answer := self._calls.get(envelope.number)) and not answer.done():
+                answer.set_result(envelope)
+        elif envelope.kind == "ping":
+            self._write("pong", 0, None)
+        elif envelope.kind != "pong":
+            if self._handler is None:
+                raise ConnectionError("it sent a request where none is taken")
+            message = _decoder(self._accepts).decode(envelope.body)
+            try:
+                result = self._handler(self, message)
+                if inspect.isawaitable(result):
+                    self._hold(len(plain) + _HANDLER_WEIGHT_BYTES)
+                    task = self._loop.create_task(self._finish(envelope, result, len(plain) + _HANDLER_WEIGHT_BYTES))
+                    self._handling.add(task)
+                    task.add_done_callback(self._handling.discard)
+                elif envelope.kind == "call":
+                    self._write("reply", envelope.number, result)
+            except Exception as error:
+                self._refuse(envelope, error)
+
+    async def _finish(self, envelope: Envelope, pending: Awaitable[object], weight_bytes: int) -> None:
+        try:
+            result = await pending
+            if envelope.kind == "call":
+                while not self._writable.is_set():
+                    await self._writable.wait()
+                self._write("reply", envelope.number, result)
+        except Exception as error:
+            self._refuse(envelope, error)
+        except asyncio.CancelledError:
+            self.close("a request was abandoned")  # or the caller would wait for ever
+            raise
+        finally:
+            self._hold(-weight_bytes)
+
+    def _refuse(self, envelope: Envelope, error: Exception) -> None:
+        if not isinstance(error, Refusal):
+            log.error("a request from %s failed", self.peer, exc_info=error)
+            error = Refusal(f"internal error: {error!r}", "internal")
+        if envelope.kind == "call":
+            self._write("refusal", envelope.number, (str(error), error.code))
+        else:
+            log.warning("a message from %s was refused: %s", self.peer, error)
+
+    def _hold(self, change_bytes: int) -> None:
+        was_full = self._handled_bytes > _MAX_HANDLED_BYTES
+        self._handled_bytes += change_bytes
+        if self.is_open and self._transport and was_full != (self._handled_bytes > _MAX_HANDLED_BYTES):
+            (self._transport.resume_reading if was_full else self._transport.pause_reading)()
+
+    # The rest is what the event loop calls.
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(_DRAIN_ABOVE_BYTES)
+        self._writable.set()
+        while self._early:
+            self._transport.write(self._early.pop(0))
+        if not self.is_open:
+            self._hang_up()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._transport = None
+        self.close(str(exc or "it hung up"))
+
+    def pause_writing(self) -> None:
+        if self.is_open:
+            self._writable.clear()
+
+    def resume_writing(self) -> None:
+        self._writable.set()
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return memoryview(self._buffer)[self._filled :]
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self._silent_ticks = 0
+        self._filled += nbytes
+        view, start, needed = memoryview(self._buffer), 0, 0
+        try:
+            while self.is_open and self._filled - start >= 4:
+                needed = 4 + int.from_bytes(view[start : start + 4], "big")
+                if needed > 4 + MAX_FRAME_BYTES:
+                    raise ConnectionError("it sent a frame that is too long")
+                if start + needed > self._filled:
+                    break
+                self._receive(self._opener.open(view[start + 4 : start + needed]))
+                start += needed
+        except (ConnectionError, *_UNDECODABLE) as error:
+            log.warning("closing the connection to %s: %s", self.peer, error)
+            return self.close(str(error))
+        if needed >= len(self._buffer):
+            self._buffer = bytearray(needed + _FIRST_BUFFER_BYTES)
+        elif not start:
+            return
+        memoryview(self._buffer)[: self._filled - start] = view[start : self._filled]
+        self._filled -= start

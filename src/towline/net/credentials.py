@@ -1,0 +1,119 @@
+"""The deployment's certificate authority, and the credentials that it issues.
+
+A certificate's subject is an Identity. Its dates are set so wide that no step of a wall clock can invalidate it.
+"""
+
+import datetime
+import ipaddress
+import re
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from towline.host.disk import replace_file
+from towline.host.home import Home
+from towline.protocol.base import Refusal
+from towline.protocol.deployment import Deployment
+from towline.protocol.identity import Identity
+
+TLS_NAME = "towline"  # in every certificate, for libraries that insist on a host name
+_PEM = serialization.Encoding.PEM
+
+
+def daemon_identities(deployment: Deployment) -> Iterator[Identity]:
+    for index, coordinator in enumerate(deployment.coordinators):
+        yield Identity("coordinator", str(index), coordinator.site)
+    for name, site in deployment.sites.items():
+        yield Identity("proxy", "node", name)
+        yield from (Identity("agent", str(index), name) for index in range(len(site.agents)))
+        yield from (Identity("gateway", str(index), name) for index in range(len(site.gateways)))
+        yield from (Identity("store", str(index), name) for index in range(len(site.stores)))
+
+
+def issue_all(home: Home, admin: str = "admin") -> None:
+    """Creates whichever are missing of the authority, each daemon's credential, and the admin's."""
+    if not home.authority.exists():
+        create_authority(home)
+    for identity in (*daemon_identities(home.deployment), Identity("admin", admin)):
+        if not home.credential(identity).exists():
+            issue(home, identity, _etcd_hosts(home.deployment, identity))
+
+
+def create_authority(home: Home) -> None:
+    home.credentials.mkdir(mode=0o700, parents=True, exist_ok=True)
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "Towline authority")])
+    usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)  # signs certificates only
+    certificate = (
+        _certificate(name, name, key)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(usage, critical=True)
+        .sign(key, hashes.SHA256())
+    )
+    replace_file(home.authority.with_suffix(".key"), _key_bytes(key))
+    replace_file(home.authority, certificate.public_bytes(_PEM), 0o644)
+
+
+def issue(home: Home, identity: Identity, hosts: Iterable[str] = ()) -> Path:
+    """Writes the identity's key and certificate to one file, which it returns."""
+    if not re.fullmatch(r"\w[\w.@-]{0,63}", identity.name):
+        raise Refusal(f"{identity.name!r} cannot name a credential: use up to 64 letters, digits and . _ @ -")
+    try:
+        signer = serialization.load_pem_private_key(home.authority.with_suffix(".key").read_bytes(), None)
+    except FileNotFoundError:
+        raise Refusal(f"{home.path} lacks the authority's key: issue credentials where `towline init` ran") from None
+    assert isinstance(signer, ec.EllipticCurvePrivateKey)
+    authority = x509.load_pem_x509_certificate(home.authority.read_bytes())
+    fields = {
+        NameOID.COMMON_NAME: identity.name,
+        NameOID.ORGANIZATIONAL_UNIT_NAME: identity.role,
+        NameOID.LOCALITY_NAME: identity.site,
+    }
+    subject = x509.Name([x509.NameAttribute(oid, value) for oid, value in fields.items() if value])
+    key = ec.generate_private_key(ec.SECP256R1())
+    both_ends = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
+    certificate = (
+        _certificate(subject, authority.subject, key)
+        .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+        .add_extension(x509.SubjectAlternativeName([_host_name(host) for host in (TLS_NAME, *hosts)]), critical=False)
+        .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key()), critical=False)
+        .add_extension(both_ends, critical=False)
+        .sign(signer, hashes.SHA256())
+    )
+    replace_file(home.credential(identity), _key_bytes(key) + certificate.public_bytes(_PEM))
+    return home.credential(identity)
+
+
+def _etcd_hosts(deployment: Deployment, identity: Identity) -> list[str]:
+    """etcd checks host names, so a coordinator's certificate names those of its member."""
+    if identity.role != "coordinator":
+        return []
+    config = deployment.coordinators[int(identity.name)]
+    addresses = filter(None, (config.etcd_peer, config.etcd_client))
+    return sorted({"127.0.0.1", *(address.rpartition(":")[0].strip("[]") for address in addresses)})
+
+
+def _host_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _certificate(subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
+    return x509.CertificateBuilder(
+        issuer_name=issuer,
+        subject_name=subject,
+        public_key=key.public_key(),
+        serial_number=x509.random_serial_number(),
+        not_valid_before=datetime.datetime(1970, 1, 1),
+        not_valid_after=datetime.datetime(9999, 12, 31),
+    ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+
+
+def _key_bytes(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(_PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())

@@ -1,0 +1,166 @@
+"""Mutual authentication on a fresh socket.
+
+1. The two ends run a TLS 1.3 handshake, each showing a certificate from the deployment's authority.
+2. Inside TLS the caller sends a Greeting, and the other end an Answer. Each holds a random key for its direction.
+3. TLS is dropped. The bare socket can now be spliced by a gateway, or carry frames sealed with those keys.
+
+Every flight has a length in front, so that neither end reads past the handshake.
+"""
+
+import asyncio
+import secrets
+import socket
+import ssl
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+
+from towline.host.home import Home
+from towline.net.link import Link
+from towline.protocol.base import Endpoint, Refusal
+from towline.protocol.identity import Identity
+
+WIRE_VERSION = 1
+_MAX_FLIGHT_BYTES = 8192
+_KEY_BYTES = 32
+Key = Annotated[bytes, msgspec.Meta(min_length=_KEY_BYTES, max_length=_KEY_BYTES)]
+T = TypeVar("T")
+
+
+class Unreachable(ConnectionError):
+    """The route works, but its far end does not answer, so another route would not help."""
+
+
+class Request(msgspec.Struct, frozen=True):
+    """What the caller wants of the connection.
+
+    `talk`: to talk to the one that it dialled. The others are followed by a second handshake on the same socket:
+    `relay`, with `target`, through this gateway; `introduce`, with whoever this gateway is relaying; `spare`, some
+    time later and in the other direction, because the caller is a gateway that cannot be dialled.
+    """
+
+    kind: Literal["talk", "relay", "introduce", "spare"] = "talk"
+    target: Endpoint | None = None
+    via: int = 0
+
+
+class Greeting(msgspec.Struct):
+    version: int
+    key: Key
+    request: Request
+
+
+class Answer(msgspec.Struct):
+    key: Key
+    refusal: str | None = None
+    final: bool = False  # see Unreachable
+
+
+class Credential:
+    """One identity's key, ready for either end of a handshake."""
+
+    def __init__(self, home: Home, identity: Identity) -> None:
+        self.calling = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self.answering = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        self.answering.num_tickets = 0
+        for context in (self.calling, self.answering):
+            context.minimum_version = ssl.TLSVersion.TLSv1_3
+            context.check_hostname = False  # callers check the Identity instead
+            context.verify_mode = ssl.CERT_REQUIRED
+            try:
+                context.load_verify_locations(home.authority)
+                context.load_cert_chain(home.credential(identity))
+            except OSError as error:
+                raise Refusal(f"cannot load {home.credential(identity)} with {home.authority}: {error}") from None
+
+
+class _Tls:
+    def __init__(self, sock: socket.socket, context: ssl.SSLContext, *, server: bool) -> None:
+        self.sock = sock
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=server)
+
+    async def negotiate(self) -> Identity:
+        while True:
+            try:
+                self._tls.do_handshake()
+                break
+            except ssl.SSLWantReadError:
+                await self._flush()
+                await self._fill()
+            except ssl.SSLError as error:
+                await self._flush()  # the alert tells the other end why
+                raise ConnectionError(f"the other end is not of this deployment ({error.reason})") from None
+        subject = {pair[0][0]: pair[0][1] for pair in (self._tls.getpeercert() or {})["subject"]}
+        fields = {"role": "organizationalUnitName", "name": "commonName", "site": "localityName"}
+        return msgspec.convert({field: subject.get(key, "") for field, key in fields.items()}, Identity)
+
+    async def write(self, message: msgspec.Struct) -> None:
+        self._tls.write(msgspec.msgpack.encode(message))
+        await self._flush()
+
+    async def read(self, shape: type[T]) -> T:
+        if not self._incoming.pending:
+            await self._fill()
+        try:
+            return msgspec.msgpack.decode(self._tls.read(_MAX_FLIGHT_BYTES), type=shape)
+        except (ssl.SSLError, msgspec.DecodeError, UnicodeError) as error:
+            raise ConnectionError(f"the handshake failed: {error}") from None
+
+    async def _flush(self) -> None:
+        if flight := self._outgoing.read():
+            await asyncio.get_running_loop().sock_sendall(self.sock, len(flight).to_bytes(2, "big") + flight)
+
+    async def _fill(self) -> None:
+        size = int.from_bytes(await self._receive(2), "big")
+        if not 0 < size <= _MAX_FLIGHT_BYTES:
+            raise ConnectionError("the other end does not speak Towline's protocol")
+        self._incoming.write(await self._receive(size))
+
+    async def _receive(self, size: int) -> bytes:
+        data = b""
+        while len(data) < size:
+            if not (more := await asyncio.get_running_loop().sock_recv(self.sock, size - len(data))):
+                raise ConnectionError("the other end hung up during the handshake")
+            data += more
+        return data
+
+
+async def call(sock: socket.socket, credential: Credential, request: Request) -> Link:
+    tls = _Tls(sock, credential.calling, server=False)
+    peer = await tls.negotiate()
+    key = secrets.token_bytes(_KEY_BYTES)
+    await tls.write(Greeting(WIRE_VERSION, key, request))
+    answer = await tls.read(Answer)
+    if answer.refusal is not None:
+        raise (Unreachable if answer.final else ConnectionError)(answer.refusal)
+    return Link(sock, peer, key, answer.key)
+
+
+class Caller:
+    """An authenticated caller that waits to be welcomed or refused."""
+
+    def __init__(self, tls: _Tls, peer: Identity, greeting: Greeting) -> None:
+        self._tls, self._key = tls, greeting.key
+        self.peer, self.request = peer, greeting.request
+
+    async def welcome(self) -> Link:
+        key = secrets.token_bytes(_KEY_BYTES)
+        await self._tls.write(Answer(key))
+        return Link(self._tls.sock, self.peer, key, self._key)
+
+    async def refuse(self, reason: str, *, final: bool) -> None:
+        await self._tls.write(Answer(bytes(_KEY_BYTES), reason[:1000], final))
+        self._tls.sock.close()
+
+
+async def answer(sock: socket.socket, credential: Credential) -> Caller:
+    tls = _Tls(sock, credential.answering, server=True)
+    peer = await tls.negotiate()
+    greeting = await tls.read(Greeting)
+    caller = Caller(tls, peer, greeting)
+    if greeting.version != WIRE_VERSION:
+        reason = f"one end speaks version {WIRE_VERSION} and the other {greeting.version}: upgrade the older Towline"
+        await caller.refuse(reason, final=True)
+        raise ConnectionError(reason)
+    return caller

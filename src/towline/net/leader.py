@@ -1,0 +1,91 @@
+"""Finds the coordinator that leads, by asking all replicas at once. The others refuse with `not_leader`."""
+
+import asyncio
+import functools
+from typing import Any, TypeVar, overload
+
+from towline.net.channel import Channel, Handler
+from towline.net.network import Network
+from towline.net.race import first_success
+from towline.protocol.base import Endpoint, Message, Refusal
+
+NOT_LEADER = "not_leader"
+_RETRY_S = 0.2
+_SILENCE_S = 2.0  # with replicas, a leader that froze or was cut off must be left well within a failover's 5 s
+R = TypeVar("R")
+
+
+async def find_leader(
+    network: Network,
+    request: Message,
+    reply: Any,
+    accepts: Any = None,
+    handler: Handler | None = None,
+    patience_s: float | None = None,
+) -> tuple[Channel, Any]:
+    """Calls `request` on every replica until one takes it, and returns that one's channel and reply.
+
+    Raises the leader's Refusal, or ConnectionError once no replica has led for `patience_s`.
+    """
+    replicas = network.deployment.coordinators
+    problems: dict[Endpoint, str] = {}
+    asking: set[Endpoint] = set()
+
+    async def ask(endpoint: Endpoint) -> tuple[Channel, Any]:
+        link = await network.dial(endpoint, role="coordinator", timeout_s=5.0)
+        channel = Channel(link, accepts, handler, silence_s=_SILENCE_S if len(replicas) > 1 else None)
+        asking.add(endpoint)
+        try:
+            return channel, await channel.call(request, reply)
+        except BaseException:
+            channel.close()
+            raise
+        finally:
+            asking.remove(endpoint)
+
+    async def insist(endpoint: Endpoint) -> tuple[Channel, Any]:
+        loop = asyncio.get_running_loop()
+        hopeful_s = loop.time()
+        while patience_s is None or asking or loop.time() - hopeful_s < patience_s:
+            try:
+                return await ask(endpoint)
+            except (OSError, Refusal) as error:
+                if isinstance(error, Refusal) and error.code != NOT_LEADER:
+                    raise
+                problems[endpoint] = f"{endpoint.site}: {error}"
+            await asyncio.sleep(_RETRY_S)
+        raise ConnectionError(f"no coordinator answers ({'; '.join(problems.values())})")
+
+    attempts = [functools.partial(insist, replica.endpoint) for replica in replicas]
+    return await first_success(attempts, 0.0, lambda found: found[0].close())
+
+
+class LeaderConnection:
+    """Calls that follow the leader through failovers. A request may be sent more than once."""
+
+    def __init__(self, network: Network, patience_s: float | None = 30.0) -> None:
+        self._network, self.patience_s = network, patience_s
+        self._channel: Channel | None = None
+
+    @overload
+    async def call(self, request: Message, reply: type[R]) -> R: ...
+    @overload
+    async def call(self, request: Message, reply: Any = None) -> Any: ...
+    async def call(self, request: Message, reply: Any = None) -> Any:
+        if (channel := self._channel) and channel.is_open:
+            try:
+                return await channel.call(request, reply)
+            except (OSError, Refusal) as error:
+                if isinstance(error, Refusal) and error.code != NOT_LEADER:
+                    raise
+                channel.close()
+        channel, answer = await find_leader(self._network, request, reply, patience_s=self.patience_s)
+        if self._channel and self._channel.is_open:  # an overlapping call got there first
+            channel.close()
+        else:
+            self._channel = channel
+        return answer
+
+    def close(self) -> None:
+        if self._channel:
+            self._channel.close()

@@ -1,0 +1,58 @@
+"""An authenticated socket, and the cipher for what is sent on it."""
+
+import socket
+from dataclasses import dataclass, field
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from towline.protocol.identity import Identity
+
+TAG_BYTES = 16
+Buffer = bytes | bytearray | memoryview
+
+
+@dataclass
+class Link:
+    """`sock` is non-blocking, and nothing has been read from it beyond the handshake.
+
+    The keys are fresh for this connection and differ by direction, so a counter is a safe nonce. Give each to one
+    Cipher only.
+    """
+
+    sock: socket.socket
+    peer: Identity
+    send_key: bytes = field(repr=False)
+    receive_key: bytes = field(repr=False)
+    silence_s: float = 10.0  # how long the deployment's timing lets a peer say nothing
+
+    def close(self) -> None:
+        self.sock.close()
+
+
+class Cipher:
+    """AES-GCM for one direction of one link. Frames must be opened in the order in which they were sealed."""
+
+    def __init__(self, key: bytes) -> None:
+        self._aes = AESGCM(key)
+        self._count = 0
+
+    def seal_into(self, plain: Buffer, out: bytearray | memoryview) -> None:
+        """`out` is exactly TAG_BYTES longer than `plain`."""
+        self._aes.encrypt_into(self._next_nonce(), plain, None, out)
+
+    def open(self, sealed: Buffer) -> bytes:
+        try:
+            return self._aes.decrypt(self._next_nonce(), sealed, None)
+        except InvalidTag:
+            raise ConnectionError("a frame was altered on its way") from None
+
+    def open_into(self, sealed: Buffer, out: bytearray | memoryview) -> None:
+        try:
+            self._aes.decrypt_into(self._next_nonce(), sealed, None, out)
+        except InvalidTag:
+            raise ConnectionError("a frame was altered on its way") from None
+
+    def _next_nonce(self) -> bytes:
+        self._count += 1
+        return self._count.to_bytes(12, "little")

@@ -1,0 +1,113 @@
+"""One identity's way to the other members of its deployment.
+
+Inside a site, connections are direct. Between sites they pass a gateway at each end, and people enter by any
+gateway that they can reach. Either way the handshake runs from end to end, so gateways see only ciphertext.
+"""
+
+import asyncio
+import functools
+import inspect
+import itertools
+import secrets
+import socket
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
+from towline.host.home import Home
+from towline.net import handshake, sockets
+from towline.net.handshake import Credential, Request
+from towline.net.link import Link
+from towline.net.listener import Listener
+from towline.net.race import first_success
+from towline.protocol.base import Endpoint, Refusal
+from towline.protocol.identity import Identity, Role
+
+DIAL_LIMIT_S = 10.0
+STAGGER_S = 0.5
+T = TypeVar("T")
+
+
+def rotated(items: Sequence[T], start: int) -> list[T]:
+    return [items[(start + step) % len(items)] for step in range(len(items))]
+
+
+class Network:
+    def __init__(self, home: Home, identity: Identity) -> None:
+        self.home, self.identity = home, identity
+        self.deployment = home.deployment
+        self.credential = Credential(home, identity)
+        self.silence_s = max(3.0, self.deployment.timing.lease_s / 2)
+        self._turns = itertools.count(secrets.randbelow(1024))
+
+    def gateway_count(self, site: str) -> int:
+        """How many different values of `via` lead to `site` by different gateways."""
+        own = self.deployment.sites.get(self.identity.site)
+        return max(1, len(self.deployment.sites[site].gateways), len(own.gateways) if own else 0)
+
+    async def dial(
+        self, endpoint: Endpoint, via: int | None = None, *, role: Role | None = None, timeout_s: float = DIAL_LIMIT_S
+    ) -> Link:
+        """One attempt, which raises OSError. `via` picks the gateway to try first at each end; by default they rotate.
+
+        ConnectionRefusedError comes only from a direct dial, and so shows that nothing listens there.
+        """
+        via = next(self._turns) if via is None else via
+        try:
+            async with asyncio.timeout(timeout_s):
+                if entries := self._entries(endpoint.site, via):
+                    request = Request("relay", endpoint, via)
+                    attempts = [functools.partial(self.open, entry, request) for entry in entries]
+                    sock = (await first_success(attempts, STAGGER_S, Link.close)).sock
+                else:
+                    sock = await sockets.connect(endpoint.address, self.home.path)
+                with sockets.closed_on_error(sock):
+                    link = await handshake.call(sock, self.credential, Request())
+        except TimeoutError:
+            raise TimeoutError(f"no answer from {endpoint.address} at {endpoint.site}") from None
+        if link.peer.site != endpoint.site or role not in (None, link.peer.role):
+            link.close()
+            raise ConnectionError(f"{endpoint.address} at {endpoint.site} turned out to be {link.peer}")
+        link.silence_s = self.silence_s
+        return link
+
+    async def open(self, address: str, request: Request) -> Link:
+        """One hop: a direct connection and its handshake."""
+        with sockets.closed_on_error(await sockets.connect(address, self.home.path)) as sock:
+            return await handshake.call(sock, self.credential, request)
+
+    async def listen(self, address: str, on_link: Callable[[Link], object]) -> Listener:
+        """`on_link` gets each authenticated caller, and may be a coroutine function. Port 0 picks a free one."""
+
+        async def serve(sock: socket.socket) -> None:
+            async with asyncio.timeout(DIAL_LIMIT_S):
+                caller = await handshake.answer(sock, self.credential)
+                if caller.request.kind == "introduce" and caller.peer.role == "gateway":
+                    await caller.welcome()
+                    caller = await handshake.answer(sock, self.credential)
+                if caller.request.kind != "talk":
+                    return await caller.refuse(f"{self.identity} is not a gateway", final=False)
+                link = await caller.welcome()
+            link.silence_s = self.silence_s
+            if inspect.isawaitable(served := on_link(link)):
+                await served
+
+        return Listener(self.bind(address), address, serve)
+
+    def bind(self, address: str) -> socket.socket:
+        try:
+            return sockets.bind(address, self.home.path)
+        except OSError as error:
+            raise Refusal(f"{self.identity} cannot listen on {address}: {error.strerror}", "cannot_listen") from None
+
+    def _entries(self, site: str, via: int) -> list[str]:
+        """The gateways to ask for a relay to `site`, best first. None: dial directly."""
+        sites = self.deployment.sites
+        if site == self.identity.site:
+            return []
+        if (own := sites.get(self.identity.site)) and own.gateways:
+            return [gateway.address for gateway in rotated(own.gateways, via)]
+        if site not in sites or not sites[site].gateways:
+            return []
+        nearest_first = sorted(sites, key=lambda name: name != site)
+        gateways = [gateway for name in nearest_first for gateway in rotated(sites[name].gateways, via)]
+        return [entry for gateway in gateways if (entry := gateway.entry or gateway.public)]

@@ -1,0 +1,91 @@
+"""Plain sockets for an address: `host:port`, or `unix:PATH` with a path of any length."""
+
+import asyncio
+import contextlib
+import errno
+import os
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+
+UNIX = "unix:"
+_BACKLOG = 4096
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not (host and port.isdecimal() and int(port) < 65536):
+        raise OSError(errno.EINVAL, f"{address!r} is not an address: write host:port or unix:PATH")
+    return host.strip("[]"), int(port)
+
+
+def join_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+async def connect(address: str, base: Path) -> socket.socket:
+    """A relative Unix path starts at `base`."""
+    loop = asyncio.get_running_loop()
+    if address.startswith(UNIX):
+        with _short_path(base / address.removeprefix(UNIX)) as path, _guarded(socket.AF_UNIX) as sock:
+            sock.connect(path)  # completes or fails at once
+            return sock
+    host, port = split_address(address)
+    family, _, _, _, target = (await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM))[0]
+    with _guarded(family) as sock:
+        await loop.sock_connect(sock, target)
+        tune(sock)
+        return sock
+
+
+def bind(address: str, base: Path) -> socket.socket:
+    if address.startswith(UNIX):
+        file = base / address.removeprefix(UNIX)
+        file.parent.mkdir(parents=True, exist_ok=True)
+        with _short_path(file) as path, _guarded(socket.AF_UNIX) as sock:
+            with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as probe:
+                if probe.connect_ex(path) == errno.ECONNREFUSED:  # left behind by a process that died
+                    file.unlink()
+            sock.bind(path)
+            sock.listen(_BACKLOG)
+            return sock
+    family, _, _, _, target = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)[0]
+    with _guarded(family) as sock:
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        sock.bind(target)
+        sock.listen(_BACKLOG)
+        return sock
+
+
+def tune(sock: socket.socket) -> None:
+    """No delay for small frames, and an end to connections whose other host has vanished."""
+    if sock.family != socket.AF_UNIX:
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 60)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10)
+
+
+@contextlib.contextmanager
+def closed_on_error(sock: socket.socket) -> Iterator[socket.socket]:
+    try:
+        yield sock
+    except BaseException:
+        sock.close()
+        raise
+
+
+def _guarded(family: int) -> contextlib.AbstractContextManager[socket.socket]:
+    sock = socket.socket(family, socket.SOCK_STREAM)
+    sock.setblocking(False)
+    return closed_on_error(sock)
+
+
+@contextlib.contextmanager
+def _short_path(path: Path) -> Iterator[str]:
+    """A socket's path may have 107 bytes at most, so go through a descriptor of its directory."""
+    directory = os.open(path.parent, os.O_PATH | os.O_DIRECTORY)
+    try:
+        yield f"/proc/self/fd/{directory}/{path.name}"
+    finally:
+        os.close(directory)

@@ -1,0 +1,138 @@
+"""Finds the next hop for each connection, and hands the two sockets to a pump.
+
+- Every hop is authenticated, the last one too, so nothing is relayed from or to a stranger.
+- The first gateway tries those of the target's site, and then those of other sites, which gets around a cut link.
+- A gateway that was called by another site's gateway goes only to the target's site, so no route loops.
+"""
+
+import asyncio
+import functools
+import itertools
+import logging
+import os
+import socket
+
+from towline.host.clock import now_s
+from towline.host.home import Home
+from towline.net import handshake, sockets
+from towline.net.handshake import Caller, Request, Unreachable
+from towline.net.link import Link
+from towline.net.listener import Listener
+from towline.net.network import DIAL_LIMIT_S, STAGGER_S, Network, rotated
+from towline.net.race import first_success
+from towline.protocol.base import Endpoint
+from towline.protocol.identity import Identity
+from towline.site.gateway.pump import Pump
+from towline.site.gateway.spares import SPARE_LIFE_S, SPARES_PER_PEER, Spares
+
+log = logging.getLogger(__name__)
+
+_MAX_PUMPS = 4
+_SHUN_S = 5.0  # how long a gateway that did not answer is tried last
+Hop = tuple[str, int]  # a site, and the index of one of its gateways
+
+
+class Gateway:
+    def __init__(self, home: Home, site: str, index: int) -> None:
+        self._network = Network(home, Identity("gateway", str(index), site))
+        self._site, self._sites = site, home.deployment.sites
+        self._config = self._sites[site].gateways[index]
+        self._pumps = itertools.cycle([Pump() for _ in range(min(_MAX_PUMPS, len(os.sched_getaffinity(0))))])
+        self._spares = Spares()
+        self._shunned_until_s: dict[Hop, float] = {}
+
+    async def run(self) -> None:
+        config = self._config
+        entry = config.entry if config.entry and config.entry.startswith(sockets.UNIX) else None
+        addresses = dict.fromkeys(filter(None, (config.address, config.listen or config.public, entry)))
+        listeners = [Listener(self._network.bind(address), address, self._answer) for address in addresses]
+        log.info("listening on %s", ", ".join(addresses))
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for address in self._peers_to_dial() * SPARES_PER_PEER:
+                    tasks.create_task(self._offer_spares(address, tasks))
+                await asyncio.Future()
+        finally:
+            for listener in listeners:
+                listener.close()
+
+    async def _answer(self, sock: socket.socket) -> None:
+        async with asyncio.timeout(DIAL_LIMIT_S):
+            caller = await handshake.answer(sock, self._network.credential)
+        await self._serve(caller)
+
+    async def _serve(self, caller: Caller) -> None:
+        request, peer = caller.request, caller.peer
+        if request.kind == "spare" and peer.role == "gateway":
+            return self._spares.add(peer.site, int(peer.name), (await caller.welcome()).sock)
+        if request.kind == "talk":  # a check that this gateway is up
+            return (await caller.welcome()).close()
+        if request.kind != "relay" or request.target is None or request.target.site not in self._sites:
+            return await caller.refuse("that is no request for a relay to a site of this deployment", final=True)
+        try:
+            async with asyncio.timeout(DIAL_LIMIT_S):
+                onward = await self._reach(request.target, request, detours=peer.role != "gateway")
+        except OSError as error:
+            reason = str(error) or f"no answer from {request.target.site}"
+            return await caller.refuse(reason, final=isinstance(error, Unreachable))
+        with sockets.closed_on_error(onward.sock):
+            next(self._pumps).join((await caller.welcome()).sock, onward.sock)
+
+    async def _reach(self, target: Endpoint, request: Request, *, detours: bool) -> Link:
+        if target.site == self._site or not self._sites[target.site].gateways:
+            try:
+                return await self._network.open(target.address, Request("introduce"))
+            except OSError as error:
+                raise Unreachable(f"cannot reach {target.address} at {target.site}: {error}") from None
+        others = [name for name in self._sites if detours and name not in (self._site, target.site)]
+        hops = [
+            (name, index)
+            for name in (target.site, *others)
+            for index, gateway in rotated(list(enumerate(self._sites[name].gateways)), request.via)
+            if gateway.public or self._config.public
+        ]
+        hops.sort(key=lambda hop: self._shunned_until_s.get(hop, 0.0) > now_s())
+        return await first_success([functools.partial(self._hop, hop, request) for hop in hops], STAGGER_S, Link.close)
+
+    async def _hop(self, hop: Hop, request: Request) -> Link:
+        site, index = hop
+        try:
+            if public := self._sites[site].gateways[index].public:
+                return await self._network.open(public, request)
+            with sockets.closed_on_error(await self._spares.take(site, index)) as sock:
+                return await handshake.call(sock, self._network.credential, request)
+        except asyncio.CancelledError:  # a later route won
+            self._shunned_until_s[hop] = now_s() + _SHUN_S
+            raise
+
+    def _peers_to_dial(self) -> list[str]:
+        if self._config.public:
+            return []
+        others = (site for name, site in self._sites.items() if name != self._site)
+        return [gateway.public for site in others for gateway in site.gateways if gateway.public]
+
+    async def _offer_spares(self, address: str, tasks: asyncio.TaskGroup) -> None:
+        while True:
+            try:
+                async with asyncio.timeout(DIAL_LIMIT_S):
+                    sock = (await self._network.open(address, Request("spare"))).sock
+                with sockets.closed_on_error(sock):
+                    async with asyncio.timeout(SPARE_LIFE_S):
+                        caller = await handshake.answer(sock, self._network.credential)
+            except TimeoutError:
+                continue
+            except OSError as error:
+                log.debug("no spare connection to %s: %s", address, error)
+                await asyncio.sleep(STAGGER_S)
+            else:
+                tasks.create_task(self._serve_spare(caller, sock))
+
+    async def _serve_spare(self, caller: Caller, sock: socket.socket) -> None:
+        try:
+            await self._serve(caller)
+        except OSError:
+            sock.close()
+
+
+async def serve(home: Home, site: str, index: int) -> None:
+    await Gateway(home, site, index).run()

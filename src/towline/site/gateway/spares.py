@@ -1,0 +1,37 @@
+"""Connections that a gateway with no public address has dialled in advance, for us to call it back on."""
+
+import asyncio
+import collections
+import select
+import socket
+
+SPARES_PER_PEER = 4
+SPARE_LIFE_S = 20.0  # then the dialler replaces it, before a firewall forgets it
+
+
+class Spares:
+    def __init__(self) -> None:
+        self._sockets: dict[tuple[str, int], collections.deque[socket.socket]] = collections.defaultdict(
+            collections.deque
+        )
+        self._arrived = asyncio.Event()
+
+    def add(self, site: str, index: int, sock: socket.socket) -> None:
+        sockets = self._sockets[site, index]
+        sockets.append(sock)
+        if len(sockets) > 2 * SPARES_PER_PEER:
+            sockets.popleft().close()
+        self._arrived.set()
+        self._arrived.clear()
+
+    async def take(self, site: str, index: int) -> socket.socket:
+        sockets = self._sockets[site, index]
+        while True:
+            while not sockets:
+                await self._arrived.wait()
+            sock = sockets.pop()  # the newest is the likeliest to be alive
+            poller = select.poll()
+            poller.register(sock, select.POLLIN)
+            if not poller.poll(0):  # a spare becomes readable only by being closed
+                return sock
+            sock.close()
