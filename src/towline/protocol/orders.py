@@ -113,7 +113,8 @@ class Exited(Message):
 class Broken(Message):
     """From any proxy or agent: the incarnation cannot go on, through no fault of the program.
 
-    `restore`: a restore failed on a healthy pilot. `data`: the checkpoint could not be read from any store.
+    `restore`: a restore, or something else that may well recur, failed on a healthy pilot.
+    `data`: the checkpoint or the inputs could not be read from any store.
     """
 
     incarnation: Incarnation

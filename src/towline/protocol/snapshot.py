@@ -1,8 +1,12 @@
 """Stored formats that both proxies and clients read: a snapshot of a job, and its ranks' output."""
 
+from typing import Literal
+
 from towline.protocol.base import Digest, Incarnation, Message, Record
 
 SNAPSHOT_VERSION = 1
+
+Phase = Literal["before", "ranks", "after"]
 
 
 class Stream(Record):
@@ -10,6 +14,7 @@ class Stream(Record):
 
     size_bytes: int = 0
     chunks: list[Digest] = []
+    chunk_bytes: list[int] = []  # the size of each
 
 
 class RankOutput(Record):
@@ -25,6 +30,7 @@ class Snapshot(Record):
     files: Digest  # a tree: the working directory
     output: list[Digest]  # each payload is a list[RankOutput]
     parts: dict[str, list[Digest]] = {}  # what only a restore reads, by the name of the part that wrote it
+    phase: Phase = "ranks"  # what was running
 
 
 class Follow(Message):

@@ -1,0 +1,58 @@
+"""What a new process of a job is started with."""
+
+import os
+import shutil
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+from towline.pilot.parts import RankSetup
+from towline.protocol.jobs import JobSpec, Program
+
+# What a site's set-up lines, such as `module load`, prepare. The rest of a pilot's environment may hold secrets,
+# differs from site to site, and would make an MPI library look for the queue's own launcher.
+_INHERITED = ("PATH", "HOME", "USER", "LOGNAME", "LANG", "TZ", "LD_LIBRARY_PATH", "PYTHONPATH")
+
+
+def program_of(spec: JobSpec, rank: int) -> Program:
+    for program in spec.programs:
+        if rank < program.ranks:
+            return program
+        rank -= program.ranks
+    raise IndexError(rank)
+
+
+def _search_path(*entries: Path | str | None) -> str:
+    return ":".join(str(entry) for entry in entries if entry)
+
+
+def build_environment(
+    spec: JobSpec, cwd: Path, bundle: Path | None, setups: Sequence[RankSetup], inherited: Mapping[str, str]
+) -> dict[str, str]:
+    env = {"PATH": os.defpath} | {name: inherited[name] for name in _INHERITED if name in inherited}
+    # Left unset, the number of threads would follow the node, and with it the program's rounding.
+    env["OMP_NUM_THREADS"] = str(spec.cores_per_rank)
+    env |= spec.env
+    env["PWD"] = str(cwd)
+    if spec.member is not None:
+        env["TOWLINE_MEMBER"] = str(spec.member)
+    preloads = _search_path(*(path for setup in setups for path in setup.preload), env.get("LD_PRELOAD"))
+    libraries = _search_path(
+        *(path for setup in setups for path in setup.library_dirs),
+        bundle and bundle / "lib",
+        env.get("LD_LIBRARY_PATH"),
+    )
+    for setup in setups:
+        env |= setup.env
+    env |= {name: value for name, value in (("LD_PRELOAD", preloads), ("LD_LIBRARY_PATH", libraries)) if value}
+    return env
+
+
+def find_executable(program: Program, cwd: Path, bundle: Path | None, env: Mapping[str, str]) -> Path:
+    """Raises FileNotFoundError for a program that the site should have, and lacks."""
+    if program.source == "input":
+        return cwd / program.executable
+    if program.source == "bundle" and bundle:
+        return bundle / program.executable
+    if found := shutil.which(program.executable, path=env["PATH"]):
+        return Path(found)
+    raise FileNotFoundError(f"{program.executable} is not installed there")

@@ -1,0 +1,29 @@
+"""What the kernel says of the ranks' memory."""
+
+import contextlib
+import mmap
+from pathlib import Path
+
+_RANK_OOM_SCORE = 500
+
+
+def resident_bytes(pid: int) -> int:
+    """Of a process and its descendants, without the pages that files or shared memory back."""
+    total = 0
+    with contextlib.suppress(OSError):  # it may exit at any moment
+        _, resident, shared = Path(f"/proc/{pid}/statm").read_text().split()[:3]
+        total = (int(resident) - int(shared)) * mmap.PAGESIZE
+        total += sum(map(resident_bytes, map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())))
+    return total
+
+
+def oom_kills() -> int:
+    """How many processes the kernel has killed on this node, for the node's memory or for a control group's."""
+    counters = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+    return int(counters.get("oom_kill", 0))
+
+
+def sacrifice_first(pid: int) -> None:
+    """A proxy that the kernel killed would look like a lost pilot, and its job would be restarted for ever."""
+    with contextlib.suppress(OSError):
+        Path(f"/proc/{pid}/oom_score_adj").write_text(str(_RANK_OOM_SCORE))

@@ -1,0 +1,197 @@
+"""The ranks' stdout and stderr, which roll back with their memory.
+
+A rank writes to a pipe, as under `mpiexec`, and the proxy spools what comes out. A stream is what the restored
+checkpoint held, which stays in the store, followed by this incarnation's spool.
+"""
+
+import asyncio
+import fcntl
+import os
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+
+from towline.pilot.changes import Changes
+from towline.protocol.base import Digest
+from towline.protocol.snapshot import Follow, Printed, RankOutput, Stream
+from towline.store.api import Reader, Writer
+
+CHUNK_BYTES = 1 << 20
+REPLY_BYTES = 1 << 20  # of live output, from one node in one reply
+TAIL_BYTES = 2000
+TAIL_LINES = 20
+
+
+class Spool:
+    """One stream of one rank."""
+
+    def __init__(self, path: Path, restored: Stream, reader: Reader) -> None:
+        self._path = path
+        self._restored = restored
+        self._reader = reader
+        self._fd: int | None = None  # most streams stay empty
+        self.size_bytes = restored.size_bytes
+
+    def append(self, data: bytes) -> None:
+        if self._fd is None:
+            self._fd = os.open(self._path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
+        while data:
+            written = os.write(self._fd, data)
+            self.size_bytes += written
+            data = data[written:]
+
+    async def read(self, offset: int, most_bytes: int) -> bytes:
+        """Stops at the end of a chunk, so it may return less than there is."""
+        for chunk, size_bytes in zip(self._restored.chunks, self._restored.chunk_bytes, strict=True):
+            if offset < size_bytes:
+                return bytes((await self._reader.get(chunk))[offset : offset + most_bytes])
+            offset -= size_bytes
+        return b"" if self._fd is None else os.pread(self._fd, most_bytes, offset)
+
+    async def contains(self, text: bytes) -> bool:
+        offset, overlap = 0, b""
+        while data := await self.read(offset, CHUNK_BYTES):
+            if text in overlap + data:
+                return True
+            offset += len(data)
+            overlap = (overlap + data)[-len(text) :]
+        return False
+
+    def tail(self) -> str:
+        if self._fd is None:
+            return ""
+        start = max(0, self.size_bytes - self._restored.size_bytes - TAIL_BYTES)
+        lines = os.pread(self._fd, TAIL_BYTES, start).decode(errors="replace").rstrip().splitlines()
+        return "\n".join(lines[-TAIL_LINES:])
+
+    async def store(self, size_bytes: int, writer: Writer) -> Stream:
+        """Puts the whole spool each time: an earlier cut may never have counted, and the store drops duplicates."""
+        chunks, chunk_bytes = list(self._restored.chunks), list(self._restored.chunk_bytes)
+        for offset in range(self._restored.size_bytes, size_bytes, CHUNK_BYTES):
+            data = await self.read(offset, min(CHUNK_BYTES, size_bytes - offset))
+            chunks.append(await writer.put(data))
+            chunk_bytes.append(len(data))
+        return Stream(size_bytes=size_bytes, chunks=chunks, chunk_bytes=chunk_bytes)
+
+    def close(self) -> None:
+        if self._fd is not None:
+            os.close(self._fd)
+            self._fd = None
+
+
+class FrozenOutput:
+    def __init__(self, spools: Mapping[int, tuple[Spool, Spool]]) -> None:
+        self._marks = {rank: [(spool, spool.size_bytes) for spool in pair] for rank, pair in spools.items()}
+
+    async def store(self, writer: Writer) -> Digest:
+        outputs, chunks = [], []
+        for rank, marks in self._marks.items():
+            stdout, stderr = [await spool.store(size_bytes, writer) for spool, size_bytes in marks]
+            outputs.append(RankOutput(rank=rank, stdout=stdout, stderr=stderr))
+            chunks += stdout.chunks + stderr.chunks
+        return await writer.put_manifest(msgspec.msgpack.encode(outputs), chunks)
+
+    def discard(self) -> None:
+        pass
+
+
+class Output:
+    """The streams of one node's ranks. `on_error` hears of a spool that cannot be written."""
+
+    def __init__(self, directory: Path, reader: Reader, on_error: Callable[[str], None]) -> None:
+        self._directory = directory
+        self._reader = reader
+        self._on_error = on_error
+        self._spools: dict[int, tuple[Spool, Spool]] = {}
+        self._pipes: dict[int, Spool] = {}
+        self._grown = Changes()
+
+    async def start(self, ranks: Iterable[int], saved: Sequence[Digest]) -> None:
+        self._directory.mkdir()
+        payloads = await asyncio.gather(*map(self._reader.get_manifest, saved))
+        restored = {
+            output.rank: (output.stdout, output.stderr)
+            for payload in payloads
+            for output in msgspec.msgpack.decode(payload, type=list[RankOutput])
+        }
+        for rank in sorted(ranks):
+            stdout, stderr = restored.get(rank, (Stream(), Stream()))
+            self._spools[rank] = (
+                Spool(self._directory / f"{rank}.out", stdout, self._reader),
+                Spool(self._directory / f"{rank}.err", stderr, self._reader),
+            )
+
+    def open_pipes(self, rank: int) -> tuple[int, int]:
+        """The ends for the rank's stdout and stderr, which the caller closes."""
+        stdout, stderr = map(self._open_pipe, self._spools[rank])
+        return stdout, stderr
+
+    def _open_pipe(self, spool: Spool) -> int:
+        ours, theirs = os.pipe()
+        os.set_blocking(ours, False)
+        self._pipes[ours] = spool
+        asyncio.get_running_loop().add_reader(ours, self._empty_pipe, ours)
+        return theirs
+
+    def _empty_pipe(self, fd: int) -> None:
+        try:
+            data = os.read(fd, fcntl.fcntl(fd, fcntl.F_GETPIPE_SZ))
+        except BlockingIOError:
+            return
+        if not data:
+            self._close_pipe(fd)
+            return
+        try:
+            self._pipes[fd].append(data)
+        except OSError as error:
+            self._on_error(f"output could not be kept in {self._directory}: {error.strerror}")
+        self._grown.announce()
+
+    def _close_pipe(self, fd: int) -> None:
+        asyncio.get_running_loop().remove_reader(fd)
+        os.close(fd)
+        del self._pipes[fd]
+
+    def _drain(self) -> None:
+        for fd in list(self._pipes):
+            self._empty_pipe(fd)
+
+    def freeze(self) -> FrozenOutput:
+        """The ranks must be parked or dead."""
+        self._drain()
+        return FrozenOutput(self._spools)
+
+    def stderr_tail(self, rank: int) -> str:
+        self._drain()
+        return self._spools[rank][1].tail()
+
+    async def contains(self, text: str) -> bool:
+        self._drain()
+        for stdout, _ in self._spools.values():
+            if await stdout.contains(text.encode()):
+                return True
+        return False
+
+    async def follow(self, request: Follow) -> list[Printed]:
+        def unseen() -> list[tuple[int, bool, Spool, int]]:
+            return [
+                (rank, stderr, spool, offset)
+                for rank, pair in self._spools.items()
+                for stderr, spool, offset in zip((False, True), pair, request.seen.get(rank, (0, 0)), strict=True)
+                if 0 <= offset < spool.size_bytes
+            ]
+
+        await self._grown.until(unseen, request.wait_s)
+        streams = unseen()
+        return [
+            Printed(rank=rank, stderr=stderr, offset=offset, data=await spool.read(offset, REPLY_BYTES // len(streams)))
+            for rank, stderr, spool, offset in streams
+        ]
+
+    def close(self) -> None:
+        for fd in list(self._pipes):
+            self._close_pipe(fd)
+        for pair in self._spools.values():
+            for spool in pair:
+                spool.close()

@@ -1,0 +1,122 @@
+"""What an incarnation's lead asks of each node, itself included.
+
+Only the lead calls. When a connection breaks it dials again and repeats the call, so a node does each step once and
+gives a repeated call the same answer. `attempt` counts the lead's tries at a cut; a step of a newer attempt ends the
+older one, and a step of an attempt that has ended is refused.
+"""
+
+from towline.protocol.base import Digest, Incarnation, Message, Record
+from towline.protocol.snapshot import Follow, Phase
+
+PASSING = "passing"  # the codes with which a node refuses a step of a cut
+LASTING = "lasting"
+
+
+class Greeting(Record):
+    """The first thing that one proxy sends to another."""
+
+    incarnation: Incarnation
+    node: int  # the caller's
+    purpose: str
+
+
+class Prepare(Message):
+    """-> Phase: the one to begin with, once the node has its lease, its files and any restored processes."""
+
+
+class Begin(Message):
+    """-> None, once the node's processes of this phase run."""
+
+    phase: Phase
+
+
+class Watch(Message):
+    """-> NodeState, as soon as its version is not `since`, or after `wait_s`. Also the heartbeat."""
+
+    since: int
+    wait_s: float
+
+
+class Failure(Record):
+    text: str
+    exit_status: int = 1
+
+
+class NodeState(Record):
+    version: int = 0
+    finished: Phase | None = None  # its processes have all succeeded, and the other nodes see their files
+    failure: Failure | None = None
+    marked: bool = False  # parked, because a process here has written the restart marker
+    leased: bool = True
+    unreachable: list[int] = []
+
+
+class Measure(Message):
+    """-> Usage"""
+
+
+class Usage(Record):
+    """Totals since the incarnation began, but for `resident_bytes`."""
+
+    sent_bytes: int
+    cross_site_bytes: int
+    exchanges: int
+    waited_s: float
+    pairs: list[tuple[int, int, int]]
+    resident_bytes: int
+
+
+class Search(Message):
+    """-> bool: whether the stdout of one of the node's ranks holds the text."""
+
+    text: str
+
+
+class Park(Message):
+    """-> dict[str, str]: each part's standing. `final`: kill what still runs, and cut only the files and the output."""
+
+    attempt: int
+    final: bool = False
+
+
+class Settle(Message):
+    """-> None"""
+
+    attempt: int
+
+
+class Freeze(Message):
+    """-> None"""
+
+    attempt: int
+    stay_parked: bool
+
+
+class Thaw(Message):
+    """-> None. The ranks run on, and what was frozen is kept."""
+
+    attempt: int
+
+
+class Store(Message):
+    """-> NodeStored, once all of it is synced."""
+
+    attempt: int
+    copy_to: list[str]
+
+
+class NodeStored(Record):
+    site: str
+    output: Digest
+    parts: dict[str, Digest]
+    size_bytes: int
+
+
+class EndCut(Message):
+    """-> None. The ranks run on, and what was frozen is dropped."""
+
+    attempt: int
+
+
+CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
+Request = Prepare | Begin | Watch | Measure | Search | Follow | CutStep
