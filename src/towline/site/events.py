@@ -1,0 +1,174 @@
+"""What happens to an agent (events, named by nouns) and what it does about it (instructions, named by verbs).
+
+A `link` is any number that names one connection from a proxy. Instants are on the agent's own clock.
+"""
+
+from dataclasses import dataclass
+
+from towline.protocol.base import Endpoint, PilotId, Refusal
+from towline.protocol.pilot import Join, NodeLease, NodeOrders, NodeReports, Release, RenewNodeLease, Warned
+from towline.protocol.providers import Listed, PilotRequest
+from towline.protocol.site import SiteHello, SiteLease, SiteNews, SiteOrders
+from towline.site.memory import Memory
+
+NodeKey = tuple[PilotId, int]
+ProxyMessage = Join | RenewNodeLease | NodeReports | Warned
+
+
+@dataclass
+class Tick:
+    """The clock has reached `AgentState.wake_at_s`. An early one does no harm."""
+
+
+@dataclass
+class Connection:
+    """To a coordinator; dial only once `AgentState.ready`."""
+
+
+@dataclass
+class Disconnection:
+    """The connection broke, or a call on it was refused or timed out. Nothing more from it may be delivered."""
+
+
+@dataclass
+class Greeting:
+    """The reply to Greet."""
+
+    term: int
+
+
+@dataclass
+class Renewal:
+    """The reply to Renew."""
+
+    lease: SiteLease
+
+
+@dataclass
+class FromProxy:
+    """Join and RenewNodeLease get exactly one Answer, among the instructions for this event."""
+
+    link: int
+    message: ProxyMessage
+
+
+@dataclass
+class ProxyHangUp:
+    link: int
+
+
+@dataclass
+class ProbeResult:
+    """`listening` False: the node's kernel says that nothing listens there. None: no answer."""
+
+    node: NodeKey
+    listening: bool | None
+
+
+@dataclass
+class SubmitResult:
+    """With `refused`, nothing was queued. After any other error the pilot may or may not be in the queue."""
+
+    pilot: PilotId
+    error: str | None = None
+    refused: bool = False
+
+
+@dataclass
+class PollResult:
+    pilots: list[Listed]
+    error: str | None = None
+
+
+@dataclass
+class SaveResult:
+    error: str | None = None
+
+
+Event = (
+    Tick
+    | Connection
+    | Disconnection
+    | Greeting
+    | Renewal
+    | SiteOrders
+    | FromProxy
+    | ProxyHangUp
+    | ProbeResult
+    | SubmitResult
+    | PollResult
+    | SaveResult
+)
+
+
+@dataclass
+class Greet:
+    """Call the coordinator. -> Greeting or Disconnection"""
+
+    hello: SiteHello
+
+
+@dataclass
+class Renew:
+    """Call RenewLease. -> Renewal or Disconnection"""
+
+
+@dataclass
+class Tell:
+    news: SiteNews
+
+
+@dataclass
+class HangUp:
+    """On the coordinator. -> Disconnection"""
+
+    reason: str
+
+
+@dataclass
+class Answer:
+    link: int
+    reply: NodeLease | Refusal | None
+
+
+@dataclass
+class Send:
+    link: int
+    message: NodeOrders | Release
+
+
+@dataclass
+class Probe:
+    """Connect to the proxy's own port, and close again. -> ProbeResult"""
+
+    node: NodeKey
+    endpoint: Endpoint
+
+
+@dataclass
+class Submit:
+    """-> SubmitResult"""
+
+    request: PilotRequest
+
+
+@dataclass
+class Poll:
+    """-> PollResult"""
+
+
+@dataclass
+class Cancel:
+    """No result: it is repeated for as long as the queue lists the pilot."""
+
+    pilot: PilotId
+
+
+@dataclass
+class Save:
+    """Write and sync; the next agent on this disk starts from it. -> SaveResult"""
+
+    memory: Memory
+
+
+Instruction = Greet | Renew | Tell | HangUp | Answer | Send | Probe | Submit | Poll | Cancel | Save

@@ -1,0 +1,174 @@
+"""The incarnations at one site, and the leases under which their ranks run.
+
+- A node's lease ends before the site's does, and covers only what the coordinator's last renewal named.
+- Once stopped, an incarnation is never launched or leased here again.
+- It is Gone when each node that may hold it has said so, is proven dead, or has outlived its lease.
+- An earlier or rival agent may have granted leases that this one knows nothing of, until `blind_until_s`.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from towline.protocol.base import Incarnation, JobId
+from towline.protocol.orders import Broken, Gone, Launch, Order, Report, Stop, TakeCut, Unpark
+from towline.protocol.pilot import NodeLease
+from towline.protocol.site import SiteLease
+from towline.site.events import NodeKey
+
+MAX_JOBS_REMEMBERED = 20_000
+_CLOCK_MARGIN = 0.95  # two hosts' clocks may run at slightly different rates
+
+
+@dataclass
+class Run:
+    """One incarnation's part at this site."""
+
+    known_at_s: float
+    launched: bool = False  # by this agent, which therefore knows all its nodes
+    lead: NodeKey | None = None
+    holders: dict[NodeKey, float] = field(default_factory=dict)  # nodes that may have ranks, and when each lease ends
+    reports: dict[type, Report] = field(default_factory=dict)  # the newest of each kind
+    stopped: bool = False
+
+
+class Leases:
+    def __init__(
+        self, site: str, lease_s: float, order: Callable[[NodeKey, Order], None], report: Callable[[Report], None]
+    ) -> None:
+        self.runs: dict[Incarnation, Run] = {}
+        self.highest_epochs: dict[JobId, int] = {}
+        self.blind_until_s = 0.0
+        self._site, self._lease_s, self._order, self._report = site, lease_s, order, report
+        self._gone: dict[JobId, int] = {}  # the newest epoch of each job that was reported Gone
+        self._leased: set[Incarnation] = set()
+        self._leased_until_s = float("-inf")
+
+    def assume_leased(self, now_s: float) -> None:
+        self.blind_until_s = now_s + self._lease_s
+        for run in self.runs.values():
+            run.holders = {node: max(until_s, self.blind_until_s) for node, until_s in run.holders.items()}
+
+    def renew(self, lease: SiteLease, asked_at_s: float, now_s: float) -> None:
+        self._leased, self._leased_until_s = set(lease.incarnations), asked_at_s + lease.lease_s
+        for incarnation, run in list(self.runs.items()):
+            if not (run.launched or run.stopped or incarnation in self._leased) and run.known_at_s < asked_at_s:
+                self.stop(incarnation, now_s)  # a proxy brought it from a past that the coordinator has left behind
+
+    def grant(self, node: NodeKey, asked: list[Incarnation], now_s: float) -> NodeLease:
+        left_s = max(0.0, self._leased_until_s - now_s)
+        granted = []
+        for incarnation in asked:
+            run = self.adopt(node, incarnation, now_s)
+            if run and not run.stopped and left_s and incarnation in self._leased:
+                run.holders[node] = max(run.holders[node], self._leased_until_s)
+                granted.append(incarnation)
+        return NodeLease(lease_s=left_s * _CLOCK_MARGIN, incarnations=granted)
+
+    def adopt(self, node: NodeKey, incarnation: Incarnation, now_s: float) -> Run | None:
+        """A proxy says that it has this incarnation. It is told to stop if it should not."""
+        run = self.runs.get(incarnation)
+        if run is None and not self._is_past(incarnation):
+            run = self._begin(incarnation, now_s)
+        if run and not run.stopped:
+            run.holders.setdefault(node, self.blind_until_s)
+        else:
+            self._order(node, Stop(incarnation=incarnation))
+        return run
+
+    def _is_past(self, incarnation: Incarnation) -> bool:
+        job, epoch = incarnation.job, incarnation.epoch
+        return epoch < self.highest_epochs.get(job, 0) or epoch <= self._gone.get(job, 0)
+
+    def _begin(self, incarnation: Incarnation, now_s: float) -> Run:
+        older = Incarnation(incarnation.job, self.highest_epochs.get(incarnation.job, 0))
+        if older.epoch < incarnation.epoch:
+            _note(self.highest_epochs, incarnation)
+            if older in self.runs:
+                self.stop(older, now_s)
+        run = self.runs[incarnation] = Run(now_s)
+        return run
+
+    def admit(self, launch: Launch, now_s: float) -> bool:
+        """Takes note of the epoch, which must be on disk before `launch` is called."""
+        if launch.incarnation not in self.runs:
+            if self._is_past(launch.incarnation):
+                self._report(Broken(incarnation=launch.incarnation, reason=f"{self._site} has seen this epoch end"))
+                return False
+            self._begin(launch.incarnation, now_s)
+        run = self.runs[launch.incarnation]
+        if not (run.launched or run.stopped):
+            run.launched, run.lead = True, (launch.nodes[0].pilot, launch.nodes[0].node)
+            for node in self.nodes_of(launch):
+                # Even with no lease, ranks take slots, so Gone waits for the node's own word if it can.
+                run.holders[node] = max(run.holders.get(node, 0.0), now_s + self._lease_s)
+        return not run.stopped
+
+    def nodes_of(self, launch: Launch) -> list[NodeKey]:
+        return [(node.pilot, node.node) for node in launch.nodes if node.endpoint.site == self._site]
+
+    def launch(self, launch: Launch) -> None:
+        if (run := self.runs.get(launch.incarnation)) and not run.stopped:
+            for node in self.nodes_of(launch):
+                if node in run.holders:
+                    self._order(node, launch)
+
+    def tell_lead(self, order: TakeCut | Unpark) -> None:
+        if (run := self.runs.get(order.incarnation)) and not run.stopped:
+            for node in [run.lead] if run.lead else run.holders:  # the others ignore it
+                self._order(node, order)
+
+    def stop(self, incarnation: Incarnation, now_s: float) -> None:
+        if incarnation not in self.runs and self._gone.get(incarnation.job) == incarnation.epoch:
+            self._report(Gone(incarnation=incarnation))
+            return
+        run = self.runs.get(incarnation) or self._begin(incarnation, now_s)
+        run.stopped = True
+        for node in run.holders:
+            self._order(node, Stop(incarnation=incarnation))
+        self._settle(incarnation, run, now_s)
+
+    def reported(self, node: NodeKey, report: Report, now_s: float) -> None:
+        if not (run := self.runs.get(report.incarnation)):
+            return
+        if not isinstance(report, Gone):
+            self._keep(run, report)
+        elif run.holders.pop(node, None) is not None:
+            self._settle(report.incarnation, run, now_s)
+
+    def _keep(self, run: Run, report: Report) -> None:
+        if not (isinstance(report, Broken) and Broken in run.reports):  # the first names the cause
+            run.reports.pop(type(report), None)
+            run.reports[type(report)] = report
+            self._report(report)
+
+    def pilot_ended(self, pilot: str, reason: str) -> None:
+        for incarnation, run in self.runs.items():
+            if not run.stopped and any(holder == pilot for holder, _ in run.holders):
+                self._keep(run, Broken(incarnation=incarnation, reason=reason))
+
+    def node_died(self, node: NodeKey, now_s: float) -> None:
+        for incarnation, run in list(self.runs.items()):
+            if run.holders.pop(node, None) is not None:
+                self._settle(incarnation, run, now_s)
+
+    def review(self, now_s: float) -> list[NodeKey]:
+        """Returns the nodes that a Gone still waits for."""
+        for incarnation, run in list(self.runs.items()):
+            self._settle(incarnation, run, now_s)
+        return [node for run in self.runs.values() if run.stopped for node in run.holders]
+
+    def _settle(self, incarnation: Incarnation, run: Run, now_s: float) -> None:
+        if not run.stopped or (not run.launched and now_s < self.blind_until_s):
+            return
+        if all(until_s <= now_s for until_s in run.holders.values()):
+            del self.runs[incarnation]
+            if incarnation.epoch > self._gone.get(incarnation.job, 0):
+                _note(self._gone, incarnation)
+            self._report(Gone(incarnation=incarnation))
+
+
+def _note(epochs: dict[JobId, int], incarnation: Incarnation) -> None:
+    epochs.pop(incarnation.job, None)
+    epochs[incarnation.job] = incarnation.epoch
+    if len(epochs) > MAX_JOBS_REMEMBERED:
+        del epochs[next(iter(epochs))]

@@ -1,0 +1,112 @@
+"""What an agent knows of one pilot and its nodes."""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+from towline.protocol.providers import Listed, PilotRequest
+from towline.protocol.site import NodeInfo, PilotNews
+from towline.site.memory import KnownNode, KnownPilot
+
+End = Literal["expired", "preempted", "lost", "released", "refused"]
+
+
+@dataclass
+class Node:
+    instance: str
+    info: NodeInfo
+    heard_at_s: float
+    link: int | None = None
+    # A firewall can refuse a connection just as a dead proxy's kernel does, so a refusal proves death only on a
+    # port that has been seen to accept.
+    answers_probes: bool = False
+    probing: bool = False
+    probes: int = 0  # since it was last heard
+    dead: bool = False
+
+
+@dataclass
+class Pilot:
+    request: PilotRequest  # `nodes` is 0 while only a proxy has told of it
+    since_s: float
+    state: Literal["queued", "running", "ended"] = "queued"
+    # `unsure`: it may be in the queue, so it is looked for before it is submitted (again).
+    submission: Literal["due", "under_way", "unsure", "accepted"] = "accepted"
+    submitted_at_s: float = 0.0
+    nodes: dict[int, Node] = field(default_factory=dict)
+    listed: Listed | None = None  # the queue's last word; None if it has never shown the pilot
+    misses: int = 0  # polls in a row that should have shown it
+    starting_at_s: float | None = None
+    deadline_s: float | None = None
+    kill_at_s: float | None = None  # once warned
+    end: End | None = None
+    detail: str = ""
+
+    @property
+    def id(self) -> str:
+        return self.request.id
+
+    @property
+    def links(self) -> list[int]:
+        return [node.link for node in self.nodes.values() if node.link is not None]
+
+    @property
+    def whole(self) -> bool:
+        return self.request.nodes > 0 and all(index in self.nodes for index in range(self.request.nodes))
+
+    def silence_s(self, now_s: float) -> float:
+        """That of its quietest node, since a pilot is lost whole."""
+        return max((now_s - node.heard_at_s for node in self.nodes.values()), default=0.0)
+
+    def likely_end(self, now_s: float, slack_s: float) -> End:
+        if self.listed and self.listed.end:
+            return self.listed.end
+        if self.deadline_s is not None and now_s >= self.deadline_s - slack_s:
+            return "expired"
+        return "lost" if self.kill_at_s is None else "preempted"
+
+    def news(self, now_s: float) -> PilotNews:
+        running = self.state == "running"
+        ends_at_s = self.deadline_s if self.kill_at_s is None else self.kill_at_s
+        return PilotNews(
+            id=self.id,
+            state=self.state,
+            node_count=self.request.nodes,
+            nodes=[self.nodes[index].info for index in range(self.request.nodes)] if running else [],
+            age_s=now_s - self.since_s,
+            ends_in_s=max(0.0, ends_at_s - now_s) if running and ends_at_s is not None else None,
+            warned=self.kill_at_s is not None,
+            end=self.end,
+            detail=self.detail,
+        )
+
+    def known(self, cpus: dict[tuple[str, ...], int]) -> KnownPilot:
+        """Adds its nodes' CPUs to `cpus`."""
+        nodes = [self.nodes[index] for index in range(self.request.nodes)] if self.state == "running" else []
+        return KnownPilot(
+            request=self.request,
+            nodes=[
+                KnownNode(
+                    instance=node.instance,
+                    endpoint=node.info.endpoint,
+                    slots=node.info.slots,
+                    memory_bytes=node.info.memory_bytes,
+                    cpu=cpus.setdefault(tuple(node.info.cpu_flags), len(cpus)),
+                    answers_probes=node.answers_probes,
+                )
+                for node in nodes
+            ],
+        )
+
+    @classmethod
+    def recall(cls, known: KnownPilot, cpus: list[list[str]], now_s: float) -> "Pilot":
+        pilot = cls(known.request, now_s, submitted_at_s=now_s)
+        for index, node in enumerate(known.nodes):
+            info = NodeInfo(
+                endpoint=node.endpoint, slots=node.slots, memory_bytes=node.memory_bytes, cpu_flags=cpus[node.cpu]
+            )
+            pilot.nodes[index] = Node(node.instance, info, now_s, answers_probes=node.answers_probes)
+        if pilot.whole:
+            pilot.state = "running"
+        else:
+            pilot.submission = "unsure"
+        return pilot

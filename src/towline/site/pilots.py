@@ -1,0 +1,194 @@
+"""The site's pilots, judged from three witnesses: their proxies, the queue, and probes of their nodes.
+
+- A pilot runs once all its proxies have joined, whatever the queue says or fails to say.
+- While heartbeats flow, only the queue's explicit word ends it, and not before a kill that it was warned of.
+- A silent pilot ends as soon as anything explains the silence, and after `patience_s` if nothing does.
+- That a pilot has ended is no proof that its processes have. Only a refused probe is.
+"""
+
+from collections.abc import Callable
+
+from towline.protocol.base import PilotId, Refusal
+from towline.protocol.deployment import Timing
+from towline.protocol.pilot import RELEASED, Join, Release
+from towline.protocol.providers import Listed, PilotRequest
+from towline.site.events import Cancel, Instruction, NodeKey, Probe, Send
+from towline.site.pilot import End, Node, Pilot
+
+MAX_ENDED = 4096  # kept so that a repeated request is not submitted again
+_QUICK_PROBES = 3  # a dying proxy may close its connection a moment before its port
+_START_PATIENCES = 4  # set-up lines and a cold shared file system make a start slow
+_RELEASE_GRACE_S = 1.0  # for proxies to clean up before the queue kills them
+
+
+class Pilots:
+    def __init__(self, timing: Timing, do: Callable[[Instruction], None], on_change: Callable[[Pilot], None]) -> None:
+        self.live: dict[PilotId, Pilot] = {}
+        self.ended: dict[PilotId, Pilot] = {}
+        self.links: dict[int, NodeKey] = {}
+        self.wants_poll = False
+        self._timing, self._do, self._on_change = timing, do, on_change
+        self._to_cancel: dict[PilotId, Pilot] = {}
+
+    def get(self, id: PilotId) -> Pilot | None:
+        return self.live.get(id) or self.ended.get(id)
+
+    def node(self, key: NodeKey) -> Node | None:
+        pilot = self.get(key[0])
+        return pilot.nodes.get(key[1]) if pilot else None
+
+    def add(self, request: PilotRequest, now_s: float) -> Pilot:
+        pilot = self.live[request.id] = Pilot(request, now_s, submitted_at_s=now_s)
+        return pilot
+
+    def join(self, link: int, join: Join, now_s: float) -> None:
+        pilot = self.get(join.pilot) or self.add(PilotRequest(id=join.pilot, nodes=0), now_s)
+        node = pilot.nodes.get(join.node)
+        if node and node.instance != join.instance:
+            if node.link is None:
+                self.end(pilot, "lost", "the queue started it afresh", now_s)
+            raise Refusal(f"another proxy has been node {join.node} of pilot {pilot.id}", RELEASED)
+        if pilot.state == "ended" or join.node < 0 or 0 < pilot.request.nodes <= join.node:
+            raise Refusal(f"pilot {pilot.id} has ended, or has no node {join.node}", RELEASED)
+        node = pilot.nodes.setdefault(join.node, Node(join.instance, join.info, now_s))
+        if node.link is not None:
+            self.links.pop(node.link, None)
+        node.link, node.heard_at_s, node.probes = link, now_s, 0
+        self.links[link] = (pilot.id, join.node)
+        if not node.answers_probes:
+            self.probe((pilot.id, join.node))
+        if pilot.starting_at_s is None:
+            pilot.starting_at_s = now_s
+            self.wants_poll = True  # the queue knows the deadline better
+        if pilot.request.wall_s is not None:
+            self._bring_forward(pilot, now_s + pilot.request.wall_s - join.up_s)
+        if join.killed_in_s is not None:
+            self.warn(pilot, now_s + join.killed_in_s)
+        self.start_if_whole(pilot, now_s)
+
+    def start_if_whole(self, pilot: Pilot, now_s: float) -> None:
+        if pilot.state == "queued" and pilot.whole:
+            pilot.state, pilot.since_s, pilot.detail = "running", now_s, ""
+            self._on_change(pilot)
+
+    def warn(self, pilot: Pilot, kill_at_s: float) -> None:
+        if pilot.state != "ended" and (pilot.kill_at_s is None or kill_at_s < pilot.kill_at_s):
+            pilot.kill_at_s = kill_at_s
+            self._on_change(pilot)
+
+    def _bring_forward(self, pilot: Pilot, deadline_s: float) -> None:
+        """Every estimate errs on the late side, so the earliest is the best."""
+        if pilot.deadline_s is None or deadline_s < pilot.deadline_s - self._timing.lease_s / 20:
+            pilot.deadline_s = deadline_s
+            if pilot.state == "running":
+                self._on_change(pilot)
+
+    def hang_up(self, link: int) -> None:
+        if (key := self.links.pop(link, None)) and (node := self.node(key)):
+            node.link = None
+            self.probe(key)
+
+    def probe(self, key: NodeKey) -> None:
+        if (node := self.node(key)) and not node.probing and not node.dead:
+            node.probing = True
+            node.probes += 1
+            self._do(Probe(key, node.info.endpoint))
+
+    def probed(self, key: NodeKey, listening: bool | None, now_s: float) -> bool:
+        """Returns whether the node's proxy, and so each of its ranks, is proven dead."""
+        pilot, node = self.get(key[0]), self.node(key)
+        if not pilot or not node:
+            return False
+        node.probing = False
+        if listening:
+            node.answers_probes = True
+            if node.link is None and node.probes < _QUICK_PROBES:
+                self.probe(key)
+        elif listening is False and node.answers_probes:
+            node.dead = True
+            self.end(pilot, self._likely_end(pilot, now_s), f"the proxy of node {key[1]} has ended", now_s)
+        return node.dead
+
+    def listed(self, pilot: Pilot, listed: Listed, asked_at_s: float, now_s: float) -> None:
+        pilot.listed, pilot.misses = listed, 0
+        if not pilot.request.nodes:
+            pilot.request = PilotRequest(id=pilot.id, nodes=listed.nodes)
+            self._on_change(pilot)
+        if listed.state == "running":
+            if pilot.starting_at_s is None:
+                pilot.starting_at_s = now_s
+            if listed.ends_in_s is not None:
+                self._bring_forward(pilot, asked_at_s + listed.ends_in_s)
+        elif listed.state == "queued" and pilot.state == "queued" and listed.detail != pilot.detail:
+            pilot.detail = listed.detail
+            self._on_change(pilot)
+        if listed.state != "ended":
+            self.start_if_whole(pilot, now_s)
+        self._judge(pilot, now_s)
+
+    def review(self, now_s: float) -> None:
+        for pilot in list(self.live.values()):
+            self._judge(pilot, now_s)
+        for pilot in list(self._to_cancel.values()):
+            self._cancel_when_clean(pilot, now_s)
+
+    def _judge(self, pilot: Pilot, now_s: float) -> None:
+        timing = self._timing
+        silence_s = pilot.silence_s(now_s)
+        quiet = not pilot.nodes or silence_s > timing.lease_s / 2
+        in_grace = pilot.kill_at_s is not None and now_s < pilot.kill_at_s and bool(pilot.links)
+        ends_at_s = pilot.deadline_s if pilot.kill_at_s is None else pilot.kill_at_s
+        if pilot.listed and pilot.listed.state == "ended" and not in_grace:
+            detail = pilot.listed.detail or "the queue says that it has ended"
+        elif pilot.misses >= 2 and quiet and (pilot.listed or pilot.nodes):
+            detail = "it vanished from the queue"
+        elif pilot.nodes and quiet and ends_at_s is not None and now_s > ends_at_s:
+            detail = "it fell silent when its time was up"
+        elif silence_s > timing.patience_s:
+            detail = f"a proxy has been silent for {silence_s:.0f} s"
+        elif (
+            pilot.state == "queued"
+            and pilot.starting_at_s is not None
+            and now_s - pilot.starting_at_s > _START_PATIENCES * timing.patience_s
+        ):
+            detail = f"it started, but only {len(pilot.nodes)} of its proxies reached the agent"
+        else:
+            for index, node in pilot.nodes.items():
+                if now_s - node.heard_at_s > timing.lease_s / 2:
+                    self.wants_poll = True
+                    self.probe((pilot.id, index))
+            return
+        self.end(pilot, self._likely_end(pilot, now_s), detail, now_s)
+
+    def _likely_end(self, pilot: Pilot, now_s: float) -> End:
+        return pilot.likely_end(now_s, slack_s=self._timing.lease_s / 4)
+
+    def end(self, pilot: Pilot, end: End, detail: str, now_s: float) -> None:
+        if self.live.pop(pilot.id, None) is None:
+            return
+        pilot.state, pilot.since_s, pilot.end, pilot.detail = "ended", now_s, end, detail
+        self.ended[pilot.id] = pilot
+        if len(self.ended) > MAX_ENDED:
+            for link in self.ended.pop(next(iter(self.ended))).links:
+                del self.links[link]
+        for link in pilot.links:
+            self._do(Send(link, Release()))
+        if pilot.submission != "due" and end != "refused":
+            self._to_cancel[pilot.id] = pilot
+            self._cancel_when_clean(pilot, now_s)
+        self._on_change(pilot)
+
+    def _cancel_when_clean(self, pilot: Pilot, now_s: float) -> None:
+        if pilot.submission != "under_way" and (not pilot.links or now_s - pilot.since_s > _RELEASE_GRACE_S):
+            del self._to_cancel[pilot.id]
+            self._do(Cancel(pilot.id))
+
+    def still_listed(self, pilot: Pilot) -> None:
+        """The queue still holds a pilot that has ended."""
+        self._to_cancel[pilot.id] = pilot
+
+    def excuse_silence(self, now_s: float) -> None:
+        """The agent itself was not listening."""
+        for pilot in self.live.values():
+            for node in pilot.nodes.values():
+                node.heard_at_s = now_s

@@ -1,0 +1,126 @@
+"""When an agent submits to its queue and when it polls, so that no fault of the queue's causes a flood.
+
+- One poll covers all pilots, and none is submitted before a poll has shown what is there already.
+- A submission that fails without a clear refusal may have been accepted. It is repeated only after two later polls
+  have not found the pilot by name.
+- An accepted pilot that no poll ever shows may be hidden. It is given up only after a wait that doubles each time.
+- Each refusal, failure or pilot that dies at birth doubles a pause on submitting; a pilot that runs ends the pause.
+"""
+
+from collections.abc import Callable
+
+from towline.protocol.deployment import Timing
+from towline.protocol.providers import Listed, PilotRequest
+from towline.site.events import Instruction, Poll, PollResult, Submit, SubmitResult
+from towline.site.pilot import Pilot
+from towline.site.pilots import Pilots
+
+MAX_SUBMITS_AT_ONCE = 8
+_POLLS_SOONER = 8  # how much more often than `poll_s` the queue may be polled when something is in doubt
+
+
+class Requests:
+    def __init__(self, pilots: Pilots, timing: Timing, poll_s: float, do: Callable[[Instruction], None]) -> None:
+        self.has_polled = False
+        self._pilots, self._timing, self._poll_s, self._do = pilots, timing, poll_s, do
+        self._due: dict[str, Pilot] = {}
+        self._under_way = 0
+        self._polling = False
+        self._polled_at_s = float("-inf")
+        self._pause_s = self._paused_until_s = 0.0
+        self._hidden_wait_s = timing.patience_s
+        self._poll_problem: str | None = None
+        self._submit_problem: str | None = None
+
+    @property
+    def problem(self) -> str | None:
+        return self._poll_problem or self._submit_problem
+
+    def add(self, pilot: Pilot) -> None:
+        pilot.submission = "due"
+        self._due[pilot.id] = pilot
+
+    def advance(self, now_s: float) -> None:
+        gap_s = self._poll_s / _POLLS_SOONER if self._pilots.wants_poll else self._poll_s
+        if not self._polling and now_s >= self._polled_at_s + gap_s:
+            self._polling, self._polled_at_s, self._pilots.wants_poll = True, now_s, False
+            self._do(Poll())
+        if not self.has_polled or self._poll_problem or now_s < self._paused_until_s:
+            return
+        while self._due and self._under_way < (1 if self._pause_s else MAX_SUBMITS_AT_ONCE):
+            pilot = self._due.pop(next(iter(self._due)))
+            if pilot.state == "queued" and pilot.submission == "due" and not pilot.nodes:
+                pilot.submission = "under_way"
+                self._under_way += 1
+                self._do(Submit(pilot.request))
+
+    def submitted(self, result: SubmitResult, now_s: float) -> None:
+        self._under_way -= 1
+        if result.error is not None:
+            self.setback(f"a pilot could not be submitted: {result.error}", now_s)
+        if not (pilot := self._pilots.get(result.pilot)):
+            return
+        pilot.submitted_at_s, pilot.misses = now_s, 0
+        pilot.submission = "accepted" if result.error is None or pilot.listed else "unsure"
+        self._pilots.wants_poll = True
+        if result.refused:
+            self._pilots.end(pilot, "refused", result.error or "", now_s)
+
+    def setback(self, problem: str, now_s: float) -> None:
+        self._submit_problem = problem
+        if now_s >= self._paused_until_s:  # those that fail together count once
+            self._pause_s = min(max(2 * self._pause_s, self._timing.lease_s / 20), self._timing.patience_s)
+            self._paused_until_s = now_s + self._pause_s
+
+    def success(self) -> None:
+        self._submit_problem, self._pause_s, self._paused_until_s = None, 0.0, 0.0
+
+    def polled(self, result: PollResult, now_s: float) -> None:
+        self._polling = False
+        if result.error is not None:
+            self._poll_problem = f"the queue does not answer: {result.error}"
+            self._pilots.wants_poll |= bool(self._due)
+            return
+        self._poll_problem, self.has_polled = None, True
+        # A name can be listed twice after a repeated submission; the liveliest entry speaks for it.
+        listing = {each.id: each for each in sorted(result.pilots, key=_liveliness)}
+        for listed in listing.values():
+            self._found(listed, now_s)
+        for pilot in list(self._pilots.live.values()):
+            if pilot.id not in listing:
+                self._missed(pilot, others_show=bool(listing), now_s=now_s)
+
+    def _found(self, listed: Listed, now_s: float) -> None:
+        pilot = self._pilots.get(listed.id)
+        if pilot is None and listed.state != "ended":
+            pilot = self._pilots.add(PilotRequest(id=listed.id, nodes=0), now_s)
+        if pilot is None:
+            return
+        if pilot.state == "ended":
+            if listed.state != "ended":
+                self._pilots.still_listed(pilot)
+            return
+        if pilot.submission != "under_way":
+            pilot.submission = "accepted"
+        if pilot.listed is None:
+            self._hidden_wait_s = self._timing.patience_s
+        self._pilots.listed(pilot, listed, self._polled_at_s, now_s)
+
+    def _missed(self, pilot: Pilot, others_show: bool, now_s: float) -> None:
+        if pilot.submission in ("due", "under_way") or pilot.submitted_at_s > self._polled_at_s:
+            return
+        pilot.misses += 1
+        self._pilots.wants_poll |= pilot.misses == 1
+        if pilot.misses < 2 or pilot.listed or pilot.nodes:
+            return
+        if pilot.submission == "unsure":
+            self.add(pilot)
+        elif now_s - pilot.submitted_at_s > (self._timing.patience_s if others_show else self._hidden_wait_s):
+            self._hidden_wait_s = max(self._hidden_wait_s, 2 * (now_s - pilot.submitted_at_s))
+            self._pilots.end(pilot, "lost", "the queue accepted it, but has never listed it", now_s)
+        elif not others_show:
+            self._submit_problem = "the queue accepts pilots but lists none of them"
+
+
+def _liveliness(listed: Listed) -> int:
+    return ("ended", "queued", "running").index(listed.state)

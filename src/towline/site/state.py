@@ -1,0 +1,298 @@
+"""An acting agent, as a pure function of events and time: it touches no socket, disk or clock.
+
+Make one when an agent starts to act, from what it last saved. Give it a Tick at once, and whenever the clock reaches
+`wake_at_s`. Carry out the instructions in order.
+"""
+
+from typing import assert_never
+
+from towline.protocol.base import PilotId, Refusal
+from towline.protocol.deployment import Timing
+from towline.protocol.orders import Launch, Order, Report, Stop
+from towline.protocol.pilot import RELEASED, Join, NodeOrders, NodeReports, RenewNodeLease, Warned
+from towline.protocol.providers import PilotRequest
+from towline.protocol.site import ReleasePilot, RequestPilot, SiteHello, SiteNews, SiteOrders
+from towline.site import events as ev
+from towline.site.leases import Leases
+from towline.site.memory import Memory
+from towline.site.pilot import Pilot
+from towline.site.pilots import Pilots
+from towline.site.requests import Requests
+
+_BATCH_S = 0.005  # news goes out at once after a lull, and at most this often in a rush
+_MAX_RENEWAL_GAP_S = 1.0  # renewals are also how a dead leader is noticed
+
+
+class AgentState:
+    def __init__(
+        self, site: str, timing: Timing, poll_s: float, memory: Memory, now_s: float, has_standby: bool = False
+    ) -> None:
+        self.ready = False  # to greet a coordinator: it has found out what runs here, or has waited long enough
+        self.highest_term = memory.highest_term
+        self._timing, self._has_standby = timing, has_standby
+        self._out: list[ev.Instruction] = []
+        self._orders: dict[int, list[Order]] = {}
+
+        self.pilots = Pilots(timing, self._out.append, self._pilot_changed)
+        self.pilots.live = {known.request.id: Pilot.recall(known, memory.cpus, now_s) for known in memory.pilots}
+        self.requests = Requests(self.pilots, timing, poll_s, self._out.append)
+        self.leases = Leases(site, timing.lease_s, self._order, self._report)
+        self.leases.highest_epochs.update(memory.highest_epochs)
+        self.leases.assume_leased(now_s)
+
+        self._now_s = self._began_at_s = self._review_at_s = now_s
+        self._connected = self._welcomed = False
+        self._renew_at_s = now_s
+        self._renewal_asked_at_s: float | None = None
+        self._changed: dict[PilotId, Pilot] = {}
+        self._reports: list[Report] = []
+        self._told_problem: str | None = None
+        self._told_at_s = float("-inf")
+
+        self._unsaved = False
+        self._saving: list[Launch] | None = None  # the launches that wait for the write under way
+        self._to_launch: list[Launch] = []  # and those that wait for the next
+        self._save_at_s = now_s
+        self._disk_problem: str | None = None
+
+    @property
+    def wake_at_s(self) -> float:
+        if self._welcomed and (self._changed or self._reports):
+            return min(self._review_at_s, self._told_at_s + _BATCH_S)
+        return self._review_at_s
+
+    def memory(self) -> Memory:
+        cpus: dict[tuple[str, ...], int] = {}
+        pilots = [pilot.known(cpus) for pilot in self.pilots.live.values() if pilot.request.nodes]
+        return Memory(
+            highest_term=self.highest_term,
+            highest_epochs=dict(self.leases.highest_epochs),
+            pilots=pilots,
+            cpus=[list(flags) for flags in cpus],
+        )
+
+    def handle(self, event: ev.Event, now_s: float) -> list[ev.Instruction]:
+        if now_s - self._review_at_s > self._timing.lease_s / 4:
+            self.pilots.excuse_silence(now_s)
+        self._now_s = now_s
+        self._apply(event, now_s)
+        if now_s >= self._review_at_s:
+            self._review(now_s)
+        self.ready = self.ready or self._knows_site(now_s)
+        self.requests.advance(now_s)
+        self._save(now_s)
+        self._speak(now_s)
+        instructions = self._out + [ev.Send(link, NodeOrders(orders=orders)) for link, orders in self._orders.items()]
+        self._out.clear()
+        self._orders = {}
+        return instructions
+
+    def _apply(self, event: ev.Event, now_s: float) -> None:
+        match event:
+            case ev.Tick():
+                pass
+            case ev.FromProxy():
+                self._from_proxy(event.link, event.message, now_s)
+            case ev.ProxyHangUp():
+                self.pilots.hang_up(event.link)
+            case ev.ProbeResult():
+                if self.pilots.probed(event.node, event.listening, now_s):
+                    self.leases.node_died(event.node, now_s)
+            case ev.Connection():
+                self._greet(now_s)
+            case ev.Disconnection():
+                self._connected, self._welcomed, self._renewal_asked_at_s = False, False, None
+            case ev.Greeting():
+                self._accept_term(event.term, now_s)
+            case ev.Renewal():
+                asked_at_s, self._renewal_asked_at_s = self._renewal_asked_at_s, None
+                if asked_at_s is not None and self._accept_term(event.lease.term, now_s):
+                    self.leases.renew(event.lease, asked_at_s, now_s)
+            case SiteOrders():
+                if self._accept_term(event.term, now_s):
+                    for order in event.orders:
+                        self._obey(order, now_s)
+            case ev.SubmitResult():
+                self.requests.submitted(event, now_s)
+            case ev.PollResult():
+                self.requests.polled(event, now_s)
+            case ev.SaveResult():
+                self._saved(event.error, now_s)
+            case _:
+                assert_never(event)
+
+    def _review(self, now_s: float) -> None:
+        self._review_at_s = now_s + min(self._timing.lease_s / 20, _MAX_RENEWAL_GAP_S / 2)
+        self.pilots.review(now_s)
+        for key in self.leases.review(now_s):
+            if (node := self.pilots.node(key)) and node.link is None:
+                self.pilots.probe(key)
+
+    def _knows_site(self, now_s: float) -> bool:
+        if now_s - self._began_at_s > self._timing.lease_s / 5:
+            return True
+        return self.requests.has_polled and all(
+            pilot.whole and len(pilot.links) == len(pilot.nodes)
+            for pilot in self.pilots.live.values()
+            if pilot.nodes or pilot.starting_at_s is not None
+        )
+
+    def _greet(self, now_s: float) -> None:
+        self._connected, self._welcomed, self._renewal_asked_at_s = True, False, None
+        self._changed, self._reports, self._told_problem = {}, [], None
+        pilots = [*self.pilots.ended.values(), *(pilot for pilot in self.pilots.live.values() if pilot.request.nodes)]
+        hello = SiteHello(
+            pilots=[pilot.news(now_s) for pilot in pilots],
+            incarnations=list(self.leases.runs),
+            reports=[report for run in self.leases.runs.values() for report in run.reports.values()],
+            highest_term=self.highest_term,
+            highest_epochs=dict(self.leases.highest_epochs),
+        )
+        self._out.append(ev.Greet(hello))
+
+    def _accept_term(self, term: int, now_s: float) -> bool:
+        if not self._connected:
+            return False
+        if term < self.highest_term:
+            self._connected = self._welcomed = False
+            self._out.append(ev.HangUp(f"the coordinator has term {term}, but this site has seen {self.highest_term}"))
+            return False
+        if term > self.highest_term:
+            self.highest_term, self._unsaved = term, True
+        if not self._welcomed:
+            self._welcomed, self._renew_at_s = True, now_s
+            if self._has_standby:  # until this moment the coordinator may have been leasing to another agent
+                self.leases.assume_leased(now_s)
+        return True
+
+    def _obey(self, order: RequestPilot | ReleasePilot | Order, now_s: float) -> None:
+        match order:
+            case RequestPilot():
+                self._request(PilotRequest(id=order.id, nodes=order.nodes, wall_s=order.wall_s), now_s)
+            case ReleasePilot():
+                pilot = self.pilots.get(order.id) or self.pilots.add(PilotRequest(id=order.id, nodes=0), now_s)
+                self.pilots.end(pilot, "released", "", now_s)
+                self._note(pilot)
+            case Launch():
+                self._launch(order, now_s)
+            case Stop():
+                self.leases.stop(order.incarnation, now_s)
+                self._forget_dead_nodes(now_s)
+            case _:
+                self.leases.tell_lead(order)
+
+    def _request(self, request: PilotRequest, now_s: float) -> None:
+        pilot = self.pilots.get(request.id)
+        if pilot is None:
+            pilot = self.pilots.add(request, now_s)
+            self.requests.add(pilot)
+            self._unsaved = True
+        elif not pilot.request.nodes and pilot.state != "ended":
+            pilot.request = request
+            self.pilots.start_if_whole(pilot, now_s)
+        self._note(pilot)
+
+    def _launch(self, launch: Launch, now_s: float) -> None:
+        if not self.leases.admit(launch, now_s):
+            return
+        for id in dict.fromkeys(id for id, _ in self.leases.nodes_of(launch)):
+            if id in self.pilots.ended:
+                self.leases.pilot_ended(id, f"pilot {id} had ended before the launch")
+        if all(launch.incarnation != waiting.incarnation for waiting in self._to_launch):
+            self._to_launch.append(launch)
+        self._unsaved, self._renew_at_s = True, now_s
+
+    def _forget_dead_nodes(self, now_s: float) -> None:
+        """Those that died before a launch named them."""
+        for key in [key for run in self.leases.runs.values() if run.stopped for key in run.holders]:
+            if (node := self.pilots.node(key)) and node.dead:
+                self.leases.node_died(key, now_s)
+
+    def _from_proxy(self, link: int, message: ev.ProxyMessage, now_s: float) -> None:
+        if isinstance(message, Join):
+            try:
+                self.pilots.join(link, message, now_s)
+            except Refusal as refusal:
+                self._out.append(ev.Answer(link, refusal))
+                return
+        key = self.pilots.links.get(link)
+        pilot = self.pilots.get(key[0]) if key else None
+        if not key or not pilot:
+            if isinstance(message, RenewNodeLease):
+                self._out.append(ev.Answer(link, Refusal("this connection has not joined, or has been replaced")))
+            return
+        pilot.nodes[key[1]].heard_at_s = now_s
+        match message:
+            case Join():
+                self._out.append(ev.Answer(link, None))
+                for incarnation in message.incarnations:
+                    self.leases.adopt(key, incarnation, now_s)
+            case RenewNodeLease() if pilot.state == "ended":
+                self._out.append(ev.Answer(link, Refusal(f"pilot {pilot.id} has ended", RELEASED)))
+            case RenewNodeLease():
+                self._out.append(ev.Answer(link, self.leases.grant(key, message.incarnations, now_s)))
+            case Warned():
+                self.pilots.warn(pilot, now_s + message.killed_in_s)
+        if isinstance(message, Join | NodeReports):
+            for report in message.reports:
+                self.leases.reported(key, report, now_s)
+
+    def _pilot_changed(self, pilot: Pilot) -> None:
+        self._unsaved = True
+        self._note(pilot)
+        if pilot.state == "running":
+            self.requests.success()
+        elif pilot.state == "ended":
+            self.leases.pilot_ended(pilot.id, f"pilot {pilot.id} {_ENDINGS[pilot.end or 'lost']}")
+            if pilot.end == "lost" and not pilot.whole:
+                self.requests.setback(f"pilot {pilot.id} never ran: {pilot.detail}", self._now_s)
+
+    # While there is no connection nothing is kept to send, because the next greeting holds the whole state.
+    def _note(self, pilot: Pilot) -> None:
+        if self._connected and (pilot.request.nodes or pilot.state == "ended"):
+            self._changed[pilot.id] = pilot
+
+    def _report(self, report: Report) -> None:
+        if self._connected:
+            self._reports.append(report)
+
+    def _order(self, key: ev.NodeKey, order: Order) -> None:
+        if (node := self.pilots.node(key)) and node.link is not None:
+            self._orders.setdefault(node.link, []).append(order)
+
+    def _save(self, now_s: float) -> None:
+        if self._unsaved and self._saving is None and (self._to_launch or now_s >= self._save_at_s):
+            self._unsaved, self._saving, self._to_launch = False, self._to_launch, []
+            self._save_at_s = now_s + self._timing.lease_s / 20
+            self._out.append(ev.Save(self.memory()))
+
+    def _saved(self, error: str | None, now_s: float) -> None:
+        launches, self._saving = self._saving or [], None
+        if error is None:
+            self._disk_problem = None
+            for launch in launches:
+                self.leases.launch(launch)
+        else:  # the coordinator repeats the launches
+            self._disk_problem, self._unsaved = f"the agent cannot write its state, so launches nothing: {error}", True
+
+    def _speak(self, now_s: float) -> None:
+        if not self._welcomed:
+            return
+        if self._renewal_asked_at_s is None and now_s >= self._renew_at_s:
+            self._renewal_asked_at_s = now_s
+            self._renew_at_s = now_s + min(self._timing.lease_s / 8, _MAX_RENEWAL_GAP_S)
+            self._out.append(ev.Renew())
+        problem = self._disk_problem or self.requests.problem
+        if (self._changed or self._reports or problem != self._told_problem) and now_s >= self._told_at_s + _BATCH_S:
+            pilots = [pilot.news(now_s) for pilot in self._changed.values()]
+            self._out.append(ev.Tell(SiteNews(pilots=pilots, reports=self._reports, problem=problem)))
+            self._changed, self._reports, self._told_problem, self._told_at_s = {}, [], problem, now_s
+
+
+_ENDINGS = {
+    "expired": "reached its wall limit",
+    "preempted": "was preempted",
+    "lost": "was lost",
+    "released": "was released",
+    "refused": "was refused",
+}
