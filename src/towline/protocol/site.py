@@ -76,3 +76,18 @@ class ReleasePilot(Message):
 class SiteOrders(Message):
     term: int
     orders: list[RequestPilot | ReleasePilot | Order]
+
+
+class Watch(Message):
+    """From one of a site's agents to another. -> AgentView"""
+
+    seen: str = ""  # the `stamp` of the memory that the caller has
+
+
+class AgentView(Record):
+    """Of two agents that act, the one with the later `reign` goes on."""
+
+    acting: bool
+    reign: int
+    stamp: str = ""
+    memory: bytes | None = None  # what the acting agent last saved, unless the caller has seen it

@@ -14,8 +14,8 @@ from towline.protocol.orders import Broken, Gone, Launch, Order, Report, Stop, T
 from towline.protocol.pilot import NodeLease
 from towline.protocol.site import SiteLease
 from towline.site.events import NodeKey
+from towline.site.memory import MAX_JOBS_REMEMBERED
 
-MAX_JOBS_REMEMBERED = 20_000
 _CLOCK_MARGIN = 0.95  # two hosts' clocks may run at slightly different rates
 
 

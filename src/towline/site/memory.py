@@ -9,7 +9,8 @@ from towline.protocol.base import Endpoint, JobId, Record, Refusal
 from towline.protocol.providers import PilotRequest
 
 MEMORY_VERSION = 1
-MAX_MEMORY_BYTES = 64 << 20
+MAX_MEMORY_BYTES = 32 << 20
+MAX_JOBS_REMEMBERED = 20_000
 
 
 class KnownNode(Record):
@@ -28,6 +29,7 @@ class KnownPilot(Record):
 
 class Memory(Record):
     version: int = MEMORY_VERSION
+    reign: int = 0  # counts the times that an agent of this site has begun to act
     highest_term: int = 0
     highest_epochs: dict[JobId, int] = {}
     pilots: list[KnownPilot] = []
@@ -38,25 +40,43 @@ class _Versioned(Record):
     version: int
 
 
-def load_memory(path: Path) -> Memory:
-    if not path.exists():
-        return Memory()
-    remedy = "remove the file, and the agent will learn its state again"
-    if path.stat().st_size > MAX_MEMORY_BYTES:
-        raise Refusal(f"{path} is too large to be an agent's memory; {remedy}")
-    data = path.read_bytes()
+def encode_memory(memory: Memory) -> bytes:
+    return msgspec.json.encode(memory)
+
+
+def decode_memory(data: bytes, source: str) -> Memory:
+    remedy = "remove it, and the agent will learn its state again"
+    if len(data) > MAX_MEMORY_BYTES:
+        raise Refusal(f"{source} is too large to be an agent's memory; {remedy}")
     try:
         version = msgspec.json.decode(data, type=_Versioned).version
         if version != MEMORY_VERSION:
-            raise Refusal(f"{path} has version {version}; this Towline reads {MEMORY_VERSION}")
+            raise Refusal(f"{source} has version {version}; this Towline reads {MEMORY_VERSION}")
         memory = msgspec.json.decode(data, type=Memory)
-    except (msgspec.DecodeError, UnicodeError) as error:
-        raise Refusal(f"{path} is damaged ({error}); {remedy}") from None
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise Refusal(f"{source} is damaged ({error}); {remedy}") from None
     if any(not 0 <= node.cpu < len(memory.cpus) for pilot in memory.pilots for node in pilot.nodes):
-        raise Refusal(f"{path} is damaged (a node names an unknown CPU); {remedy}")
+        raise Refusal(f"{source} is damaged (a node names an unknown CPU); {remedy}")
     return memory
+
+
+def load_memory(path: Path) -> Memory:
+    try:
+        with path.open("rb") as file:
+            return decode_memory(file.read(MAX_MEMORY_BYTES + 1), str(path))
+    except FileNotFoundError:
+        return Memory()
 
 
 def save_memory(path: Path, memory: Memory) -> None:
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    replace_file(path, msgspec.json.encode(memory))
+    replace_file(path, encode_memory(memory))
+
+
+def merge_memories(own: Memory, acting: Memory) -> Memory:
+    """The acting agent knows the pilots best, but it may have started from an older disk."""
+    epochs = {job: max(epoch, own.highest_epochs.get(job, 0)) for job, epoch in acting.highest_epochs.items()}
+    epochs = dict(list((own.highest_epochs | epochs).items())[-MAX_JOBS_REMEMBERED:])
+    return msgspec.structs.replace(
+        acting, highest_term=max(own.highest_term, acting.highest_term), highest_epochs=epochs
+    )

@@ -28,7 +28,7 @@ class AgentState:
         self, site: str, timing: Timing, poll_s: float, memory: Memory, now_s: float, has_standby: bool = False
     ) -> None:
         self.ready = False  # to greet a coordinator: it has found out what runs here, or has waited long enough
-        self.highest_term = memory.highest_term
+        self.highest_term, self._reign = memory.highest_term, memory.reign
         self._timing, self._has_standby = timing, has_standby
         self._out: list[ev.Instruction] = []
         self._orders: dict[int, list[Order]] = {}
@@ -40,7 +40,7 @@ class AgentState:
         self.leases.highest_epochs.update(memory.highest_epochs)
         self.leases.assume_leased(now_s)
 
-        self._now_s = self._began_at_s = self._review_at_s = now_s
+        self._now_s = self._began_at_s = self._greeted_at_s = self._review_at_s = now_s
         self._connected = self._welcomed = False
         self._renew_at_s = now_s
         self._renewal_asked_at_s: float | None = None
@@ -49,7 +49,7 @@ class AgentState:
         self._told_problem: str | None = None
         self._told_at_s = float("-inf")
 
-        self._unsaved = False
+        self._unsaved = True
         self._saving: list[Launch] | None = None  # the launches that wait for the write under way
         self._to_launch: list[Launch] = []  # and those that wait for the next
         self._save_at_s = now_s
@@ -65,6 +65,7 @@ class AgentState:
         cpus: dict[tuple[str, ...], int] = {}
         pilots = [pilot.known(cpus) for pilot in self.pilots.live.values() if pilot.request.nodes]
         return Memory(
+            reign=self._reign,
             highest_term=self.highest_term,
             highest_epochs=dict(self.leases.highest_epochs),
             pilots=pilots,
@@ -139,7 +140,7 @@ class AgentState:
 
     def _greet(self, now_s: float) -> None:
         self._connected, self._welcomed, self._renewal_asked_at_s = True, False, None
-        self._changed, self._reports, self._told_problem = {}, [], None
+        self._changed, self._reports, self._told_problem, self._greeted_at_s = {}, [], None, now_s
         pilots = [*self.pilots.ended.values(), *(pilot for pilot in self.pilots.live.values() if pilot.request.nodes)]
         hello = SiteHello(
             pilots=[pilot.news(now_s) for pilot in pilots],
@@ -161,6 +162,8 @@ class AgentState:
             self.highest_term, self._unsaved = term, True
         if not self._welcomed:
             self._welcomed, self._renew_at_s = True, now_s
+            if now_s - self._greeted_at_s > self._timing.lease_s / 20:  # the greeting's deadlines have gone stale
+                self._changed |= {id: pilot for id, pilot in self.pilots.live.items() if pilot.state == "running"}
             if self._has_standby:  # until this moment the coordinator may have been leasing to another agent
                 self.leases.assume_leased(now_s)
         return True

@@ -1,0 +1,255 @@
+"""An agent while it acts: feeds its state with what happens, and carries out the instructions."""
+
+import asyncio
+import itertools
+import logging
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import assert_never
+
+from towline.host.clock import now_s
+from towline.net import sockets
+from towline.net.channel import Channel
+from towline.net.leader import find_leader
+from towline.net.link import Link
+from towline.net.network import Network
+from towline.protocol.base import Refusal
+from towline.protocol.pilot import NodeLease
+from towline.protocol.providers import ProviderSettings
+from towline.protocol.site import RenewLease, SiteHello, SiteLease, SiteNews, SiteOrders, Welcome
+from towline.site import events as ev
+from towline.site.memory import Memory
+from towline.site.providers.base import Provider, QueueError, QueueRefusal
+from towline.site.state import AgentState
+
+log = logging.getLogger(__name__)
+
+_REDIAL_S = 0.05
+_MAX_CANCELS_AT_ONCE = 8
+
+
+class ActingAgent:
+    def __init__(
+        self,
+        network: Network,
+        provider: Provider,
+        settings: ProviderSettings,
+        memory: Memory,
+        save: Callable[[Memory], Awaitable[None]],
+        may_greet: Callable[[], Awaitable[bool]],
+    ) -> None:
+        site, deployment = network.identity.site, network.deployment
+        has_standby = len(deployment.sites[site].agents) > 1
+        self._state = AgentState(site, deployment.timing, settings.poll_s, memory, now_s(), has_standby)
+        self._network, self._provider, self._queue_timeout_s = network, provider, settings.timeout_s
+        self._save, self._may_greet = save, may_greet
+        self._lease_s = deployment.timing.lease_s
+        self._loop = asyncio.get_running_loop()
+        self._proxies: dict[int, Channel] = {}
+        self._links = itertools.count()
+        self._leader: Channel | None = None
+        self._hello: SiteHello | None = None
+        self._cancelling: set[str] = set()
+        self._cancel_turns = asyncio.Semaphore(_MAX_CANCELS_AT_ONCE)
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at_s = float("inf")
+        self._problem: str | None = None
+        # An error in the state would leave it half changed, so the agent ends, and starts again from its disk.
+        self.failure: asyncio.Future[None] = self._loop.create_future()
+        self._handle(ev.Tick())
+        self._spawn(self._follow_leader())
+
+    def close(self) -> None:
+        self.failure.cancel()
+        for task in self._tasks:
+            task.cancel()
+        for channel in self._proxies.values():
+            channel.close()
+
+    async def serve_proxy(self, link: Link) -> None:
+        number = next(self._links)
+
+        def receive(_: Channel, message: ev.ProxyMessage) -> NodeLease | None:
+            answer = self._handle(ev.FromProxy(number, message))
+            if isinstance(answer, Refusal):
+                raise answer
+            return answer
+
+        channel = self._proxies[number] = Channel(link, ev.ProxyMessage, receive)
+        try:
+            await channel.wait_closed()
+        finally:
+            del self._proxies[number]
+            self._handle(ev.ProxyHangUp(number))
+
+    def _handle(self, event: ev.Event) -> NodeLease | Refusal | None:
+        """Returns the answer to a proxy's call."""
+        if self.failure.done():
+            return Refusal("this agent no longer acts")
+        answer = None
+        try:
+            for instruction in self._state.handle(event, now_s()):
+                if isinstance(instruction, ev.Answer):
+                    answer = instruction.reply
+                else:
+                    self._carry_out(instruction)
+        except Exception as error:
+            self.failure.set_exception(error)
+            return Refusal("this agent has failed")
+        if self._state.wake_at_s < self._timer_at_s:
+            if self._timer:
+                self._timer.cancel()
+            self._timer_at_s = self._state.wake_at_s
+            self._timer = self._loop.call_later(max(0.001, self._timer_at_s - now_s()), self._tick)
+        return answer
+
+    def _tick(self) -> None:
+        self._timer_at_s = float("inf")
+        self._handle(ev.Tick())
+
+    def _carry_out(self, instruction: ev.Instruction) -> None:
+        match instruction:
+            case ev.Answer():
+                pass
+            case ev.Send():
+                if channel := self._proxies.get(instruction.link):
+                    channel.send(instruction.message)
+            case ev.Greet():
+                self._hello = instruction.hello
+            case ev.Tell():
+                self._log(instruction.news)
+                if self._leader:
+                    self._leader.send(instruction.news)
+            case ev.Renew():
+                if self._leader:
+                    self._spawn(self._renew(self._leader))
+            case ev.HangUp():
+                log.error("refusing the coordinator: %s", instruction.reason)
+                if self._leader:
+                    self._leader.close(instruction.reason)
+            case ev.Probe():
+                self._spawn(self._probe(instruction))
+            case ev.Submit():
+                self._spawn(self._submit(instruction))
+            case ev.Poll():
+                self._spawn(self._poll())
+            case ev.Cancel():
+                if instruction.pilot not in self._cancelling:
+                    self._cancelling.add(instruction.pilot)
+                    self._spawn(self._cancel(instruction.pilot))
+            case ev.Save():
+                self._spawn(self._write(instruction.memory))
+            case _:
+                assert_never(instruction)
+
+    def _spawn(self, work: Coroutine[None, None, None]) -> None:
+        task = self._loop.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._finished)
+
+    def _finished(self, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()) and not self.failure.done():
+            self.failure.set_exception(error)
+
+    def _log(self, news: SiteNews) -> None:
+        for pilot in news.pilots:
+            state = pilot.end or ("warned" if pilot.warned else pilot.state)
+            log.info("pilot %s: %s", state, pilot.detail, extra={"pilot": pilot.id, "ends_in_s": pilot.ends_in_s})
+        for report in news.reports:
+            facts = {"job": report.incarnation.job, "epoch": report.incarnation.epoch}
+            log.debug("reporting %s", type(report).__name__, extra=facts)
+        if news.problem != self._problem:
+            self._problem = news.problem
+            log.warning("%s", news.problem or "the site is in order again")
+
+    async def _follow_leader(self) -> None:
+        while True:
+            if self._state.ready and await self._may_greet():
+                try:
+                    await self._talk_to_leader()
+                except TimeoutError:
+                    log.debug("no coordinator answers")
+                except (OSError, Refusal) as error:
+                    log.warning("the coordinator turned this agent away: %s", error)
+                    await asyncio.sleep(self._lease_s / 10)
+                finally:
+                    self._leader = None
+                    self._handle(ev.Disconnection())
+            await asyncio.sleep(_REDIAL_S)
+
+    async def _talk_to_leader(self) -> None:
+        early: list[tuple[Channel, SiteOrders]] = []  # orders can overtake the reply to the greeting
+
+        def receive(channel: Channel, orders: SiteOrders) -> None:
+            if channel is self._leader:
+                self._handle(orders)
+            elif self._leader is None:
+                early.append((channel, orders))
+
+        self._handle(ev.Connection())
+        assert self._hello
+        async with asyncio.timeout(max(3.0, self._lease_s / 2)):  # then the greeting is written afresh
+            leader, welcome = await find_leader(self._network, self._hello, Welcome, SiteOrders, receive)
+        self._leader = leader
+        log.info("joined the coordinator of term %d", welcome.term)
+        self._handle(ev.Greeting(welcome.term))
+        for channel, orders in early:
+            receive(channel, orders)
+        log.warning("lost the coordinator: %s", await leader.wait_closed())
+
+    async def _renew(self, leader: Channel) -> None:
+        try:
+            lease = await leader.call(RenewLease(), SiteLease, timeout_s=self._lease_s)
+        except (OSError, Refusal) as error:
+            leader.close(f"it did not renew the lease: {error!r}")
+        else:
+            if leader is self._leader:
+                self._handle(ev.Renewal(lease))
+
+    async def _probe(self, probe: ev.Probe) -> None:
+        listening: bool | None = True
+        try:
+            async with asyncio.timeout(self._lease_s / 4):
+                (await sockets.connect(probe.endpoint.address, self._network.home.path)).close()
+        except (ConnectionRefusedError, FileNotFoundError):
+            listening = False
+        except OSError:
+            listening = None
+        if listening is not False:
+            await asyncio.sleep(0.02)  # lets a dying process finish before it is probed again
+        self._handle(ev.ProbeResult(probe.node, listening))
+
+    async def _submit(self, submit: ev.Submit) -> None:
+        result = ev.SubmitResult(submit.request.id)
+        try:
+            async with asyncio.timeout(self._queue_timeout_s):
+                await self._provider.submit(submit.request)
+        except (QueueError, OSError) as error:
+            result.error, result.refused = str(error) or "it timed out", isinstance(error, QueueRefusal)
+        self._handle(result)
+
+    async def _poll(self) -> None:
+        try:
+            async with asyncio.timeout(self._queue_timeout_s):
+                result = ev.PollResult(await self._provider.poll())
+        except (QueueError, OSError) as error:
+            result = ev.PollResult([], str(error) or "it timed out")
+        self._handle(result)
+
+    async def _cancel(self, pilot: str) -> None:
+        try:
+            async with self._cancel_turns, asyncio.timeout(self._queue_timeout_s):
+                await self._provider.cancel(pilot)
+        except (QueueError, OSError) as error:
+            log.warning("could not cancel the pilot yet: %r", error, extra={"pilot": pilot})
+        finally:
+            self._cancelling.discard(pilot)
+
+    async def _write(self, memory: Memory) -> None:
+        try:
+            await self._save(memory)
+        except OSError as error:
+            self._handle(ev.SaveResult(str(error)))
+        else:
+            self._handle(ev.SaveResult())

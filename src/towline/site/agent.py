@@ -1,0 +1,138 @@
+"""The site agent's daemon, and the choice of which of a site's agents acts.
+
+An agent acts when no other does and none before it in the list is up. Each watches the others, and copies the acting
+one's memory. No promise rests on this choice: the coordinator leases to one connection per site, and an agent assumes
+that another held a full lease whenever it joins.
+"""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+
+from towline.host.clock import now_s
+from towline.host.daemon import run_daemon
+from towline.host.home import Home
+from towline.net.channel import Channel
+from towline.net.link import Link
+from towline.net.network import Network
+from towline.protocol.base import Endpoint, Refusal
+from towline.protocol.identity import Identity
+from towline.protocol.pilot import Join
+from towline.protocol.site import AgentView, Watch
+from towline.site.acting import ActingAgent
+from towline.site.memory import Memory, decode_memory, encode_memory, load_memory, merge_memories, save_memory
+from towline.site.providers import open_provider
+
+log = logging.getLogger("towline.site.agent")
+
+
+class Agent:
+    def __init__(self, home: Home, site: str, index: int) -> None:
+        config = home.deployment.sites.get(site)
+        if not config or not config.provider or not 0 <= index < len(config.agents):
+            raise Refusal(f"{home.file} lists no provider, or no agent {index}, at a site named {site}")
+        self._site, self._index, self._agents, self._settings = site, index, config.agents, config.provider
+        self._network = Network(home, Identity("agent", str(index), site))
+        self._file = home.resolve(config.agents[index].path) / "agent.json"
+        self._memory, self._stamp = load_memory(self._file), secrets.token_hex(8)
+        self._writing = asyncio.Lock()
+        self._acting: ActingAgent | None = None
+        self._peers: dict[int, Channel] = {}
+        lease_s = home.deployment.timing.lease_s
+        self._watch_every_s, self._answer_within_s = min(0.5, lease_s / 20), min(2.0, lease_s / 4)
+
+    async def run(self) -> None:
+        with await self._network.listen(self._agents[self._index].address, self._serve):
+            # Where all start together, this gives the first in the list the time to come up.
+            may_act_at_s = now_s() + self._index * 2 * self._answer_within_s
+            try:
+                while True:
+                    views = await self._look()
+                    if self._acting is None:
+                        if any(view.acting for view in views.values()):
+                            may_act_at_s = 0.0
+                        elif now_s() >= may_act_at_s and all(index > self._index for index in views):
+                            self._take_over(views)
+                    if self._acting:
+                        failure = self._acting.failure
+                        await asyncio.wait([failure], timeout=self._watch_every_s if self._agents[1:] else None)
+                        if failure.done() and not failure.cancelled():
+                            failure.result()
+                    else:
+                        await asyncio.sleep(self._watch_every_s)
+            finally:
+                self._stand_by()
+
+    def _take_over(self, views: dict[int, AgentView]) -> None:
+        self._memory.reign = 1 + max([self._memory.reign, *(view.reign for view in views.values())])
+        log.info("acting for the site")
+        provider = open_provider(self._network.home, self._site)
+        self._acting = ActingAgent(self._network, provider, self._settings, self._memory, self._save, self._still_acts)
+
+    def _stand_by(self) -> None:
+        if self._acting:
+            self._acting.close()
+            self._acting = None
+
+    async def _still_acts(self) -> bool:
+        """An agent that thaws must not greet the coordinator with a state that its successor has overtaken."""
+        await self._look()
+        return self._acting is not None
+
+    async def _look(self) -> dict[int, AgentView]:
+        """Returns the other agents that answer, having yielded to one that acts by a better right."""
+        others = [index for index in range(len(self._agents)) if index != self._index]
+        answers = await asyncio.gather(*map(self._ask, others))
+        views = {index: view for index, view in zip(others, answers, strict=True) if view}
+        for index, view in views.items():
+            if view.acting and self._acting and (view.reign, -index) > (self._memory.reign, -self._index):
+                log.warning("agent %d has taken over; standing by", index)
+                self._stand_by()
+            if view.acting and not self._acting and view.memory:
+                with contextlib.suppress(OSError):  # the copy in memory serves nearly as well
+                    theirs = decode_memory(view.memory, f"the memory of agent {index}")
+                    await self._save(merge_memories(self._memory, theirs), view.stamp)
+        return views
+
+    async def _ask(self, index: int) -> AgentView | None:
+        try:
+            async with asyncio.timeout(self._answer_within_s):
+                channel = self._peers.get(index)
+                if not channel or not channel.is_open:
+                    link = await self._network.dial(Endpoint(self._site, self._agents[index].address), role="agent")
+                    channel = self._peers[index] = Channel(link)
+                return await channel.call(Watch(seen=self._stamp), AgentView)
+        except (OSError, Refusal):
+            return None
+
+    async def _save(self, memory: Memory, stamp: str = "") -> None:
+        self._memory, self._stamp = memory, stamp or secrets.token_hex(8)
+        async with self._writing:
+            await asyncio.to_thread(save_memory, self._file, memory)
+
+    async def _serve(self, link: Link) -> None:
+        if link.peer.site != self._site or link.peer.role not in ("proxy", "agent"):
+            link.close()
+        elif link.peer.role == "agent":
+            await Channel(link, Watch, self._show).wait_closed()
+        elif self._acting:
+            await self._acting.serve_proxy(link)
+        else:
+            await Channel(link, Join, _refuse).wait_closed()
+
+    def _show(self, _: Channel, watch: Watch) -> AgentView:
+        memory = encode_memory(self._memory) if self._acting and watch.seen != self._stamp else None
+        return AgentView(acting=self._acting is not None, reign=self._memory.reign, stamp=self._stamp, memory=memory)
+
+
+def _refuse(_: Channel, __: Join) -> None:
+    raise Refusal("this agent stands by", "standby")
+
+
+async def serve(home: Home, site: str, index: int) -> None:
+    await Agent(home, site, index).run()
+
+
+if __name__ == "__main__":
+    run_daemon(serve)

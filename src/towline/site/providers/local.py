@@ -1,0 +1,117 @@
+"""Pilots that are processes on the agent's own host. Like a queue's, they outlive the agent."""
+
+import asyncio
+import contextlib
+import os
+import select
+import signal
+import subprocess
+import sys
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from towline.host.clock import now_s
+from towline.host.home import Home
+from towline.protocol.base import PilotId
+from towline.protocol.providers import Listed, PilotRequest
+from towline.site.providers.base import QueueRefusal, Site
+
+_EXIT_WAIT_S = 2.0
+
+
+@dataclass
+class _Proxy:
+    pidfd: int  # unlike a pid, it can never come to mean another process
+    child: subprocess.Popen[bytes] | None = None
+
+    @property
+    def alive(self) -> bool:
+        watch = select.poll()
+        watch.register(self.pidfd, select.POLLIN)
+        return not watch.poll(0)
+
+    def signal(self, signum: int) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self.pidfd, signum)
+
+    def close(self) -> None:
+        if self.child:
+            self.child.poll()
+        os.close(self.pidfd)
+
+
+@dataclass
+class _Pilot:
+    proxies: list[_Proxy] = field(default_factory=list)
+    deadline_s: float | None = None
+
+
+class LocalProvider:
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._log = site.home.path / "logs" / f"pilots-{site.name}.log"
+        self._pilots = self._find_running()
+
+    def _find_running(self) -> dict[PilotId, _Pilot]:
+        ours = [os.fsencode(word) for word in self._site.proxy_arguments("")[:-2]]
+        pilots: dict[PilotId, _Pilot] = {}
+        for entry in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                words = (entry / "cmdline").read_bytes().split(b"\0")
+                pid = int(entry.name)
+                # A proxy leads its own session, which tells it from a child that it has forked.
+                if words[1 : 1 + len(ours)] == ours and os.getsid(pid) == pid and entry.stat().st_uid == os.getuid():
+                    proxy = _Proxy(os.pidfd_open(pid))
+                    pilots.setdefault(os.fsdecode(words[1 + len(ours)]), _Pilot()).proxies.append(proxy)
+        return pilots
+
+    async def submit(self, request: PilotRequest) -> None:
+        if request.id in self._pilots:
+            return
+        limit = self._site.config.node_limit
+        if request.nodes + sum(proxy.alive for each in self._pilots.values() for proxy in each.proxies) > limit:
+            raise QueueRefusal(f"{self._site.name} has only {limit} node{'s' * (limit != 1)}")
+        pilot = self._pilots[request.id] = _Pilot(deadline_s=request.wall_s and now_s() + request.wall_s)
+        self._log.parent.mkdir(exist_ok=True)
+        with open(self._log, "ab") as log:
+            for node in range(request.nodes):
+                child = subprocess.Popen(
+                    [sys.executable, *self._site.proxy_arguments(request.id), str(node)],
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    cwd="/",
+                    start_new_session=True,
+                )
+                pilot.proxies.append(_Proxy(os.pidfd_open(child.pid), child))
+
+    async def poll(self) -> list[Listed]:
+        return [self._describe(id, pilot) for id, pilot in self._pilots.items()]
+
+    def _describe(self, id: PilotId, pilot: _Pilot) -> Listed:
+        nodes = len(pilot.proxies)
+        left_s = None if pilot.deadline_s is None else pilot.deadline_s - now_s()
+        if left_s is not None and left_s <= 0:
+            return Listed(id=id, state="ended", nodes=nodes, end="expired", detail="it reached its wall limit")
+        if not nodes or not all(proxy.alive for proxy in pilot.proxies):
+            return Listed(id=id, state="ended", nodes=nodes, end="lost", detail=f"a proxy exited; see {self._log}")
+        return Listed(id=id, state="running", nodes=nodes, ends_in_s=left_s)
+
+    async def cancel(self, pilot: PilotId) -> None:
+        proxies = self._pilots.pop(pilot, _Pilot()).proxies
+        try:
+            for signum in (signal.SIGINT, signal.SIGKILL):
+                for proxy in proxies:
+                    proxy.signal(signum)
+                give_up_s = now_s() + _EXIT_WAIT_S
+                while any(proxy.alive for proxy in proxies) and now_s() < give_up_s:
+                    await asyncio.sleep(0.01)
+        finally:
+            for proxy in proxies:
+                proxy.close()
+
+
+async def end_local_pilots(home: Home, site: str) -> None:
+    """For shutting a deployment down, once its agent has stopped."""
+    provider = LocalProvider(Site(home, site))
+    await asyncio.gather(*(provider.cancel(listed.id) for listed in await provider.poll()))
