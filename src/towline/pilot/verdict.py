@@ -12,6 +12,7 @@ _FROM_OUTSIDE = {signal.SIGKILL, signal.SIGTERM, signal.SIGUSR1, signal.SIGINT, 
 @dataclass(frozen=True)
 class Ending:
     who: str  # such as "rank 3"
+    rank: int
     status: int  # an exit status, or minus a signal
     abort_code: int | None = None
     unfinished: str | None = None  # how it left MPI, if it did not finalize

@@ -10,13 +10,15 @@ from towline.protocol.snapshot import Follow, Phase
 
 PASSING = "passing"  # the codes with which a node refuses a step of a cut
 LASTING = "lasting"
+PURPOSE = "lead"
 
 
 class Greeting(Record):
     """The first thing that one proxy sends to another."""
 
     incarnation: Incarnation
-    node: int  # the caller's
+    caller: int  # both index the launch's nodes
+    called: int
     purpose: str
 
 
@@ -102,6 +104,7 @@ class Store(Message):
     """-> NodeStored, once all of it is synced."""
 
     attempt: int
+    cut: int
     copy_to: list[str]
 
 

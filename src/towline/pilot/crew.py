@@ -1,0 +1,172 @@
+"""The processes that one incarnation has on one node: starting them, and watching how they end."""
+
+import asyncio
+import contextlib
+import errno
+import os
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+
+from towline.host.clock import now_s
+from towline.pilot import memory
+from towline.pilot.cores import CoreClaim
+from towline.pilot.environment import build_environment, find_executable, program_of
+from towline.pilot.fabric import Fabric
+from towline.pilot.files import Workspace
+from towline.pilot.image import Processes
+from towline.pilot.output import Output
+from towline.pilot.parts import NodeContext, Ranks, Stdio
+from towline.pilot.tasks import together
+from towline.pilot.verdict import Ending
+from towline.protocol.base import Digest
+from towline.protocol.snapshot import Phase
+
+SHELL = Path("/bin/sh")
+MEMORY_CHECK_S = 0.5
+_PROGRAM_ERRORS = (errno.ENOENT, errno.EACCES, errno.ENOEXEC, errno.ENOTDIR, errno.EISDIR, errno.E2BIG, errno.ELOOP)
+
+
+class CannotStart(Exception):
+    """The job itself is at fault."""
+
+
+class Crew:
+    """The `before` and `after` steps run on the lead's node, as if they were the ranks -1 and N."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        files: Workspace,
+        fabric: Fabric,
+        output: Output,
+        claim: CoreClaim,
+        bundle: Path | None,
+    ) -> None:
+        self._context, self._spec = context, context.launch.spec
+        self._files, self._fabric, self._output, self._claim, self._bundle = files, fabric, output, claim, bundle
+        self._mpi_ranks = context.launch.nodes[context.node].ranks
+        self.processes: Ranks = Processes(context, files.roots)
+        self._statuses: dict[int, asyncio.Future[int]] = {}
+        self._closing: asyncio.Future[None] | None = None
+        self._oom_kills = memory.oom_kills()
+        self._oom_seen_s: float | None = None
+
+    def ranks_of(self, phase: Phase) -> Sequence[int]:
+        if phase == "ranks":
+            return self._mpi_ranks
+        command, rank = (self._spec.before, -1) if phase == "before" else (self._spec.after, self._spec.ranks)
+        return [rank] if command and self._context.node == 0 else []
+
+    def name_of(self, rank: int) -> str:
+        return {-1: "the `before` step", self._spec.ranks: "the `after` step"}.get(rank, f"rank {rank}")
+
+    async def spawn(self, phase: Phase) -> None:
+        ranks = self.ranks_of(phase)
+        if phase == "ranks":
+            programs = (program_of(self._spec, rank) for rank in ranks)
+            for executable in {program.executable for program in programs if program.source == "input"}:
+                await self._fetch(executable)
+        await together(map(self._spawn, ranks))
+        self._adopt(ranks)
+
+    async def load(self, phase: Phase, saved: Sequence[Digest]) -> None:
+        """The processes stay parked."""
+        if ranks := self.ranks_of(phase):
+            if 0 in ranks and self._spec.stdin:
+                await self._files.materialize(self._files.roots["work"] / self._spec.stdin)
+            with contextlib.ExitStack() as stack:
+                stdio = {rank: stack.enter_context(self._stdio(rank, restored=True)) for rank in ranks}
+                await self.processes.load(saved, stdio)
+            self._adopt(ranks)
+
+    async def _fetch(self, name: str) -> None:
+        path = self._files.roots["work"] / name
+        await self._files.materialize(path)
+        if not path.exists():
+            raise CannotStart(f"{name} is not in the working directory")
+
+    async def _spawn(self, rank: int) -> None:
+        cwd = self._files.cwd
+        setups = [self.processes.rank_setup(rank), self._files.rank_setup(rank)]
+        if is_step := not 0 <= rank < self._spec.ranks:
+            argv = ["sh", "-e", "-c", (self._spec.before if rank < 0 else self._spec.after) or ""]
+        else:
+            argv = program_of(self._spec, rank).argv
+            setups.append(self._fabric.rank_setup(rank))
+        if rank == 0 and self._spec.stdin:
+            await self._fetch(self._spec.stdin)
+        env = build_environment(self._spec, cwd, self._bundle, setups, os.environ)
+        try:
+            executable = SHELL if is_step else find_executable(program_of(self._spec, rank), cwd, self._bundle, env)
+            with self._stdio(rank) as stdio:
+                await self.processes.spawn(rank, executable, argv, env, cwd, stdio)
+        except OSError as error:
+            if error.errno not in (None, *_PROGRAM_ERRORS):
+                raise
+            site = self._context.launch.nodes[self._context.node].endpoint.site
+            raise CannotStart(f"{argv[0]} could not be started at {site}: {error.strerror or error}") from None
+
+    @contextlib.contextmanager
+    def _stdio(self, rank: int, *, restored: bool = False) -> Iterator[Stdio]:
+        source = self._files.roots["work"] / self._spec.stdin if rank == 0 and self._spec.stdin else Path(os.devnull)
+        if restored and not source.exists():  # the program has removed it since
+            source = Path(os.devnull)
+        fds = (os.open(source, os.O_RDONLY), *self._output.open_pipes(rank))
+        try:
+            yield Stdio(*fds)
+        finally:
+            for fd in fds:
+                os.close(fd)
+
+    def _adopt(self, ranks: Sequence[int]) -> None:
+        self._statuses = {rank: asyncio.ensure_future(self.processes.wait(rank)) for rank in ranks}
+        pids, width = self.processes.pids(), self._spec.cores_per_rank
+        for index, rank in enumerate(ranks):
+            if pid := pids.get(rank):
+                memory.sacrifice_first(pid)
+                if rank in self._mpi_ranks:
+                    self._claim.bind(pid, self._claim.cores[index * width : (index + 1) * width])
+
+    async def ending(self, rank: int) -> Ending:
+        status = await asyncio.shield(self._statuses[rank])
+        unfinished = self._fabric.rank_exited(rank) if rank in self._mpi_ranks else None
+        if self._fabric.aborted.done():
+            return self.abort()
+        return Ending(self.name_of(rank), rank, status, unfinished=unfinished)
+
+    def abort(self) -> Ending:
+        rank, code = self._fabric.aborted.result()
+        return Ending(self.name_of(rank), rank, code, abort_code=code)
+
+    async def any_ended_badly(self) -> bool:
+        """A checkpoint of such a process would bring its death back with every restore."""
+        live = self.processes.pids()
+        return any([await asyncio.shield(status) for rank, status in self._statuses.items() if rank not in live])
+
+    def resident_bytes(self) -> int:
+        return sum(map(memory.resident_bytes, self.processes.pids().values()))
+
+    def oom_killed(self) -> bool:
+        """Whether the kernel has killed a process on this node for memory in the last moments."""
+        if (kills := memory.oom_kills()) != self._oom_kills:
+            self._oom_kills, self._oom_seen_s = kills, now_s()
+        return self._oom_seen_s is not None and now_s() - self._oom_seen_s < 10 * MEMORY_CHECK_S
+
+    async def watch_memory(self, fail: Callable[[str], None]) -> None:
+        limit_bytes = self._spec.memory_per_rank_bytes
+        while True:
+            await asyncio.sleep(MEMORY_CHECK_S)
+            self.oom_killed()
+            for rank, pid in self.processes.pids().items():
+                if limit_bytes and rank in self._mpi_ranks and (used := memory.resident_bytes(pid)) > limit_bytes:
+                    return fail(
+                        f"rank {rank} ran out of memory: it uses {used >> 20} MiB, and the job asked for "
+                        f"{limit_bytes >> 20} MiB for each rank"
+                    )
+
+    async def close(self) -> None:
+        """May be called again."""
+        self._closing = self._closing or asyncio.ensure_future(self.processes.close())
+        await asyncio.shield(self._closing)
+        while self._statuses:
+            self._statuses.popitem()[1].cancel()

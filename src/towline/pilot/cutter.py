@@ -1,0 +1,124 @@
+"""The lead's side of a cut: it takes all nodes through the steps, and writes the root manifest."""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import AsyncIterator, Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from towline.host.clock import now_s
+from towline.pilot.files import merge
+from towline.pilot.gang import Gang
+from towline.pilot.member import FABRIC, FILES
+from towline.pilot.parts import CannotCut, Part
+from towline.protocol import gang
+from towline.protocol.base import Refusal
+from towline.protocol.jobs import Stored
+from towline.protocol.snapshot import SNAPSHOT_VERSION, Phase, Snapshot
+from towline.protocol.store import Hold
+from towline.store.api import StoreError
+from towline.store.client import StoreClient
+
+FINAL_CUT = 1 << 31
+_FIRST_RETRY_S, _LAST_RETRY_S = 0.02, 1.0
+
+
+class NotNow(CannotCut):
+    """The ranks are on both sides of MPI_Init or MPI_Finalize, which passes by itself."""
+
+
+@dataclass(frozen=True)
+class Capture:
+    """What all nodes have frozen at one instant."""
+
+    attempt: int
+    phase: Phase
+    final: bool
+    pause_s: float
+
+
+class Cutter:
+    """There is one capture at a time: a new attempt ends the last one at every node."""
+
+    def __init__(self, nodes: Gang, store: StoreClient) -> None:
+        self._gang, self._store = nodes, store
+        self._timing = nodes.own.context.home.deployment.timing
+        self._attempt = 0
+        self._turn = asyncio.Lock()
+        self._phase: Phase = "before"
+
+    async def begin(self, phase: Phase) -> None:
+        """No cut may find some nodes in one phase and some in the next."""
+        async with self._turn:
+            self._phase = phase
+            await self._gang.ask_all(gang.Begin(phase=phase))
+
+    async def capture(self, *, stay_parked: bool = False, final: bool = False, patience_s: float = 0.0) -> Capture:
+        """Tries again for `patience_s`, then raises CannotCut with the ranks running. Follow it with `end`."""
+        give_up_s = now_s() + patience_s
+        for tries in itertools.count():
+            started_s = now_s()
+            try:
+                async with self._turn, self._ended_on_refusal():
+                    return await self._capture(stay_parked, final)
+            except CannotCut as error:
+                if error.lasting or now_s() >= give_up_s:
+                    raise
+            # The ranks must get most of the time, or they would never reach a point where a cut is possible.
+            await asyncio.sleep(max(now_s() - started_s, min(_FIRST_RETRY_S * 2 ** min(tries, 10), _LAST_RETRY_S)))
+        raise AssertionError
+
+    async def _capture(self, stay_parked: bool, final: bool) -> Capture:
+        if self._gang.launch.spec.checkpoint == "files" and self._phase != "ranks" and not final:
+            raise NotNow(f"the `{self._phase}` step is running")
+        self._attempt += 1
+        attempt, started_s = self._attempt, now_s()
+        async with asyncio.timeout(None if final else self._timing.patience_s):
+            standings = await self._gang.ask_all(gang.Park(attempt=attempt, final=final), dict[str, str])
+            parts: dict[str, Part] = {FILES: self._gang.own.files, FABRIC: self._gang.own.fabric}
+            for name in standings[0]:
+                if not final and not parts[name].may_cut([standing[name] for standing in standings]):
+                    raise NotNow("some ranks are starting or finishing")
+            await self._gang.ask_all(gang.Settle(attempt=attempt))
+        await self._gang.ask_all(gang.Freeze(attempt=attempt, stay_parked=stay_parked))
+        pause_s = now_s() - started_s
+        if not stay_parked:
+            await self._gang.ask_all(gang.Thaw(attempt=attempt))
+        return Capture(attempt, self._phase, final, pause_s)
+
+    async def store(self, capture: Capture, cut: int, copy_to: Sequence[str] = ()) -> tuple[Stored, int]:
+        """Also returns the bytes that were written. Raises CannotCut with the ranks running."""
+        async with self._ended_on_refusal():
+            request = gang.Store(attempt=capture.attempt, cut=cut, copy_to=list(copy_to))
+            nodes: list[gang.NodeStored] = await self._gang.ask_all(request, gang.NodeStored)
+            site = self._store.nearest_site()
+            sites = sorted({site, *(node.site for node in nodes)})
+            writer = self._store.writer(site, Hold.of_cut(self._gang.launch.incarnation, cut), copy_to)
+            parts = {name: [node.parts[name] for node in nodes] for name in nodes[0].parts}
+            snapshot = Snapshot(
+                version=SNAPSHOT_VERSION,
+                files=await merge(parts[FILES], self._store.reader(sites), writer),
+                output=[node.output for node in nodes],
+                parts={} if capture.final else parts,
+                phase=capture.phase,
+            )
+            manifests = [snapshot.files, *snapshot.output, *itertools.chain(*snapshot.parts.values())]
+            root = await writer.put_manifest(msgspec.msgpack.encode(snapshot), manifests=manifests)
+            await writer.sync()
+        return Stored(root=root, sites=sites), sum(node.size_bytes for node in nodes)
+
+    async def end(self) -> None:
+        await self._gang.ask_all(gang.EndCut(attempt=self._attempt))
+
+    @contextlib.asynccontextmanager
+    async def _ended_on_refusal(self) -> AsyncIterator[None]:
+        try:
+            yield
+        except (CannotCut, Refusal, StoreError, TimeoutError) as error:
+            await self.end()
+            if isinstance(error, CannotCut):
+                raise
+            lasting = isinstance(error, Refusal) and error.code == gang.LASTING
+            raise CannotCut(str(error) or "the nodes did not come to rest in time", lasting=lasting) from None

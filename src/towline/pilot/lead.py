@@ -1,0 +1,185 @@
+"""What the first node of an incarnation does for all: it starts the phases, hears how they end and stores the output."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+
+import msgspec
+
+from towline.host.clock import now_s
+from towline.pilot.changes import Changes
+from towline.pilot.checkpoints import Checkpoints
+from towline.pilot.cutter import FINAL_CUT, Cutter
+from towline.pilot.gang import Gang
+from towline.pilot.member import Member
+from towline.pilot.parts import CannotCut
+from towline.pilot.profile import profile_of
+from towline.pilot.success import check_success
+from towline.pilot.tasks import Tasks, cancel_all
+from towline.protocol import gang
+from towline.protocol.base import Refusal
+from towline.protocol.gang import Failure, NodeState
+from towline.protocol.jobs import Stored
+from towline.protocol.orders import Exited, Report, Stalled, Started, TakeCut, Unpark
+from towline.protocol.snapshot import Follow, Phase, Printed
+from towline.store.client import StoreClient
+
+log = logging.getLogger(__name__)
+
+PHASES: tuple[Phase, ...] = ("before", "ranks", "after")
+FIRST_PROFILE_S, LAST_PROFILE_S = 2.0, 300.0
+MAX_FOLLOW_WAIT_S = 30.0
+_FOLLOW_GATHER_S = 2.0
+_FINAL_RETRY_S = 1.0
+
+
+class Lead:
+    def __init__(self, own: Member, store: StoreClient, report: Callable[[Report], None]) -> None:
+        self._launch, self._report = own.context.launch, report
+        self._incarnation, self._spec = self._launch.incarnation, self._launch.spec
+        self._timing = own.context.home.deployment.timing
+        self._beat_s = min(1.0, self._timing.lease_s / 4)
+        self._gang = Gang(own)
+        self._cutter = Cutter(self._gang, store)
+        self._changes = Changes()
+        self._checkpoints = Checkpoints(self._launch, self._cutter, self._timing.lease_s, self._changes, report)
+        self._states = [NodeState(version=-1) for _ in self._gang.nodes]
+        self._failure: Failure | None = None
+        self._tasks = Tasks(own.crash)
+        self._while_running = Tasks(own.crash)
+        for node in self._gang.nodes:
+            self._tasks.start(self._watch(node))
+        self._tasks.start(self._run())
+
+    def order(self, order: TakeCut | Unpark) -> None:
+        self._checkpoints.order(order)
+
+    def _fail(self, failure: Failure | None) -> None:
+        self._failure = self._failure or failure
+        self._changes.announce()
+
+    async def _watch(self, node: int) -> None:
+        while True:
+            watch = gang.Watch(since=self._states[node].version, wait_s=self._beat_s)
+            self._states[node] = await self._gang.ask(node, watch, NodeState)
+            self._fail(self._states[node].failure)
+
+    async def _run(self) -> None:
+        try:
+            await self._run_phases()
+        except Refusal:  # the node has either told its agent that it is broken, or is about to name the job's fault
+            await self._changes.until(lambda: self._failure)
+        await self._while_running.close()
+        stored = await self._store_output()
+        self._report(
+            Exited(
+                incarnation=self._incarnation,
+                root=stored.root if stored else None,
+                sites=stored.sites if stored else [],
+                failure=self._failure.text if self._failure else None,
+                exit_status=self._failure.exit_status if self._failure else 0,
+            )
+        )
+
+    async def _run_phases(self) -> None:
+        launched_s = now_s()
+        first: Phase = (await self._gang.ask_all(gang.Prepare(), Phase))[0]
+        for phase in PHASES[PHASES.index(first) : None if self._spec.after else -1]:
+            await self._cutter.begin(phase)
+            if phase == first:
+                self._report(Started(incarnation=self._incarnation, launch_s=now_s() - launched_s))
+                self._tasks.start(self._report_stalls())
+                self._while_running.start(self._serve_cuts())
+            if phase == "ranks":
+                self._while_running.start(self._report_profiles())
+            await self._await_end(phase)
+            if phase == "ranks" and self._spec.success and not self._failure:
+                self._fail(await check_success(self._spec.success, self._gang))
+            if self._failure:
+                return
+
+    async def _await_end(self, phase: Phase) -> None:
+        await self._changes.until(lambda: self._failure or all(state.finished == phase for state in self._states))
+
+    async def _serve_cuts(self) -> None:
+        if self._spec.checkpoint == "files" and self._spec.restart_marker:
+            await self._checkpoints.serve_markers(lambda: any(state.marked for state in self._states))
+        else:
+            self._fail(Failure(text=await self._checkpoints.serve_orders()))
+
+    async def _store_output(self) -> Stored | None:
+        """Waits for as long as the store is away or full. A job that has failed does not wait for ever to say so."""
+        give_up_s = now_s() + self._timing.patience_s
+        while True:
+            try:
+                capture = await self._cutter.capture(final=True)
+                stored, _ = await self._cutter.store(capture, FINAL_CUT)
+            except CannotCut as error:
+                log.warning("the output is not stored yet: %s", error, extra=self._gang.own.facts)
+                if error.lasting:
+                    self._fail(Failure(text=str(error)))
+                if error.lasting or (self._failure and now_s() > give_up_s):
+                    return None
+                self._report(Stalled(incarnation=self._incarnation, reason=f"its output cannot be stored: {error}"))
+                await asyncio.sleep(_FINAL_RETRY_S)
+            else:
+                # A part may have found fault with the job only now, and the watchers may not have heard yet.
+                for state in await self._gang.ask_all(gang.Watch(since=-1, wait_s=0), NodeState):
+                    self._fail(state.failure)
+                return stored
+
+    def _stall(self) -> str | None:
+        for node, follower in self._gang.followers.items():
+            if follower.silent_since_s is not None and now_s() - follower.silent_since_s > self._beat_s:
+                return f"{self._gang.describe(node)} is out of reach"
+        for node, state in enumerate(self._states):
+            if not state.leased:
+                return f"{self._gang.describe(node)} has no lease"
+            if state.unreachable:
+                return f"{self._gang.describe(node)} cannot reach {self._gang.describe(state.unreachable[0])}"
+        return None
+
+    async def _report_stalls(self) -> None:
+        reported = None
+        while True:
+            await asyncio.sleep(self._beat_s)
+            if (reason := self._stall()) != reported:
+                reported = reason
+                self._report(Stalled(incarnation=self._incarnation, reason=reason))
+
+    async def _report_profiles(self) -> None:
+        started_s, gap_s = now_s(), FIRST_PROFILE_S
+        while True:
+            await asyncio.sleep(gap_s)
+            usages = await self._gang.ask_all(gang.Measure(), gang.Usage)
+            self._report(profile_of(self._incarnation, self._spec.ranks, usages, now_s() - started_s))
+            gap_s = min(2 * gap_s, LAST_PROFILE_S)
+
+    async def follow(self, request: Follow) -> list[Printed]:
+        """All nodes are asked before any is waited for, so that one that never stops printing hides no other."""
+        return await self._gather_output(request, 0.0, asyncio.ALL_COMPLETED) or await self._gather_output(
+            request, max(0.0, min(request.wait_s, MAX_FOLLOW_WAIT_S)), asyncio.FIRST_COMPLETED
+        )
+
+    async def _gather_output(self, request: Follow, wait_s: float, until: str) -> list[Printed]:
+        async def read(node: int) -> list[Printed]:
+            ranks = [*self._launch.nodes[node].ranks, -1, self._spec.ranks]
+            seen = {rank: request.seen[rank] for rank in ranks if rank in request.seen}
+            share = msgspec.structs.replace(request, seen=seen, wait_s=wait_s)
+            with contextlib.suppress(Refusal):
+                return list(await self._gang.ask(node, share, list[Printed]))
+            await asyncio.sleep(wait_s)
+            return []
+
+        readers = [self._tasks.start(read(node)) for node in self._gang.nodes]
+        try:
+            await asyncio.wait(readers, timeout=wait_s + _FOLLOW_GATHER_S, return_when=until)
+        finally:
+            await cancel_all(readers)
+        return [printed for task in readers if not task.cancelled() for printed in task.result()]
+
+    async def stop(self) -> None:
+        await self._tasks.close()
+        await self._while_running.close()
+        self._gang.close()

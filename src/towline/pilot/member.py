@@ -1,0 +1,312 @@
+"""One incarnation on one node. It does what its lead asks, as `protocol/gang.py` lays down."""
+
+import asyncio
+import contextlib
+import logging
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+
+from towline.host.cpu import missing_flags
+from towline.net.channel import Channel
+from towline.net.link import Link
+from towline.pilot.bundles import unpack_bundle
+from towline.pilot.changes import Changes
+from towline.pilot.cores import CoreClaim
+from towline.pilot.crew import CannotStart, Crew
+from towline.pilot.directories import remove_tree
+from towline.pilot.fabric import Fabric
+from towline.pilot.files import Workspace
+from towline.pilot.node_cut import IMAGES, NodeCut
+from towline.pilot.output import Output
+from towline.pilot.page import NodePage
+from towline.pilot.parts import CannotCut, NodeContext, Part
+from towline.pilot.station import Station
+from towline.pilot.tasks import Tasks, together
+from towline.pilot.verdict import Ending, Loss, judge
+from towline.protocol import gang
+from towline.protocol.base import Refusal
+from towline.protocol.gang import Failure, NodeState
+from towline.protocol.orders import Broken, Launch, Report
+from towline.protocol.snapshot import SNAPSHOT_VERSION, Follow, Phase, Snapshot
+from towline.protocol.store import Hold
+from towline.store.api import StoreError
+
+log = logging.getLogger(__name__)
+
+FILES, FABRIC = "files", "fabric"
+_SETTLE_POLL_S = 0.002
+
+
+class Member:
+    def __init__(self, station: Station, launch: Launch, node: int, report: Callable[[Report], None]) -> None:
+        self._station, self._launch, self._spec, self._report = station, launch, launch.spec, report
+        self.facts = {"job": launch.incarnation.job, "epoch": launch.incarnation.epoch}
+        self._cleanup = contextlib.AsyncExitStack()
+        self._tasks = Tasks(self.crash)
+        self._changes = Changes()
+        self._state = NodeState()
+        self._broken = False
+        self._phase: Phase = "before"
+        self._restored = False
+        self._begun: dict[Phase, asyncio.Task[None]] = {}
+        self._watchers = Tasks(self.crash)
+        self._cut: NodeCut | None = None
+        self._highest_attempt = 0
+        self._lead_channel: Channel | None = None
+        self._claim = CoreClaim(len(launch.nodes[node].ranks) * self._spec.cores_per_rank, station.slots)
+        self._cleanup.callback(self._claim.release)
+        run_dir = self._make_directory(station.memory_dir)
+        sites = [*(launch.resume.sites if launch.resume else ()), *launch.input_sites]
+        self.context = NodeContext(
+            launch=launch,
+            node=node,
+            home=station.home,
+            run_dir=run_dir,
+            data_dir=self._make_directory(station.disk_dir),
+            cache_dir=station.cache_dir,
+            cores=self._claim.cores,
+            page=NodePage(run_dir),
+            peers=station.switchboard.open(launch, node),
+            reader=station.store.reader(sites),
+            fail=lambda text: self._fail(Failure(text=text)),
+            break_off=self.break_off,
+        )
+        self._output = Output(self.context.data_dir / "output", self.context.reader, self._break_here)
+        self._cleanup.callback(self._output.close)
+        self.context.peers.listen(gang.PURPOSE, self._serve_lead)
+        self._prepared = self._tasks.start(self._prepare())
+
+    def _make_directory(self, parent: Path) -> Path:
+        path = Path(tempfile.mkdtemp(prefix="", dir=parent))
+        self._cleanup.push_async_callback(asyncio.to_thread, remove_tree, path)
+        return path
+
+    def lease_until(self, instant_s: float) -> None:
+        self.context.page.lease_until(instant_s)
+        self._changes.announce()
+
+    def break_off(self, reason: str, cause: Literal["pilot", "network", "restore", "data"] = "pilot") -> None:
+        """From here on this node helps with no cut and no exit."""
+        if not self._broken:
+            self._broken = True
+            log.warning("broken: %s", reason, extra=self.facts)
+            self._report(Broken(incarnation=self._launch.incarnation, reason=reason, cause=cause))
+
+    def _break_here(self, reason: str) -> None:
+        self.break_off(reason, "restore" if self._station.killed_at_s is None else "pilot")
+
+    def crash(self, error: BaseException) -> None:
+        if isinstance(error, CannotStart):
+            self._fail(Failure(text=str(error), exit_status=127))
+        elif isinstance(error, StoreError):
+            self.break_off(f"its data could not be read: {error}", "data")
+        elif not self._broken:
+            log.error("the incarnation cannot go on", exc_info=error, extra=self.facts)
+            self._break_here(str(error) or repr(error))
+
+    def _fail(self, failure: Failure) -> None:
+        if self._state.failure is None:
+            self._update(failure=failure)
+
+    def _update(self, **changed: Any) -> None:
+        if (state := msgspec.structs.replace(self._state, **changed)) != self._state:
+            self._state = msgspec.structs.replace(state, version=state.version + 1)
+            self._changes.announce()
+
+    async def _serve_lead(self, node: int, link: Link) -> None:
+        if node != 0:
+            return link.close()
+        if self._lead_channel:
+            self._lead_channel.close()
+        self._lead_channel = Channel(link, gang.Request, lambda _, request: self.handle(request))
+
+    async def handle(self, request: gang.Request) -> Any:
+        if isinstance(request, gang.Watch):
+            await self._changes.until(lambda: self._state.version != request.since, request.wait_s)
+            unreachable = self.fabric.unreachable() if self._begun else []
+            self._update(leased=self.context.page.leased or not self._begun, unreachable=unreachable)
+            return self._state
+        await self._outcome(self._prepared)
+        match request:
+            case gang.Prepare():
+                return self._phase
+            case gang.Begin(phase=phase):
+                if phase not in self._begun:
+                    self._begun[phase] = self._tasks.start(self._begin(phase))
+                return await self._outcome(self._begun[phase])
+            case gang.Measure():
+                traffic = msgspec.structs.asdict(self.fabric.profile())
+                return msgspec.convert(traffic | {"resident_bytes": self._crew.resident_bytes()}, gang.Usage)
+            case gang.Search(text=text):
+                return await self._output.contains(text)
+            case Follow():
+                return await self._output.follow(request)
+            case _:
+                return await self._cut_step(request)
+
+    async def _outcome(self, task: asyncio.Task[None]) -> None:
+        await asyncio.wait([task])
+        if task.cancelled() or task.exception():
+            raise Refusal("the node could not start its part", gang.PASSING)
+
+    async def _prepare(self) -> None:
+        launch, context = self._launch, self.context
+        if missing := missing_flags(launch.cpu_flags):
+            raise RuntimeError(f"this node's processor lacks {', '.join(missing)}")
+        snapshot = None
+        if launch.resume:
+            snapshot = msgspec.msgpack.decode(await context.reader.get_manifest(launch.resume.root), type=Snapshot)
+            if snapshot.version != SNAPSHOT_VERSION:
+                raise RuntimeError(f"the checkpoint has version {snapshot.version}; this reads {SNAPSHOT_VERSION}")
+        self._phase = snapshot.phase if snapshot else "before" if self._spec.before else "ranks"
+        saved = snapshot.parts if snapshot else {}
+        self.files = Workspace(context)
+        self._cleanup.push_async_callback(self.files.close)
+        self.fabric = Fabric(context)
+        self._cleanup.push_async_callback(self.fabric.close)
+        _, bundle = await together(
+            [self.files.start([snapshot.files, *saved[FILES]] if snapshot else None), self._unpack_bundle()]
+        )
+        await self.fabric.start(saved.get(FABRIC))
+        self._crew = Crew(context, self.files, self.fabric, self._output, self._claim, bundle)
+        self._cleanup.push_async_callback(self._crew.close)
+        ranks = [rank for phase in ("before", "ranks", "after") for rank in self._crew.ranks_of(phase)]
+        await self._output.start(ranks, snapshot.output if snapshot else [])
+        await self._changes.until(lambda: context.page.leased)
+        if IMAGES in saved:
+            await self._crew.load(self._phase, saved[IMAGES])
+            self._restored = True
+
+    async def _unpack_bundle(self) -> Path | None:
+        if self._spec.bundle is None:
+            return None
+        return await unpack_bundle(self._spec.bundle, self.context.reader, self.context.cache_dir)
+
+    async def _begin(self, phase: Phase) -> None:
+        await self._changes.until(lambda: self.context.page.leased)
+        if self._restored and phase == self._phase:
+            self._crew.processes.release()
+        else:
+            self._phase = phase
+            await self._crew.spawn(phase)
+        self._watchers.start(self._watch_phase(phase))
+        if phase == "ranks":
+            self._watchers.start(self._watch_abort())
+            self._watchers.start(self._crew.watch_memory(self.context.fail))
+            if self._spec.checkpoint == "files" and self._spec.restart_marker:
+                self._watchers.start(self._watch_marker(self._spec.restart_marker))
+
+    async def _watch_phase(self, phase: Phase) -> None:
+        async def succeeds(rank: int) -> bool:
+            if not (ending := await self._crew.ending(rank)).clean:
+                await self._judge(ending)
+            return ending.clean
+
+        if all(await together(map(succeeds, self._crew.ranks_of(phase)))):
+            while self.context.page.files_settled < self.context.page.files_changed:
+                await asyncio.sleep(_SETTLE_POLL_S)
+            if not self._broken:
+                self._update(finished=phase)
+
+    async def _watch_abort(self) -> None:
+        await asyncio.shield(self.fabric.aborted)
+        await self._judge(self._crew.abort())
+
+    async def _judge(self, ending: Ending) -> None:
+        oom_killed = self._crew.oom_killed()
+        await asyncio.sleep(ending.grace_s)
+        warned, stderr = self._station.killed_at_s is not None, self._output.stderr_tail(ending.rank)
+        verdict = judge(ending, warned=warned, oom_killed=oom_killed, stderr=stderr)
+        if not isinstance(verdict, Loss):
+            self._fail(verdict)
+        elif self._state.failure is None:
+            self.break_off(verdict.reason, verdict.cause)
+
+    async def _watch_marker(self, pattern: str) -> None:
+        """Parks at once, before the program can begin to overwrite the restart set that it has just finished."""
+        while True:
+            await self.files.written(pattern)
+            if not (self._cut and (self._cut.storing or self._cut.parked)):
+                with contextlib.suppress(CannotCut):
+                    await self._crew.processes.park()
+                self._update(marked=True)
+                await self._changes.until(lambda: not self._state.marked)
+
+    async def _cut_step(self, step: gang.CutStep) -> Any:
+        if step.attempt > self._highest_attempt:
+            self._highest_attempt = step.attempt
+            if self._cut:
+                await self._cut.end()
+            self._cut = self._new_cut(step) if isinstance(step, gang.Park) else None
+        elif self._cut and self._cut.attempt < step.attempt:  # a repeat, while the first call ends the older attempt
+            await self._cut.end()
+            return await self._cut_step(step)
+        cut = self._cut if self._cut and self._cut.attempt == step.attempt else None
+        if isinstance(step, gang.EndCut):
+            return await cut.end() if cut else None
+        if cut is None or cut.ended:
+            raise Refusal("the attempt has ended", gang.PASSING)
+        try:
+            answer = await cut.once(type(step).__name__, lambda: self._do_step(cut, step))
+        except CannotCut as error:
+            raise Refusal(str(error), gang.LASTING if error.lasting else gang.PASSING) from None
+        except (StoreError, OSError) as error:
+            raise Refusal(str(error), gang.PASSING) from None
+        if cut.ended or self._broken:
+            raise Refusal("the attempt has ended", gang.PASSING)
+        return answer
+
+    def _new_cut(self, park: gang.Park) -> NodeCut:
+        imaged = self._spec.checkpoint == "process" and not park.final
+        parts: dict[str, Part] = {FILES: self.files}
+        if imaged and self._phase == "ranks":
+            parts[FABRIC] = self.fabric
+        return NodeCut(park.attempt, parts, None if park.final else self._crew.processes, self._output, imaged=imaged)
+
+    async def _do_step(self, cut: NodeCut, step: gang.CutStep) -> Any:
+        match step:
+            case gang.Park(final=final):
+                self._update(marked=False)
+                if final:
+                    await self._end_processes()
+                return await cut.park()
+            case gang.Settle():
+                await cut.settle()
+            case gang.Freeze(stay_parked=stay_parked):
+                await cut.freeze(stay_parked=stay_parked)
+                if await self._crew.any_ended_badly():
+                    raise CannotCut("a rank has failed")
+            case gang.Thaw():
+                cut.thaw()
+            case gang.Store(cut=number, copy_to=copy_to):
+                store, hold = self._station.store, Hold.of_cut(self._launch.incarnation, number)
+                return await cut.store(store.nearest_site(), store.writer(store.nearest_site(), hold, copy_to))
+
+    async def _end_processes(self) -> None:
+        for begun in self._begun.values():
+            await asyncio.wait([begun])
+        await self._watchers.close()
+        await self._crew.close()
+
+    async def stop(self) -> None:
+        """Returns once the processes are dead."""
+        self._broken = True
+        self.context.page.lease_until(0)
+        self._station.switchboard.close(self._launch.incarnation)
+        if self._lead_channel:
+            self._lead_channel.close()
+        await self._tasks.close()
+        await self._watchers.close()
+        if hasattr(self, "_crew"):
+            await self._crew.close()
+
+    async def clean_up(self) -> None:
+        try:
+            if self._cut:
+                await self._cut.end()
+        finally:
+            await self._cleanup.aclose()

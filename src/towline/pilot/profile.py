@@ -1,0 +1,24 @@
+"""Turns the nodes' running totals into a job's profile."""
+
+import heapq
+from collections.abc import Sequence
+
+from towline.protocol.base import Incarnation
+from towline.protocol.gang import Usage
+from towline.protocol.orders import Profile
+
+PAIRS_PER_RANK = 4
+
+
+def profile_of(incarnation: Incarnation, ranks: int, usages: Sequence[Usage], elapsed_s: float) -> Profile:
+    busiest = max(usages, key=lambda usage: usage.exchanges)
+    computed_s = max(elapsed_s - busiest.waited_s, elapsed_s / 100)
+    pairs = (pair for usage in usages for pair in usage.pairs)
+    return Profile(
+        incarnation=incarnation,
+        exchanges_per_s=busiest.exchanges / computed_s,
+        sent_bytes_s=sum(usage.sent_bytes for usage in usages) / elapsed_s,
+        cross_site_bytes_s=sum(usage.cross_site_bytes for usage in usages) / elapsed_s,
+        state_bytes=sum(usage.resident_bytes for usage in usages),
+        pairs=heapq.nlargest(PAIRS_PER_RANK * ranks, pairs, key=lambda pair: pair[2]),
+    )

@@ -1,0 +1,172 @@
+"""The daemon on one node of a pilot: it takes its agent's orders, and keeps the reports that answer them."""
+
+import asyncio
+import logging
+import secrets
+from dataclasses import dataclass
+
+from towline.host.clock import now_s
+from towline.net.channel import Channel
+from towline.net.link import Link
+from towline.net.network import Network
+from towline.pilot.lead import Lead
+from towline.pilot.member import Member
+from towline.pilot.station import Station
+from towline.pilot.tasks import Tasks
+from towline.pilot.uplink import Uplink
+from towline.protocol.base import Incarnation, PilotId, Refusal
+from towline.protocol.orders import Broken, Gone, Launch, Report, Stop
+from towline.protocol.pilot import Join, NodeOrders, NodeReports, Release, Warned
+from towline.protocol.site import NodeInfo
+from towline.protocol.snapshot import Follow, Printed
+
+log = logging.getLogger(__name__)
+
+MAX_TOMBSTONES = 10_000
+
+
+@dataclass
+class Tenant:
+    """An incarnation that may have processes here."""
+
+    member: Member
+    lead: Lead | None
+    stopping: asyncio.Task[None] | None = None
+
+
+class Proxy:
+    def __init__(self, network: Network, station: Station, pilot: PilotId, node: int, started_s: float) -> None:
+        self._station, self._pilot, self._node, self._started_s = station, pilot, node, started_s
+        self._instance = secrets.token_hex(8)
+        self._uplink = Uplink(network, self)
+        self._tenants: dict[Incarnation, Tenant] = {}
+        self._reports: dict[Incarnation, dict[type, Report]] = {}
+        self._stopped: dict[Incarnation, None] = {}  # oldest first
+        self._tasks = Tasks(lambda error: log.error("a task failed", exc_info=error))
+        self._stops: set[asyncio.Task[None]] = set()
+        self._ended: asyncio.Future[str] = asyncio.get_running_loop().create_future()
+
+    async def run(self, info: NodeInfo) -> None:
+        """Returns with no process of any job left."""
+        self._info = info
+        self._tasks.start(self._keep_uplink())
+        log.info("ending: %s", await self._ended)
+        for incarnation in list(self._tenants):
+            self._stop(incarnation)
+        await asyncio.gather(*self._stops, return_exceptions=True)
+        await self._tasks.close()
+
+    async def _keep_uplink(self) -> None:
+        try:
+            self.end(await self._uplink.run())
+        finally:
+            self.end("its connection to the agent failed")
+
+    def end(self, reason: str) -> None:
+        if not self._ended.done():
+            self._ended.set_result(reason)
+
+    def warn(self, killed_in_s: float) -> None:
+        if self._station.killed_at_s is None or now_s() + killed_in_s < self._station.killed_at_s:
+            self._station.killed_at_s = now_s() + killed_in_s
+            log.info("warned of a kill in %g s", killed_in_s)
+            self._uplink.send(Warned(killed_in_s=killed_in_s))
+
+    def join(self) -> Join:
+        killed_at_s = self._station.killed_at_s
+        return Join(
+            pilot=self._pilot,
+            node=self._node,
+            instance=self._instance,
+            info=self._info,
+            up_s=now_s() - self._started_s,
+            incarnations=list(self._tenants),
+            reports=[report for reports in self._reports.values() for report in reports.values()],
+            killed_in_s=None if killed_at_s is None else max(0.0, killed_at_s - now_s()),
+        )
+
+    def incarnations(self) -> list[Incarnation]:
+        return [incarnation for incarnation, tenant in self._tenants.items() if not tenant.stopping]
+
+    def extend_lease(self, incarnation: Incarnation, until_s: float) -> None:
+        if (tenant := self._tenants.get(incarnation)) and not tenant.stopping:
+            tenant.member.lease_until(until_s)
+
+    def obey(self, message: NodeOrders | Release) -> None:
+        if isinstance(message, Release):
+            return self.end("it was released")
+        for order in message.orders:
+            if isinstance(order, Launch):
+                self._launch(order)
+            elif isinstance(order, Stop):
+                self._stop(order.incarnation)
+            elif (tenant := self._tenants.get(order.incarnation)) and tenant.lead:
+                tenant.lead.order(order)
+
+    def _report(self, report: Report) -> None:
+        if (kept := self._reports.get(report.incarnation)) is not None:
+            kept.pop(type(report), None)  # so that they stay in the order of their making
+            kept[type(report)] = report
+        self._uplink.send(NodeReports(reports=[report]))
+
+    def _launch(self, launch: Launch) -> None:
+        incarnation = launch.incarnation
+        if incarnation in self._stopped or self._ended.done():
+            return
+        if incarnation in self._reports:
+            return self._uplink.send(NodeReports(reports=list(self._reports[incarnation].values())))
+        self._reports[incarnation] = {}
+        try:
+            node = [(place.pilot, place.node) for place in launch.nodes].index((self._pilot, self._node))
+            member = Member(self._station, launch, node, self._report)
+        except (OSError, ValueError, Refusal) as error:
+            reason = f"pilot {self._pilot} could not take it: {error}"
+            return self._report(Broken(incarnation=incarnation, reason=reason, cause="restore"))
+        log.info("launching as node %d of %d", node, len(launch.nodes), extra=member.facts)
+        self._tenants[incarnation] = Tenant(member, None if node else Lead(member, self._station.store, self._report))
+        self._uplink.renew_now()
+
+    def _stop(self, incarnation: Incarnation) -> None:
+        self._stopped[incarnation] = None
+        if len(self._stopped) > MAX_TOMBSTONES:
+            del self._stopped[next(iter(self._stopped))]
+        if not (tenant := self._tenants.get(incarnation)):
+            self._forget(incarnation)
+        elif not tenant.stopping:
+            tenant.stopping = self._tasks.start(self._evict(incarnation, tenant))
+            self._stops.add(tenant.stopping)
+            tenant.stopping.add_done_callback(self._stops.discard)
+
+    async def _evict(self, incarnation: Incarnation, tenant: Tenant) -> None:
+        tenant.member.lease_until(0)
+        if tenant.lead:
+            await tenant.lead.stop()
+        await tenant.member.stop()
+        del self._tenants[incarnation]
+        self._forget(incarnation)
+        log.info("stopped", extra=tenant.member.facts)
+        await tenant.member.clean_up()
+
+    def _forget(self, incarnation: Incarnation) -> None:
+        self._reports.pop(incarnation, None)
+        self._report(Gone(incarnation=incarnation))
+
+    async def answer(self, link: Link) -> None:
+        """Serves one caller at the proxy's port."""
+        if link.peer.role == "proxy":
+            await self._station.switchboard.answer(link)
+        elif link.peer.is_person:
+            await Channel(link, Follow, self._follow).wait_closed()
+        else:
+            link.close()
+
+    async def _follow(self, channel: Channel, request: Follow) -> list[Printed]:
+        tenant = self._tenants.get(request.incarnation)
+        if (
+            not tenant
+            or not tenant.lead
+            or tenant.stopping
+            or not channel.peer.may_see(tenant.member.context.launch.user)
+        ):
+            raise Refusal(f"job {request.incarnation.job} is not led from here", "not_here")
+        return await tenant.lead.follow(request)

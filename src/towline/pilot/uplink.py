@@ -1,0 +1,107 @@
+"""A proxy's connection to the acting agent of its site, as `protocol/pilot.py` lays down."""
+
+import asyncio
+import contextlib
+import functools
+import itertools
+import logging
+from typing import Protocol
+
+from towline.host.clock import now_s
+from towline.net.channel import Channel
+from towline.net.network import STAGGER_S, Network
+from towline.net.race import first_success
+from towline.protocol.base import Endpoint, Incarnation, Message, Refusal
+from towline.protocol.pilot import RELEASED, Join, NodeLease, NodeOrders, Release, RenewNodeLease
+
+log = logging.getLogger(__name__)
+
+_RENEWALS_PER_LEASE = 5
+_FIRST_RETRY_S, _LAST_RETRY_S = 0.02, 1.0
+
+
+class Node(Protocol):
+    def join(self) -> Join: ...
+
+    def incarnations(self) -> list[Incarnation]: ...
+
+    def extend_lease(self, incarnation: Incarnation, until_s: float) -> None: ...
+
+    def obey(self, message: NodeOrders | Release) -> None: ...
+
+
+class Uplink:
+    def __init__(self, network: Network, node: Node) -> None:
+        self._network, self._node = network, node
+        self._timing = network.deployment.timing
+        site = network.identity.site
+        self._agents = [Endpoint(site, agent.address) for agent in network.deployment.sites[site].agents]
+        self._channels: set[Channel] = set()  # the joined one, and any whose Join is under way
+        self._renew_now = asyncio.Event()
+        self._heard_s = now_s()
+
+    def send(self, message: Message) -> None:
+        """Lost while there is no agent; the next Join makes up for it."""
+        for channel in self._channels:
+            channel.send(message)
+
+    def renew_now(self) -> None:
+        self._renew_now.set()
+
+    async def run(self) -> str:
+        """Returns, with the reason, when the proxy has nothing more to wait for."""
+        retry_s = _FIRST_RETRY_S
+        while now_s() - self._heard_s < self._timing.orphan_s:
+            try:
+                attempts = [functools.partial(self._join, agent) for agent in self._agents]
+                channel = await first_success(attempts, STAGGER_S, Channel.close)
+                retry_s = _FIRST_RETRY_S
+                await self._renew(channel)
+            except (OSError, Refusal) as error:
+                if isinstance(error, Refusal) and error.code == RELEASED:
+                    return str(error)
+                log.log(logging.INFO if retry_s == _FIRST_RETRY_S else logging.DEBUG, "no agent: %r", error)
+            await asyncio.sleep(retry_s)
+            retry_s = min(2 * retry_s, _LAST_RETRY_S, self._timing.lease_s / 10)
+        return f"it has had no agent for {self._timing.orphan_s:g} s"
+
+    async def _join(self, agent: Endpoint) -> Channel:
+        link = await self._network.dial(agent, role="agent", timeout_s=self._network.silence_s)
+        channel = Channel(link, NodeOrders | Release, lambda _, message: self._node.obey(message))
+        self._channels.add(channel)
+        channel.closed.add_done_callback(lambda _: self._lose(channel))
+        try:
+            await channel.call(self._node.join())
+        except BaseException as error:
+            channel.close()
+            if isinstance(error, Refusal) and error.code != RELEASED:
+                raise ConnectionError(str(error)) from None
+            raise
+        return channel
+
+    def _lose(self, channel: Channel) -> None:
+        self._channels.discard(channel)
+        self._renew_now.set()
+
+    async def _renew(self, channel: Channel) -> None:
+        misses = itertools.count()
+        try:
+            while True:
+                self._renew_now.clear()
+                asked, sent_s = self._node.incarnations(), now_s()
+                lease = await channel.call(RenewNodeLease(incarnations=asked), NodeLease, self._network.silence_s)
+                self._heard_s = now_s()
+                granted = set(asked).intersection(lease.incarnations)
+                for incarnation in granted:
+                    self._node.extend_lease(incarnation, sent_s + lease.lease_s)
+                gap_s = self._timing.lease_s / 2 / _RENEWALS_PER_LEASE
+                if len(granted) < len(asked):
+                    gap_s = min(gap_s, _FIRST_RETRY_S * 1.2 ** min(next(misses), 50))
+                elif granted:
+                    misses = itertools.count()
+                    gap_s = min(gap_s, max(lease.lease_s / _RENEWALS_PER_LEASE, _FIRST_RETRY_S))
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(gap_s):
+                        await self._renew_now.wait()
+        finally:
+            channel.close()
