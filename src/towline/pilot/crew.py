@@ -45,7 +45,7 @@ class Crew:
         self._context, self._spec = context, context.launch.spec
         self._files, self._fabric, self._output, self._claim, self._bundle = files, fabric, output, claim, bundle
         self._mpi_ranks = context.launch.nodes[context.node].ranks
-        self.processes: Ranks = Processes(context, files.roots)
+        self.processes: Ranks = Processes(context, {**files.roots, **({"bundle": bundle} if bundle else {})})
         self._statuses: dict[int, asyncio.Future[int]] = {}
         self._closing: asyncio.Future[None] | None = None
         self._oom_kills = memory.oom_kills()

@@ -1,4 +1,4 @@
-"""What the first node of an incarnation does for all: it starts the phases, hears how they end and stores the output."""
+"""What an incarnation's first node does for all: it starts each phase, hears of its end, and stores the output."""
 
 import asyncio
 import contextlib

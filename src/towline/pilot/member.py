@@ -38,7 +38,6 @@ from towline.store.api import StoreError
 log = logging.getLogger(__name__)
 
 FILES, FABRIC = "files", "fabric"
-_SETTLE_POLL_S = 0.002
 
 
 class Member:
@@ -50,6 +49,7 @@ class Member:
         self._changes = Changes()
         self._state = NodeState()
         self._broken = False
+        self._lease_until_s = 0.0
         self._phase: Phase = "before"
         self._restored = False
         self._begun: dict[Phase, asyncio.Task[None]] = {}
@@ -86,7 +86,8 @@ class Member:
         return path
 
     def lease_until(self, instant_s: float) -> None:
-        self.context.page.lease_until(instant_s)
+        self._lease_until_s = max(self._lease_until_s, instant_s)
+        self.context.page.lease_until(self._lease_until_s)
         self._changes.announce()
 
     def break_off(self, reason: str, cause: Literal["pilot", "network", "restore", "data"] = "pilot") -> None:
@@ -192,13 +193,13 @@ class Member:
             self._crew.processes.release()
         else:
             self._phase = phase
+            if phase == "ranks" and self._spec.checkpoint == "files" and self._spec.restart_marker:
+                self._watchers.start(self._watch_marker(self._spec.restart_marker))
             await self._crew.spawn(phase)
         self._watchers.start(self._watch_phase(phase))
         if phase == "ranks":
             self._watchers.start(self._watch_abort())
             self._watchers.start(self._crew.watch_memory(self.context.fail))
-            if self._spec.checkpoint == "files" and self._spec.restart_marker:
-                self._watchers.start(self._watch_marker(self._spec.restart_marker))
 
     async def _watch_phase(self, phase: Phase) -> None:
         async def succeeds(rank: int) -> bool:
@@ -207,8 +208,7 @@ class Member:
             return ending.clean
 
         if all(await together(map(succeeds, self._crew.ranks_of(phase)))):
-            while self.context.page.files_settled < self.context.page.files_changed:
-                await asyncio.sleep(_SETTLE_POLL_S)
+            await self.files.settle()
             if not self._broken:
                 self._update(finished=phase)
 
@@ -235,6 +235,8 @@ class Member:
                     await self._crew.processes.park()
                 self._update(marked=True)
                 await self._changes.until(lambda: not self._state.marked)
+            else:
+                await self.files.settle()  # lets the writer go on
 
     async def _cut_step(self, step: gang.CutStep) -> Any:
         if step.attempt > self._highest_attempt:

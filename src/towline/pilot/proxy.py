@@ -138,7 +138,6 @@ class Proxy:
             tenant.stopping.add_done_callback(self._stops.discard)
 
     async def _evict(self, incarnation: Incarnation, tenant: Tenant) -> None:
-        tenant.member.lease_until(0)
         if tenant.lead:
             await tenant.lead.stop()
         await tenant.member.stop()
