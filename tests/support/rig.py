@@ -87,9 +87,7 @@ class Rig:
         self.network = Network(self.home, Identity("proxy", "node", sites[0]))
 
     async def __aenter__(self):
-        for service in services(self.home.deployment):
-            if service.kind in ("store", "gateway"):
-                self.daemons[service.name] = service.start(self.home)
+        self.start_daemons(*(s.name for s in services(self.home.deployment) if s.kind in ("store", "gateway")))
         await self.start_agents()
         self.store = StoreClient(self.network)
         for service in services(self.home.deployment):
@@ -103,12 +101,21 @@ class Rig:
         self.stop_agents()
         for node in self.nodes.values():
             node.process.send_signal(signal.SIGINT)
-        for process in (*(node.process for node in self.nodes.values()), *self.daemons.values()):
-            try:
-                await asyncio.to_thread(process.wait, 0 if process in self.daemons.values() else 10)
-            except subprocess.TimeoutExpired:
-                process.kill()
-                process.wait()
+        try:
+            for node in self.nodes.values():
+                await asyncio.to_thread(node.process.wait, 30)
+        finally:
+            for node in self.nodes.values():
+                node.process.kill()
+            self.kill_daemons(*self.daemons)
+
+    def start_daemons(self, *names):
+        self.daemons |= {s.name: s.start(self.home) for s in services(self.home.deployment) if s.name in names}
+
+    def kill_daemons(self, *names):
+        for name in names:
+            self.daemons[name].kill()
+            self.daemons.pop(name).wait()
 
     async def start_agents(self):
         for name, site in self.home.deployment.sites.items():

@@ -20,7 +20,7 @@ from towline.pilot.crew import CannotStart, Crew
 from towline.pilot.directories import remove_tree
 from towline.pilot.fabric import Fabric
 from towline.pilot.files import Workspace
-from towline.pilot.node_cut import IMAGES, NodeCut
+from towline.pilot.node_cut import IMAGES, NodeCut, NodeCuts
 from towline.pilot.output import Output
 from towline.pilot.page import NodePage
 from towline.pilot.parts import CannotCut, NodeContext, Part
@@ -32,7 +32,6 @@ from towline.protocol.base import Refusal
 from towline.protocol.gang import Failure, NodeState
 from towline.protocol.orders import Broken, Launch, Report
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Follow, Phase, Snapshot
-from towline.protocol.store import Hold
 from towline.store.api import StoreError
 
 log = logging.getLogger(__name__)
@@ -54,8 +53,7 @@ class Member:
         self._restored = False
         self._begun: dict[Phase, asyncio.Task[None]] = {}
         self._watchers = Tasks(self.crash)
-        self._cut: NodeCut | None = None
-        self._highest_attempt = 0
+        self._cuts = NodeCuts(launch.incarnation, station.store, self._open_cut)
         self._lead_channel: Channel | None = None
         self._claim = CoreClaim(len(launch.nodes[node].ranks) * self._spec.cores_per_rank, station.slots)
         self._cleanup.callback(self._claim.release)
@@ -147,7 +145,10 @@ class Member:
             case Follow():
                 return await self._output.follow(request)
             case _:
-                return await self._cut_step(request)
+                answer = await self._cuts.step(request)
+                if self._broken and not isinstance(request, gang.EndCut):
+                    raise Refusal("the incarnation is broken", gang.PASSING)
+                return answer
 
     async def _outcome(self, task: asyncio.Task[None]) -> None:
         await asyncio.wait([task])
@@ -230,7 +231,7 @@ class Member:
         """Parks at once, before the program can begin to overwrite the restart set that it has just finished."""
         while True:
             await self.files.written(pattern)
-            if not (self._cut and (self._cut.storing or self._cut.parked)):
+            if not self._cuts.busy:
                 with contextlib.suppress(CannotCut):
                     await self._crew.processes.park()
                 self._update(marked=True)
@@ -238,55 +239,15 @@ class Member:
             else:
                 await self.files.settle()  # lets the writer go on
 
-    async def _cut_step(self, step: gang.CutStep) -> Any:
-        if step.attempt > self._highest_attempt:
-            self._highest_attempt = step.attempt
-            if self._cut:
-                await self._cut.end()
-            self._cut = self._new_cut(step) if isinstance(step, gang.Park) else None
-        elif self._cut and self._cut.attempt < step.attempt:  # a repeat, while the first call ends the older attempt
-            await self._cut.end()
-            return await self._cut_step(step)
-        cut = self._cut if self._cut and self._cut.attempt == step.attempt else None
-        if isinstance(step, gang.EndCut):
-            return await cut.end() if cut else None
-        if cut is None or cut.ended:
-            raise Refusal("the attempt has ended", gang.PASSING)
-        try:
-            answer = await cut.once(type(step).__name__, lambda: self._do_step(cut, step))
-        except CannotCut as error:
-            raise Refusal(str(error), gang.LASTING if error.lasting else gang.PASSING) from None
-        except (StoreError, OSError) as error:
-            raise Refusal(str(error), gang.PASSING) from None
-        if cut.ended or self._broken:
-            raise Refusal("the attempt has ended", gang.PASSING)
-        return answer
-
-    def _new_cut(self, park: gang.Park) -> NodeCut:
+    async def _open_cut(self, park: gang.Park) -> NodeCut:
+        if park.final:
+            await self._end_processes()
         imaged = self._spec.checkpoint == "process" and not park.final
         parts: dict[str, Part] = {FILES: self.files}
         if imaged and self._phase == "ranks":
             parts[FABRIC] = self.fabric
-        return NodeCut(park.attempt, parts, None if park.final else self._crew.processes, self._output, imaged=imaged)
-
-    async def _do_step(self, cut: NodeCut, step: gang.CutStep) -> Any:
-        match step:
-            case gang.Park(final=final):
-                self._update(marked=False)
-                if final:
-                    await self._end_processes()
-                return await cut.park()
-            case gang.Settle():
-                await cut.settle()
-            case gang.Freeze(stay_parked=stay_parked):
-                await cut.freeze(stay_parked=stay_parked)
-                if await self._crew.any_ended_badly():
-                    raise CannotCut("a rank has failed")
-            case gang.Thaw():
-                cut.thaw()
-            case gang.Store(cut=number, copy_to=copy_to):
-                store, hold = self._station.store, Hold.of_cut(self._launch.incarnation, number)
-                return await cut.store(store.nearest_site(), store.writer(store.nearest_site(), hold, copy_to))
+        self._update(marked=False)
+        return NodeCut(parts, None if park.final else self._crew, self._output, imaged=imaged)
 
     async def _end_processes(self) -> None:
         for begun in self._begun.values():
@@ -308,7 +269,6 @@ class Member:
 
     async def clean_up(self) -> None:
         try:
-            if self._cut:
-                await self._cut.end()
+            await self._cuts.close()
         finally:
             await self._cleanup.aclose()

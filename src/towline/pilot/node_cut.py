@@ -1,17 +1,21 @@
-"""One node's side of one attempt at a cut. `parts.py` gives the order of the steps."""
+"""One node's side of a cut. `parts.py` gives the order of the steps."""
 
 import asyncio
-from collections.abc import Callable, Coroutine, Iterable, Mapping
+import sys
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Any
 
-from towline.pilot.output import FrozenOutput, Output
-from towline.pilot.parts import Frozen, Part, Ranks
+from towline.pilot.crew import Crew
+from towline.pilot.output import Output
+from towline.pilot.parts import CannotCut, Frozen, Part
 from towline.pilot.tasks import cancel_all, together
-from towline.protocol.base import Digest
-from towline.protocol.gang import NodeStored
-from towline.store.api import Data, Writer
+from towline.protocol import gang
+from towline.protocol.base import Digest, Incarnation, Refusal
+from towline.protocol.store import Hold
+from towline.store.api import Data, StoreError, Writer
+from towline.store.client import StoreClient
 
-IMAGES = "images"
+IMAGES, _OUTPUT = "images", "output"
 
 
 class CountingWriter:
@@ -33,38 +37,16 @@ class CountingWriter:
 
 
 class NodeCut:
-    """`imaged`: the processes' memory is part of the cut. With `ranks` None there are no processes left to park."""
+    """One attempt. `imaged`: the processes' memory is part of it. `crew` None: no process is left."""
 
-    def __init__(
-        self, attempt: int, parts: Mapping[str, Part], ranks: Ranks | None, output: Output, *, imaged: bool
-    ) -> None:
-        self.attempt = attempt
-        self._parts, self._ranks, self._output, self._imaged = parts, ranks, output, imaged
-        self._steps: dict[str, asyncio.Task[Any]] = {}
+    def __init__(self, parts: Mapping[str, Part], crew: Crew | None, output: Output, *, imaged: bool) -> None:
+        self._parts, self._crew, self._output, self._imaged = parts, crew, output, imaged
         self._frozen: dict[str, Frozen] = {}
-        self._frozen_output: FrozenOutput | None = None
-        self._ending: asyncio.Task[None] | None = None
         self.parked = True
 
-    @property
-    def ended(self) -> bool:
-        return self._ending is not None
-
-    @property
-    def storing(self) -> bool:
-        return "Store" in self._steps and not self.ended
-
-    async def once(self, step: str, work: Callable[[], Coroutine[Any, Any, Any]]) -> Any:
-        """A repeated call joins the first. Returns None if the attempt is ended meanwhile."""
-        if step not in self._steps:
-            self._steps[step] = asyncio.create_task(work())
-        task = self._steps[step]
-        await asyncio.wait([task])
-        return None if task.cancelled() else task.result()
-
     async def park(self) -> dict[str, str]:
-        if self._ranks:
-            await self._ranks.park()
+        if self._crew:
+            await self._crew.processes.park()
         return {name: part.standing() for name, part in self._parts.items()}
 
     async def settle(self) -> None:
@@ -73,36 +55,103 @@ class NodeCut:
     async def freeze(self, *, stay_parked: bool) -> None:
         for name, part in self._parts.items():
             self._frozen[name] = await part.freeze()
-        if self._ranks and self._imaged:
-            self._frozen[IMAGES] = await self._ranks.freeze(stay_parked=stay_parked)
-        self._frozen_output = self._output.freeze()
+        if self._crew and self._imaged:
+            self._frozen[IMAGES] = await self._crew.processes.freeze(stay_parked=stay_parked)
+        self._frozen[_OUTPUT] = self._output.freeze()
+        if self._crew and await self._crew.any_ended_badly():
+            raise CannotCut("a rank has failed")
 
     def thaw(self) -> None:
         if self.parked:
             self.parked = False
             for part in self._parts.values():
                 part.thaw()
-            if self._ranks:
-                self._ranks.release()
+            if self._crew:
+                self._crew.processes.release()
 
-    async def store(self, site: str, writer: Writer) -> NodeStored:
-        assert self._frozen_output is not None
+    async def store(self, site: str, writer: Writer) -> gang.NodeStored:
         counting = CountingWriter(writer)
-        output, *digests = await together(
-            frozen.store(counting) for frozen in (self._frozen_output, *self._frozen.values())
-        )
+        digests = await together(frozen.store(counting) for frozen in self._frozen.values())
         await writer.sync()
         parts = dict(zip(self._frozen, digests, strict=True))
-        return NodeStored(site=site, output=output, parts=parts, size_bytes=counting.size_bytes)
+        return gang.NodeStored(site=site, output=parts.pop(_OUTPUT), parts=parts, size_bytes=counting.size_bytes)
 
-    async def end(self) -> None:
-        self._ending = self._ending or asyncio.create_task(self._end())
-        await asyncio.shield(self._ending)
-
-    async def _end(self) -> None:
-        if freezing := self._steps.get("Freeze"):  # it is quick, and what it captures must not be lost track of
-            await asyncio.wait([freezing])
-        await cancel_all(self._steps.values())
+    def discard(self) -> None:
         while self._frozen:
             self._frozen.popitem()[1].discard()
-        self.thaw()
+
+
+class NodeCuts:
+    """Does each step once, however often and however late the lead's calls arrive."""
+
+    def __init__(
+        self, incarnation: Incarnation, store: StoreClient, open_cut: Callable[[gang.Park], Awaitable[NodeCut]]
+    ) -> None:
+        self._incarnation, self._store, self._open_cut = incarnation, store, open_cut
+        self._attempt = 0
+        self._cut: NodeCut | None = None
+        self._steps: dict[type, asyncio.Task[Any]] = {}
+        self._changing = asyncio.Lock()
+
+    @property
+    def busy(self) -> bool:
+        """Whether a new attempt would spoil one that is still of use."""
+        return self._cut is not None and (self._cut.parked or gang.Store in self._steps)
+
+    async def step(self, step: gang.CutStep) -> Any:
+        # The lead's own calls are cancelled with its tasks, which must not leave a change of attempt half made.
+        task = await asyncio.shield(self._start(step))
+        if isinstance(step, gang.EndCut):
+            return None
+        if task:
+            await asyncio.wait([task])
+        if task is None or task.cancelled():
+            raise Refusal("the attempt has ended", gang.PASSING)
+        try:
+            return task.result()
+        except CannotCut as error:
+            raise Refusal(str(error), gang.LASTING if error.lasting else gang.PASSING) from None
+        except (StoreError, OSError) as error:
+            raise Refusal(str(error), gang.PASSING) from None
+
+    async def _start(self, step: gang.CutStep) -> asyncio.Task[Any] | None:
+        async with self._changing:
+            if step.attempt > self._attempt:
+                self._attempt = step.attempt
+                await self._end()
+                self._cut = await self._open_cut(step) if isinstance(step, gang.Park) else None
+            if step.attempt == self._attempt and isinstance(step, gang.EndCut):
+                await self._end()
+            if step.attempt < self._attempt or self._cut is None:
+                return None
+            if type(step) not in self._steps:
+                self._steps[type(step)] = asyncio.create_task(self._do(self._cut, step))
+            return self._steps[type(step)]
+
+    async def _do(self, cut: NodeCut, step: gang.CutStep) -> Any:
+        match step:
+            case gang.Park():
+                return await cut.park()
+            case gang.Settle():
+                await cut.settle()
+            case gang.Freeze(stay_parked=stay_parked):
+                await cut.freeze(stay_parked=stay_parked)
+            case gang.Thaw():
+                cut.thaw()
+            case gang.Store(cut=number, copy_to=copy_to):
+                site = self._store.nearest_site()
+                return await cut.store(site, self._store.writer(site, Hold.of_cut(self._incarnation, number), copy_to))
+
+    async def close(self) -> None:
+        async with self._changing:
+            self._attempt = sys.maxsize
+            await self._end()
+
+    async def _end(self) -> None:
+        if freezing := self._steps.get(gang.Freeze):  # it is quick, and what it captures must not be lost track of
+            await asyncio.wait([freezing])
+        await cancel_all(self._steps.values())
+        cut, self._cut, self._steps = self._cut, None, {}
+        if cut:
+            cut.discard()
+            cut.thaw()

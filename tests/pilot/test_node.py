@@ -1,0 +1,65 @@
+"""The rules that need no running proxy: verdicts, cores and directories."""
+
+import os
+import signal
+
+import pytest
+
+from towline.pilot import cores
+from towline.pilot.cores import CoreClaim
+from towline.pilot.directories import HeldDirectory, account_directory
+from towline.pilot.verdict import Ending, Loss, judge
+from towline.protocol.base import Refusal
+
+
+@pytest.mark.parametrize(
+    ("status", "warned", "oom_killed", "expected"),
+    [
+        (3, False, False, 3),
+        (3, False, True, 3),
+        (3, True, False, "pilot"),
+        (-signal.SIGSEGV, False, False, 139),
+        (-signal.SIGTERM, True, False, "pilot"),
+        (-signal.SIGKILL, False, False, "restore"),
+        (-signal.SIGKILL, False, True, 137),
+        (-signal.SIGKILL, True, True, 137),
+    ],
+)
+def test_whose_fault(status, warned, oom_killed, expected):
+    verdict = judge(Ending("rank 1", 1, status), warned=warned, oom_killed=oom_killed, stderr="")
+    assert (verdict.cause if isinstance(verdict, Loss) else verdict.exit_status) == expected
+    assert ("out of memory" in repr(verdict)) == (expected == 137)
+
+
+def test_an_abort_with_code_zero_is_a_failure():
+    ending = Ending("rank 0", 0, 0, abort_code=0)
+    assert not ending.clean
+    assert judge(ending, warned=False, oom_killed=False, stderr="").exit_status == 1
+
+
+def test_no_core_is_claimed_twice(tmp_path, monkeypatch):
+    monkeypatch.setattr(cores, "MEMORY_PATH", tmp_path)
+    count = len(os.sched_getaffinity(0))
+    first, too_many, rest = CoreClaim(1, count), CoreClaim(count, count), CoreClaim(count - 1, count)
+    assert too_many.cores == []
+    assert sorted(first.cores + rest.cores) == sorted(os.sched_getaffinity(0))
+    first.release()
+    rest.release()
+    assert len((again := CoreClaim(count, count)).cores) == count
+    again.release()
+
+
+def test_a_sweep_spares_the_living(tmp_path):
+    living, sweeper = HeldDirectory(tmp_path), HeldDirectory(tmp_path)
+    (dead := account_directory(tmp_path) / "node-dead" / "read-only").mkdir(parents=True)
+    (dead / "file").touch()
+    dead.chmod(0o500)
+    sweeper.sweep()
+    assert set(account_directory(tmp_path).iterdir()) == {living.path, sweeper.path}
+
+
+def test_a_planted_directory_is_refused(tmp_path):
+    (tmp_path / "elsewhere").mkdir()
+    (tmp_path / f"towline-{os.getuid()}").symlink_to("elsewhere")
+    with pytest.raises(Refusal, match="not a private directory"):
+        HeldDirectory(tmp_path)

@@ -1,0 +1,62 @@
+import os
+import random
+
+import pytest
+
+from tests.support.memory_store import MemoryStore
+from towline.pilot import output as output_module
+from towline.pilot.output import Output
+from towline.protocol.base import Incarnation
+from towline.protocol.snapshot import Follow
+
+
+async def read_live(output, rank):
+    data = b""
+    while printed := await output.follow(
+        Follow(incarnation=Incarnation("1", 1), seen={rank: (len(data), 0)}, wait_s=0)
+    ):
+        [piece] = printed
+        assert piece.offset == len(data)
+        data += piece.data
+    return data
+
+
+@pytest.mark.parametrize("seed", range(5))
+async def test_what_follows_a_cut_is_forgotten(tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(output_module, "CHUNK_BYTES", 700)
+    draw, store, saved, kept = random.Random(seed), MemoryStore(), [], b""
+    for epoch in range(8):
+        output = Output(tmp_path / str(epoch), store, pytest.fail)
+        await output.start([4], saved)
+        assert await read_live(output, 4) == kept
+        stdout, stderr = output.open_pipes(4)
+        written = kept
+        for _ in range(draw.randrange(4)):
+            written += (data := draw.randbytes(draw.choice([0, 1, 700, 5000])))
+            os.write(stdout, data)
+            frozen, kept = output.freeze(), written
+            written += (late := draw.randbytes(10))
+            os.write(stdout, late)
+            output.freeze()
+            saved = [await frozen.store(store)]
+            store.keep_only(saved[0])
+        assert await read_live(output, 4) == written
+        os.close(stdout)
+        os.close(stderr)
+        output.close()
+
+
+async def test_text_is_found_across_chunks_and_stderr_is_cut_short(tmp_path, monkeypatch):
+    monkeypatch.setattr(output_module, "CHUNK_BYTES", 4)
+    output = Output(tmp_path / "output", MemoryStore(), pytest.fail)
+    await output.start([0], [])
+    stdout, stderr = output.open_pipes(0)
+    os.write(stdout, "run ended normally ✓\n".encode())
+    os.write(stderr, b"".join(b"line %d\n" % number for number in range(5000)) + b"\xff\n")
+    assert await output.contains("normally ✓")
+    assert not await output.contains("line")
+    assert output.stderr_tail(0).splitlines()[-2:] == ["line 4999", "�"]
+    assert len(output.stderr_tail(0).splitlines()) == output_module.TAIL_LINES
+    os.close(stdout)
+    os.close(stderr)
+    output.close()
