@@ -1,0 +1,119 @@
+"""The control store of a deployment with one coordinator: a SQLite file, synced at every commit."""
+
+import asyncio
+import fcntl
+import os
+import sqlite3
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from towline.coordinator.control.api import Changes, Deposed
+from towline.host.disk import sync_directory
+from towline.protocol.base import Refusal
+
+SQLITE_VERSION = 1
+RETRY_S = 0.2
+
+T = TypeVar("T")
+
+
+class SqliteStore:
+    """Whoever holds the lock on the directory leads, so a second coordinator on the same disk is a standby."""
+
+    def __init__(self, directory: Path) -> None:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        sync_directory(directory.parent)
+        self._path = directory / "control.sqlite"
+        self._lock = os.open(directory / "lock", os.O_RDWR | os.O_CREAT, 0o600)
+        self._thread = ThreadPoolExecutor(1, "sqlite")
+        self._database: sqlite3.Connection | None = None
+
+    async def campaign(self, above: int = 0) -> "SqliteTerm":
+        while True:
+            try:
+                fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                await asyncio.sleep(RETRY_S)
+        return SqliteTerm(self, await self.transact(lambda database: _begin_term(database, above)))
+
+    async def transact(self, work: Callable[[sqlite3.Connection], T]) -> T:
+        """Runs `work` in one transaction, off the event loop."""
+
+        def run() -> T:
+            self._database = self._database or _open(self._path)
+            with self._database:
+                self._database.execute("BEGIN IMMEDIATE")
+                return work(self._database)
+
+        try:
+            return await asyncio.get_running_loop().run_in_executor(self._thread, run)
+        except sqlite3.Error as error:
+            raise Deposed(f"{self._path}: {error}") from error
+
+    async def close(self) -> None:
+        if self._database:
+            await asyncio.get_running_loop().run_in_executor(self._thread, self._database.close)
+        self._thread.shutdown()
+        os.close(self._lock)
+
+
+class SqliteTerm:
+    def __init__(self, store: SqliteStore, number: int) -> None:
+        self.number = number
+        self._store = store
+
+    async def load(self) -> dict[str, bytes]:
+        return await self._store.transact(lambda database: dict(database.execute("SELECT key, value FROM records")))
+
+    async def commit(self, changes: Changes) -> None:
+        def write(database: sqlite3.Connection) -> None:
+            self._check(database)
+            written = [(key, value) for key, value in changes.items() if value is not None]
+            deleted = [(key,) for key, value in changes.items() if value is None]
+            database.executemany("INSERT OR REPLACE INTO records VALUES (?, ?)", written)
+            database.executemany("DELETE FROM records WHERE key = ?", deleted)
+
+        await self._store.transact(write)
+
+    async def confirm(self) -> None:
+        await self._store.transact(self._check)
+
+    async def ended(self) -> None:
+        await asyncio.Future()  # the lock is lost only with the process
+
+    async def resign(self) -> None:
+        pass
+
+    def _check(self, database: sqlite3.Connection) -> None:
+        if database.execute("SELECT number FROM term").fetchone() != (self.number,):
+            raise Deposed("a later term has begun")
+
+
+def _open(path: Path) -> sqlite3.Connection:
+    database = sqlite3.connect(path, isolation_level=None)
+    database.execute("PRAGMA locking_mode = EXCLUSIVE")  # so that the log needs no shared memory, which NFS lacks
+    database.execute("PRAGMA journal_mode = WAL")
+    database.execute("PRAGMA synchronous = FULL")
+    (version,) = database.execute("PRAGMA user_version").fetchone()
+    if version == 0:
+        database.executescript(
+            f"""BEGIN;
+            CREATE TABLE records (key TEXT PRIMARY KEY, value BLOB NOT NULL);
+            CREATE TABLE term (number INTEGER NOT NULL);
+            INSERT INTO term VALUES (0);
+            PRAGMA user_version = {SQLITE_VERSION};
+            COMMIT;"""
+        )
+        sync_directory(path.parent)
+    elif version != SQLITE_VERSION:
+        database.close()
+        raise Refusal(f"{path} has version {version}; this Towline reads {SQLITE_VERSION}")
+    return database
+
+
+def _begin_term(database: sqlite3.Connection, above: int) -> int:
+    database.execute("UPDATE term SET number = max(number, ?) + 1", (above,))
+    return int(database.execute("SELECT number FROM term").fetchone()[0])
