@@ -19,7 +19,8 @@ class BeginUpload(Message):
 
 class UploadPlan(Record):
     hold: str  # write under this hold, so that nothing is collected before Submit
-    sites: list[str]  # reachable stores, best first; write to any one
+    sites: list[str]  # stores, best first; write to any one
+    jobs: list[JobId] = []  # not empty: this key has been submitted, and there is nothing to upload
 
 
 class Submit(Message):
@@ -104,6 +105,30 @@ class GetPilots(Message):
     """-> list[PilotStatus]"""
 
     include_ended: bool = False
+
+
+class GetTimeline(Message):
+    """-> Timeline, with all pilots and the caller's jobs."""
+
+    last_s: float | None = None  # leave out what ended longer ago than this
+
+
+Request = (
+    BeginUpload
+    | Submit
+    | GetJobs
+    | AwaitChange
+    | GetStory
+    | Explain
+    | Cancel
+    | Rerun
+    | Remove
+    | Pin
+    | Drain
+    | GetSites
+    | GetPilots
+    | GetTimeline
+)
 
 
 class SiteStatus(Record):

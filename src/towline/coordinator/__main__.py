@@ -1,0 +1,36 @@
+"""`python -m towline.coordinator --home HOME --site SITE --index INDEX`"""
+
+import contextlib
+
+from towline.coordinator.control.api import ControlStore
+from towline.coordinator.control.sqlite import SqliteStore
+from towline.coordinator.replica import Replica
+from towline.host.daemon import run_daemon
+from towline.host.home import Home
+from towline.net.network import Network
+from towline.protocol.base import Refusal
+from towline.protocol.identity import Identity
+
+
+async def open_control_store(home: Home, index: int) -> ControlStore:
+    replicas = home.deployment.coordinators
+    if len(replicas) > 1:
+        raise Refusal("several coordinators need etcd: set etcd_peer and etcd_client on each")
+    return SqliteStore(home.resolve(replicas[index].path))
+
+
+async def serve(home: Home, site: str, index: int) -> None:
+    replicas = home.deployment.coordinators
+    if not 0 <= index < len(replicas) or replicas[index].site != site:
+        raise Refusal(f"{home.file} has no coordinator {index} at {site}")
+    network = Network(home, Identity("coordinator", str(index), site))
+    async with contextlib.AsyncExitStack() as stack:
+        control = await open_control_store(home, index)
+        stack.push_async_callback(control.close)
+        replica = Replica(network, control)
+        stack.callback((await network.listen(replicas[index].address, replica.on_link)).close)
+        await replica.campaign_forever()
+
+
+if __name__ == "__main__":
+    run_daemon(serve)

@@ -1,0 +1,177 @@
+"""One term as the leader: drives the state, commits its batches, and only then lets anything out."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, TypeVar
+
+from towline.coordinator.control.api import Deposed, Term
+from towline.coordinator.metrics import COMMIT_SECONDS, EVENTS
+from towline.coordinator.state import instructions as do
+from towline.coordinator.state.core import Coordinator
+from towline.coordinator.stores import StoreErrands
+from towline.host.clock import now_s
+from towline.net.channel import Channel
+from towline.net.leader import NOT_LEADER
+from towline.net.network import Network
+from towline.protocol.base import JobId, Refusal
+from towline.protocol.site import SiteOrders
+from towline.store.admin import StoreAdmin
+
+log = logging.getLogger(__name__)
+
+MAX_UNSEALED_ROWS = 5000  # requests wait above this, so that a batch stays within a commit's limits
+ORDERS_PER_MESSAGE = 64
+
+T = TypeVar("T")
+
+
+class Leader:
+    def __init__(self, network: Network, term: Term, state: Coordinator) -> None:
+        self.term = term
+        self.agents: dict[str, Channel] = {}  # the one connection of each site
+        self._state = state
+        self._revision = state.ledger.meta.revision  # as committed
+        self._stores = StoreErrands(StoreAdmin(network, term.number, lambda: self._revision), self)
+        self._loop = asyncio.get_running_loop()
+        self._over: asyncio.Future[None] = self._loop.create_future()
+        self._wake = asyncio.Event()
+        self._barrier: list[asyncio.Future[None]] = []
+        self._answers: dict[int, list[asyncio.Future[list[JobId]]]] = {}
+        self._watchers: dict[JobId | None, set[asyncio.Future[None]]] = {}  # None: any job
+        self._waiting: set[asyncio.Future[Any]] = set()
+
+    async def run(self) -> None:
+        """Ends by raising: Deposed, or whatever went wrong."""
+        tasks = [asyncio.ensure_future(work) for work in (self._pump(), self.term.ended(), self._over)]
+        try:
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            done.pop().result()
+            raise Deposed("the term has ended")
+        finally:
+            for task in tasks:
+                task.cancel()
+            for future in self._waiting:
+                if not future.done():
+                    future.set_exception(not_leader())
+            for channel in self.agents.values():
+                channel.close("this coordinator no longer leads")
+            await self._stores.close()
+
+    def give_up(self, error: Exception) -> None:
+        if not self._over.done():
+            self._over.set_exception(error)
+
+    def read(self, look: Callable[[Coordinator], T]) -> T:
+        """What it returns may not be committed yet."""
+        if self._over.done():
+            raise not_leader()
+        return look(self._state.at(now_s(), time.time()))
+
+    def apply(self, change: Callable[[Coordinator], T]) -> T:
+        """A change that fails half way ends the term, so that the state is built afresh from what was committed."""
+        try:
+            return self.read(change)
+        except Refusal:
+            raise
+        except Exception as error:
+            self.give_up(error)
+            raise not_leader() from None
+        finally:
+            self._wake.set()
+
+    async def committed(self) -> None:
+        """Returns once all that has happened so far is committed, and this replica is confirmed as the leader."""
+        with self._future() as future:
+            self._barrier.append(future)
+            self._wake.set()
+            await future
+
+    async def wait_for_room(self) -> None:
+        while self._state.ledger.changed_rows > MAX_UNSEALED_ROWS:
+            await self.committed()
+
+    async def submitted(self, ticket: int) -> list[JobId]:
+        with self._future() as future:
+            self._answers.setdefault(ticket, []).append(future)
+            jobs: list[JobId] = await future
+            return jobs
+
+    async def changed(self, jobs: list[JobId], timeout_s: float) -> None:
+        """Returns when one of the jobs (with none, any) has changed, or the time is up."""
+        names: list[JobId | None] = [*jobs] or [None]
+        with self._future() as future, contextlib.suppress(TimeoutError):
+            for name in names:
+                self._watchers.setdefault(name, set()).add(future)
+            try:
+                async with asyncio.timeout(timeout_s):
+                    await future
+            finally:
+                for name in names:
+                    self._watchers[name].discard(future)
+                    if not self._watchers[name]:
+                        del self._watchers[name]
+
+    @contextlib.contextmanager
+    def _future(self) -> Iterator[asyncio.Future[Any]]:
+        """One that fails with `not_leader` if the term ends."""
+        if self._over.done():
+            raise not_leader()
+        future = self._loop.create_future()
+        self._waiting.add(future)
+        try:
+            yield future
+        finally:
+            self._waiting.discard(future)
+
+    async def _pump(self) -> None:
+        while not self._over.done():
+            self._wake.clear()
+            barrier, self._barrier = self._barrier, []
+            batch = self.read(Coordinator.seal)
+            if batch.changes:
+                with COMMIT_SECONDS.time():
+                    await self.term.commit(batch.changes)
+            elif barrier or batch.instructions:
+                await self.term.confirm()
+            self._revision = batch.revision
+            _resolve(barrier)
+            for job in [*batch.changed_jobs, None] if batch.changed_jobs else ():
+                _resolve(self._watchers.get(job, ()))
+            await asyncio.sleep(0)  # so that a Welcome leaves before the orders that follow from its hello
+            for instruction in batch.instructions:
+                self._carry_out(instruction)
+            timer = self._loop.call_later(max(0.001, self._state.wake_at_s - now_s()), self._wake.set)
+            await self._wake.wait()
+            timer.cancel()
+        await self._over
+
+    def _carry_out(self, instruction: do.Instruction) -> None:
+        match instruction:
+            case do.SendOrders(site, orders):
+                if channel := self.agents.get(site):
+                    for start in range(0, len(orders), ORDERS_PER_MESSAGE):
+                        channel.send(SiteOrders(term=self.term.number, orders=orders[start:][:ORDERS_PER_MESSAGE]))
+            case do.AnswerSubmission(ticket, answer):
+                for future in [future for future in self._answers.pop(ticket, ()) if not future.done()]:
+                    if isinstance(answer, Refusal):
+                        future.set_exception(answer)
+                    else:
+                        future.set_result(answer)
+            case do.Log(kind, text, job, epoch):
+                EVENTS.labels(kind).inc()
+                log.info("%s", text, extra={"kind": kind, "job": job, "epoch": epoch} if job else {"kind": kind})
+            case _:
+                self._stores.carry_out(instruction)
+
+
+def _resolve(futures: Iterable[asyncio.Future[None]]) -> None:
+    for future in futures:
+        if not future.done():
+            future.set_result(None)
+
+
+def not_leader() -> Refusal:
+    return Refusal("this coordinator does not lead", NOT_LEADER)

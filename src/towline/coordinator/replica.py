@@ -1,0 +1,158 @@
+"""One coordinator: it campaigns, and while it leads it serves users and the sites' agents."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from typing import Any
+
+from towline.coordinator.control.api import ControlStore, Deposed
+from towline.coordinator.leader import Leader, not_leader
+from towline.coordinator.metrics import REQUEST_SECONDS, exposition
+from towline.coordinator.state.core import Coordinator
+from towline.coordinator.state.desk import Deferred
+from towline.host.clock import now_s
+from towline.net.channel import Channel
+from towline.net.link import Link
+from towline.net.network import Network
+from towline.protocol import api
+from towline.protocol.base import Refusal
+from towline.protocol.identity import Identity
+from towline.protocol.site import RenewLease, SiteHello, SiteNews
+
+log = logging.getLogger(__name__)
+
+MAX_WAIT_S = 60.0
+CANCEL_WAIT_S = 2.0
+REST_S = 0.2
+
+_AgentMessage = SiteHello | RenewLease | SiteNews
+_READS = (api.GetJobs, api.AwaitChange, api.GetStory, api.Explain, api.GetSites, api.GetPilots, api.GetTimeline)
+
+
+class Replica:
+    def __init__(self, network: Network, control: ControlStore) -> None:
+        self._network = network
+        self._control = control
+        self._leader: Leader | None = None
+
+    async def campaign_forever(self) -> None:
+        while True:
+            try:
+                await self._lead()
+            except Deposed as reason:
+                log.warning("not leading: %s", reason)
+            except Refusal:
+                raise
+            except Exception:
+                log.exception("the term ended in an error; the state will be loaded again")
+            await asyncio.sleep(REST_S)
+
+    async def on_link(self, link: Link) -> None:
+        if link.peer.is_person:
+            await Channel(link, api.Request, lambda channel, request: self.ask(channel.peer, request)).wait_closed()
+        elif link.peer.role == "agent":
+            channel = Channel(link, _AgentMessage, self._hear_agent)
+            try:
+                await channel.wait_closed()
+            finally:
+                self._agent_left(channel)
+        else:
+            link.close()
+
+    async def ask(self, who: Identity, request: api.Request) -> Any:
+        """Answers as `protocol/api.py` says. An answer or a refusal never rests on anything uncommitted."""
+        leader = self._leading()
+        if isinstance(request, api.AwaitChange):
+            return await _await_change(leader, who, request)
+        with REQUEST_SECONDS.labels(type(request).__name__).time():
+            answer = await _ask(leader, who, request)
+            if isinstance(request, api.Cancel):
+                await _await_stop(leader, [job.id for job in answer])
+            return answer
+
+    def metrics(self) -> bytes:
+        with contextlib.suppress(Refusal):
+            return self._leading().read(exposition)
+        return exposition(None)
+
+    async def _lead(self) -> None:
+        term = await self._control.campaign()
+        try:
+            began_s = now_s()
+            records = await term.load()
+            state = Coordinator(self._network.deployment, term.number, records, now_s(), time.time())
+            log.info("leading", extra={"term": term.number, "records": len(records), "load_s": now_s() - began_s})
+            del records
+            self._leader = Leader(self._network, term, state)
+            await self._leader.run()
+        finally:
+            self._leader = None
+            await term.resign()
+
+    def _leading(self) -> Leader:
+        if self._leader is None:
+            raise not_leader()
+        return self._leader
+
+    def _hear_agent(self, channel: Channel, message: _AgentMessage) -> object:
+        """Not a coroutine, so that an agent's messages take effect in order."""
+        leader, agent = self._leading(), channel.peer
+        if isinstance(message, SiteHello):
+            welcome = leader.apply(lambda state: state.hello(agent, message))
+            # A standby that takes over counts on its predecessor getting no further lease.
+            previous, leader.agents[agent.site] = leader.agents.get(agent.site), channel
+            if previous not in (None, channel):
+                previous.close("another connection has taken over for this site")
+            return _once_committed(leader, welcome)
+        if leader.agents.get(agent.site) is not channel:
+            channel.close("it has not said hello to this leader")
+            raise not_leader()
+        if isinstance(message, RenewLease):
+            return _once_committed(leader, leader.apply(lambda state: state.renew(agent)))
+        return leader.apply(lambda state: state.news(agent, message))
+
+    def _agent_left(self, channel: Channel) -> None:
+        site = channel.peer.site
+        if (leader := self._leader) and leader.agents.get(site) is channel:
+            del leader.agents[site]
+            with contextlib.suppress(Refusal):
+                leader.apply(lambda state: state.agent_left(site))
+
+
+async def _once_committed(leader: Leader, answer: object) -> object:
+    await leader.committed()
+    return answer
+
+
+async def _ask(leader: Leader, who: Identity, request: api.Request) -> Any:
+    await leader.wait_for_room()
+    try:
+        answer = (leader.read if isinstance(request, _READS) else leader.apply)(lambda state: state.ask(who, request))
+    except Refusal:
+        await leader.committed()
+        raise
+    if isinstance(answer, Deferred):
+        return await leader.submitted(answer.ticket)
+    return await _once_committed(leader, answer)
+
+
+async def _await_change(leader: Leader, who: Identity, request: api.AwaitChange) -> Any:
+    until_s = now_s() + min(MAX_WAIT_S, request.wait_s)
+    while now_s() < until_s:
+        names = leader.read(lambda state: state.desk.unchanged(who, request))
+        if names is None:
+            break
+        await leader.changed(names, until_s - now_s())
+    return await _ask(leader, who, request)
+
+
+async def _await_stop(leader: Leader, names: list[str]) -> None:
+    """A cancelled job's ranks are usually dead by the time that its user hears back."""
+    until_s = now_s() + CANCEL_WAIT_S
+    while now_s() < until_s:
+        jobs = leader.read(lambda state: state.ledger.jobs)
+        names = [name for name in names if name in jobs and jobs[name].holds_slots]
+        if not names:
+            return
+        await leader.changed(names, until_s - now_s())

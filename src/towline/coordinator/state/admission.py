@@ -1,0 +1,67 @@
+"""The checks that a job's spec must pass before it is accepted."""
+
+import math
+import re
+
+from towline.coordinator.state.ledger import encode
+from towline.protocol.base import Refusal
+from towline.protocol.deployment import Deployment
+from towline.protocol.jobs import JobSpec
+
+MAX_JOBS_PER_REQUEST = 5_000  # so that one commit can hold them
+MAX_SPEC_BYTES = 256 << 10
+MAX_SUBMISSION_BYTES = 24 << 20
+MAX_KEY_CHARS = 1000
+MAX_NAME_CHARS = 200
+MAX_RANKS = 100_000
+MAX_RETRIES = 1000
+MAX_PRIORITY = 1_000_000
+
+_DIGEST = re.compile(r"[0-9a-f]{64}")
+
+
+def check_key(key: str) -> None:
+    _require(0 < len(key) <= MAX_KEY_CHARS, f"a submission's key must have 1 to {MAX_KEY_CHARS} characters")
+
+
+def check_sites(sites: list[str], deployment: Deployment) -> None:
+    for site in sites:
+        _require(site in deployment.sites, f"there is no site {site[:80]!r}; there are {', '.join(deployment.sites)}")
+
+
+def check_specs(specs: list[JobSpec], deployment: Deployment) -> None:
+    _require(0 < len(specs) <= MAX_JOBS_PER_REQUEST, f"a submission must have 1 to {MAX_JOBS_PER_REQUEST:,} jobs")
+    _require(deployment.copies > 0, "this deployment has no store, so it cannot keep a job's inputs")
+    total_bytes = 0
+    for spec in specs:
+        size_bytes = len(encode(spec))
+        total_bytes += size_bytes
+        _require(size_bytes <= MAX_SPEC_BYTES, f"a job's arguments and environment exceed {MAX_SPEC_BYTES >> 10} KiB")
+        _require(total_bytes <= MAX_SUBMISSION_BYTES, "the jobs' descriptions are too large; submit fewer at a time")
+        check_sites(spec.sites, deployment)
+        _check_spec(spec)
+
+
+def _check_spec(spec: JobSpec) -> None:
+    _require(bool(spec.programs), "a job needs a program")
+    for program in spec.programs:
+        _require(program.ranks > 0, "each program needs at least one rank")
+        _require(bool(program.argv and program.executable), "a program needs a name")
+        _require(all("\0" not in word for word in [program.executable, *program.argv]), "an argument contains a NUL")
+        _require(program.source != "bundle" or spec.bundle is not None, f"{program.executable} was not uploaded")
+    _require(spec.ranks <= MAX_RANKS, f"a job may have at most {MAX_RANKS:,} ranks")
+    _require(all(root is None or _DIGEST.fullmatch(root) for root in (spec.inputs, spec.bundle)), "not a digest")
+    _require(len(spec.name) <= MAX_NAME_CHARS, f"a job's name may have at most {MAX_NAME_CHARS} characters")
+    for name, value in spec.env.items():
+        _require(bool(name) and "=" not in name and "\0" not in name + value, f"bad environment variable {name!r}")
+    for what, value_s in (("run time", spec.time_s), ("checkpoint interval", spec.checkpoint_every_s)):
+        _require(value_s is None or 0 < value_s < math.inf, f"the {what} must be above zero")
+    _require(spec.cores_per_rank > 0, "a rank needs at least one core")
+    _require(spec.memory_per_rank_bytes is None or spec.memory_per_rank_bytes > 0, "a rank needs some memory")
+    _require(0 <= spec.retries <= MAX_RETRIES, f"retries must be 0 to {MAX_RETRIES}")
+    _require(abs(spec.priority) <= MAX_PRIORITY, f"the priority must be within {MAX_PRIORITY:,} of zero")
+
+
+def _require(holds: bool, otherwise: str) -> None:
+    if not holds:
+        raise Refusal(otherwise, "invalid")

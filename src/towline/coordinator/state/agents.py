@@ -1,0 +1,94 @@
+"""The sites' agents: who is connected, who has gone silent, and how long the leases granted to them may last."""
+
+from dataclasses import dataclass, field
+
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.instructions import Log
+from towline.scheduler.events import SiteChanged
+
+CLOCK_DRIFT = 1.01  # an agent's clock may run this much slower than the leader's
+
+Fences = dict[tuple[str, str], float]  # by site and agent: until when ranks may run under its leases
+
+
+@dataclass
+class Presence:
+    heard_s: float
+    connected: bool = False
+    reachable: bool = False  # connected, and heard from within a lease
+    greeted: bool = False
+    problem: str | None = None
+    leased_until_s: dict[str, float] = field(default_factory=dict)  # by agent
+
+
+class Agents:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        meta = context.ledger.meta
+        # An earlier leader may have granted a full lease to any agent just before this term began.
+        self._inherited_until_s = context.now_s + meta.lease_s * CLOCK_DRIFT
+        meta.lease_s = max(meta.lease_s, context.timing.lease_s)
+        self.sites = {name: Presence(context.now_s) for name, site in context.deployment.sites.items() if site.agents}
+        for name, presence in self.sites.items():
+            agents = range(len(context.deployment.sites[name].agents))
+            presence.leased_until_s = {str(index): self._inherited_until_s for index in agents}
+            stored = context.ledger.sites.get(name)
+            self.announce(name, stored.used_slot_hours if stored else None)
+
+    def connected(self, site: str) -> None:
+        self.sites[site].connected = self.sites[site].greeted = True
+        self.heard(site)
+
+    def disconnected(self, site: str) -> None:
+        self.sites[site].connected = False
+        self._judge(site)
+
+    def heard(self, site: str) -> None:
+        self.sites[site].heard_s = self._context.now_s
+        self._judge(site)
+
+    def set_problem(self, site: str, problem: str | None) -> None:
+        if self.sites[site].problem != problem:
+            self.sites[site].problem = problem
+            self.announce(site)
+
+    def grant(self, site: str, agent: str) -> None:
+        """The agent counts its lease from when it asked, which was no later than now."""
+        self.heard(site)
+        leases = self.sites[site].leased_until_s
+        until_s = self._context.now_s + self._context.timing.lease_s * CLOCK_DRIFT
+        leases[agent] = max(leases.get(agent, until_s), until_s)
+
+    def fences(self, site: str) -> Fences:
+        if site not in self.sites:  # taken out of the deployment, perhaps with ranks still there
+            return {(site, ""): self._inherited_until_s}
+        return {(site, agent): until_s for agent, until_s in self.sites[site].leased_until_s.items()}
+
+    def silent_for_s(self, site: str) -> float:
+        return self._context.now_s - self.sites[site].heard_s if site in self.sites else float("inf")
+
+    def announce(self, site: str, used_slot_hours: float | None = None) -> None:
+        presence, stored = self.sites[site], self._context.ledger.sites.get(site)
+        self._context.tell(
+            SiteChanged(
+                site=site,
+                reachable=presence.reachable,
+                drained=bool(stored and stored.drained),
+                problem=presence.problem,
+                used_slot_hours=used_slot_hours,
+            )
+        )
+
+    def tick(self) -> None:
+        for site in self.sites:
+            self._judge(site)
+        if self._context.now_s > self._inherited_until_s:
+            self._context.ledger.meta.lease_s = self._context.timing.lease_s
+
+    def _judge(self, site: str) -> None:
+        presence = self.sites[site]
+        reachable = presence.connected and self.silent_for_s(site) < self._context.timing.lease_s
+        if reachable != presence.reachable:
+            presence.reachable = reachable
+            self._context.instruct(Log("site", f"{site} is {'within' if reachable else 'out of'} reach"))
+            self.announce(site)

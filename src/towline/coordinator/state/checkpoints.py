@@ -1,0 +1,189 @@
+"""From a cut to a checkpoint: asked -> stored (a candidate) -> durable at two sites -> counted.
+
+Candidates belong to the job's newest epoch. One may count after its ranks are gone, but storing the next epoch drops
+them all in the same commit, so none counts afterwards.
+"""
+
+from dataclasses import dataclass
+
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.custody import Copying, Custody
+from towline.coordinator.state.records import Candidate, Checkpoint, Job, Run
+from towline.coordinator.state.runs import MAX_HISTORY, Runs
+from towline.coordinator.state.traffic import Traffic
+from towline.protocol.base import JobId
+from towline.protocol.jobs import CheckpointStatus
+from towline.protocol.orders import CutFailed, CutStored
+from towline.scheduler import events
+from towline.scheduler.instructions import CopyCut, CutJob
+
+KEPT_CHECKPOINTS = 2
+MAX_CANDIDATES = 4
+
+
+@dataclass
+class _Progress:
+    """What only this leader knows of a candidate."""
+
+    announced: bool = False  # this leader's scheduler knows of it, and has had no verdict
+    overdue: bool = False  # stuck for so long that nobody waits for it any more
+    copying: Copying | None = None
+
+
+class Checkpoints:
+    def __init__(self, context: Context, custody: Custody, runs: Runs, traffic: Traffic) -> None:
+        self._context = context
+        self._custody = custody
+        self._runs = runs
+        self._traffic = traffic
+        self._asked: dict[JobId, tuple[int, int]] = {}  # the epoch and cut that this leader's scheduler waits for
+        self._progress: dict[tuple[JobId, int], _Progress] = {}
+
+    def ask(self, job: Job, order: CutJob) -> None:
+        if (run := job.run) and run.is_live:
+            run.asked_cut += 1
+            run.copy_to, run.stay_parked = order.copy_to, order.stay_parked
+            self._asked[job.id] = (job.epoch, run.asked_cut)
+            self._context.save(job)
+            self._runs.send_soon(job)
+
+    def copy(self, job: Job, order: CopyCut) -> None:
+        for candidate in job.candidates:
+            if candidate.cut == order.cut:
+                candidate.copy_to = order.copy_to or candidate.sources
+                self._context.save(job)
+                return
+        self._context.tell(events.CutFailed(job=job.id, cut=order.cut))
+
+    def stored(self, job: Job, run: Run, report: CutStored) -> None:
+        if run.closed or not run.stored_cut < report.cut <= run.asked_cut:
+            return
+        context = self._context
+        announced = self._answered(job, run, report.cut)
+        run.stored_cut, run.stored_root = report.cut, report.root
+        for candidate in list(job.candidates):
+            if not candidate.copy_to or self._progress_of(job, candidate).overdue:
+                self._drop(job, candidate)
+        if len(job.candidates) >= MAX_CANDIDATES:  # the oldest is nearest to counting
+            self._drop(job, job.candidates[-1])
+        candidate = Candidate(
+            cut=report.cut,
+            root=report.root,
+            sources=report.sites,
+            copy_to=run.copy_to or (report.sites if context.deployment.copies == 1 else []),
+            size_bytes=report.size_bytes,
+            taken_at=context.unix_s - report.store_s,
+        )
+        job.candidates.append(candidate)
+        self._progress_of(job, candidate).announced = announced
+        context.save(job)
+        if announced:
+            context.tell(
+                events.CutStored(
+                    job=job.id,
+                    cut=report.cut,
+                    sites=report.sites,
+                    pause_s=report.pause_s,
+                    store_s=report.store_s,
+                    size_bytes=report.size_bytes,
+                )
+            )
+
+    def failed(self, job: Job, run: Run, report: CutFailed) -> None:
+        if run.is_live and run.answered_cut < report.cut <= run.asked_cut:
+            if self._answered(job, run, report.cut):
+                self._context.tell(events.CutFailed(job=job.id, lasting=report.lasting))
+            run.stay_parked &= report.cut < run.asked_cut
+            self._context.narrate(job, "cut failed", report.reason)
+
+    def drop_candidates(self, job: Job) -> None:
+        self._asked.pop(job.id, None)
+        for candidate in list(job.candidates):
+            self._drop(job, candidate)
+
+    def is_awaited(self, job: Job) -> bool:
+        """Whether a cut that the scheduler knows nothing of is about to count, so that a restart should wait."""
+        progresses = (self._progress_of(job, candidate) for candidate in job.candidates)
+        return any(progress.copying and not progress.announced and not progress.overdue for progress in progresses)
+
+    def trouble(self, job: Job) -> str | None:
+        copyings = (self._progress_of(job, candidate).copying for candidate in job.candidates)
+        return next((copying.trouble for copying in copyings if copying and copying.trouble), None)
+
+    def advance(self, job: Job) -> None:
+        context = self._context
+        for checkpoint in [checkpoint for checkpoint in job.kept if self._custody.is_lost(checkpoint.root)]:
+            job.kept.remove(checkpoint)
+            context.narrate(job, "lost", f"every copy of checkpoint {checkpoint.number} has been destroyed")
+        for candidate in list(job.candidates):
+            progress = self._progress_of(job, candidate)
+            orphaned = not progress.announced and not job.holds_slots
+            if progress.copying is None and (candidate.copy_to or orphaned):
+                progress.copying = self._custody.begin(
+                    candidate.root, candidate.sources, candidate.copy_to, lambda: context.touch(job.id)
+                )
+            if (copying := progress.copying) is None:
+                continue
+            if copying.durable:
+                self._count(job, candidate, copying)
+            elif copying.lost:
+                self._drop(job, candidate)
+                context.narrate(job, "lost", f"a cut was destroyed before it could count: {copying.lost}")
+                self._runs.stop(job, "later cuts would build on data that was destroyed")
+            elif not progress.overdue and copying.stuck_for_s(context.now_s) > context.timing.patience_s:
+                progress.overdue = True
+                self._give_verdict(progress, events.CutFailed(job=job.id, cut=candidate.cut))
+                context.narrate(job, "not counted", f"a cut cannot be made durable: {copying.trouble}")
+
+    def _count(self, job: Job, candidate: Candidate, copying: Copying) -> None:
+        context, run = self._context, job.run
+        assert run is not None
+        number = job.checkpoints[-1].number + 1 if job.checkpoints else 1
+        sites = sorted(copying.done)
+        self._custody.record(copying)
+        job.kept = [*job.kept, Checkpoint(number=number, root=candidate.root)][-KEPT_CHECKPOINTS:]
+        status = CheckpointStatus(number=number, epoch=job.epoch, sites=sites)
+        job.checkpoints = [*job.checkpoints[1 - MAX_HISTORY :], status]
+        job.strikes = job.excuses = 0
+        run.counted_at = [*run.counted_at[1 - MAX_HISTORY :], context.unix_s]
+        if run.phase != "starting":
+            run.resume = None  # a cut shows that the restore is over
+        self._runs.credit(job, candidate.taken_at)
+        self._traffic.add_copy(candidate.sources, sites, candidate.size_bytes)
+        progress = self._progress_of(job, candidate)
+        progress.announced = False
+        context.tell(events.CutCommitted(job=job.id, cut=candidate.cut, sites=sites))
+        job.progress_s, job.state_bytes = context.scheduler.progress_s(job.id), candidate.size_bytes
+        for older in [older for older in job.candidates if older.cut <= candidate.cut]:
+            self._drop(job, older)
+        alone = " (this deployment has one site, and keeps one copy)" if context.deployment.copies == 1 else ""
+        context.narrate(job, "checkpointed", f"checkpoint {number} is durable at {' and '.join(sites)}{alone}")
+
+    def _answered(self, job: Job, run: Run, cut: int) -> bool:
+        """Returns whether the scheduler was waiting for this answer."""
+        run.answered_cut = max(run.answered_cut, cut)
+        if cut > run.unpark_cut:
+            run.unpark_cut = 0
+        elif cut == run.unpark_cut and run.is_live:  # an Unpark that came during the cut may have done nothing
+            self._runs.send_soon(job)
+        if self._asked.get(job.id) != (job.epoch, cut):
+            return False
+        del self._asked[job.id]
+        return True
+
+    def _drop(self, job: Job, candidate: Candidate) -> None:
+        progress = self._progress.pop((job.id, candidate.cut), _Progress())
+        if progress.copying:
+            self._custody.end(progress.copying)
+            self._give_verdict(progress, events.CutFailed(job=job.id, cut=candidate.cut))
+        job.candidates.remove(candidate)
+        self._context.garbage_marks += 1
+        self._context.save(job)
+
+    def _give_verdict(self, progress: _Progress, verdict: events.CutFailed) -> None:
+        if progress.announced:
+            progress.announced = False
+            self._context.tell(verdict)
+
+    def _progress_of(self, job: Job, candidate: Candidate) -> _Progress:
+        return self._progress.setdefault((job.id, candidate.cut), _Progress())

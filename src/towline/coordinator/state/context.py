@@ -1,0 +1,82 @@
+"""What all parts of the state share: the ledger, the scheduler, the time, and the batch being gathered."""
+
+from towline.coordinator.state.instructions import Batch, Instruction, Log, SendOrders, SiteOrder
+from towline.coordinator.state.ledger import Ledger
+from towline.coordinator.state.records import Job, Site
+from towline.coordinator.state.story import append_line
+from towline.protocol.base import JobId
+from towline.protocol.deployment import Deployment
+from towline.protocol.jobs import StoryLine
+from towline.scheduler.core import Scheduler
+from towline.scheduler.events import Event
+
+
+class Context:
+    def __init__(
+        self, deployment: Deployment, term: int, ledger: Ledger, scheduler: Scheduler, now_s: float, unix_s: float
+    ) -> None:
+        self.deployment = deployment
+        self.timing = deployment.timing
+        self.term = term
+        self.ledger = ledger
+        self.scheduler = scheduler
+        self.now_s = now_s  # never steps back; every lease and time-out is on this clock
+        self.unix_s = unix_s
+        self.scheduler_has_news = True
+        self.due: dict[JobId, None] = {}  # jobs to look at before the batch is sealed
+        self.garbage_marks = 0  # grows whenever stored data stops being needed
+        self.sequence = 0
+        self.changed_in: dict[JobId, int] = {}  # the sequence number of each job's last change
+        self._changed_jobs: dict[JobId, None] = {}
+        self._instructions: list[Instruction] = []
+        self._orders: dict[str, list[SiteOrder]] = {}
+        self._tickets = 0
+
+    @property
+    def repeat_s(self) -> float:
+        """How long an order may show no effect before it is sent again."""
+        return self.timing.lease_s / 2
+
+    def save(self, job: Job) -> None:
+        self.ledger.jobs.put(job.id, job)
+        self.touch(job.id)
+
+    def touch(self, job: JobId) -> None:
+        """The job's status may read differently now."""
+        self.sequence += 1
+        self.changed_in[job] = self.sequence
+        self._changed_jobs[job] = None
+        self.due[job] = None
+
+    def narrate(self, job: Job, kind: str, text: str) -> None:
+        """Adds a line to the job's story, and saves the job."""
+        epoch = job.epoch or None
+        append_line(self.ledger, job, StoryLine(at=self.unix_s, kind=kind, text=text, epoch=epoch))
+        self.instruct(Log(kind, text, job.id, epoch))
+        self.save(job)
+
+    def edit_site(self, name: str) -> Site:
+        site = self.ledger.sites.get(name) or Site()
+        self.ledger.sites.put(name, site)
+        return site
+
+    def tell(self, event: Event) -> None:
+        self.scheduler.tell(self.now_s, event)
+        self.scheduler_has_news = True
+
+    def instruct(self, instruction: Instruction) -> None:
+        self._instructions.append(instruction)
+
+    def order(self, site: str, order: SiteOrder) -> None:
+        self._orders.setdefault(site, []).append(order)
+
+    def new_ticket(self) -> int:
+        self._tickets += 1
+        return self._tickets
+
+    def seal(self) -> Batch:
+        instructions = [*(SendOrders(site, orders) for site, orders in self._orders.items()), *self._instructions]
+        changes = self.ledger.take_changes()
+        batch = Batch(changes, self.ledger.meta.revision, instructions, list(self._changed_jobs))
+        self._instructions, self._orders, self._changed_jobs = [], {}, {}
+        return batch

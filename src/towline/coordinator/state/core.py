@@ -1,0 +1,164 @@
+"""One leader's whole state, as its driver sees it.
+
+The driver sets the time with `at`, passes on whatever has happened, and calls `seal` for the next Batch: after
+events, and at `wake_at_s`. What a method returns is a reply, which the driver holds back until the next batch is
+committed. If a commit fails, the driver throws this object away, and the next term builds one from the records.
+"""
+
+from collections.abc import Mapping
+
+from towline.coordinator.state.agents import Agents
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.custody import Custody
+from towline.coordinator.state.desk import Desk
+from towline.coordinator.state.instructions import Batch
+from towline.coordinator.state.ledger import Ledger
+from towline.coordinator.state.lifecycle import Lifecycle
+from towline.coordinator.state.pilots import Pilots
+from towline.coordinator.state.retention import Retention
+from towline.coordinator.state.submissions import Submissions
+from towline.coordinator.state.traffic import Traffic
+from towline.coordinator.state.upkeep import Upkeep
+from towline.coordinator.state.views import Views
+from towline.protocol.api import Request
+from towline.protocol.base import Refusal
+from towline.protocol.deployment import Deployment
+from towline.protocol.identity import Identity
+from towline.protocol.orders import Report
+from towline.protocol.site import SiteHello, SiteLease, SiteNews, Welcome
+from towline.protocol.store import Collected, Keep, Usage
+from towline.scheduler import instructions as plans
+from towline.scheduler.core import Scheduler
+from towline.store.api import StoreError
+
+MAX_TICK_S = 0.5
+
+
+class Coordinator:
+    def __init__(
+        self,
+        deployment: Deployment,
+        term: int,
+        records: Mapping[str, bytes],
+        now_s: float,
+        unix_s: float,
+        scheduler: Scheduler | None = None,
+    ) -> None:
+        """`now_s` must be read after the term began, since earlier leaders' leases are counted from it."""
+        scheduler = scheduler or Scheduler(deployment.sites, deployment.links, deployment.timing, f"t{term}-")
+        self.ledger = Ledger(records)
+        self.context = context = Context(deployment, term, self.ledger, scheduler, now_s, unix_s)
+        self._agents = agents = Agents(context)
+        self._custody = custody = Custody(context)
+        self._traffic = Traffic(context)
+        self._retention = Retention(context, custody)
+        self._upkeep = Upkeep(context, custody)
+        self._lifecycle = Lifecycle(context, agents, custody, self._upkeep, self._traffic)
+        self._pilots = Pilots(context, self._lifecycle.runs.pilot_ended)
+        self._submissions = Submissions(context, custody, self._retention)
+        self.views = Views(context, agents, custody, self._lifecycle, self._traffic)
+        self.desk = Desk(
+            context, agents, custody, self._retention, self._submissions, self._lifecycle.outcomes, self.views
+        )
+        self._lifecycle.inherit()
+        self._tick_s = min(MAX_TICK_S, deployment.timing.lease_s / 10)
+        self._ticked_s = now_s - self._tick_s
+        # Plans made before the agents have reported would take their sites for lost.
+        self._plan_from_s = now_s + deployment.timing.lease_s / 2
+        self._unfinished = False
+
+    def at(self, now_s: float, unix_s: float) -> "Coordinator":
+        self.context.now_s, self.context.unix_s = now_s, unix_s
+        return self
+
+    def ask(self, who: Identity, request: Request) -> object:
+        return self.desk.answer(who, request)
+
+    def hello(self, agent: Identity, hello: SiteHello) -> Welcome:
+        site = agent.site
+        if agent.role != "agent" or site not in self._agents.sites:
+            raise Refusal(f"{agent} is not an agent of this deployment", "denied")
+        self._agents.connected(site)
+        self._pilots.greet(site, hello.pilots)
+        self._lifecycle.runs.greet(site, hello.incarnations)
+        self._take_reports(agent, hello.reports)
+        if all(presence.greeted for presence in self._agents.sites.values()):
+            self._plan_from_s = min(self._plan_from_s, self.context.now_s)
+        return Welcome(term=self.context.term)
+
+    def renew(self, agent: Identity) -> SiteLease:
+        self._agents.grant(agent.site, agent.name)
+        incarnations = self._lifecycle.runs.leased_at(agent.site)
+        return SiteLease(term=self.context.term, lease_s=self.context.timing.lease_s, incarnations=incarnations)
+
+    def news(self, agent: Identity, news: SiteNews) -> None:
+        self._agents.heard(agent.site)
+        self._agents.set_problem(agent.site, news.problem)
+        for pilot in news.pilots:
+            self._pilots.update(agent.site, pilot)
+        self._take_reports(agent, news.reports)
+
+    def agent_left(self, site: str) -> None:
+        self._agents.disconnected(site)
+
+    def copied(self, ticket: int, error: StoreError | None) -> None:
+        self._custody.copied(ticket, error)
+
+    def probed(self, site: str, result: Usage | StoreError) -> None:
+        self._upkeep.probed(site, result)
+
+    def keep(self, site: str) -> Keep:
+        return self._retention.keep(site)
+
+    def collected(self, site: str, result: Collected | StoreError) -> None:
+        self._upkeep.collected(site, result)
+
+    @property
+    def wake_at_s(self) -> float:
+        context = self.context
+        tick_at_s = context.now_s if self._unfinished else self._ticked_s + self._tick_s
+        plan_at_s = context.now_s if context.scheduler_has_news else context.scheduler.wake_at_s
+        return tick_at_s if plan_at_s is None else min(tick_at_s, max(plan_at_s, self._plan_from_s))
+
+    def seal(self) -> Batch:
+        context = self.context
+        if context.now_s >= self._ticked_s + self._tick_s:
+            self._tick()
+        self._upkeep.settle()
+        self._unfinished = self._submissions.settle()
+        self._lifecycle.settle()
+        wake_at_s = context.scheduler.wake_at_s
+        due = context.scheduler_has_news or (wake_at_s is not None and wake_at_s <= context.now_s)
+        if due and context.now_s >= self._plan_from_s:
+            context.scheduler_has_news = False
+            for plan in context.scheduler.decide(context.now_s):
+                self._follow(plan)
+            self._lifecycle.settle()
+        return context.seal()
+
+    def _tick(self) -> None:
+        elapsed_s, self._ticked_s = self.context.now_s - self._ticked_s, self.context.now_s
+        for active in self._lifecycle.runs.active.values():
+            if active.profile and active.run.phase == "running" and len(active.sites) > 1:
+                self._traffic.add_messages(active.sites, active.profile.cross_site_bytes_s * elapsed_s)
+        self._agents.tick()
+        self._pilots.tick()
+        self._custody.tick()
+        self._retention.tick()
+        self._upkeep.tick()
+        self._submissions.tick()
+        self._lifecycle.tick()
+        self._traffic.tick()
+
+    def _take_reports(self, agent: Identity, reports: list[Report]) -> None:
+        for report in reports:
+            self._lifecycle.report(agent.site, agent.name, report)
+
+    def _follow(self, plan: plans.Instruction) -> None:
+        match plan:
+            case plans.RequestPilot():
+                self._pilots.request(plan.site, plan.pilot, plan.nodes, plan.wall_s)
+            case plans.ReleasePilot():
+                self._pilots.release(plan.pilot, plan.why)
+            case _:
+                self._lifecycle.follow(plan)

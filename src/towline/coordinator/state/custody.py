@@ -1,0 +1,146 @@
+"""Getting a root whole at enough sites, and knowing where each root is.
+
+A Copying never trusts what was known before it began: each site counts only once its store has answered that all of
+the root is hash-checked and synced there.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.instructions import CallOff, MakeDurable
+from towline.coordinator.state.records import Copies
+from towline.protocol.base import Digest
+from towline.protocol.jobs import Stored
+from towline.protocol.store import Usage
+from towline.store.api import StoreError
+
+
+@dataclass
+class Storage:
+    """What the last probe of a site's storage showed."""
+
+    usage: Usage = field(default_factory=Usage)
+    problem: str | None = None
+    down_since_s: float | None = None
+
+    @property
+    def reachable(self) -> bool:
+        return self.down_since_s is None
+
+
+@dataclass(eq=False)
+class Copying:
+    root: Digest
+    sources: list[str]
+    targets: list[str]  # best first
+    on_change: Callable[[], None]
+    done: list[str] = field(default_factory=list)
+    flying: dict[str, int] = field(default_factory=dict)  # tickets, by site
+    failures: dict[str, tuple[float, str]] = field(default_factory=dict)  # when and why, by site
+    durable: bool = False
+    lost: str | None = None  # why it never will be
+    stuck_since_s: float | None = None
+    trouble: str | None = None
+
+    def stuck_for_s(self, now_s: float) -> float:
+        return 0.0 if self.stuck_since_s is None else now_s - self.stuck_since_s
+
+
+class Custody:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._copies = context.ledger.copies
+        self._needed = context.deployment.copies
+        self.storage = {site: Storage() for site in context.deployment.storage_sites}
+        self.active: dict[Copying, None] = {}
+        self._tickets: dict[int, tuple[Copying, str]] = {}
+
+    def holders(self, root: Digest) -> list[str]:
+        copies = self._copies.get(root)
+        return [site for site in copies.sites if site in self.storage] if copies else []
+
+    def stored(self, root: Digest) -> Stored:
+        """Sites within reach come first."""
+        return Stored(root=root, sites=sorted(self.holders(root), key=lambda site: not self.storage[site].reachable))
+
+    def is_lost(self, root: Digest) -> bool:
+        return root in self._copies and self._copies[root].lost
+
+    def any_reachable(self, sites: Sequence[str]) -> bool:
+        return any(site in self.storage and self.storage[site].reachable for site in sites)
+
+    def begin(
+        self, root: Digest, sources: Sequence[str], prefer: Sequence[str], on_change: Callable[[], None]
+    ) -> Copying:
+        """`on_change` is called when it becomes durable, lost or stuck. It must only take note."""
+        targets = [site for site in dict.fromkeys([*prefer, *sources, *self.storage]) if site in self.storage]
+        copying = Copying(root, [site for site in sources if site in self.storage], targets, on_change)
+        self.active[copying] = None
+        self._step(copying)
+        return copying
+
+    def end(self, copying: Copying) -> None:
+        """Until this is called, the root is safe from collection."""
+        self.active.pop(copying, None)
+        for ticket in copying.flying.values():
+            del self._tickets[ticket]
+            self._context.instruct(CallOff(ticket))
+        copying.flying.clear()
+
+    def record(self, copying: Copying) -> None:
+        """Notes where the root has been found whole."""
+        self._copies.put(copying.root, Copies(sites=list(dict.fromkeys(copying.done + self.holders(copying.root)))))
+
+    def copied(self, ticket: int, error: StoreError | None) -> None:
+        if ticket not in self._tickets:
+            return
+        copying, site = self._tickets.pop(ticket)
+        del copying.flying[site]
+        if error is None:
+            copying.done.append(site)
+            copying.failures.pop(site, None)
+            copying.durable = len(copying.done) >= self._needed
+        elif error.code in ("lost", "invalid"):
+            copying.lost = str(error)
+        else:
+            copying.failures[site] = (self._context.now_s, str(error))
+        self._step(copying)
+        copying.on_change()
+
+    def tick(self) -> None:
+        for copying in list(self.active):
+            self._step(copying)
+
+    def _step(self, copying: Copying) -> None:
+        if copying.durable or copying.lost:
+            return
+        context = self._context
+        idle = [site for site in copying.targets if site not in copying.done and site not in copying.flying]
+        # Sites that have not failed come first, and then the one that has rested longest.
+        for site in sorted(idle, key=lambda site: copying.failures[site][0] if site in copying.failures else -1e18):
+            if len(copying.done) + len(copying.flying) >= self._needed:
+                break
+            resting = site in copying.failures and context.now_s < copying.failures[site][0] + context.repeat_s / 4
+            if self.storage[site].reachable and not resting:
+                ticket = copying.flying[site] = context.new_ticket()
+                self._tickets[ticket] = (copying, site)
+                sources = list(dict.fromkeys(copying.sources + copying.done))
+                context.instruct(MakeDurable(ticket, copying.root, site, sources))
+        self._judge(copying)
+
+    def _judge(self, copying: Copying) -> None:
+        """It is stuck while too few sites are done or on their first try."""
+        hopeful = [site for site in copying.flying if site not in copying.failures]
+        if len(copying.done) + len(hopeful) >= self._needed:
+            copying.stuck_since_s = copying.trouble = None
+            return
+        problems = [
+            copying.failures[site][1] if site in copying.failures else f"the storage at {site} is out of reach"
+            for site in copying.targets
+            if site not in copying.done and site not in hopeful
+        ]
+        copying.trouble = "; ".join(dict.fromkeys(problems))
+        if copying.stuck_since_s is None:
+            copying.stuck_since_s = self._context.now_s
+            copying.on_change()

@@ -1,0 +1,167 @@
+"""Users' requests. A job that is someone else's is refused exactly like one that does not exist."""
+
+from dataclasses import dataclass
+
+from towline.coordinator.state.admission import MAX_JOBS_PER_REQUEST, check_key, check_sites
+from towline.coordinator.state.agents import Agents
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.custody import Custody
+from towline.coordinator.state.outcomes import Outcomes
+from towline.coordinator.state.records import Job
+from towline.coordinator.state.retention import Retention, submission_name
+from towline.coordinator.state.story import read_story
+from towline.coordinator.state.submissions import Submissions
+from towline.coordinator.state.views import Views
+from towline.protocol import api
+from towline.protocol.base import JobId, Refusal
+from towline.protocol.identity import Identity
+
+
+@dataclass
+class Deferred:
+    """The answer comes in an AnswerSubmission."""
+
+    ticket: int
+
+
+@dataclass
+class Desk:
+    context: Context
+    agents: Agents
+    custody: Custody
+    retention: Retention
+    submissions: Submissions
+    outcomes: Outcomes
+    views: Views
+
+    def answer(self, who: Identity, request: api.Request) -> object:
+        """Raises Refusal before it changes anything. AwaitChange is answered at once: waiting is the caller's job."""
+        if not who.is_person:
+            raise Refusal(f"{who} may not act as a user", "denied")
+        match request:
+            case api.BeginUpload():
+                return self._begin_upload(who, request)
+            case api.Submit() if request.dry_run:
+                self.submissions.check(who.name, request.specs)
+                return []
+            case api.Submit():
+                check_sites([request.uploaded_to], self.context.deployment)
+                return _jobs_or_later(self.submissions.submit(who.name, request.key, request.specs, request.uploaded_to))
+            case api.Rerun():
+                specs = [self.context.ledger.specs[job.id] for job in self._ended(who, request.ids, "run again")]
+                return _jobs_or_later(self.submissions.submit(who.name, request.key, specs, None))
+            case api.GetJobs():
+                return [self.views.status(job) for job in self._find(who, request.ids)]
+            case api.AwaitChange():
+                return self._changes(who, request)
+            case api.GetStory():
+                return read_story(self.context.ledger, self._find_one(who, request.id))
+            case api.Explain():
+                return self.views.explanation(self._find_one(who, request.id))
+            case api.Cancel():
+                jobs = self._named(who, request.ids)
+                for job in jobs:
+                    self.outcomes.end(job, "cancelled", f"cancelled by {who.name}")
+                return [self.views.status(job) for job in jobs]
+            case api.Remove():
+                self._remove(who, request.ids)
+            case api.Pin():
+                self.retention.pin(self._find_one(who, request.id), request.root, request.for_s)
+            case api.Drain():
+                self._drain(who, request)
+            case api.GetSites():
+                return self.views.sites()
+            case api.GetPilots():
+                return self.views.pilots(who, request.include_ended)
+            case api.GetTimeline():
+                return self.views.timeline(who, request.last_s)
+        return None
+
+    def unchanged(self, who: Identity, request: api.AwaitChange) -> list[JobId] | None:
+        """The jobs to watch (empty: all), or None if the request can be answered now."""
+        try:
+            jobs = self._find(who, request.ids)
+        except Refusal:
+            return None
+        if not request.since or self._changed_since(jobs, request.since):
+            return None
+        return list(dict.fromkeys(job.id for job in jobs)) if request.ids else []
+
+    def _find(self, who: Identity, ids: list[JobId]) -> list[Job]:
+        if not ids:
+            return [job for job in self.context.ledger.jobs.values() if who.may_see(job.user)]
+        return [self._find_one(who, name) for name in dict.fromkeys(ids)]
+
+    def _find_one(self, who: Identity, name: JobId) -> Job:
+        jobs = self.context.ledger.jobs
+        if name == "last":
+            if job := next((job for job in reversed(jobs.values()) if job.user == who.name), None):
+                return job
+            raise Refusal("you have no jobs", "unknown_job")
+        if name not in jobs or not who.may_see(jobs[name].user):
+            raise Refusal(f"you have no job {name[:80]}", "unknown_job")
+        return jobs[name]
+
+    def _named(self, who: Identity, ids: list[JobId]) -> list[Job]:
+        """For a change, an empty list must not mean every job."""
+        if len(ids) > MAX_JOBS_PER_REQUEST:
+            raise Refusal(f"name at most {MAX_JOBS_PER_REQUEST:,} jobs at a time", "invalid")
+        return list({job.id: job for job in self._find(who, ids)}.values()) if ids else []
+
+    def _ended(self, who: Identity, ids: list[JobId], verb: str) -> list[Job]:
+        jobs = self._named(who, ids)
+        for job in jobs:
+            if job.outcome is None:
+                raise Refusal(f"job {job.id} has not ended, so it cannot be {verb}; cancel it first", "not_ended")
+        return jobs
+
+    def _remove(self, who: Identity, ids: list[JobId]) -> None:
+        ledger = self.context.ledger
+
+        def is_removed(name: JobId) -> bool:
+            return name not in ledger.jobs and name.isdecimal() and len(name) < 20 and int(name) < ledger.meta.next_job
+
+        jobs = self._ended(who, [name for name in ids if not is_removed(name)], "removed")
+        for job in jobs:
+            if job.holds_slots:
+                raise Refusal(f"the ranks of job {job.id} are still being stopped; try again shortly", "busy")
+        for job in jobs:
+            self.submissions.remove(job)
+        self.submissions.forget_keys(jobs)
+
+    def _begin_upload(self, who: Identity, request: api.BeginUpload) -> api.UploadPlan:
+        check_key(request.key)
+        check_sites(request.sites, self.context.deployment)
+        name, storage = submission_name(who.name, request.key), self.custody.storage
+        jobs = self.submissions.known(who.name, request.key)
+        if jobs is None:
+            self.retention.open_upload(who.name, name)
+
+        def rank(site: str) -> tuple[bool, bool, bool]:
+            return not storage[site].reachable, storage[site].usage.full, site not in request.sites
+
+        return api.UploadPlan(hold=name, sites=sorted(storage, key=rank), jobs=jobs or [])
+
+    def _changes(self, who: Identity, request: api.AwaitChange) -> api.Changes:
+        jobs = self._changed_since(self._find(who, request.ids), request.since)
+        cursor = f"{self.context.term}:{self.context.sequence}"
+        return api.Changes(cursor=cursor, jobs=[self.views.status(job) for job in jobs])
+
+    def _changed_since(self, jobs: list[Job], cursor: str) -> list[Job]:
+        term, _, sequence = cursor.partition(":")
+        if term != str(self.context.term) or not sequence.isdecimal() or len(sequence) > 20:
+            return jobs
+        seen = int(sequence)
+        return [job for job in jobs if self.context.changed_in.get(job.id, 0) > seen]
+
+    def _drain(self, who: Identity, request: api.Drain) -> None:
+        if who.role != "admin":
+            raise Refusal("only an admin may drain a site", "denied")
+        check_sites([request.site], self.context.deployment)
+        self.context.edit_site(request.site).drained = request.draining
+        if request.site in self.agents.sites:
+            self.agents.announce(request.site)
+
+
+def _jobs_or_later(answer: list[JobId] | int) -> list[JobId] | Deferred:
+    return Deferred(answer) if isinstance(answer, int) else answer

@@ -1,0 +1,77 @@
+"""What the state asks of whoever drives it.
+
+One rule carries every promise: an instruction is carried out, and a reply is sent, only after all changes made before
+it are committed and the term is confirmed. So nobody ever sees the effect of something that could still be lost.
+"""
+
+from dataclasses import dataclass
+
+from towline.protocol.base import Digest, JobId, Refusal
+from towline.protocol.orders import Order
+from towline.protocol.site import ReleasePilot, RequestPilot
+
+SiteOrder = RequestPilot | ReleasePilot | Order
+
+
+@dataclass(slots=True)
+class SendOrders:
+    """May be lost, as when no agent is connected: the state repeats what matters."""
+
+    site: str
+    orders: list[SiteOrder]
+
+
+@dataclass(slots=True)
+class MakeDurable:
+    """Answered by `Coordinator.copied`, unless it is called off."""
+
+    ticket: int
+    root: Digest
+    site: str
+    sources: list[str]
+
+
+@dataclass(slots=True)
+class CallOff:
+    ticket: int
+
+
+@dataclass(slots=True)
+class ProbeStorage:
+    """Answered by `Coordinator.probed`."""
+
+    site: str
+
+
+@dataclass(slots=True)
+class Collect:
+    """Answered by `Coordinator.collected`. On the way, the store asks for `Coordinator.keep`."""
+
+    site: str
+
+
+@dataclass(slots=True)
+class AnswerSubmission:
+    ticket: int
+    answer: list[JobId] | Refusal
+
+
+@dataclass(slots=True)
+class Log:
+    kind: str
+    text: str
+    job: JobId | None = None
+    epoch: int | None = None
+
+
+Instruction = SendOrders | MakeDurable | CallOff | ProbeStorage | Collect | AnswerSubmission | Log
+
+
+@dataclass(slots=True)
+class Batch:
+    """Commit `changes` (with none, confirm the term), and only then carry out `instructions`."""
+
+    changes: dict[str, bytes | None]
+    revision: int
+    instructions: list[Instruction]
+    changed_jobs: list[JobId]

@@ -1,0 +1,190 @@
+"""Moves each job along: takes the reports about it and the scheduler's orders for it, and says when it may run."""
+
+from towline.coordinator.state.agents import Agents
+from towline.coordinator.state.checkpoints import Checkpoints
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.custody import Custody
+from towline.coordinator.state.outcomes import Outcomes
+from towline.coordinator.state.records import Job
+from towline.coordinator.state.runs import Runs
+from towline.coordinator.state.traffic import Traffic
+from towline.coordinator.state.upkeep import Upkeep
+from towline.protocol import orders
+from towline.protocol.base import Digest, JobId
+from towline.protocol.jobs import JobSpec
+from towline.scheduler import events
+from towline.scheduler import instructions as plans
+
+FREE_FALSE_STARTS = 2
+
+JobPlan = plans.PlaceJob | plans.CutJob | plans.CopyCut | plans.UnparkJob | plans.StopJob | plans.RefuseJob
+
+
+def describe(job: JobId, user: str, spec: JobSpec) -> events.JobSubmitted:
+    return events.JobSubmitted(
+        job=job,
+        user=user,
+        ranks=spec.ranks,
+        cores_per_rank=spec.cores_per_rank,
+        memory_per_rank_bytes=spec.memory_per_rank_bytes,
+        sites=spec.sites,
+        time_s=spec.time_s,
+        checkpoint_every_s=spec.checkpoint_every_s,
+        priority=spec.priority,
+    )
+
+
+class Lifecycle:
+    def __init__(self, context: Context, agents: Agents, custody: Custody, upkeep: Upkeep, traffic: Traffic) -> None:
+        self._context = context
+        self._custody = custody
+        self._upkeep = upkeep
+        self.runs = Runs(context, agents, custody)
+        self.checkpoints = Checkpoints(context, custody, self.runs, traffic)
+        self.outcomes = Outcomes(context, custody, self.runs, self.checkpoints)
+        self.blocked: dict[JobId, str] = {}  # as the scheduler has been told
+        self._busy: dict[JobId, None] = {}  # jobs for which the passing of time matters
+        self._rest_until_s: dict[JobId, float] = {}
+
+    def inherit(self) -> None:
+        context = self._context
+        jobs = context.ledger.jobs.values()
+        for job in jobs:
+            if job.outcome is None:
+                event = describe(job.id, job.user, context.ledger.specs[job.id])
+                event.age_s = max(0.0, context.unix_s - job.submitted_at)
+                event.cpu_flags, event.progress_s, event.state_bytes = job.cpu_flags, job.progress_s, job.state_bytes
+                event.checkpoint_sites = self._custody.holders(job.kept[-1].root) if job.kept else []
+                context.tell(event)
+                context.due[job.id] = None
+        for job in jobs:
+            if job.run and job.holds_slots:
+                self.runs.inherit(job, job.run)
+
+    def report(self, site: str, agent: str, report: orders.Report) -> None:
+        """Only a site that the job's newest incarnation was placed at can speak for it."""
+        job = self._context.ledger.jobs.get(report.incarnation.job)
+        if job is None or (run := job.run) is None or run.incarnation != report.incarnation:
+            return
+        if not any(node.endpoint.site == site for node in run.nodes):
+            return
+        match report:
+            case orders.Started():
+                self.runs.started(job, report.launch_s)
+            case orders.Stalled():
+                self.runs.stalled(job, report.reason)
+            case orders.Profile():
+                self.runs.profiled(job, report)
+            case orders.CutStored():
+                self.checkpoints.stored(job, run, report)
+            case orders.CutFailed() if report.lasting and run.is_live:
+                self.outcomes.end(job, "failed", f"it cannot be checkpointed: {report.reason}")
+            case orders.CutFailed():
+                self.checkpoints.failed(job, run, report)
+            case orders.Exited():
+                self.outcomes.exited(job, run, report)
+            case orders.Broken():
+                if report.cause == "data" and run.is_live:
+                    for _, root in self._needs(job):
+                        self._upkeep.recheck(root)
+                self.outcomes.broken(job, run, report)
+            case orders.Gone():
+                self.runs.gone(job, site, agent)
+
+    def follow(self, plan: JobPlan) -> None:
+        job = self._context.ledger.jobs[plan.job]
+        match plan:
+            case plans.PlaceJob():
+                self._place(job, plan)
+            case plans.CutJob():
+                self.checkpoints.ask(job, plan)
+            case plans.CopyCut():
+                self.checkpoints.copy(job, plan)
+            case plans.UnparkJob():
+                self.runs.unpark(job)
+            case plans.StopJob():
+                self.runs.stop(job, plan.why)
+            case plans.RefuseJob():
+                self.outcomes.end(job, "failed", plan.reason)
+
+    def tick(self) -> None:
+        self._context.due.update(self._busy)
+
+    def settle(self) -> None:
+        """Advances every job that is due, until none is."""
+        context = self._context
+        while context.due:
+            due, context.due = context.due, {}
+            for name in due:
+                if job := context.ledger.jobs.get(name):
+                    self._advance(job)
+
+    def _advance(self, job: Job) -> None:
+        context = self._context
+        vacated = self.runs.advance(job)
+        if vacated and job.run and job.outcome is None:
+            self.outcomes.vacated(job, job.run)
+            if job.false_starts > FREE_FALSE_STARTS:
+                rest_s = context.timing.lease_s / 40 * 2 ** min(20, job.false_starts - FREE_FALSE_STARTS)
+                self._rest_until_s[job.id] = context.now_s + min(rest_s, context.timing.patience_s)
+        if job.outcome is None:
+            self.checkpoints.advance(job)
+            self.outcomes.advance(job)
+        if job.outcome is None and not job.holds_slots and job.ending is None:
+            for what, root in self._needs(job):
+                if self._custody.is_lost(root):
+                    self.outcomes.end(job, "failed", f"every copy of {what} has been destroyed; submit it again")
+        self._announce_obstacle(job)
+        if vacated:
+            context.tell(events.JobVacated(job=job.id))
+        if job.holds_slots or job.candidates or job.ending or job.id in self.blocked:
+            self._busy[job.id] = None
+        else:
+            self._busy.pop(job.id, None)
+            self._rest_until_s.pop(job.id, None)
+
+    def _place(self, job: Job, plan: plans.PlaceJob) -> None:
+        if job.holds_slots:
+            raise AssertionError(f"job {job.id} was placed while epoch {job.epoch} may still have ranks")
+        if job.outcome is None and self._obstacle(job) is None:
+            self.checkpoints.drop_candidates(job)
+            self.outcomes.drop_ending(job)
+            self._context.save(job)
+            if self.runs.place(job, plan):
+                return
+        self._announce_obstacle(job)
+        self._context.tell(events.JobVacated(job=job.id))
+
+    def _announce_obstacle(self, job: Job) -> None:
+        obstacle = None if job.outcome or (job.run and job.run.is_live) else self._obstacle(job)
+        if obstacle == self.blocked.get(job.id):
+            return
+        if obstacle is None:
+            del self.blocked[job.id]
+        else:
+            self.blocked[job.id] = obstacle
+        if job.outcome is None:
+            self._context.tell(events.JobBlocked(job=job.id, reason=obstacle))
+            self._context.touch(job.id)
+
+    def _obstacle(self, job: Job) -> str | None:
+        """Why the job must not be placed now."""
+        if reason := self.outcomes.waits_for(job):
+            return reason
+        if self.checkpoints.is_awaited(job):
+            return "its newest cut is being copied to a second site"
+        for what, root in self._needs(job):
+            holders = self._custody.holders(root)
+            if holders and not self._custody.any_reachable(holders):
+                return f"every copy of {what} is out of reach (at {' and '.join(holders)})"
+            if not holders or self._upkeep.is_in_doubt(root):
+                return f"looking for a whole copy of {what}"
+        if self._context.now_s < self._rest_until_s.get(job.id, 0.0) and job.run:
+            return f"resting after {job.false_starts} launches that failed: {job.run.end}"
+        return None
+
+    def _needs(self, job: Job) -> list[tuple[str, Digest]]:
+        """What the next launch reads."""
+        spec = self._context.ledger.specs[job.id]
+        needs = [(f"checkpoint {job.kept[-1].number}", job.kept[-1].root) if job.kept else ("its inputs", spec.inputs)]
+        return [*needs, ("its program", spec.bundle)] if spec.bundle else needs

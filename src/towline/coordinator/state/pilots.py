@@ -1,0 +1,133 @@
+"""Pilots: each request and release is stored, then repeated until the agent's news shows its effect."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.records import Pilot
+from towline.protocol.base import PilotId
+from towline.protocol.site import PilotNews, ReleasePilot, RequestPilot
+from towline.scheduler.events import PilotChanged
+
+MAX_PAST_PILOTS = 20_000
+DEADLINE_SLACK_S = 1.0  # a deadline that moves by less is not stored again
+
+
+class Pilots:
+    def __init__(self, context: Context, on_end: Callable[[Pilot], None]) -> None:
+        self._context = context
+        self._on_end = on_end
+        self._pilots = context.ledger.pilots
+        self._ordered_s: dict[PilotId, float] = {}  # those with an order outstanding
+        self._missing_s: dict[PilotId, float] = {}  # those that their agent's hello left out
+        for pilot in self._pilots.values():
+            if pilot.site not in context.deployment.sites:
+                self._missing_s[pilot.news.id] = context.now_s
+            elif not pilot.released:
+                context.tell(PilotChanged(site=pilot.site, news=self._as_of_now(pilot)))
+
+    def request(self, site: str, name: PilotId, nodes: int, wall_s: float | None) -> None:
+        news = PilotNews(id=name, state="queued", node_count=nodes)
+        pilot = Pilot(site=site, news=news, requested_at=self._context.unix_s, wall_s=wall_s)
+        self._pilots.put(name, pilot)
+        self._send_order(pilot)
+
+    def release(self, name: PilotId, why: str) -> None:
+        if pilot := self._pilots.get(name):
+            pilot.released = why or "released"
+            self._pilots.put(name, pilot)
+            self._send_order(pilot)
+
+    def greet(self, site: str, listed: list[PilotNews]) -> None:
+        """An agent that has just taken over may not have met all pilots yet, so one left out is not lost at once."""
+        for name, pilot in self._pilots.items():
+            if pilot.site == site and pilot.acknowledged:
+                self._missing_s.setdefault(name, self._context.now_s)
+        for news in listed:
+            self.update(site, news)
+        for pilot in self._pilots.values():
+            if pilot.site == site:
+                self._send_order(pilot)
+
+    def update(self, site: str, news: PilotNews) -> None:
+        context = self._context
+        pilot = self._pilots.get(news.id)
+        if pilot is None and news.state != "ended":  # the site had it before we asked, or it was given up too soon
+            context.ledger.past_pilots.drop(news.id)
+            pilot = Pilot(site=site, news=news, requested_at=context.unix_s - news.age_s)
+        if pilot is None or pilot.site != site:
+            return
+        self._missing_s.pop(news.id, None)
+        if news.state == "ended":
+            self._end(pilot, news)
+        elif news.state == "running" or pilot.started_at is None:
+            if self._take_in(pilot, news):
+                self._pilots.put(news.id, pilot)
+            if not pilot.released:
+                self._ordered_s.pop(news.id, None)
+                context.tell(PilotChanged(site=site, news=news))
+
+    def tick(self) -> None:
+        context = self._context
+        for name, ordered_s in list(self._ordered_s.items()):
+            if context.now_s >= ordered_s + context.repeat_s:
+                self._send_order(self._pilots[name])
+        for name, missing_s in list(self._missing_s.items()):
+            if context.now_s >= missing_s + context.timing.patience_s:
+                news = msgspec.structs.replace(self._pilots[name].news, state="ended", end="lost", age_s=0.0)
+                news.detail = "the site's agent no longer knows it"
+                self._end(self._pilots[name], news)
+
+    def _take_in(self, pilot: Pilot, news: PilotNews) -> bool:
+        """Returns whether anything worth storing has changed."""
+        unix_s = self._context.unix_s
+        before = (pilot.acknowledged, pilot.news.state, pilot.news.nodes, pilot.news.warned)
+        pilot.acknowledged, pilot.news = True, news
+        if news.state == "running":
+            pilot.slots = sum(node.slots for node in news.nodes)
+            if pilot.started_at is None:
+                pilot.started_at = unix_s - news.age_s
+        if news.warned and pilot.warned_at is None:
+            pilot.warned_at = unix_s
+        if news.ends_in_s is not None and abs(unix_s + news.ends_in_s - (pilot.deadline_at or 0)) > DEADLINE_SLACK_S:
+            pilot.deadline_at = unix_s + news.ends_in_s
+            return True
+        return before != (True, news.state, news.nodes, news.warned)
+
+    def _end(self, pilot: Pilot, news: PilotNews) -> None:
+        context, past = self._context, self._context.ledger.past_pilots
+        self._pilots.drop(news.id)
+        self._ordered_s.pop(news.id, None)
+        self._missing_s.pop(news.id, None)
+        pilot.news = msgspec.structs.replace(news, nodes=[])
+        pilot.ended_at = context.unix_s
+        past.put(news.id, pilot)
+        if len(past) > MAX_PAST_PILOTS:
+            for name in sorted(past, key=lambda name: past[name].ended_at or 0.0)[: MAX_PAST_PILOTS // 20]:
+                past.drop(name)
+        if pilot.site in context.deployment.sites:
+            if not pilot.released:
+                context.tell(PilotChanged(site=pilot.site, news=news))
+            if pilot.started_at is not None:
+                site = context.edit_site(pilot.site)
+                site.granted_slot_s += pilot.slots * max(0.0, pilot.ended_at - pilot.started_at)
+                site.used_slot_hours = context.scheduler.used_slot_hours(pilot.site)
+        self._on_end(pilot)
+
+    def _send_order(self, pilot: Pilot) -> None:
+        name = pilot.news.id
+        if pilot.released:
+            self._context.order(pilot.site, ReleasePilot(id=name))
+        elif not pilot.acknowledged:
+            self._context.order(pilot.site, RequestPilot(id=name, nodes=pilot.news.node_count, wall_s=pilot.wall_s))
+        else:
+            return
+        self._ordered_s[name] = self._context.now_s
+
+    def _as_of_now(self, pilot: Pilot) -> PilotNews:
+        """A guess from the wall clock, which the agent's hello will replace."""
+        unix_s = self._context.unix_s
+        age_s = max(0.0, unix_s - (pilot.started_at or pilot.requested_at))
+        ends_in_s = None if pilot.deadline_at is None else max(0.0, pilot.deadline_at - unix_s)
+        return msgspec.structs.replace(pilot.news, age_s=age_s, ends_in_s=ends_in_s)

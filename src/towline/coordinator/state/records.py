@@ -1,0 +1,164 @@
+"""What the coordinator stores. Fields that end in `_at` are Unix times, on which no promise depends."""
+
+from typing import Literal
+
+from towline.protocol.base import Digest, Incarnation, JobId, Record
+from towline.protocol.jobs import CheckpointStatus, IncarnationStatus
+from towline.protocol.orders import Assignment
+from towline.protocol.site import PilotNews
+
+RECORDS_VERSION = 1
+
+Outcome = Literal["completed", "failed", "cancelled"]
+
+
+class Meta(Record):
+    version: int = RECORDS_VERSION
+    revision: int = 0  # counts commits
+    next_job: int = 1
+    lease_s: float = 0.0  # the longest that a lease granted so far may last
+
+
+class Run(Record, omit_defaults=True):
+    """A job's newest incarnation."""
+
+    incarnation: Incarnation
+    nodes: list[Assignment]
+    placed_at: float
+    phase: Literal["starting", "running", "stopping", "gone"] = "starting"
+    resume: Digest | None = None
+    started_at: float | None = None
+    end: str = ""  # why it was stopped
+    strike: bool = False  # it went wrong on pilots that seemed healthy
+    disturbed: bool = False  # a pilot or a site was lost before its ranks were known to be dead
+    closed: bool = False  # no further cut or exit of it is taken
+    asked_cut: int = 0
+    answered_cut: int = 0
+    copy_to: list[str] = []  # these two go with `asked_cut`
+    stay_parked: bool = False
+    unpark_cut: int = 0  # an Unpark to repeat until a later cut is answered
+    stored_cut: int = 0
+    stored_root: Digest | None = None  # later cuts may name its chunks without writing them again
+    counted_at: list[float] = []
+    useful_until_at: float = 0.0
+
+    @property
+    def is_live(self) -> bool:
+        return self.phase in ("starting", "running")
+
+    @property
+    def sites(self) -> dict[str, int]:
+        """Ranks at each."""
+        ranks: dict[str, int] = {}
+        for node in self.nodes:
+            ranks[node.endpoint.site] = ranks.get(node.endpoint.site, 0) + len(node.ranks)
+        return ranks
+
+    @property
+    def pilots(self) -> dict[str, int]:
+        """Ranks on each."""
+        ranks: dict[str, int] = {}
+        for node in self.nodes:
+            ranks[node.pilot] = ranks.get(node.pilot, 0) + len(node.ranks)
+        return ranks
+
+
+class Candidate(Record):
+    """A cut of the newest incarnation that is stored, and does not count yet."""
+
+    cut: int
+    root: Digest
+    sources: list[str]
+    copy_to: list[str]  # empty: not to be copied so far
+    size_bytes: int
+    taken_at: float
+
+
+class Checkpoint(Record):
+    number: int
+    root: Digest
+
+
+class Ending(Record):
+    """The newest incarnation's exit, which does not count yet."""
+
+    root: Digest | None
+    sources: list[str]
+    failure: str | None
+    exit_status: int
+    exited_at: float
+
+
+class Job(Record, omit_defaults=True):
+    id: JobId
+    user: str
+    submitted_at: float
+    submission: str
+    run: Run | None = None
+    candidates: list[Candidate] = []
+    kept: list[Checkpoint] = []  # oldest first
+    ending: Ending | None = None
+    outcome: Outcome | None = None
+    reason: str | None = None
+    ended_at: float | None = None
+    exit_status: int | None = None
+    output: Digest | None = None
+    incarnations: list[IncarnationStatus] = []
+    checkpoints: list[CheckpointStatus] = []
+    cpu_flags: list[str] = []
+    retries_used: int = 0
+    strikes: int = 0  # these two count since the last checkpoint
+    excuses: int = 0
+    false_starts: int = 0  # incarnations in a row that never ran
+    progress_s: float = 0.0
+    state_bytes: int = 0
+    story_lines: int = 0
+
+    @property
+    def epoch(self) -> int:
+        return self.run.incarnation.epoch if self.run else 0
+
+    @property
+    def holds_slots(self) -> bool:
+        return self.run is not None and self.run.phase != "gone"
+
+
+class Submission(Record):
+    jobs: list[JobId]
+
+
+class Upload(Record):
+    user: str
+
+
+class Copies(Record):
+    """Where a root was last found whole. `lost`: it is known to be nowhere."""
+
+    sites: list[str]
+    lost: bool = False
+
+
+class Pin(Record):
+    root: Digest
+    for_s: float
+
+
+class Pilot(Record, omit_defaults=True):
+    site: str
+    news: PilotNews
+    requested_at: float
+    wall_s: float | None = None
+    acknowledged: bool = False  # the agent has reported it
+    released: str | None = None  # why
+    started_at: float | None = None
+    deadline_at: float | None = None
+    warned_at: float | None = None
+    ended_at: float | None = None
+    slots: int = 0
+
+
+class Site(Record):
+    drained: bool = False
+    granted_slot_s: float = 0.0  # by pilots that have ended
+    useful_slot_s: float = 0.0
+    used_slot_hours: float = 0.0  # the scheduler's count against the budget

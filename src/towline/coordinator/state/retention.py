@@ -1,0 +1,106 @@
+"""What the stores must keep.
+
+Collection cannot race a commit or a restore, because whatever may yet be needed is always covered: by an upload's or
+an incarnation's hold while it is written, by its root from the moment that it is reported, and by a pin while a user
+reads it. The list is given to a store only after the state that it was read from is committed.
+"""
+
+from collections.abc import Iterator
+
+from blake3 import blake3
+
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.custody import Custody
+from towline.coordinator.state.records import Job, Pin, Upload
+from towline.protocol.base import Digest, Refusal
+from towline.protocol.jobs import JobSpec, Stored
+from towline.protocol.store import Hold, Keep
+
+UPLOAD_S = 24 * 3600.0
+MAX_PIN_S = 24 * 3600.0
+MAX_UPLOADS_PER_USER = 1000
+MAX_PINS = 20_000
+
+
+def submission_name(user: str, key: str) -> str:
+    return blake3(f"{user}\0{key}".encode()).hexdigest()[:32]
+
+
+def input_roots(spec: JobSpec) -> list[Digest]:
+    return [spec.inputs, spec.bundle] if spec.bundle else [spec.inputs]
+
+
+def counted_roots(job: Job, spec: JobSpec) -> Iterator[Digest]:
+    """Those that must stay whole at two sites, the most precious first."""
+    if job.output:
+        yield job.output
+    for checkpoint in reversed(job.kept):
+        yield checkpoint.root
+    yield from input_roots(spec)
+
+
+class Retention:
+    def __init__(self, context: Context, custody: Custody) -> None:
+        self._context = context
+        self._custody = custody
+        self._ledger = ledger = context.ledger
+        # Stored instants mean nothing on this clock, so each upload and pin gets its full time again.
+        self._upload_ends_s = dict.fromkeys(ledger.uploads, context.now_s + UPLOAD_S)
+        self._pin_ends_s = {root: context.now_s + pin.for_s for root, pin in ledger.pins.items()}
+
+    def open_upload(self, user: str, name: str) -> None:
+        uploads = self._ledger.uploads
+        if name not in uploads:
+            own = [name for name, upload in uploads.items() if upload.user == user]
+            if len(own) >= MAX_UPLOADS_PER_USER:
+                self.close_upload(min(own, key=self._upload_ends_s.__getitem__))
+            uploads.put(name, Upload(user=user))
+        self._upload_ends_s[name] = self._context.now_s + UPLOAD_S
+
+    def close_upload(self, name: str) -> None:
+        self._ledger.uploads.drop(name)
+        self._upload_ends_s.pop(name, None)
+
+    def pin(self, job: Job, root: Digest, for_s: float) -> None:
+        if root not in self._ledger.pins and root not in counted_roots(job, self._ledger.specs[job.id]):
+            raise Refusal(f"that checkpoint of job {job.id} has been replaced by newer ones", "gone")
+        if root not in self._ledger.pins and len(self._ledger.pins) >= MAX_PINS:
+            raise Refusal("too many fetches are under way; try again later", "busy")
+        now_s = self._context.now_s
+        for_s = max(min(MAX_PIN_S, for_s), self._pin_ends_s.get(root, now_s) - now_s)
+        self._ledger.pins.put(root, Pin(root=root, for_s=for_s))
+        self._pin_ends_s[root] = now_s + for_s
+
+    def keep(self, site: str) -> Keep:
+        ledger = self._ledger
+        everywhere = dict.fromkeys([*ledger.pins, *(copying.root for copying in self._custody.active)])
+        at_holders: dict[Digest, None] = {}
+        holds = [Hold.of_upload(name) for name in ledger.uploads]
+        for job in ledger.jobs.values():
+            counted = dict.fromkeys(counted_roots(job, ledger.specs[job.id]))
+            if job.outcome is not None:
+                at_holders.update(counted)
+                continue
+            everywhere.update(counted)
+            everywhere.update(dict.fromkeys(candidate.root for candidate in job.candidates))
+            if job.ending and job.ending.root:
+                everywhere[job.ending.root] = None
+            if (run := job.run) and not run.closed:
+                holds.append(Hold.of_cut(run.incarnation, run.stored_cut + 1 if run.stored_root else 0))
+                everywhere.update(dict.fromkeys(root for root in (run.resume, run.stored_root) if root))
+        for root in [root for root in ledger.copies if root not in everywhere and root not in at_holders]:
+            ledger.copies.drop(root)
+        roots = [Stored(root=root, sites=self._custody.holders(root)) for root in at_holders | everywhere]
+        short = self._context.deployment.copies  # a stray part of a damaged root may be what its repair needs
+        kept = [root for root in roots if root.root in everywhere or site in root.sites or len(root.sites) < short]
+        return Keep(roots=kept, holds=holds)
+
+    def tick(self) -> None:
+        now_s = self._context.now_s
+        for name in [name for name, end_s in self._upload_ends_s.items() if end_s < now_s]:
+            self.close_upload(name)
+            self._context.garbage_marks += 1
+        for root in [root for root, end_s in self._pin_ends_s.items() if end_s < now_s]:
+            self._ledger.pins.drop(root)
+            del self._pin_ends_s[root]
+            self._context.garbage_marks += 1

@@ -1,0 +1,276 @@
+"""Incarnations: starting -> running -> stopping -> gone.
+
+- A new epoch is stored only when the last one is gone.
+- An incarnation is named in leases only while it is starting or running.
+- It is gone once, for each agent that may have leased it, that agent has answered Stop or its lease has run out.
+  A queue's word that a pilot has ended proves nothing.
+"""
+
+from dataclasses import dataclass, field
+
+from towline.coordinator.state.agents import Agents, Fences
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.custody import Custody
+from towline.coordinator.state.records import Job, Pilot, Run
+from towline.protocol.base import Incarnation, JobId
+from towline.protocol.jobs import IncarnationStatus
+from towline.protocol.orders import Assignment, Launch, Profile, Stop, TakeCut, Unpark
+from towline.protocol.timeline import RunSpan
+from towline.scheduler import events
+from towline.scheduler.instructions import PlaceJob
+
+MAX_HISTORY = 1000  # incarnations, and checkpoints, that a job's status lists
+MAX_SPANS = 50_000
+
+_PILOT_ENDS = {"expired": "reached its wall limit", "preempted": "was preempted", "released": "was released"}
+
+
+@dataclass
+class Active:
+    """What only this leader knows of an incarnation that holds slots."""
+
+    job: Job
+    run: Run
+    sites: list[str]
+    ordered_s: float = float("-inf")
+    fences: Fences = field(default_factory=dict)
+    stalled: str | None = None
+    stalled_s: float = 0.0
+    silent_site: str | None = None
+    profile: Profile | None = None
+
+
+class Runs:
+    def __init__(self, context: Context, agents: Agents, custody: Custody) -> None:
+        self._context = context
+        self._agents = agents
+        self._custody = custody
+        self.active: dict[JobId, Active] = {}
+        self._at_site: dict[str, dict[JobId, Active]] = {}
+        self._on_pilot: dict[str, dict[JobId, Active]] = {}
+
+    def inherit(self, job: Job, run: Run) -> None:
+        context = self._context
+        active = self._activate(job, run)
+        if job.outcome is None:
+            shares = [events.Share(node.pilot, node.node, node.ranks) for node in run.nodes]
+            since_at = run.counted_at[-1] if run.counted_at else run.started_at or run.placed_at
+            age_s = max(0.0, context.unix_s - since_at)
+            context.tell(events.JobFound(job=job.id, shares=shares, started=run.started_at is not None, age_s=age_s))
+        if run.phase == "stopping":
+            self._fence(active)
+        elif run.stay_parked:  # the move that it was parked for is not this scheduler's
+            self.unpark(job)
+
+    def place(self, job: Job, order: PlaceJob) -> bool:
+        """Stores the next epoch. The caller has dropped whatever the last one left uncommitted."""
+        context = self._context
+        nodes = []
+        for share in order.shares:
+            pilot = context.ledger.pilots.get(share.pilot)
+            if pilot is None or pilot.released or share.node >= len(pilot.news.nodes):
+                return False
+            endpoint = pilot.news.nodes[share.node].endpoint
+            nodes.append(Assignment(pilot=share.pilot, node=share.node, endpoint=endpoint, ranks=share.ranks))
+        if sorted(rank for node in nodes for rank in node.ranks) != list(range(context.ledger.specs[job.id].ranks)):
+            raise AssertionError(f"the placement of job {job.id} does not cover each rank once")
+        if job.run is None:
+            job.cpu_flags = order.cpu_flags
+        resume = job.kept[-1] if job.kept else None
+        run = job.run = Run(incarnation=Incarnation(job.id, job.epoch + 1), nodes=nodes, placed_at=context.unix_s)
+        run.resume = resume.root if resume else None
+        status = IncarnationStatus(epoch=job.epoch, sites=run.sites, resumed_from=resume.number if resume else None)
+        job.incarnations = [*job.incarnations[1 - MAX_HISTORY :], status]
+        where = ", ".join(f"{ranks} at {site}" for site, ranks in run.sites.items())
+        origin = f"checkpoint {resume.number}" if resume else "the start"
+        context.narrate(job, "placed", f"placed ({where}) to run from {origin}" + (order.why and f": {order.why}"))
+        context.garbage_marks += 1
+        self._activate(job, run)
+        return True
+
+    def leased_at(self, site: str) -> list[Incarnation]:
+        return [active.run.incarnation for active in self._at_site.get(site, {}).values() if active.run.is_live]
+
+    def jobs_on(self, pilot: str) -> list[JobId]:
+        return list(self._on_pilot.get(pilot, ()))
+
+    def greet(self, site: str, present: list[Incarnation]) -> None:
+        """Stops what should not be at the site, and repeats the orders that its agent may have missed."""
+        here = self._at_site.get(site, {})
+        for incarnation in present:
+            if incarnation.job not in here or here[incarnation.job].run.incarnation != incarnation:
+                self._context.order(site, Stop(incarnation=incarnation))
+        for active in here.values():
+            self.send_soon(active.job)
+
+    def started(self, job: Job, launch_s: float) -> None:
+        run = job.run
+        if run and run.phase == "starting":
+            run.phase = "running"
+            run.started_at = run.useful_until_at = self._context.unix_s
+            job.false_starts = 0
+            self._context.narrate(job, "started", "all ranks run")
+            self._context.tell(events.JobStarted(job=job.id, launch_s=launch_s))
+
+    def stalled(self, job: Job, reason: str | None) -> None:
+        active = self.active.get(job.id)
+        if active and active.run.is_live and reason != active.stalled:
+            if active.stalled is None or reason is None:
+                active.stalled_s = self._context.now_s
+                self._context.narrate(job, "paused" if reason else "resumed", reason or "the ranks go on")
+                self._context.tell(events.JobStalled(job=job.id, stalled=reason is not None))
+            active.stalled = reason
+
+    def profiled(self, job: Job, profile: Profile) -> None:
+        if (active := self.active.get(job.id)) and active.run.is_live:
+            active.profile = profile
+            self._context.tell(events.JobProfiled(job=job.id, profile=profile))
+
+    def unpark(self, job: Job) -> None:
+        if (run := job.run) and run.is_live and run.stay_parked:
+            run.stay_parked, run.unpark_cut = False, run.asked_cut
+            self._context.save(job)
+            self.send_soon(job)
+
+    def send_soon(self, job: Job) -> None:
+        self.active[job.id].ordered_s = float("-inf")
+        self._context.due[job.id] = None
+
+    def stop(self, job: Job, why: str) -> None:
+        if (run := job.run) and run.is_live:
+            run.phase, run.end = "stopping", why
+            self._context.narrate(job, "stopped", why)
+            self._fence(self.active[job.id])
+
+    def pilot_ended(self, pilot: Pilot) -> None:
+        news = pilot.news
+        why = f"pilot {news.id} at {pilot.site} {_PILOT_ENDS.get(news.end or '', 'was lost')}"
+        for active in list(self._on_pilot.get(news.id, {}).values()):
+            self._disturb(active, why + (news.detail and f" ({news.detail})"))
+
+    def gone(self, job: Job, site: str, agent: str) -> None:
+        active = self.active.get(job.id)
+        if active and active.run.is_live:
+            # A lease that names it may be on its way to the agent, so only an answer to Stop is proof.
+            self._disturb(active, f"its ranks at {site} are gone")
+        elif active:
+            active.fences.pop((site, agent), None)
+            self._context.due[job.id] = None
+
+    def advance(self, job: Job) -> bool:
+        """Sends the orders that are due. Returns whether the incarnation has just gone."""
+        active, context = self.active.get(job.id), self._context
+        if active is None:
+            return False
+        if active.run.is_live:
+            self._watch(active)
+        if context.now_s >= active.ordered_s + context.repeat_s:
+            active.ordered_s = context.now_s
+            self._send_orders(active)
+        if active.run.is_live or any(context.now_s <= until_s for until_s in active.fences.values()):
+            return False
+        self._retire(active)
+        return True
+
+    def credit(self, job: Job, until_at: float) -> None:
+        """The work done until then has come to count."""
+        if (run := job.run) and run.started_at is not None and until_at > run.useful_until_at:
+            cores = self._context.ledger.specs[job.id].cores_per_rank
+            for site, ranks in run.sites.items():
+                self._context.edit_site(site).useful_slot_s += ranks * cores * (until_at - run.useful_until_at)
+            run.useful_until_at = until_at
+
+    def _watch(self, active: Active) -> None:
+        context, timing = self._context, self._context.timing
+        site = max(active.sites, key=self._agents.silent_for_s)
+        silent_s = self._agents.silent_for_s(site)
+        silent_site = site if silent_s > timing.lease_s else None
+        if silent_site != active.silent_site:
+            active.silent_site = silent_site
+            context.touch(active.job.id)
+        if silent_site and silent_s > timing.patience_s:
+            self._disturb(active, f"{site} has been out of reach for over {timing.patience_s:g} s")
+        elif active.stalled and context.now_s > active.stalled_s + timing.patience_s:
+            self._disturb(active, f"it stood still for over {timing.patience_s:g} s: {active.stalled}")
+
+    def _disturb(self, active: Active, why: str) -> None:
+        active.run.disturbed = True
+        self._context.save(active.job)
+        self.stop(active.job, why)
+
+    def _fence(self, active: Active) -> None:
+        for site in active.sites:
+            fences = self._agents.fences(site)
+            active.fences.update({key: until_s for key, until_s in fences.items() if until_s >= self._context.now_s})
+        self._context.tell(events.JobStopping(job=active.job.id))
+        self.send_soon(active.job)
+
+    def _send_orders(self, active: Active) -> None:
+        context, run = self._context, active.run
+        incarnation, lead_site = run.incarnation, run.nodes[0].endpoint.site
+        if not run.is_live:
+            for site in active.sites:
+                context.order(site, Stop(incarnation=incarnation))
+            return
+        if run.phase == "starting":
+            launch = self._launch(active.job, run)
+            for site in active.sites:
+                context.order(site, launch)
+        if run.unpark_cut:
+            context.order(lead_site, Unpark(incarnation=incarnation, cut=run.unpark_cut))
+        if run.asked_cut > run.answered_cut:
+            cut = TakeCut(incarnation=incarnation, cut=run.asked_cut, copy_to=run.copy_to, stay_parked=run.stay_parked)
+            context.order(lead_site, cut)
+
+    def _launch(self, job: Job, run: Run) -> Launch:
+        spec = self._context.ledger.specs[job.id]
+        return Launch(
+            incarnation=run.incarnation,
+            user=job.user,
+            spec=spec,
+            nodes=run.nodes,
+            input_sites=self._custody.stored(spec.inputs).sites,
+            resume=self._custody.stored(run.resume) if run.resume else None,
+            cpu_flags=job.cpu_flags,
+        )
+
+    def _activate(self, job: Job, run: Run) -> Active:
+        active = self.active[job.id] = Active(job, run, list(run.sites))
+        for site in active.sites:
+            self._at_site.setdefault(site, {})[job.id] = active
+        for pilot in run.pilots:
+            self._on_pilot.setdefault(pilot, {})[job.id] = active
+        self._context.due[job.id] = None
+        return active
+
+    def _retire(self, active: Active) -> None:
+        context, job, run = self._context, active.job, active.run
+        del self.active[job.id]
+        for site in active.sites:
+            del self._at_site[site][job.id]
+        for pilot in run.pilots:
+            del self._on_pilot[pilot][job.id]
+            if not self._on_pilot[pilot]:
+                del self._on_pilot[pilot]
+        run.phase = "gone"
+        run.disturbed |= any(self._agents.silent_for_s(site) > context.timing.lease_s for site in active.sites)
+        job.false_starts += run.started_at is None
+        context.save(job)
+        spans = context.ledger.spans
+        spans.put(f"{job.id}/{job.epoch}", span_of(run, context.unix_s))
+        if len(spans) > MAX_SPANS:
+            for key in sorted(spans, key=lambda key: spans[key].start_s)[: MAX_SPANS // 20]:
+                spans.drop(key)
+
+
+def span_of(run: Run, end_at: float | None) -> RunSpan:
+    """In Unix times."""
+    return RunSpan(
+        job=run.incarnation.job,
+        epoch=run.incarnation.epoch,
+        pilots=run.pilots,
+        start_s=run.placed_at,
+        end_s=end_at,
+        end=run.end[:200],
+        checkpoints_s=run.counted_at,
+    )

@@ -1,0 +1,154 @@
+"""Accepting jobs, and forgetting them.
+
+The jobs of a submission come to exist together, in one commit, and only once all their inputs are durable at two
+sites. The same commit stores the submission's key, so a retry finds either all of them or none.
+"""
+
+from collections import deque
+from dataclasses import dataclass, field
+
+from towline.coordinator.state.admission import check_key, check_specs
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.custody import Copying, Custody
+from towline.coordinator.state.instructions import AnswerSubmission
+from towline.coordinator.state.lifecycle import describe
+from towline.coordinator.state.records import Job, Submission
+from towline.coordinator.state.retention import Retention, input_roots, submission_name
+from towline.coordinator.state.story import page_keys
+from towline.protocol.base import Digest, JobId, Refusal
+from towline.protocol.jobs import JobSpec
+
+MAX_JOBS = 200_000
+MAX_PENDING_PER_USER = 64
+COPY_WINDOW = 64
+SWEEP_PAGES = 2000
+
+
+@dataclass
+class _Pending:
+    ticket: int
+    user: str
+    specs: list[JobSpec]
+    uploaded_to: str | None
+    waiting: deque[Digest]
+    copying: list[Copying] = field(default_factory=list)
+    durable: list[Copying] = field(default_factory=list)
+
+
+class Submissions:
+    def __init__(self, context: Context, custody: Custody, retention: Retention) -> None:
+        self._context = context
+        self._custody = custody
+        self._retention = retention
+        self._pending: dict[str, _Pending] = {}
+        self._changed: dict[str, None] = {}
+        ledger = context.ledger
+        # A removed job's story is deleted a little at a time, to keep commits small.
+        self._orphan_pages = [key for key in ledger.stories if key.partition("/")[0] not in ledger.jobs]
+
+    def check(self, user: str, specs: list[JobSpec]) -> None:
+        context = self._context
+        check_specs(specs, context.deployment)
+        shapes = {(s.ranks, s.cores_per_rank, s.memory_per_rank_bytes, *s.sites): s for s in specs}
+        for spec in shapes.values():
+            if reason := context.scheduler.refusal(describe("", user, spec)):
+                raise Refusal(reason, "never_fits")
+        if len(context.ledger.jobs) + len(specs) > MAX_JOBS:
+            raise Refusal(f"a deployment keeps at most {MAX_JOBS:,} jobs; remove some that have ended", "full")
+
+    def known(self, user: str, key: str) -> list[JobId] | None:
+        submission = self._context.ledger.submissions.get(submission_name(user, key))
+        return submission.jobs if submission else None
+
+    def submit(self, user: str, key: str, specs: list[JobSpec], uploaded_to: str | None) -> list[JobId] | int:
+        """Returns the jobs if the key is known, and else the ticket of an AnswerSubmission to come."""
+        check_key(key)
+        name = submission_name(user, key)
+        if (jobs := self.known(user, key)) is not None:
+            self._retention.close_upload(name)
+            return jobs
+        if name not in self._pending:
+            self.check(user, specs)
+            if sum(pending.user == user for pending in self._pending.values()) >= MAX_PENDING_PER_USER:
+                raise Refusal("too many of your submissions are under way; try again shortly", "busy")
+            roots = deque(dict.fromkeys(root for spec in specs for root in input_roots(spec)))
+            self._pending[name] = _Pending(self._context.new_ticket(), user, specs, uploaded_to, roots)
+            self._changed[name] = None
+        return self._pending[name].ticket
+
+    def remove(self, job: Job) -> None:
+        ledger = self._context.ledger
+        ledger.jobs.drop(job.id)
+        ledger.specs.drop(job.id)
+        self._orphan_pages += page_keys(job)
+        self._context.garbage_marks += 1
+        self._context.touch(job.id)
+        del self._context.changed_in[job.id]
+
+    def forget_keys(self, removed: list[Job]) -> None:
+        ledger = self._context.ledger
+        for name in dict.fromkeys(job.submission for job in removed):
+            if not any(job in ledger.jobs for job in ledger.submissions[name].jobs):
+                ledger.submissions.drop(name)
+
+    def tick(self) -> None:
+        self._changed.update(dict.fromkeys(self._pending))
+        for key in self._orphan_pages[-SWEEP_PAGES:]:
+            self._context.ledger.stories.drop(key)
+        del self._orphan_pages[-SWEEP_PAGES:]
+
+    def settle(self) -> bool:
+        """Returns whether to be called again, in a commit of its own: each takes at most one large submission."""
+        accepted = 0
+        while self._changed and accepted < COPY_WINDOW:
+            name = next(iter(self._changed))
+            if pending := self._pending.get(name):
+                accepted += self._advance(name, pending)
+            del self._changed[name]
+        return bool(self._changed)
+
+    def _advance(self, name: str, pending: _Pending) -> int:
+        """Returns how many jobs it has made."""
+        context = self._context
+        pending.durable += [copying for copying in pending.copying if copying.durable]
+        pending.copying = [copying for copying in pending.copying if not copying.durable]
+        while pending.waiting and len(pending.copying) < COPY_WINDOW:
+            root = pending.waiting.popleft()
+            sources = [pending.uploaded_to] if pending.uploaded_to else self._custody.holders(root)
+            prefer = [*sources[:1], *self._custody.stored(root).sites, *pending.specs[0].sites]
+            pending.copying.append(self._custody.begin(root, sources, prefer, lambda: self._changed.setdefault(name)))
+        for copying in pending.copying:
+            if copying.lost:
+                self._answer(name, Refusal(f"the inputs are no longer stored; submit again ({copying.lost})", "lost"))
+                return 0
+            if copying.stuck_for_s(context.now_s) > min(context.timing.patience_s, 2 * context.timing.lease_s):
+                text = f"the inputs cannot be stored at {context.deployment.copies} sites: {copying.trouble}"
+                self._answer(name, Refusal(text, "storage"))
+                return 0
+        if pending.copying:
+            return 0
+        self._answer(name, self._accept(name, pending))
+        return len(pending.specs)
+
+    def _accept(self, name: str, pending: _Pending) -> list[JobId]:
+        context, ledger = self._context, self._context.ledger
+        for copying in pending.durable:
+            self._custody.record(copying)
+        jobs = []
+        for spec in pending.specs:
+            job = Job(id=str(ledger.meta.next_job), user=pending.user, submitted_at=context.unix_s, submission=name)
+            ledger.meta.next_job += 1
+            ledger.specs.put(job.id, spec)
+            where = " and ".join(self._custody.holders(spec.inputs))
+            context.narrate(job, "submitted", f"submitted by {job.user}; its inputs are durable at {where}")
+            context.tell(describe(job.id, job.user, spec))
+            jobs.append(job.id)
+        ledger.submissions.put(name, Submission(jobs=jobs))
+        self._retention.close_upload(name)
+        return jobs
+
+    def _answer(self, name: str, answer: list[JobId] | Refusal) -> None:
+        pending = self._pending.pop(name)
+        for copying in pending.copying + pending.durable:
+            self._custody.end(copying)
+        self._context.instruct(AnswerSubmission(pending.ticket, answer))

@@ -1,0 +1,197 @@
+"""The state as users see it."""
+
+import msgspec
+
+from towline.coordinator.state.agents import Agents
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.custody import Custody
+from towline.coordinator.state.lifecycle import Lifecycle
+from towline.coordinator.state.records import Job, Pilot, Site
+from towline.coordinator.state.runs import span_of
+from towline.coordinator.state.traffic import Traffic
+from towline.protocol.api import PilotStatus, SiteStatus
+from towline.protocol.identity import Identity
+from towline.protocol.jobs import JobState, JobStatus
+from towline.protocol.timeline import JobSpan, PilotSpan, RunSpan, Timeline
+
+
+class Views:
+    def __init__(
+        self, context: Context, agents: Agents, custody: Custody, lifecycle: Lifecycle, traffic: Traffic
+    ) -> None:
+        self._context = context
+        self._ledger = context.ledger
+        self._agents = agents
+        self._custody = custody
+        self._lifecycle = lifecycle
+        self._traffic = traffic
+
+    def standing(self, job: Job) -> tuple[JobState, str | None]:
+        lifecycle = self._lifecycle
+        if job.outcome:
+            return job.outcome, job.reason
+        if reason := lifecycle.outcomes.waits_for(job):
+            return "paused" if lifecycle.outcomes.is_stuck(job) else "running", reason
+        active = lifecycle.runs.active.get(job.id)
+        if active is None:
+            return "queued", lifecycle.blocked.get(job.id) or self._context.scheduler.reason(job.id) or "to be placed"
+        if active.run.phase == "stopping":
+            return "paused", f"stopping its ranks: {active.run.end}"
+        if active.silent_site:
+            return "paused", f"{active.silent_site} is out of reach"
+        if active.stalled:
+            return "paused", active.stalled
+        if active.run.phase == "starting":
+            return "starting", None
+        trouble = lifecycle.checkpoints.trouble(job)
+        return "running", trouble and f"no checkpoint can count: {trouble}"
+
+    def status(self, job: Job) -> JobStatus:
+        spec, run = self._ledger.specs[job.id], job.run
+        state, reason = self.standing(job)
+        snapshot = job.output or (job.kept[-1].root if job.kept else None)
+        return JobStatus(
+            id=job.id,
+            state=state,
+            reason=reason,
+            ranks=spec.ranks,
+            incarnations=job.incarnations,
+            checkpoints=job.checkpoints,
+            user=job.user,
+            name=spec.name,
+            member=spec.member,
+            submitted_at=job.submitted_at,
+            ended_at=job.ended_at,
+            exit_status=job.exit_status,
+            inputs=self._custody.stored(spec.inputs),
+            snapshot=self._custody.stored(snapshot) if snapshot else None,
+            lead=run.nodes[0].endpoint if run and run.phase == "running" else None,
+        )
+
+    def explanation(self, job: Job) -> str:
+        state, reason = self.standing(job)
+        headline = f"Job {job.id} {'has' if state in ('completed', 'failed') else 'is'} {state}"
+        lines = [f"{headline}: {reason}" if reason else f"{headline}."]
+        if job.outcome is None and job.ending is None:
+            lines += self._context.scheduler.why(self._context.now_s, job.id)
+        return "\n".join(lines)
+
+    def sites(self) -> list[SiteStatus]:
+        statuses = {name: self._site(name) for name in self._context.deployment.sites}
+        for pilot in self._ledger.pilots.values():
+            if (status := statuses.get(pilot.site)) and pilot.started_at is None:
+                status.pilots_queued += 1
+            elif status and pilot.started_at is not None:
+                status.pilots_running += 1
+                status.slots += pilot.slots
+                status.granted_slot_s += pilot.slots * max(0.0, self._context.unix_s - pilot.started_at)
+        for job, active in self._lifecycle.runs.active.items():
+            for site, ranks in active.run.sites.items():
+                if site in statuses:
+                    statuses[site].slots_busy += ranks * self._ledger.specs[job].cores_per_rank
+        return list(statuses.values())
+
+    def pilots(self, who: Identity, include_ended: bool) -> list[PilotStatus]:
+        pilots = [*(self._ledger.past_pilots.values() if include_ended else ()), *self._ledger.pilots.values()]
+        return [self._pilot(who, pilot) for pilot in sorted(pilots, key=lambda pilot: pilot.requested_at)]
+
+    def timeline(self, who: Identity, last_s: float | None) -> Timeline:
+        context, ledger = self._context, self._ledger
+        since_at = 0.0 if last_s is None else context.unix_s - last_s
+
+        def shown(end_at: float | None) -> bool:
+            return end_at is None or end_at >= since_at
+
+        jobs = {job.id: job for job in ledger.jobs.values() if who.may_see(job.user) and shown(job.ended_at)}
+        pilots = [pilot for table in (ledger.past_pilots, ledger.pilots) for pilot in table.values()]
+        pilots = [pilot for pilot in pilots if pilot.started_at is not None and shown(pilot.ended_at)]
+        spans = [*ledger.spans.values(), *(span_of(a.run, None) for a in self._lifecycle.runs.active.values())]
+        starts = [*(job.submitted_at for job in jobs.values()), *(pilot.requested_at for pilot in pilots)]
+        origin = min(starts, default=context.unix_s)
+        return Timeline(
+            title=context.deployment.name,
+            origin=origin,
+            now_s=context.unix_s - origin,
+            sites={n: s.node_limit * s.slots_per_node for n, s in context.deployment.sites.items() if s.agents},
+            pilots=[_pilot_span(pilot, origin) for pilot in pilots],
+            jobs=[self._job_span(job, origin) for job in jobs.values()],
+            runs=[_shifted(span, origin) for span in spans if span.job in jobs and shown(span.end_s)],
+            links=self._traffic.links(origin),
+        )
+
+    def _site(self, name: str) -> SiteStatus:
+        presence, storage = self._agents.sites.get(name), self._custody.storage.get(name)
+        stored = self._ledger.sites.get(name) or Site()
+        problems = [presence.problem if presence else None, storage.problem if storage else None]
+        if presence and not presence.reachable:
+            problems.insert(0, "its agent is out of reach")
+        return SiteStatus(
+            name=name,
+            reachable=presence.reachable if presence else storage is None or storage.reachable,
+            draining=stored.drained,
+            problem="; ".join(filter(None, problems)) or None,
+            granted_slot_s=stored.granted_slot_s,
+            useful_slot_s=stored.useful_slot_s,
+            stored_bytes=storage.usage.stored_bytes if storage else 0,
+            sent_bytes=storage.usage.sent_bytes if storage else 0,
+        )
+
+    def _pilot(self, who: Identity, pilot: Pilot) -> PilotStatus:
+        news = pilot.news
+        if news.state == "ended":
+            reason = ": ".join(filter(None, (news.end, pilot.released or news.detail)))
+        elif pilot.released:
+            reason = f"being released: {pilot.released}"
+        else:
+            reason = self._context.scheduler.pilot_reason(self._context.now_s, news.id)
+        jobs = self._lifecycle.runs.jobs_on(news.id)
+        return PilotStatus(
+            id=news.id,
+            site=pilot.site,
+            state=news.state,
+            nodes=news.node_count,
+            slots=pilot.slots,
+            requested_at=pilot.requested_at,
+            started_at=pilot.started_at,
+            deadline_at=pilot.deadline_at,
+            ended_at=pilot.ended_at,
+            jobs=[job for job in jobs if who.may_see(self._ledger.jobs[job].user)],
+            reason=reason,
+        )
+
+    def _job_span(self, job: Job, origin: float) -> JobSpan:
+        spec = self._ledger.specs[job.id]
+        return JobSpan(
+            id=job.id,
+            name=spec.name,
+            user=job.user,
+            ranks=spec.ranks,
+            state=self.standing(job)[0],
+            submitted_s=job.submitted_at - origin,
+            ended_s=_since(job.ended_at, origin),
+        )
+
+
+def _since(at: float | None, origin: float) -> float | None:
+    return None if at is None else at - origin
+
+
+def _pilot_span(pilot: Pilot, origin: float) -> PilotSpan:
+    return PilotSpan(
+        id=pilot.news.id,
+        site=pilot.site,
+        nodes=pilot.news.node_count,
+        slots=pilot.slots,
+        start_s=(pilot.started_at or pilot.requested_at) - origin,
+        end_s=_since(pilot.ended_at, origin),
+        deadline_s=_since(pilot.deadline_at, origin),
+        warned_s=_since(pilot.warned_at, origin),
+        end=pilot.news.end,
+    )
+
+
+def _shifted(span: RunSpan, origin: float) -> RunSpan:
+    checkpoints_s = [at - origin for at in span.checkpoints_s]
+    return msgspec.structs.replace(
+        span, start_s=span.start_s - origin, end_s=_since(span.end_s, origin), checkpoints_s=checkpoints_s
+    )
