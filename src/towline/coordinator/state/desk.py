@@ -46,7 +46,9 @@ class Desk:
                 return []
             case api.Submit():
                 check_sites([request.uploaded_to], self.context.deployment)
-                return _jobs_or_later(self.submissions.submit(who.name, request.key, request.specs, request.uploaded_to))
+                return _jobs_or_later(
+                    self.submissions.submit(who.name, request.key, request.specs, request.uploaded_to)
+                )
             case api.Rerun():
                 specs = [self.context.ledger.specs[job.id] for job in self._ended(who, request.ids, "run again")]
                 return _jobs_or_later(self.submissions.submit(who.name, request.key, specs, None))
