@@ -1,10 +1,16 @@
 """Deployments that live wholly on this machine, on Unix sockets in their home directory."""
 
+import contextlib
+import fcntl
 import getpass
-from collections.abc import Sequence
+import os
+import tempfile
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from towline.host import supervisor
 from towline.host.home import Home
+from towline.host.services import services
 from towline.net.credentials import issue_all
 from towline.protocol.deployment import (
     DEPLOYMENT_VERSION,
@@ -18,6 +24,38 @@ from towline.protocol.deployment import (
 )
 from towline.protocol.providers import LocalConfig
 
+EMBEDDED = "embedded"  # the name of a deployment that was made because there was none
+
+
+@contextlib.contextmanager
+def temporary_deployment(slots: int) -> Iterator[Home]:
+    """One site with at least `slots` slots. It ends with the block or with this process, and leaves nothing."""
+    home = describe_local(Path(tempfile.mkdtemp(prefix="towline-")), slots_per_node=_slots(slots), name=EMBEDDED)
+    with supervisor.start(home, services(home.deployment), temporary=True):
+        yield home
+
+
+def create_embedded(path: Path, slots: int) -> None:
+    """Makes a lasting one-site deployment in `path`, unless another process has just done so."""
+    path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    directory = os.open(path, os.O_RDONLY)
+    try:
+        fcntl.flock(directory, fcntl.LOCK_EX)
+        if not Home(path).file.exists():
+            describe_local(path, slots_per_node=_slots(slots), name=EMBEDDED)
+    finally:
+        os.close(directory)
+
+
+def wake_embedded(home: Home) -> None:
+    """Starts an embedded deployment's daemons if they do not run, as after a reboot."""
+    if home.file.exists() and home.deployment.name == EMBEDDED and not supervisor.running_pid(home):
+        supervisor.start(home, services(home.deployment))
+
+
+def _slots(needed: int) -> int:
+    return max(needed, len(os.sched_getaffinity(0)))
+
 
 def describe_local(
     path: Path,
@@ -28,6 +66,7 @@ def describe_local(
     stores: int = 1,
     gateways: int | None = None,
     timing: Timing | None = None,
+    name: str = "local",
 ) -> Home:
     """Writes the deployment and its credentials. Several sites get two gateways each, unless `gateways` is given."""
     gateways = (2 if len(sites) > 1 else 0) if gateways is None else gateways
@@ -53,9 +92,9 @@ def describe_local(
     home.save(
         Deployment(
             version=DEPLOYMENT_VERSION,
-            name="embedded",
+            name=name,
             coordinators=[CoordinatorConfig(site=sites[0], address="unix:run/coordinator", path="coordinator")],
-            sites={name: site(name) for name in sites},
+            sites={each: site(each) for each in sites},
             timing=timing or Timing(),
         )
     )

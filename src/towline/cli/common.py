@@ -1,0 +1,101 @@
+"""What the commands share: the connection, argument types, and writing to the terminal."""
+
+import contextlib
+import re
+import sys
+from collections.abc import Iterable, Iterator, Sequence
+
+import click
+import msgspec
+
+from towline.client import Client, JobStatus, Line, Restart
+from towline.client.session import default_home
+from towline.client.units import parse_duration, parse_members
+from towline.embedded import wake_embedded
+from towline.host.home import Home
+from towline.protocol.base import JobId
+from towline.store.tree import Progress
+
+json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+
+
+def connect() -> Client:
+    wake_embedded(Home(default_home()))
+    return Client()
+
+
+def note(text: str) -> None:
+    click.echo(f"towline: {text}", err=True)
+
+
+def print_json(value: object) -> None:
+    click.echo(msgspec.json.encode(value))
+
+
+def duration(_: click.Context, __: click.Parameter, text: str | None) -> float | None:
+    try:
+        return None if text is None else parse_duration(text)
+    except ValueError as error:
+        raise click.BadParameter(str(error)) from None
+
+
+def job_ids(_: click.Context, __: click.Parameter, words: Sequence[str]) -> list[JobId]:
+    """Each word is an id, a range such as 7-306, or `last`."""
+    ids: list[JobId] = []
+    for word in words:
+        try:
+            ids += map(str, parse_members(word)) if re.fullmatch(r"\d[\d,-]*", word) else [word]
+        except ValueError:
+            raise click.BadParameter(f"{word!r} is not a job's id, a range of up to 10,000 ids, or `last`") from None
+    return list(dict.fromkeys(ids))
+
+
+def as_ranges(ids: Iterable[JobId]) -> str:
+    """The reverse of `job_ids`."""
+    runs: list[list[int]] = []
+    for number in sorted(map(int, ids)):
+        if runs and runs[-1][1] == number - 1:
+            runs[-1][1] = number
+        else:
+            runs.append([number, number])
+    return ",".join(str(first) if first == last else f"{first}-{last}" for first, last in runs)
+
+
+def placement(sites: dict[str, int]) -> str:
+    return " + ".join(f"{site} {ranks}" for site, ranks in sites.items())
+
+
+@contextlib.contextmanager
+def progress_bar(label: str) -> Iterator[Progress | None]:
+    if not sys.stderr.isatty():
+        yield None
+        return
+    from rich import progress
+    from rich.console import Console
+
+    columns = (label, progress.BarColumn(), progress.DownloadColumn(), progress.TransferSpeedColumn())
+    with progress.Progress(*columns, console=Console(stderr=True), transient=True) as bar:
+        task = bar.add_task(label, total=None)
+        yield lambda done_bytes, total_bytes: bar.update(task, completed=done_bytes, total=total_bytes)
+
+
+def show_live(events: Iterable[Line | Restart], *, stdout: bool, stderr_to: str | None) -> None:
+    """`stderr_to` names the stream of ours that takes the program's stderr."""
+    for event in events:
+        if isinstance(event, Restart):
+            resumed = event.incarnation.resumed_from
+            origin = "the start" if resumed is None else f"checkpoint {resumed}"
+            note(f"job {event.job} restarts from {origin} on {placement(event.incarnation.sites)}")
+        elif target := (stderr_to if event.stderr else "stdout" if stdout else None):
+            stream = getattr(sys, target).buffer
+            stream.write(event.data)
+            stream.flush()
+
+
+def exit_by_outcome(jobs: Sequence[JobStatus]) -> None:
+    unfinished = [job for job in jobs if job.state != "completed"]
+    for job in unfinished[:10]:
+        note(f"job {job.id} {job.state}" + (f": {job.reason}" if job.reason else ""))
+    if len(unfinished) > 10:
+        note(f"nor did these complete: {as_ranges(job.id for job in unfinished[10:])}")
+    sys.exit(1 if unfinished else 0)

@@ -1,0 +1,99 @@
+"""Commands that only look. `views` is imported late, so that scripts that poll with --json do not pay for it."""
+
+import contextlib
+import time
+
+import click
+
+from towline.cli.common import connect, job_ids, json_option, note, print_json
+from towline.client import Client
+from towline.protocol.base import JobId
+from towline.protocol.jobs import ENDED, JobStatus
+
+_REFRESH_S = 1.0
+
+
+@click.command()
+@click.argument("ids", nargs=-1, callback=job_ids, metavar="[ID...]")
+@click.option("-w", "--watch", is_flag=True, help="Keep it up to date until the jobs have ended.")
+@click.option("-l", "--long", "every_row", is_flag=True, help="A row for each member, however many there are.")
+@json_option
+def status(ids: list[JobId], watch: bool, every_row: bool, as_json: bool) -> None:
+    """Show one job, several, or all of yours."""
+    with connect() as client:
+        jobs = client.jobs(ids)
+        if as_json:
+            for update in client.watch([job.id for job in jobs]) if watch and jobs else [jobs]:
+                print_json(update[0] if len(ids) == 1 else update)
+        elif jobs:
+            _show_jobs(client, jobs, bool(ids), watch, every_row)
+        else:
+            note("there are no jobs")
+
+
+def _show_jobs(client: Client, jobs: list[JobStatus], named: bool, watch: bool, every_row: bool) -> None:
+    from rich.console import RenderableType
+    from rich.live import Live
+
+    from towline.cli import views
+
+    def draw() -> RenderableType:
+        return views.job_details(jobs[0]) if named and len(jobs) == 1 else views.job_list(jobs, every_row=every_row)
+
+    if not watch:
+        return views.console().print(draw())
+    with Live(draw(), console=views.console(), auto_refresh=False) as live, contextlib.suppress(KeyboardInterrupt):
+        while any(job.state not in ENDED for job in jobs):
+            time.sleep(_REFRESH_S)
+            with contextlib.suppress(ConnectionError):
+                jobs = client.jobs([job.id for job in jobs if named])
+            live.update(draw(), refresh=True)
+
+
+@click.command()
+@click.argument("job", metavar="ID")
+@json_option
+def history(job: JobId, as_json: bool) -> None:
+    """Tell a job's story: where it ran, when it was saved, and why it moved."""
+    with connect() as client:
+        lines = client.story(job)
+    if as_json:
+        return print_json(lines)
+    from towline.cli import views
+
+    views.console().print(views.story(lines))
+
+
+@click.command()
+@click.argument("job", metavar="ID")
+def why(job: JobId) -> None:
+    """Say why a job waits, and when it should start."""
+    with connect() as client:
+        click.echo(client.why(job))
+
+
+@click.command()
+@json_option
+def sites(as_json: bool) -> None:
+    """List the sites, with their usage, goodput and storage."""
+    with connect() as client:
+        found = client.sites()
+    if as_json:
+        return print_json(found)
+    from towline.cli import views
+
+    views.console().print(views.site_list(found))
+
+
+@click.command()
+@click.option("-a", "--all", "include_ended", is_flag=True, help="Those that have ended too.")
+@json_option
+def pilots(include_ended: bool, as_json: bool) -> None:
+    """List the pilots, and why each is held."""
+    with connect() as client:
+        found = client.pilots(include_ended=include_ended)
+    if as_json:
+        return print_json(found)
+    from towline.cli import views
+
+    views.console().print(views.pilot_list(found))

@@ -1,0 +1,85 @@
+"""The options of `run` and `submit`, and how they become a Job."""
+
+import itertools
+import os
+import re
+from collections.abc import Callable, Sequence
+from typing import Any, TypeVar
+
+import click
+import msgspec
+
+from towline.client import Command, Job
+
+F = TypeVar("F", bound=Callable[..., Any])
+
+_OPTIONS = [
+    click.option("-n", "-np", "ranks", type=click.IntRange(1), metavar="N", help="Ranks."),
+    click.option("--input", metavar="DIR", help="Copied in as the working directory. Default: the current one."),
+    click.option("--array", metavar="1-300", help="One job per member. {member} stands for its number."),
+    click.option("--parameters", metavar="CSV", help="One job per row. {column} stands for the row's value."),
+    click.option("--name", help="Shown in listings."),
+    click.option("--time", metavar="D", help="Estimated run time."),
+    click.option("--env", metavar="K=V", multiple=True, help="Repeatable. K alone passes its present value."),
+    click.option("--key", help="Submitting again with the same key returns the same jobs."),
+    click.option("--checkpoint", type=click.Choice(["process", "files"]), help="Default: process."),
+    click.option("--checkpoint-every", metavar="D", help="Default: chosen from the measured cost and risk."),
+    click.option("--restart-marker", metavar="GLOB", help="With `files`: the file that completes a restart set."),
+    click.option("--cores-per-rank", type=int, metavar="N", help="For threads. Default: 1."),
+    click.option("--memory-per-rank", metavar="SIZE", help="Such as 2G."),
+    click.option("--site", "sites", metavar="NAME", multiple=True, help="Run only here. Repeatable."),
+    click.option("--priority", type=int, metavar="N", help="Among your own jobs, higher goes first."),
+    click.option("--retries", type=int, metavar="N", help="Times to try again if the program fails. Default: 0."),
+    click.option("--stdin", metavar="FILE", help="Standard input for rank 0."),
+    click.option("--before", metavar="COMMAND", help="A shell command, run once before the ranks start."),
+    click.option("--after", metavar="COMMAND", help="A shell command, run once after they have all succeeded."),
+    click.option("--success-text", metavar="TEXT", help="The job fails unless this is in its stdout..."),
+    click.option("--success-file", metavar="GLOB", help="...or in this file."),
+    click.argument("words", nargs=-1, required=True, type=click.UNPROCESSED, metavar="JOB.toml | -- PROGRAM ARGS..."),
+]
+
+
+def job_options(command: F) -> F:
+    for option in reversed(_OPTIONS):
+        command = option(command)
+    return command
+
+
+def build_job(words: Sequence[str], ranks: int | None, env: Sequence[str], **options: Any) -> Job:
+    """Options on the command line take the place of those in a job file."""
+    given = {name: value for name, value in options.items() if value not in (None, ())}
+    if "sites" in given:
+        given["sites"] = [site for text in given["sites"] for site in text.split(",")]
+    if words[0].lower().endswith(".toml"):
+        if len(words) > 1:
+            raise click.UsageError(f"Put options before the job file, and nothing after it: {' '.join(words[1:])}")
+        fields = msgspec.structs.asdict(Job.load(words[0]))
+        if ranks:
+            fields["ranks"] = ranks
+    else:
+        fields = {"programs": _commands(words, ranks), "env": {}}
+    try:
+        return Job(**{**fields, **given, "env": {**fields["env"], **dict(map(_variable, env))}})
+    except ValueError as error:
+        raise click.UsageError(re.sub(r"`(\w+)`", lambda name: "--" + name[1].replace("_", "-"), str(error))) from None
+
+
+def _commands(words: Sequence[str], ranks: int | None) -> list[Command]:
+    """As for mpiexec, a lone colon starts another executable: `a : -n 2 b`."""
+    starts = [index for index in range(len(words) - 1) if words[index] == ":" and words[index + 1] in ("-n", "-np")]
+    commands = []
+    for start, end in itertools.pairwise([-1, *starts, len(words)]):
+        argv = list(words[start + 1 : end])
+        if len(argv) > 1 and argv[0] in ("-n", "-np"):
+            ranks, argv = int(argv[1]) if argv[1].isdecimal() else None, argv[2:]
+        if not (ranks and argv and argv[0]):
+            raise click.UsageError("Give the number of ranks and the program, as in: -n 4 -- ./model")
+        commands.append(Command(ranks, argv))
+    return commands
+
+
+def _variable(text: str) -> tuple[str, str]:
+    name, equals, value = text.partition("=")
+    if not equals and name not in os.environ:
+        raise click.UsageError(f"--env {name}: that variable is not set. Write --env {name}=VALUE")
+    return name, value if equals else os.environ[name]

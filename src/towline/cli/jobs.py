@@ -1,0 +1,112 @@
+"""Commands that act on jobs that were submitted earlier."""
+
+import sys
+import time
+from pathlib import Path
+
+import click
+
+from towline.cli.common import (
+    as_ranges,
+    connect,
+    duration,
+    exit_by_outcome,
+    job_ids,
+    json_option,
+    note,
+    progress_bar,
+    show_live,
+)
+from towline.cli.launch import show_submitted
+from towline.protocol.base import JobId, Refusal
+from towline.protocol.jobs import ENDED
+
+_TIMED_OUT = 124
+_ids = click.argument("ids", nargs=-1, required=True, callback=job_ids, metavar="ID...")
+
+
+@click.command()
+@_ids
+@click.option("--timeout", "timeout_s", metavar="D", callback=duration, help="Give up after this long.")
+def wait(ids: list[JobId], timeout_s: float | None) -> None:
+    """Wait for jobs to end. Exits 0 if all completed, 1 if not, 124 on time-out."""
+    with connect() as client:
+        try:
+            exit_by_outcome(client.wait(ids, timeout_s))
+        except TimeoutError:
+            note("the time ran out before every job had ended")
+            sys.exit(_TIMED_OUT)
+
+
+@click.command()
+@click.argument("job", metavar="ID")
+@click.option("--stderr", is_flag=True, help="Its stderr, not its stdout.")
+@click.option("-f", "--follow", is_flag=True, help="Show lines as they come, until the job ends.")
+def logs(job: JobId, stderr: bool, follow: bool) -> None:
+    """Print a job's output: what is committed, in rank order."""
+    with connect() as client:
+        if follow:
+            show_live(client.follow([client.status(job).id]), stdout=not stderr, stderr_to="stdout" if stderr else None)
+        else:
+            sys.stdout.buffer.writelines(client.logs(job, stderr=stderr))
+            sys.stdout.buffer.flush()
+
+
+@click.command()
+@_ids
+@click.argument("directory", type=click.Path(file_okay=False, path_type=Path), metavar="DIR")
+def fetch(ids: list[JobId], directory: Path) -> None:
+    """Write a job's working directory to DIR.
+
+    For a job that still runs, it is that of the last checkpoint. Several jobs get a folder each, named after the
+    member, or after the id if members do not tell them apart.
+    """
+    with connect() as client:
+        jobs = client.jobs(ids)
+        by_member = len({job.member for job in jobs} - {None}) == len(jobs)
+        for job in jobs:
+            target = directory / str(job.member if by_member else job.id) if len(jobs) > 1 else directory
+            with progress_bar(f"Fetching job {job.id}") as progress:
+                job = client.fetch(job.id, target, progress)
+            if job.state not in ENDED or not job.snapshot:
+                what = f"checkpoint {job.checkpoints[-1].number}" if job.snapshot and job.checkpoints else "its inputs"
+                note(f"job {job.id} is {job.state}: {target} holds {what}")
+
+
+@click.command()
+@_ids
+def cancel(ids: list[JobId]) -> None:
+    """End jobs, whether they wait or run."""
+    with connect() as client:
+        for job in client.cancel(ids):
+            if job.state != "cancelled":
+                note(f"job {job.id} had already {job.state}")
+
+
+@click.command()
+@_ids
+@click.option("--failed", is_flag=True, help="Only those of them that failed.")
+@json_option
+def rerun(ids: list[JobId], failed: bool, as_json: bool) -> None:
+    """Submit ended jobs again, with the inputs that they had."""
+    with connect() as client:
+        chosen = [job.id for job in client.jobs(ids) if job.state == "failed" or not failed]
+        if not chosen:
+            raise Refusal("none of those jobs has failed")
+        show_submitted(client.rerun(chosen), as_json)
+
+
+@click.command()
+@click.argument("ids", nargs=-1, callback=job_ids, metavar="[ID...]")
+@click.option("--older-than", "age_s", metavar="D", callback=duration, help="Your jobs that ended this long ago.")
+def remove(ids: list[JobId], age_s: float | None) -> None:
+    """Forget ended jobs, and delete their data at every site."""
+    if not ids and age_s is None:
+        raise click.UsageError("Name the jobs, or give --older-than.")
+    with connect() as client:
+        jobs = [job for job in client.jobs(ids) if ids or job.user == client.person.name]
+        if age_s is not None:
+            jobs = [job for job in jobs if job.ended_at and job.ended_at < time.time() - age_s]
+        if jobs:
+            client.remove([job.id for job in jobs])
+        note(f"removed {as_ranges(job.id for job in jobs) or 'nothing'}")

@@ -1,0 +1,149 @@
+"""`towline run` and `towline submit`."""
+
+import contextlib
+import os
+import select
+import shlex
+import shutil
+import signal
+import stat
+import sys
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import click
+
+from towline.cli.common import (
+    as_ranges,
+    connect,
+    exit_by_outcome,
+    json_option,
+    note,
+    print_json,
+    progress_bar,
+    show_live,
+)
+from towline.cli.job_options import build_job, job_options
+from towline.client import Client
+from towline.client.members import Member, expand, fill
+from towline.client.session import default_home
+from towline.embedded import create_embedded, temporary_deployment
+from towline.host.home import Home
+from towline.protocol.base import JobId
+from towline.protocol.jobs import JobSpec
+
+_PIPE_WAIT_S = 0.25
+
+
+@click.command(context_settings={"allow_interspersed_args": False})
+@job_options
+@click.option("--output", metavar="DIR", help="Fetch the working directory here. Default: update the input one.")
+def run(output: str | None, **options: Any) -> None:
+    """Run a program as mpiexec would, and wait for it.
+
+    With no deployment, it runs on this machine. Interrupting it cancels the job.
+    """
+    job = build_job(**options)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with contextlib.ExitStack() as stack:
+        if job.stdin is None:
+            job.stdin = _redirected_stdin(stack)
+        members = expand(job)
+        destinations = _destinations(members, output)
+        if Home(default_home()).file.exists():
+            client = stack.enter_context(connect())
+        else:
+            if "TOWLINE_HOME" in os.environ:
+                note(f"there is no deployment in {default_home()}, so this runs on this machine")
+            home = stack.enter_context(temporary_deployment(_slots(members)))
+            client = stack.enter_context(Client(home.path))
+        with progress_bar("Sending") as progress:
+            ids = client.submit_members(members, job.key, progress)
+        _follow(client, ids)
+        for job_id, destination in zip(ids, destinations, strict=True):
+            with progress_bar("Fetching") as progress:
+                (client.fetch if output else client.update_inputs)(job_id, destination, progress)
+        exit_by_outcome(client.jobs(ids))
+
+
+@click.command()
+@job_options
+@click.option("--dry-run", is_flag=True, help="Check everything and show what would run, but submit nothing.")
+@json_option
+def submit(dry_run: bool, as_json: bool, **options: Any) -> None:
+    """Queue a job or an array, and return once it is safely stored."""
+    job = build_job(**options)
+    members = expand(job)
+    if not Home(default_home()).file.exists():
+        if dry_run:
+            return _show_plan([member.spec for member in members], as_json)
+        create_embedded(default_home(), _slots(members))
+        note(f"there was no deployment, so one now runs on this machine, in {default_home()}. `towline down` stops it")
+    with connect() as client:
+        if dry_run:
+            return _show_plan(client.check(job), as_json)
+        with progress_bar("Sending") as progress:
+            ids = client.submit_members(members, job.key, progress)
+        if client.home.deployment.copies < 2:
+            note("this deployment has one site, so it keeps one copy of a job's data")
+    show_submitted(ids, as_json)
+
+
+def show_submitted(ids: Sequence[JobId], as_json: bool) -> None:
+    if as_json:
+        return print_json({"jobs": ids})
+    click.echo("\n".join(ids))
+    these = as_ranges(ids)
+    steps = (f"status --watch {these}", f"logs -f {ids[0]}", f"wait {these}", f"fetch {these} results")
+    note(f"submitted job{'s' * (len(ids) > 1)} {these}. Next:" + "".join(f"\n  towline {step}" for step in steps))
+
+
+def _show_plan(specs: Sequence[JobSpec], as_json: bool) -> None:
+    if as_json:
+        return print_json({"jobs": [], "would_run": specs})
+    for spec in specs:
+        env = "".join(f"{name}={shlex.quote(value)} " for name, value in spec.env.items())
+        commands = " : ".join(f"-n {program.ranks} {shlex.join(program.argv)}" for program in spec.programs)
+        click.echo(f"{'' if spec.member is None else f'member {spec.member}: '}in {spec.input_path}: {env}{commands}")
+    note(f"{len(specs)} job{'s' * (len(specs) > 1)} would be submitted")
+
+
+def _slots(members: Sequence[Member]) -> int:
+    return members[0].spec.ranks * members[0].spec.cores_per_rank
+
+
+def _destinations(members: Sequence[Member], output: str | None) -> list[Path]:
+    """Checked before the run, because a temporary deployment keeps nothing to fetch again."""
+    if output is None:
+        paths = [member.directory for member in members]
+        if len(set(paths)) < len(paths):
+            raise click.UsageError("The members share one input directory, so say where results go: --output DIR")
+    else:
+        pattern = output if len(members) == 1 or "{member" in output else os.path.join(output, "{member}")
+        numbers = [member.spec.member for member in members]
+        paths = [Path(fill(pattern, {} if number is None else {"member": str(number)})) for number in numbers]
+    for path in paths:
+        nearest = next(each for each in (path.absolute(), *path.absolute().parents) if each.exists())
+        if not (nearest.is_dir() and os.access(nearest, os.W_OK)):
+            raise click.UsageError(f"Results cannot be written to {path}: choose another place with --output")
+    return paths
+
+
+def _follow(client: Client, ids: Sequence[JobId]) -> None:
+    try:
+        show_live(client.follow(ids), stdout=True, stderr_to="stderr")
+    except (KeyboardInterrupt, BrokenPipeError):
+        exit_by_outcome(client.cancel(ids))
+
+
+def _redirected_stdin(stack: contextlib.ExitStack) -> str | None:
+    """A copy of what `< file`, a here-document or a pipe supplies. An inherited pipe that stays silent is none."""
+    mode = os.fstat(0).st_mode if sys.stdin else 0
+    if not (stat.S_ISREG(mode) or (stat.S_ISFIFO(mode) and select.select([0], [], [], _PIPE_WAIT_S)[0])):
+        return None
+    copy = stack.enter_context(tempfile.NamedTemporaryFile(prefix="towline-stdin-"))  # noqa: SIM115
+    shutil.copyfileobj(sys.stdin.buffer, copy)
+    copy.flush()
+    return copy.name if copy.tell() else None

@@ -1,0 +1,59 @@
+"""The entry point: finds the command, and turns errors into a message and an exit status."""
+
+import difflib
+import importlib
+import os
+import sys
+
+import click
+
+from towline.protocol.base import Refusal
+
+# Each module is imported only when one of its commands is used, which keeps the start quick.
+_SECTIONS = {
+    "Running jobs": {"launch": ["run", "submit"], "jobs": ["wait", "logs", "fetch", "cancel", "rerun", "remove"]},
+    "Looking at them": {"inspect": ["status", "history", "why", "sites", "pilots"]},
+}
+_MODULES = {name: module for section in _SECTIONS.values() for module, names in section.items() for name in names}
+
+
+class _Commands(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(_MODULES)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in _MODULES:
+            if not ctx.resilient_parsing:
+                hint = "".join(f" Did you mean '{name}'?" for name in difflib.get_close_matches(cmd_name, _MODULES, 1))
+                ctx.fail(f"No such command '{cmd_name}'.{hint}")
+            return None
+        module = importlib.import_module(f"towline.cli.{_MODULES[cmd_name]}")
+        command: click.Command = getattr(module, cmd_name.replace("-", "_"))
+        return command
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        for title, section in _SECTIONS.items():
+            commands = {name: self.get_command(ctx, name) for names in section.values() for name in names}
+            with formatter.section(title):
+                formatter.write_dl([(name, each.get_short_help_str(70)) for name, each in commands.items() if each])
+
+
+@click.group(cls=_Commands, context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 110})
+@click.version_option(package_name="towline")
+def towline() -> None:
+    """Runs an unchanged MPI program across batch clusters and an on-demand pool.
+
+    TOWLINE_HOME names the deployment's directory (default: ~/.towline).
+    """
+
+
+def main() -> None:
+    try:
+        towline(prog_name="towline")
+    except Refusal as refusal:
+        sys.exit(f"towline: {refusal}")
+    except UnicodeEncodeError as error:
+        sys.exit(f"towline: {error.object!r} is not valid UTF-8")
+    except OSError as error:
+        where = f"{os.fsdecode(error.filename)}: " if error.filename else ""
+        sys.exit(f"towline: {where}{error.strerror or error}")

@@ -1,0 +1,184 @@
+"""Jobs, sites and pilots, laid out for a person. Users' text is always wrapped in Text, so it is never markup."""
+
+import collections
+import itertools
+import re
+import sys
+import time
+from collections.abc import Sequence
+
+from rich.console import Console, Group, RenderableType
+from rich.table import Table
+from rich.text import Text
+
+from towline.cli.common import as_ranges, placement
+from towline.protocol.api import PilotStatus, SiteStatus
+from towline.protocol.jobs import ENDED, JobState, JobStatus, StoryLine
+
+_LOOKS: dict[JobState, tuple[str, str]] = {
+    "completed": ("#", "green"),
+    "running": (">", "cyan"),
+    "starting": ("+", "blue"),
+    "paused": ("~", "yellow"),
+    "queued": (".", "dim"),
+    "failed": ("X", "bold red"),
+    "cancelled": ("-", "magenta"),
+}
+_MOST_ROWS = 30  # beyond this, arrays are shown as one block each
+_MEMBERS_PER_LINE = 50
+_MOST_REASONS = 5
+
+
+def console() -> Console:
+    return Console(width=None if sys.stdout.isatty() else 200)
+
+
+def plain(text: str, style: str = "") -> Text:
+    """With no control characters, which could drive the terminal."""
+    return Text(re.sub(r"[\x00-\x09\x0b-\x1f\x7f-\x9f]", " ", text), style)
+
+
+def span(seconds: float) -> str:
+    minutes, rest = divmod(int(max(0, seconds)), 60)
+    if minutes >= 60:
+        return f"{minutes // 60}h{minutes % 60:02}m"
+    return f"{minutes}m{rest:02}s" if minutes else f"{rest}s"
+
+
+def size(count_bytes: float) -> str:
+    power = min(4, (len(str(int(count_bytes))) - 1) // 3)
+    return f"{count_bytes / 1000**power:.{1 if power else 0}f} {('B', 'kB', 'MB', 'GB', 'TB')[power]}"
+
+
+def table(headers: Sequence[str], rows: Sequence[Sequence[object]]) -> Table:
+    grid = Table(*headers, box=None, pad_edge=False, header_style="bold", show_header=any(headers))
+    for row in rows:
+        grid.add_row(*(cell if isinstance(cell, Text) else plain(str(cell)) for cell in row))
+    return grid
+
+
+def state(job: JobStatus) -> Text:
+    return Text(job.state, _LOOKS[job.state][1])
+
+
+def where(job: JobStatus) -> str:
+    return placement(job.incarnations[-1].sites) if job.incarnations and job.state not in {*ENDED, "queued"} else ""
+
+
+def job_list(jobs: Sequence[JobStatus], *, every_row: bool = False) -> RenderableType:
+    if every_row or len(jobs) <= _MOST_ROWS:
+        return _rows(jobs)
+    blocks: list[RenderableType] = []
+    singles: list[JobStatus] = []
+    for _, group in itertools.groupby(jobs, lambda job: (job.user, job.submitted_at)):
+        if len(members := list(group)) > 1:
+            blocks += [_array(members), Text()]
+        else:
+            singles += members
+    if singles:
+        blocks.append(_rows(singles))
+    legend = Text("  ").join(Text(f"{mark} {name}", style) for name, (mark, style) in _LOOKS.items())
+    return Group(*blocks, legend)
+
+
+def _rows(jobs: Sequence[JobStatus]) -> Table:
+    headers = ("ID", "NAME", "MEMBER", "STATE", "RANKS", "AGE", "MOVES", "SAVED", "WHERE OR WHY")
+    rows = [
+        (
+            job.id,
+            job.name,
+            "" if job.member is None else job.member,
+            state(job),
+            job.ranks,
+            span((job.ended_at or time.time()) - job.submitted_at),
+            max(0, len(job.incarnations) - 1),
+            job.checkpoints[-1].number if job.checkpoints else "",
+            (job.reason or where(job)).partition("\n")[0],
+        )
+        for job in jobs
+    ]
+    return table(headers, rows)
+
+
+def _array(jobs: Sequence[JobStatus]) -> RenderableType:
+    first, counts = jobs[0], collections.Counter(job.state for job in jobs)
+    title = f"Jobs {as_ranges(job.id for job in jobs)}: {first.name} ({first.user}), {first.ranks} ranks each"
+    tally = Text(", ").join(Text(f"{counts[name]} {name}", look[1]) for name, look in _LOOKS.items() if counts[name])
+    lines = [plain(title, "bold"), Text("  ") + tally]
+    for start in range(0, len(jobs), _MEMBERS_PER_LINE):
+        line = Text(f"  {jobs[start].id:>5}")
+        for index, job in enumerate(jobs[start : start + _MEMBERS_PER_LINE]):
+            line.append(" " * (index % 10 == 0) + _LOOKS[job.state][0], _LOOKS[job.state][1])
+        lines.append(line)
+    reasons = collections.defaultdict(list)
+    for job in sorted(jobs, key=lambda job: job.state != "failed"):
+        if reason := (job.reason or where(job)).partition("\n")[0]:
+            reasons[f"{job.state}: {reason}"].append(job.id)
+    for reason, ids in itertools.islice(reasons.items(), _MOST_REASONS):
+        these = as_ranges(ids)
+        lines.append(plain(f"  {these if len(these) < 30 else f'{len(ids)} jobs'} {reason}"))
+    return Group(*lines)
+
+
+def job_details(job: JobStatus) -> RenderableType:
+    rows: list[tuple[str, object]] = [
+        ("Job", f"{job.id}: {job.name}" + ("" if job.member is None else f", member {job.member}") + f" ({job.user})"),
+        ("State", state(job) + plain(f": {job.reason}" if job.reason else "")),
+        ("Ranks", f"{job.ranks}" + (f" on {where(job)}" if where(job) else "")),
+        ("Submitted", _clock(job.submitted_at)),
+    ]
+    if job.ended_at:
+        rows.append(("Ended", f"{_clock(job.ended_at)}, after {span(job.ended_at - job.submitted_at)}"))
+    if job.checkpoints:
+        rows.append(("Checkpoint", f"{job.checkpoints[-1].number}, at {' and '.join(job.checkpoints[-1].sites)}"))
+    for each in job.incarnations[-10:]:
+        origin = "the start" if each.resumed_from is None else f"checkpoint {each.resumed_from}"
+        rows.append((f"Epoch {each.epoch}", f"{placement(each.sites)}, from {origin}"))
+    return table(("", ""), rows)
+
+
+def story(lines: Sequence[StoryLine]) -> Table:
+    return table(("WHEN", "EPOCH", "WHAT"), [(_clock(line.at), line.epoch or "", line.text) for line in lines])
+
+
+def site_list(sites: Sequence[SiteStatus]) -> Table:
+    headers = ("SITE", "STATE", "PILOTS", "QUEUED", "SLOTS BUSY", "SLOT-HOURS", "GOODPUT", "STORED", "SENT", "")
+    rows = [
+        (
+            site.name,
+            Text("draining" if site.draining else "up", "green") if site.reachable else Text("unreachable", "red"),
+            site.pilots_running,
+            site.pilots_queued,
+            f"{site.slots_busy}/{site.slots}",
+            f"{site.granted_slot_s / 3600:,.1f}",
+            f"{site.useful_slot_s / site.granted_slot_s:.2f}" if site.granted_slot_s else "",
+            size(site.stored_bytes),
+            size(site.sent_bytes),
+            site.problem or "",
+        )
+        for site in sites
+    ]
+    return table(headers, rows)
+
+
+def pilot_list(pilots: Sequence[PilotStatus]) -> Table:
+    now = time.time()
+    rows = [
+        (
+            pilot.id,
+            pilot.site,
+            pilot.state,
+            pilot.nodes,
+            pilot.slots,
+            span((pilot.ended_at or now) - (pilot.started_at or pilot.requested_at)),
+            span(pilot.deadline_at - now) if pilot.deadline_at and pilot.state == "running" else "",
+            as_ranges(pilot.jobs),
+            pilot.reason,
+        )
+        for pilot in pilots
+    ]
+    return table(("PILOT", "SITE", "STATE", "NODES", "SLOTS", "FOR", "LEFT", "JOBS", "WHY"), rows)
+
+
+def _clock(unix_time: float) -> str:
+    return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(unix_time))

@@ -1,0 +1,181 @@
+"""Every ability of the command line, as blocking calls."""
+
+import asyncio
+import concurrent.futures
+import contextlib
+import secrets
+import threading
+from collections.abc import AsyncIterator, Awaitable, Iterator, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import uvloop
+
+from towline.client import download, output, upload
+from towline.client.job import Job
+from towline.client.members import Member, expand
+from towline.client.output import Line, Restart
+from towline.client.session import Session, default_home, find_person
+from towline.host.home import Home
+from towline.protocol import api
+from towline.protocol.base import JobId, Message, Refusal
+from towline.protocol.jobs import JobSpec, JobStatus, StoryLine
+from towline.store.api import StoreError
+from towline.store.tree import Progress
+
+T = TypeVar("T")
+
+
+class Client:
+    """A connection to the deployment in `home` (default: $TOWLINE_HOME, else ~/.towline). Close it, or use `with`.
+
+    Calls follow the leader through a failover. They raise Refusal if they are turned down, and ConnectionError if
+    no coordinator answers for `patience_s`. Wherever a job's id is taken, `last` means the caller's newest job.
+    """
+
+    def __init__(self, home: Path | str | None = None, *, user: str | None = None, patience_s: float = 30.0) -> None:
+        self.home = Home(Path(home) if home else default_home())
+        if not self.home.file.exists():
+            raise Refusal(
+                f"there is no deployment in {self.home.path}: set TOWLINE_HOME, or make one with `towline init`",
+                "no_deployment",
+            )
+        self.person = find_person(self.home, user)
+        # A loop of its own lets this work inside another, as in a notebook, and keeps connections alive between calls.
+        self._loop = uvloop.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, name="towline", daemon=True)
+        self._thread.start()
+
+        async def connect() -> Session:
+            return Session(self.home, self.person, patience_s)
+
+        self._session = self._run(connect())
+
+    def submit(self, job: Job, progress: Progress | None = None) -> list[JobId]:
+        """Returns once the submission is acknowledged: one id for each member."""
+        return self.submit_members(expand(job), job.key, progress)
+
+    def submit_members(
+        self, members: Sequence[Member], key: str | None = None, progress: Progress | None = None
+    ) -> list[JobId]:
+        return self._run(upload.submit(self._session, members, key or secrets.token_hex(16), progress))
+
+    def check(self, job: Job) -> list[JobSpec]:
+        """A dry run: refuses what `submit` would, sends no files, and returns what each member would run."""
+        members = expand(job)
+        self._run(upload.check(self._session, members, job.key or secrets.token_hex(16)))
+        return [member.spec for member in members]
+
+    def status(self, job: JobId) -> JobStatus:
+        return self._run(self._session.job(job))
+
+    def jobs(self, ids: Sequence[JobId] = ()) -> list[JobStatus]:
+        """With no ids, all that the caller may see."""
+        return self._call(api.GetJobs(ids=list(ids)), list[JobStatus])
+
+    def watch(self, ids: Sequence[JobId]) -> Iterator[list[JobStatus]]:
+        """Yields the jobs now and after each change, until all have ended."""
+        return self._iterate(output.changes(self._session, ids))
+
+    def wait(self, ids: Sequence[JobId], timeout_s: float | None = None) -> list[JobStatus]:
+        """Returns once all have ended, in whatever way, or raises TimeoutError."""
+
+        async def until_ended() -> list[JobStatus]:
+            # The time counts from the first answer, so that a time-out of zero asks "have they ended yet?".
+            async with asyncio.timeout(None if timeout_s is None else timeout_s + 2) as limit:
+                deadline_s = None if timeout_s is None else self._loop.time() + timeout_s
+                async for jobs in output.changes(self._session, ids):
+                    latest = jobs
+                    limit.reschedule(deadline_s)
+            return latest
+
+        return self._run(until_ended()) if ids else []
+
+    def logs(self, job: JobId, *, stderr: bool = False) -> Iterator[bytes]:
+        """The committed output, in rank order."""
+        pieces = output.committed(self._session, self.status(job), lambda _, is_stderr, __: is_stderr == stderr)
+        return (data for _, _, data in self._iterate(pieces))
+
+    def follow(self, ids: Sequence[JobId]) -> Iterator[Line | Restart]:
+        """All output from the start, then as it comes, until the jobs have ended. A restart repeats no line."""
+        return self._iterate(output.follow(self._session, ids))
+
+    def fetch(self, job: JobId, directory: Path | str, progress: Progress | None = None) -> JobStatus:
+        """Writes the committed working directory: the final one, or that of the last checkpoint."""
+        status = self.status(job)
+        self._run(download.fetch(self._session, status, Path(directory), progress))
+        return status
+
+    def update_inputs(self, job: JobId, directory: Path | str, progress: Progress | None = None) -> None:
+        """Does to the directory that was submitted what the job did to its copy."""
+        self._run(download.update_inputs(self._session, self.status(job), Path(directory), progress))
+
+    def cancel(self, ids: Sequence[JobId]) -> list[JobStatus]:
+        return self._call(api.Cancel(ids=list(ids)), list[JobStatus])
+
+    def rerun(self, ids: Sequence[JobId]) -> list[JobId]:
+        """Submits ended jobs again, with the inputs that they had."""
+        return self._call(api.Rerun(key=secrets.token_hex(16), ids=list(ids)), list[JobId])
+
+    def remove(self, ids: Sequence[JobId]) -> None:
+        """Forgets ended jobs, and deletes their data."""
+        self._call(api.Remove(ids=list(ids)), type(None))
+
+    def story(self, job: JobId) -> list[StoryLine]:
+        return self._call(api.GetStory(id=job), list[StoryLine])
+
+    def why(self, job: JobId) -> str:
+        return self._call(api.Explain(id=job), str)
+
+    def sites(self) -> list[api.SiteStatus]:
+        return self._call(api.GetSites(), list[api.SiteStatus])
+
+    def pilots(self, *, include_ended: bool = False) -> list[api.PilotStatus]:
+        return self._call(api.GetPilots(include_ended=include_ended), list[api.PilotStatus])
+
+    def drain(self, site: str, *, draining: bool = True) -> None:
+        """Moves all jobs off a site and requests no pilots there, or ends that."""
+        self._call(api.Drain(site=site, draining=draining), type(None))
+
+    def close(self) -> None:
+        async def finish() -> None:
+            await self._session.close()
+            others = asyncio.all_tasks() - {asyncio.current_task()}
+            for task in others:
+                task.cancel()
+            await asyncio.gather(*others, return_exceptions=True)
+            await self._loop.shutdown_asyncgens()
+
+        if not self._loop.is_closed():
+            self._run(finish())
+            self._loop.call_soon_threadsafe(self._loop.stop)
+            self._thread.join()
+            self._loop.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _call(self, request: Message, reply: type[T]) -> T:
+        return self._run(self._session.leader.call(request, reply))
+
+    def _run(self, work: Awaitable[T]) -> T:
+        async def awaited() -> T:
+            try:
+                return await work
+            except StoreError as error:
+                raise Refusal(str(error), error.code) from None
+
+        future = asyncio.run_coroutine_threadsafe(awaited(), self._loop)
+        try:
+            return future.result()
+        finally:
+            with contextlib.suppress(concurrent.futures.InvalidStateError):
+                future.cancel()
+
+    def _iterate(self, source: AsyncIterator[T]) -> Iterator[T]:
+        end: Any = object()
+        while (item := self._run(anext(source, end))) is not end:
+            yield item

@@ -1,0 +1,102 @@
+"""A job or an array as a user describes it: in a TOML file, on the command line or in Python."""
+
+import os
+import shlex
+from collections.abc import Callable
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from towline.client.units import parse_duration, parse_members, parse_size
+from towline.host.toml import read_toml
+
+_PARSERS: dict[str, Callable[[str], object]] = {
+    "array": parse_members,
+    "time": parse_duration,
+    "checkpoint_every": parse_duration,
+    "memory_per_rank": parse_size,
+}
+
+
+class Command(msgspec.Struct, forbid_unknown_fields=True):
+    """One executable of a job. A string is split into words as a shell would, but no shell runs it."""
+
+    ranks: int
+    command: list[str] | str
+
+    def __post_init__(self) -> None:
+        if self.ranks < 1:
+            raise ValueError("`ranks` must be at least 1")
+        if not self.argv or not self.argv[0]:
+            raise ValueError("`command` is empty")
+
+    @property
+    def argv(self) -> list[str]:
+        return shlex.split(self.command) if isinstance(self.command, str) else self.command
+
+
+class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    """docs/jobs.md describes each field. Give `command` and `ranks`, or `programs`."""
+
+    command: list[str] | str | None = None
+    ranks: int | None = None
+    programs: list[Command] = []
+    name: str = ""
+    input: str = "."
+    array: str | None = None
+    parameters: str | None = None
+    time: str | None = None
+    env: dict[str, str | int | float] = {}
+    checkpoint: Literal["process", "files"] = "process"
+    checkpoint_every: str | None = None
+    restart_marker: str | None = None
+    cores_per_rank: int = 1
+    memory_per_rank: str | None = None
+    sites: list[str] = []
+    priority: int = 0
+    retries: int = 0
+    stdin: str | None = None
+    before: str | None = None
+    after: str | None = None
+    success_text: str | None = None
+    success_file: str | None = None
+    key: str | None = None
+
+    def __post_init__(self) -> None:
+        if self.programs and (self.command or self.ranks):
+            raise ValueError("`programs` takes the place of `command` and `ranks`: give one or the other")
+        if not self.commands:
+            raise ValueError("a job needs both `command` and `ranks`")
+        for field, parse in _PARSERS.items():
+            try:
+                if (text := getattr(self, field)) is not None and not parse(text):
+                    raise ValueError("it must be above zero")
+            except ValueError as error:
+                raise ValueError(f"`{field}`: {error}") from None
+        if self.cores_per_rank < 1:
+            raise ValueError("`cores_per_rank` must be at least 1")
+        if self.retries < 0:
+            raise ValueError("`retries` cannot be negative")
+        if self.restart_marker and self.checkpoint != "files":
+            raise ValueError('`restart_marker` needs checkpoint = "files"')
+        if self.success_file and not self.success_text:
+            raise ValueError("`success_file` needs `success_text`")
+        if not all(name and "=" not in name for name in self.env):
+            raise ValueError("`env` has a name that is empty or holds =")
+
+    @property
+    def commands(self) -> list[Command]:
+        if self.command is not None and self.ranks is not None:
+            return [Command(self.ranks, self.command)]
+        return self.programs
+
+    @classmethod
+    def load(cls, path: Path | str) -> "Job":
+        """Reads a job file. Its paths start at its own directory."""
+        path = Path(path)
+        job = read_toml(path, cls)
+        job.name = job.name or path.stem
+        job.input = os.path.join(path.parent, os.path.expanduser(job.input))
+        job.parameters = job.parameters and os.path.join(path.parent, os.path.expanduser(job.parameters))
+        return job

@@ -1,0 +1,206 @@
+"""A job's stdout and stderr: what is committed, and live lines that restarts do not repeat."""
+
+import asyncio
+import collections
+import contextlib
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator, Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from towline.client.download import open_snapshot
+from towline.client.session import Session
+from towline.net.channel import Channel
+from towline.protocol.api import AwaitChange, Changes
+from towline.protocol.base import Incarnation, JobId, Refusal
+from towline.protocol.jobs import ENDED, IncarnationStatus, JobStatus
+from towline.protocol.snapshot import Follow, Printed, RankOutput
+from towline.store.api import Data
+
+_CHUNKS_AHEAD = 16
+_RETRY_S = 0.3
+_MAX_HELD_BYTES = 1 << 20  # of a line that does not end
+
+
+@dataclass(frozen=True)
+class Line:
+    """One or more whole lines from one rank; at the very end, perhaps an unfinished one."""
+
+    job: JobId
+    rank: int
+    stderr: bool
+    data: bytes
+
+
+@dataclass(frozen=True)
+class Restart:
+    job: JobId
+    incarnation: IncarnationStatus
+
+
+class Replay:
+    """One stream of one rank. After a restart it is read again from its start, and lines already shown are skipped.
+
+    Lines are counted rather than bytes, because a replayed line that holds a timing may differ in length.
+    """
+
+    def __init__(self) -> None:
+        self.offset = 0
+        self._read = self._shown = 0, 0  # whole lines, and bytes into the next
+        self._held = b""
+
+    def rewind(self) -> None:
+        self.offset, self._read, self._held = 0, (0, 0), b""
+
+    def take(self, data: bytes, *, last: bool = False) -> bytes:
+        self.offset += len(data)
+        data = self._held + data
+        end = len(data) if last or len(data) - data.rfind(b"\n") > _MAX_HELD_BYTES else data.rfind(b"\n") + 1
+        data, self._held = data[:end], data[end:]
+        (lines, column), (shown_lines, shown_column) = self._read, self._shown
+        count = data.count(b"\n")
+        self._read = lines + count, len(data) - data.rfind(b"\n") - 1 + (0 if count else column)
+        if self._read <= self._shown:
+            return b""
+        self._shown = self._read
+        if shown_lines > lines:
+            data, column = data.split(b"\n", shown_lines - lines)[-1], 0
+        skip = max(0, shown_column - column)
+        return data[min(skip, data.find(b"\n")) if b"\n" in data else skip :]
+
+
+async def committed(
+    session: Session, job: JobStatus, wanted: Callable[[int, bool, int], bool]
+) -> AsyncGenerator[tuple[int, bool, bytes], None]:
+    """Yields (rank, is stderr, bytes) in rank order, for the streams that `wanted(rank, is stderr, size)` picks."""
+    if not job.snapshot:
+        return
+    async with open_snapshot(session, job) as (reader, snapshot):
+        payloads = await asyncio.gather(*map(reader.get_manifest, snapshot.output))
+        ranks = [rank for payload in payloads for rank in msgspec.msgpack.decode(payload, type=list[RankOutput])]
+        chunks = [
+            (output.rank, stderr, chunk)
+            for output in sorted(ranks, key=lambda output: output.rank)
+            for stderr, stream in ((False, output.stdout), (True, output.stderr))
+            if wanted(output.rank, stderr, stream.size_bytes)
+            for chunk in stream.chunks
+        ]
+        ahead: collections.deque[asyncio.Future[Data]] = collections.deque()
+        try:
+            for index, (rank, stderr, _) in enumerate(chunks):
+                upcoming = chunks[index + len(ahead) : index + _CHUNKS_AHEAD]
+                ahead.extend(asyncio.ensure_future(reader.get(chunk)) for _, _, chunk in upcoming)
+                yield rank, stderr, bytes(await ahead.popleft())
+        finally:
+            for pending in ahead:
+                pending.cancel()
+
+
+async def changes(session: Session, ids: Sequence[JobId]) -> AsyncGenerator[list[JobStatus], None]:
+    """Yields the jobs' statuses at once and after each change, until all have ended. Outages are waited out."""
+    news = await session.leader.call(AwaitChange(ids=list(ids)), Changes)
+    jobs = {job.id: job for job in news.jobs}
+    while True:
+        yield list(jobs.values())
+        if not (unfinished := [job.id for job in jobs.values() if job.state not in ENDED]):
+            return
+        with contextlib.suppress(ConnectionError):
+            news = await session.leader.call(AwaitChange(ids=unfinished, since=news.cursor), Changes)
+            jobs.update((job.id, job) for job in news.jobs)
+
+
+class Follower:
+    """Follows one job from its first line to its end."""
+
+    def __init__(self, session: Session, job: JobId, events: asyncio.Queue[Line | Restart | None]) -> None:
+        self._session, self._id, self._events = session, job, events
+        self._streams: dict[tuple[int, bool], Replay] = collections.defaultdict(Replay)
+        self._epoch = 0
+
+    async def run(self) -> None:
+        live: asyncio.Task[None] | None = None
+        lead = None
+        try:
+            async for (job,) in changes(self._session, [self._id]):
+                epoch = job.incarnations[-1].epoch if job.incarnations else 0
+                if live and (epoch, job.lead) != (self._epoch, lead):
+                    await _cancel(live)
+                    live = None
+                if epoch != self._epoch:
+                    for stream in self._streams.values():
+                        stream.rewind()
+                    for incarnation in job.incarnations:
+                        if self._epoch and incarnation.epoch > self._epoch:
+                            await self._events.put(Restart(job.id, incarnation))
+                self._epoch, lead = epoch, job.lead
+                if lead and not live and job.state not in ENDED:
+                    live = asyncio.create_task(self._follow_lead(job))
+        finally:
+            if live:
+                await _cancel(live)
+        await self._finish(job)
+
+    async def _follow_lead(self, job: JobStatus) -> None:
+        assert job.lead
+        while True:
+            with contextlib.suppress(OSError, Refusal):
+                channel = Channel(await self._session.network.dial(job.lead, role="proxy"))
+                try:
+                    while True:
+                        request = Follow(incarnation=Incarnation(job.id, self._epoch), seen=dict(self._seen()))
+                        for piece in await channel.call(request, list[Printed]):
+                            if piece.offset == self._streams[piece.rank, piece.stderr].offset:
+                                await self._show(piece.rank, piece.stderr, piece.data)
+                finally:
+                    channel.close()
+            await asyncio.sleep(_RETRY_S)
+
+    def _seen(self) -> Iterator[tuple[int, tuple[int, int]]]:
+        for rank in {rank for rank, _ in self._streams}:
+            yield rank, (self._streams[rank, False].offset, self._streams[rank, True].offset)
+
+    async def _finish(self, job: JobStatus) -> None:
+        read_bytes: collections.Counter[tuple[int, bool]] = collections.Counter()
+        sizes: dict[tuple[int, bool], int] = {}
+
+        def has_more(rank: int, stderr: bool, size_bytes: int) -> bool:
+            sizes[rank, stderr] = size_bytes
+            return size_bytes > self._streams[rank, stderr].offset
+
+        async for rank, stderr, data in committed(self._session, job, has_more):
+            known_bytes = max(0, self._streams[rank, stderr].offset - read_bytes[rank, stderr])
+            read_bytes[rank, stderr] += len(data)
+            await self._show(rank, stderr, data[known_bytes:], last=read_bytes[rank, stderr] == sizes[rank, stderr])
+        for rank, stderr in sorted(self._streams):
+            await self._show(rank, stderr, b"", last=True)
+
+    async def _show(self, rank: int, stderr: bool, data: bytes, *, last: bool = False) -> None:
+        while self._events.full():  # wait first: a cancellation after `take` would lose the lines
+            await asyncio.sleep(0.005)
+        if fresh := self._streams[rank, stderr].take(data, last=last):
+            self._events.put_nowait(Line(self._id, rank, stderr, fresh))
+
+
+async def follow(session: Session, ids: Sequence[JobId]) -> AsyncIterator[Line | Restart]:
+    events: asyncio.Queue[Line | Restart | None] = asyncio.Queue(64)
+    followers = [asyncio.create_task(Follower(session, job, events).run()) for job in ids]
+
+    async def mark_end() -> None:
+        await asyncio.wait(followers, return_when=asyncio.FIRST_EXCEPTION)
+        await events.put(None)
+
+    marker = asyncio.create_task(mark_end())
+    try:
+        while event := await events.get():
+            yield event
+        for follower in followers:
+            if follower.done():
+                follower.result()
+    finally:
+        for task in (marker, *followers):
+            task.cancel()
+
+
+async def _cancel(task: asyncio.Task[None]) -> None:
+    task.cancel()
+    await asyncio.wait([task])

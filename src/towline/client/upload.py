@@ -1,0 +1,73 @@
+"""Stores the members' files, and submits them."""
+
+import os
+import stat
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from towline.client.members import Member
+from towline.client.session import Session
+from towline.protocol.api import BeginUpload, Submit, UploadPlan
+from towline.protocol.base import Digest, JobId, Refusal
+from towline.protocol.jobs import JobSpec
+from towline.protocol.store import Hold
+from towline.store.api import StoreError, Writer
+from towline.store.tree import Progress
+from towline.store.tree_in import TreeUploader
+
+
+async def check(session: Session, members: Sequence[Member], key: str) -> None:
+    """Raises the Refusal that submitting would, before any byte is sent."""
+    specs = [member.spec for member in members]
+    await session.leader.call(Submit(key=key, specs=specs, uploaded_to="", dry_run=True), list[JobId])
+
+
+async def submit(session: Session, members: Sequence[Member], key: str, progress: Progress | None) -> list[JobId]:
+    await check(session, members, key)
+    plan = await session.leader.call(BeginUpload(key=key, sites=members[0].spec.sites), UploadPlan)
+    problems = []
+    for site in plan.sites:
+        writer = session.store.writer(site, Hold.of_upload(plan.hold))
+        try:
+            specs = await _store(writer, members, _private_paths(session), progress)
+        except StoreError as error:
+            problems.append(f"{site}: {error}")
+        else:
+            return await session.leader.call(Submit(key=key, specs=specs, uploaded_to=site), list[JobId])
+    raise Refusal(f"no site's store took the inputs, so nothing was submitted ({'; '.join(problems)})")
+
+
+async def _store(
+    writer: Writer, members: Sequence[Member], exclude: list[Path], progress: Progress | None
+) -> list[JobSpec]:
+    uploader = TreeUploader(writer)
+    inputs: dict[Path, Digest] = {}
+    bundles: dict[frozenset[tuple[str, Path]], Digest | None] = {frozenset(): None}
+    earlier_bytes = current_bytes = 0
+
+    def advance(done_bytes: int, total_bytes: int) -> None:
+        nonlocal current_bytes
+        current_bytes = total_bytes
+        if progress:
+            progress(earlier_bytes + done_bytes, earlier_bytes + total_bytes)
+
+    specs = []
+    for member in members:
+        if (bundle := frozenset(member.bundle.items())) not in bundles:
+            earlier_bytes, current_bytes = earlier_bytes + current_bytes, 0
+            bundles[bundle] = await uploader.put_files(member.bundle, advance)
+        if member.directory not in inputs:
+            earlier_bytes, current_bytes = earlier_bytes + current_bytes, 0
+            inputs[member.directory] = await uploader.put_directory(member.directory, advance, exclude)
+        specs.append(msgspec.structs.replace(member.spec, inputs=inputs[member.directory], bundle=bundles[bundle]))
+    await writer.sync()
+    return specs
+
+
+def _private_paths(session: Session) -> list[Path]:
+    """What must stay behind even if it lies in an input directory: our credentials, and our own redirected output."""
+    home = session.network.home
+    redirected = [Path(os.readlink(f"/proc/self/fd/{fd}")) for fd in (1, 2) if stat.S_ISREG(os.fstat(fd).st_mode)]
+    return [home.path, home.credentials, *redirected]

@@ -1,0 +1,147 @@
+"""Runs this host's daemons, and starts again any that dies.
+
+One supervisor serves one home on one host. It holds a lock on its pid file for as long as it lives, so a pid left
+over from before a reboot is never signalled.
+"""
+
+import argparse
+import contextlib
+import ctypes
+import fcntl
+import os
+import select
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from towline.host.clock import now_s
+from towline.host.home import Home
+from towline.host.services import Service, services
+from towline.protocol.base import Refusal
+
+_PR_SET_CHILD_SUBREAPER = 36
+_RESTART_AFTER_S = 2.0
+_GRACE_S = 5.0
+
+
+def _pid_file(home: Home) -> Path:
+    return home.path / "run" / f"supervisor-{socket.gethostname()}.pid"
+
+
+def running_pid(home: Home) -> int | None:
+    with contextlib.suppress(FileNotFoundError), _pid_file(home).open() as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return int(file.read() or 0) or None
+    return None
+
+
+def command(home: Home, chosen: Sequence[Service]) -> list[str]:
+    return [sys.executable, "-m", __spec__.name, str(home.path), *(service.name for service in chosen)]
+
+
+def start(home: Home, chosen: Sequence[Service], *, temporary: bool = False) -> subprocess.Popen[bytes]:
+    """A `temporary` supervisor ends when its stdin closes, however its starter ends, and deletes the home."""
+    (home.path / "logs").mkdir(exist_ok=True)
+    with open(home.path / "logs" / "supervisor.log", "ab") as log:
+        return subprocess.Popen(
+            [*command(home, chosen), *(["--temporary"] if temporary else [])],
+            stdin=subprocess.PIPE if temporary else subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            cwd="/",
+            start_new_session=True,
+        )
+
+
+def stop(home: Home) -> bool:
+    """Returns whether one was running."""
+    if (pid := running_pid(home)) is None:
+        return False
+    os.kill(pid, signal.SIGTERM)
+    deadline_s = now_s() + 4 * _GRACE_S
+    while running_pid(home) == pid:
+        if now_s() > deadline_s:
+            raise Refusal(f"the supervisor (process {pid}) does not stop")
+        time.sleep(0.02)
+    return True
+
+
+def _supervise(home: Home, chosen: Sequence[Service], temporary: bool) -> None:
+    running: dict[int, Service] = {}
+    due_s = dict.fromkeys(chosen, 0.0)
+    heard, bell = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+    signal.set_wakeup_fd(bell)
+    for signum in (signal.SIGTERM, signal.SIGINT, signal.SIGCHLD):
+        signal.signal(signum, lambda *_: None)
+    handles = {}  # kept so that Popen does not reap what `_reap` must see
+    while True:
+        for service in [service for service, at_s in due_s.items() if at_s <= now_s()]:
+            del due_s[service]
+            handles[service] = service.start(home)
+            running[handles[service].pid] = service
+        ready = select.select([heard, 0] if temporary else [heard], [], [], _RESTART_AFTER_S / 4 if due_s else None)[0]
+        if 0 in ready or (ready and set(os.read(heard, 4096)) - {signal.SIGCHLD}):
+            break
+        for pid, status in _reap():
+            if service_ended := running.pop(pid, None):
+                handles[service_ended].returncode = status
+                print(f"{time.ctime()}: {service_ended.name} ended with status {status}", flush=True)
+                due_s[service_ended] = now_s() + _RESTART_AFTER_S
+    _end_descendants(set(running))
+
+
+def _reap() -> list[tuple[int, int]]:
+    ended = []
+    with contextlib.suppress(ChildProcessError):
+        while (child := os.waitpid(-1, os.WNOHANG))[0]:
+            ended.append((child[0], os.waitstatus_to_exitcode(child[1])))
+    return ended
+
+
+def _end_descendants(daemons: set[int]) -> None:
+    """Pilots of the local provider become our children as their agent ends. SIGTERM would only warn them."""
+    deadline_s, asked = now_s() + _GRACE_S, set[int]()
+    while children := set(map(int, Path(f"/proc/self/task/{os.getpid()}/children").read_text().split())):
+        for pid in children:
+            if now_s() > deadline_s:
+                os.kill(pid, signal.SIGKILL)
+            elif pid not in asked:
+                os.kill(pid, signal.SIGTERM if pid in daemons else signal.SIGINT)
+        asked |= children
+        time.sleep(0.005)
+        _reap()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser()
+    parser.add_argument("home", type=Path)
+    parser.add_argument("names", nargs="+")
+    parser.add_argument("--temporary", action="store_true")
+    args = parser.parse_args()
+    home = Home(args.home)
+    _pid_file(home).parent.mkdir(exist_ok=True)
+    with _pid_file(home).open("a") as pid_file:
+        for _ in range(20):  # `running_pid` takes the lock for a moment
+            with contextlib.suppress(BlockingIOError):
+                fcntl.flock(pid_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            time.sleep(0.01)
+        else:
+            sys.exit(f"towline: the daemons of {home.path} already run on this host")
+        pid_file.truncate(0)
+        print(os.getpid(), file=pid_file, flush=True)
+        ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
+        _supervise(home, [each for each in services(home.deployment) if each.name in args.names], args.temporary)
+        if args.temporary:
+            shutil.rmtree(home.path, ignore_errors=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,46 @@
+"""Which of the submitter's environment variables go with a job.
+
+`mpiexec` passes them all, but a job's record is stored and sent to other sites, and a shell is full of secrets and
+of paths that hold only here. So a variable goes only if it tunes a common runtime, or if the program names it.
+"""
+
+import functools
+import mmap
+import os
+import re
+from collections.abc import Iterable
+from pathlib import Path
+
+_RUNTIMES = re.compile(r"(OMP|GOMP|KMP|MKL|OPENBLAS|GFORTRAN|FORT?|HDF5|NETCDF|NWCHEM|MPI4PY)_\w+|PYTHONHASHSEED|TZ")
+_OF_THIS_MACHINE = re.compile(
+    r"PATH|HOME|USER|LOGNAME|SHELL|SHLVL|(OLD)?PWD|TE?MP(DIR)?|HOST(NAME)?|DISPLAY|TERM|MAIL|_.*|.*_(proxy|PROXY)"
+    r"|(LD|SSH|XDG|DBUS|SLURM|PBS|PMI|PMIX|FI|UCX|MPIR|GLIBC|TOWLINE|BASH)_.*"
+)
+_SECRET_NAME = re.compile(r"TOKEN|SECRET|PASS(WORD|WD|PHRASE)|CREDENTIAL|(^|_)(API_?)?KEY($|_)|AUTH($|_)|^AWS_", re.I)
+_SECRET_VALUE = re.compile(r"://[^/\s]*@")
+
+
+def forwarded_environment(code: Iterable[Path]) -> dict[str, str]:
+    """`code` holds the job's binaries and scripts."""
+    candidates = frozenset(
+        name
+        for name, value in os.environ.items()
+        if name.isidentifier()
+        and not (_OF_THIS_MACHINE.fullmatch(name) or _SECRET_NAME.search(name) or _SECRET_VALUE.search(value))
+    )
+    names = set(filter(_RUNTIMES.fullmatch, candidates))
+    for path in code:
+        names |= _named_in(path, path.stat().st_mtime_ns, candidates)
+    return {name: os.environ[name] for name in sorted(names)}
+
+
+@functools.lru_cache(maxsize=64)
+def _named_in(path: Path, mtime_ns: int, names: frozenset[str]) -> frozenset[str]:
+    """Fortran packs its strings with nothing between them, so in a binary any occurrence counts."""
+    if not path.stat().st_size:
+        return frozenset()
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
+        present = [name for name in names if data.find(name.encode()) >= 0]
+        if data[:4] == b"\x7fELF":
+            return frozenset(present)
+        return frozenset(name for name in present if re.search(rb"\b%s\b" % name.encode(), data))
