@@ -1,17 +1,30 @@
-"""What is asked of a store server."""
+"""What is asked of a store server. Each docstring names the reply, and every request may be sent again.
+
+Chunks travel behind a request or a reply (see `store/wire.py`). Whoever receives one works out its digest.
+"""
+
+from typing import Annotated
 
 import msgspec
 
-from towline.protocol.base import Digest, Incarnation, Record
+from towline.protocol.base import Digest, Incarnation, Message, Record
 from towline.protocol.jobs import Stored
+
+MAX_DIGESTS = 4096  # in one request
+
+Digests = Annotated[
+    list[Annotated[Digest, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]], msgspec.Meta(max_length=MAX_DIGESTS)
+]
+Sites = Annotated[list[str], msgspec.Meta(max_length=64)]
+_Number = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 
 
 class Hold(msgspec.Struct, frozen=True):
     """Whose data is being written. It is safe from collection while the coordinator lists the hold."""
 
-    name: str  # a job's id or, with epoch 0, an upload's name
-    epoch: int = 0
-    cut: int = 0
+    name: Annotated[str, msgspec.Meta(max_length=1024)]  # a job's id or, with epoch 0, an upload's name
+    epoch: _Number = 0
+    cut: _Number = 0
 
     @classmethod
     def of_upload(cls, name: str) -> "Hold":
@@ -44,3 +57,117 @@ class Usage(Record):
     problem: str | None = None  # for a person
     highest_term: int = 0
     highest_revision: int = 0
+
+
+class Claim(Message):
+    """-> dict[Digest, int]: the sizes of those that the server has, which then stay as if just written."""
+
+    digests: Digests
+    hold: Hold | None = None
+    copy_to: Sites = []
+
+
+class Put(Message):
+    """-> list[Digest], once the chunks that follow are on disk."""
+
+    hold: Hold
+    copy_to: Sites = []
+
+
+class Get(Message):
+    """-> None, followed by those of the chunks that the server has, as far as one message takes them."""
+
+    digests: Digests
+
+
+class GetThrough(Message):
+    """-> None, followed by the chunk. A server that lacks it fetches it from `sources`, and keeps it for the site."""
+
+    digest: Digest
+    sources: Sites
+
+
+class Pull(Message):
+    """Between servers. -> None, once the receiver has these chunks on disk."""
+
+    digests: Digests
+    sources: Sites
+    hold: Hold | None = None
+
+
+class Reserve(Message):
+    """Between a site's servers. -> float: the seconds until it is the caller's turn on the link to `site`."""
+
+    site: str
+    size_bytes: _Number
+
+
+class Mark(Message):
+    """Between a site's servers. -> list[Digest]: those that the server has, and this collection will keep."""
+
+    ticket: str
+    digests: Digests
+
+
+class Leader(Record):
+    """Which coordinator asks. Revisions count writes to the control store."""
+
+    term: _Number
+    token: str  # random, because an older disk can lead to the same term twice
+    first_revision: _Number  # when the term began
+    revision: _Number
+    accept_older: bool = False
+
+
+class MakeDurable(Message):
+    """-> int: the bytes that `root` reaches, once all are on disk at the server's site."""
+
+    leader: Leader
+    root: Digest
+    sources: Sites
+
+
+class CheckRoot(Message):
+    """-> bool: whether all that `root` reaches is at the server's site."""
+
+    leader: Leader
+    root: Digest
+
+
+class BeginCollection(Message):
+    """-> str: a ticket. From now on the server notes what is used."""
+
+    leader: Leader
+
+
+class MarkRoots(Message):
+    """-> Marked. One server walks the roots, and marks what they reach at each server that has a ticket."""
+
+    leader: Leader
+    tickets: dict[int, str]
+    roots: list[Stored]
+
+
+class Marked(Record):
+    servers: list[int]  # those that took every mark, and so may sweep
+    incomplete: list[Digest]
+
+
+class Sweep(Message):
+    """-> int: the bytes freed."""
+
+    leader: Leader
+    ticket: str
+    holds: list[Hold]
+
+
+class GetUsage(Message):
+    """-> Usage, of this server. It is answered even for a leader that is refused everything else."""
+
+    leader: Leader | None = None
+
+
+Request = (
+    Claim | Put | Get | GetThrough | Pull | Reserve | Mark
+    | MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep | GetUsage
+)  # fmt: skip

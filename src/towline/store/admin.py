@@ -1,29 +1,125 @@
 """What the leading coordinator does with the stores. Every call may be repeated, and raises only StoreError."""
 
-from collections.abc import Awaitable, Callable, Sequence
+import asyncio
+import secrets
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Any
 
-from towline.protocol.base import Digest
-from towline.protocol.store import Collected, Keep, Usage
+from towline.net.network import Network
+from towline.protocol.base import Digest, Message
+from towline.protocol.store import (
+    BeginCollection,
+    CheckRoot,
+    Collected,
+    GetUsage,
+    Keep,
+    Leader,
+    MakeDurable,
+    Marked,
+    MarkRoots,
+    Sweep,
+    Usage,
+)
+from towline.store.api import StoreError
+from towline.store.fleet import Fleet, Server
+
+
+async def _ask_all(servers: Iterable[Server], request: Callable[[Server], Message], reply: Any) -> dict[Server, Any]:
+    """The answers of those in reach. One refusal is enough: the others may have lost their memory of terms."""
+    answers: dict[Server, Any] = {}
+    errors: list[StoreError] = []
+
+    async def ask(server: Server) -> None:
+        try:
+            answers[server] = await server.call(request(server), reply)
+        except StoreError as error:
+            errors.append(error)
+
+    await asyncio.gather(*map(ask, servers))
+    for error in errors:
+        if error.code not in ("unreachable", "full"):
+            raise error
+    if errors and not answers:
+        raise errors[0]
+    return answers
 
 
 class StoreAdmin:
-    def __init__(self, network: Any, term: int, revision: Callable[[], int], *, accept_older: bool = False) -> None:
-        """One for each term. `revision` gives a number that grows with every write to the control store."""
-        raise NotImplementedError
+    def __init__(self, network: Network, term: int, revision: Callable[[], int], *, accept_older: bool = False) -> None:
+        """One for each term. `revision` counts the writes that the control store has committed, in all terms."""
+        self._fleet = Fleet(network)
+        self._term, self._token = term, secrets.token_hex(8)
+        self._revision, self._first_revision = revision, revision()
+        self._accept_older = accept_older
+
+    def _leader(self) -> Leader:
+        return Leader(
+            term=self._term,
+            token=self._token,
+            first_revision=self._first_revision,
+            revision=self._revision(),
+            accept_older=self._accept_older,
+        )
+
+    async def _ask_any(self, site: str, key: str, request: Message, reply: Any) -> Any:
+        *firsts, last = self._fleet.ranked(site, key)
+        for server in firsts:
+            try:
+                return await server.call(request, reply)
+            except StoreError as error:
+                if error.code != "unreachable" or not server.is_suspect():
+                    raise
+        return await last.call(request, reply)
 
     async def make_durable(self, root: Digest, site: str, sources: Sequence[str]) -> int:
-        """Returns, with their size in bytes, once all that `root` reaches is hash-checked and fsynced at `site`."""
-        raise NotImplementedError
+        """Returns, with their size in bytes, once all that `root` reaches is hash-checked and fsynced at `site`.
+
+        It is also the repair. From before the call, every collection at `site` must be told to keep `root`.
+        """
+        request = MakeDurable(leader=self._leader(), root=root, sources=list(sources))
+        return int(await self._ask_any(site, root, request, int))
 
     async def is_whole(self, root: Digest, site: str) -> bool:
-        raise NotImplementedError
+        return bool(await self._ask_any(site, root, CheckRoot(leader=self._leader(), root=root), bool))
 
     async def collect(self, site: str, keep: Callable[[], Awaitable[Keep]]) -> Collected:
-        raise NotImplementedError
+        """Deletes what `keep` does not list, and finds the roots that need repair.
+
+        `keep` is called once the servers have begun to note what is used. It must give the state at that time or
+        later: whatever it then misses was started too late to have touched anything unnoticed.
+        """
+        tickets = await _ask_all(self._fleet.servers(site), lambda _: BeginCollection(leader=self._leader()), str)
+        kept = await keep()
+        by_index = {server.index: ticket for server, ticket in tickets.items()}
+        request = MarkRoots(leader=self._leader(), tickets=by_index, roots=kept.roots)
+        marked: Marked = await self._ask_any(site, secrets.token_hex(4), request, Marked)
+        freed = await _ask_all(
+            (server for server in tickets if server.index in marked.servers),
+            lambda server: Sweep(leader=self._leader(), ticket=tickets[server], holds=kept.holds),
+            int,
+        )
+        return Collected(freed_bytes=sum(freed.values()), incomplete=marked.incomplete)
 
     async def usage(self, site: str) -> Usage:
-        raise NotImplementedError
+        return await site_usage(self._fleet, site, self._leader())
 
     async def close(self) -> None:
-        raise NotImplementedError
+        await self._fleet.close()
+
+
+async def site_usage(fleet: Fleet, site: str, leader: Leader | None = None) -> Usage:
+    """Sums the servers in reach. Anyone with a credential may ask."""
+    servers = fleet.servers(site)
+    answers: dict[Server, Usage] = await _ask_all(servers, lambda _: GetUsage(leader=leader), Usage)
+    parts = answers.values()
+    problems = [answers[server].problem if server in answers else f"{server} is out of reach" for server in servers]
+    return Usage(
+        stored_bytes=sum(part.stored_bytes for part in parts),
+        free_bytes=sum(part.free_bytes for part in parts),
+        sent_bytes=sum(part.sent_bytes for part in parts),
+        full=all(part.full for part in parts),
+        servers_up=len(answers),
+        problem="; ".join(filter(None, problems)) or None,
+        highest_term=max(part.highest_term for part in parts),
+        highest_revision=max(part.highest_revision for part in parts),
+    )

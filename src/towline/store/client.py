@@ -1,29 +1,65 @@
 """Reading and writing the stores of a deployment."""
 
+import asyncio
 from collections.abc import Sequence
-from typing import Any
 
-from towline.protocol.store import Hold
-from towline.store.api import Reader, Writer
+from towline.net.network import Network
+from towline.protocol.base import Digest
+from towline.protocol.store import GetThrough, Hold
+from towline.store.api import Data, Reader, StoreError, Writer
+from towline.store.fleet import Fleet
+from towline.store.manifest import load_manifest
+from towline.store.writer import SiteWriter
+
+_READS_AT_ONCE = 24
+
+
+class NearestReader:
+    """Reads through the caller's own site if that has a store, so that a chunk crosses the WAN once for each site."""
+
+    def __init__(self, fleet: Fleet, sites: Sequence[str], room: asyncio.Semaphore) -> None:
+        self._fleet, self._room = fleet, room
+        self._sites = fleet.search_order(sites)
+
+    async def get(self, chunk: Digest) -> Data:
+        async with self._room:
+            return await self._fleet.patiently(lambda: self._get(chunk))
+
+    async def _get(self, chunk: Digest) -> Data:
+        if (here := self._fleet.network.identity.site) in self._sites:
+            for server in self._fleet.ranked(here, chunk):
+                try:
+                    if chunk in (found := await server.fetch(GetThrough(digest=chunk, sources=self._sites))):
+                        return found[chunk]
+                except StoreError as error:
+                    if error.code != "unreachable" or not server.is_suspect():
+                        raise
+        return await self._fleet.get(chunk, self._sites)
+
+    async def get_manifest(self, manifest: Digest) -> bytes:
+        return (await load_manifest(self.get, manifest)).payload
 
 
 class StoreClient:
     """One for each process. It keeps connections to the servers."""
 
-    def __init__(self, network: Any) -> None:
-        raise NotImplementedError
+    def __init__(self, network: Network) -> None:
+        self._fleet = Fleet(network)
+        self._reading = asyncio.Semaphore(_READS_AT_ONCE)
 
     def nearest_site(self) -> str:
         """The caller's own site if it has a store, else the closest that has."""
-        raise NotImplementedError
+        if not (sites := self._fleet.search_order()):
+            raise StoreError("no site of this deployment has a store", "invalid")
+        return sites[0]
 
     def writer(self, site: str, hold: Hold, copy_to: Sequence[str] = ()) -> Writer:
         """A writer needs no closing. Once a call has raised StoreError, every later one does."""
-        raise NotImplementedError
+        return SiteWriter(self._fleet, site, hold, copy_to)
 
     def reader(self, sites: Sequence[str] = ()) -> Reader:
         """`sites` are tried first, after the caller's own; then every other site."""
-        raise NotImplementedError
+        return NearestReader(self._fleet, sites, self._reading)
 
     async def close(self) -> None:
-        raise NotImplementedError
+        await self._fleet.close()

@@ -1,0 +1,4 @@
+from towline.host.daemon import run_daemon
+from towline.store.server.daemon import serve
+
+run_daemon(serve)

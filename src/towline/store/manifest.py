@@ -1,0 +1,77 @@
+"""The stored form of a manifest.
+
+A manifest is stored as a chunk like any other; only the place that names it says that it is one. If it is too large
+for a chunk, it is cut into pieces, and what is stored under its digest lists those.
+"""
+
+from collections.abc import Awaitable, Callable, Iterable
+from dataclasses import dataclass
+
+import msgspec
+
+from towline.protocol.base import Digest
+from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
+
+MANIFEST_VERSION = 1
+MAX_PIECES = 256  # so a manifest holds up to 1 GiB
+_DIGEST_BYTES = 32
+
+
+class _Versioned(msgspec.Struct):
+    version: int
+
+
+class _Stored(_Versioned, omit_defaults=True):
+    payload: bytes = b""
+    chunks: bytes = b""  # raw digests, end to end
+    manifests: bytes = b""
+    pieces: bytes = b""
+
+
+@dataclass(frozen=True)
+class Manifest:
+    payload: bytes
+    chunks: list[Digest]  # with its own pieces
+    manifests: list[Digest]
+
+
+def _pack(digests: Iterable[Digest]) -> bytes:
+    return bytes.fromhex("".join(dict.fromkeys(digests)))
+
+
+def _unpack(packed: bytes) -> list[Digest]:
+    if len(packed) % _DIGEST_BYTES:
+        raise StoreError("invalid manifest: a digest is cut short", "invalid")
+    return packed.hex(" ", _DIGEST_BYTES).split()
+
+
+def _decode(data: Data) -> _Stored:
+    try:
+        version = msgspec.msgpack.decode(data, type=_Versioned).version
+        if version != MANIFEST_VERSION:
+            raise StoreError(f"a manifest has version {version}; this Towline reads {MANIFEST_VERSION}", "invalid")
+        return msgspec.msgpack.decode(data, type=_Stored)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise StoreError(f"invalid manifest: {error}", "invalid") from None
+
+
+async def save_manifest(
+    put: Callable[[Data], Awaitable[Digest]], payload: bytes, chunks: Iterable[Digest], manifests: Iterable[Digest]
+) -> Digest:
+    data = memoryview(msgspec.msgpack.encode(_Stored(MANIFEST_VERSION, payload, _pack(chunks), _pack(manifests))))
+    if len(data) <= MAX_CHUNK_BYTES:
+        return await put(data)
+    if len(data) > MAX_PIECES * MAX_CHUNK_BYTES:
+        raise StoreError(f"a manifest of {len(data):,} bytes is too large", "invalid")
+    pieces = [await put(data[at : at + MAX_CHUNK_BYTES]) for at in range(0, len(data), MAX_CHUNK_BYTES)]
+    return await put(msgspec.msgpack.encode(_Stored(MANIFEST_VERSION, pieces=bytes.fromhex("".join(pieces)))))
+
+
+async def load_manifest(get: Callable[[Digest], Awaitable[Data]], digest: Digest) -> Manifest:
+    stored = _decode(await get(digest))
+    pieces = _unpack(stored.pieces)
+    if len(pieces) > MAX_PIECES:
+        raise StoreError(f"invalid manifest: it has {len(pieces):,} pieces", "invalid")
+    if pieces:
+        stored = _decode(b"".join([await get(piece) for piece in pieces]))
+    return Manifest(stored.payload, pieces + _unpack(stored.chunks), _unpack(stored.manifests))

@@ -1,0 +1,118 @@
+"""Where a server keeps the bytes of its chunks. Every call blocks, and fails with OSError."""
+
+import contextlib
+import itertools
+import os
+import secrets
+import shutil
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Protocol
+
+from towline.host.disk import sync_directory
+from towline.protocol.base import Digest
+from towline.store.api import MAX_CHUNK_BYTES, Data
+
+_FILES_PER_DIRECTORY = 4096
+
+
+class Blobs(Protocol):
+    """A blob's name ends in `DIGEST.NONCE` and is never used twice, so a deletion cannot hit a newer copy."""
+
+    inline_below_bytes: int  # smaller chunks are kept in the index
+
+    def write(self, digest: Digest, data: Data) -> tuple[str, str]:
+        """Returns the blob's name and stamp. It is durable after `settle`."""
+
+    def settle(self, names: Iterable[str]) -> None: ...
+
+    def read(self, name: str, *, cached: bool = True) -> bytes:
+        """FileNotFoundError if it is gone."""
+
+    def stamp(self, name: str) -> str:
+        """Changes if the blob is rewritten. FileNotFoundError if it is gone."""
+
+    def delete(self, name: str) -> None: ...
+
+    def names(self) -> Iterator[str]: ...
+
+    def adopt(self, name: str) -> int:
+        """Makes durable a blob that an earlier run wrote but did not index, and returns its size."""
+
+    def free_bytes(self) -> int | None: ...
+
+
+def blob_name(digest: Digest) -> str:
+    return f"{digest}.{secrets.token_hex(6)}"
+
+
+def _stamp(status: os.stat_result) -> str:
+    return f"{status.st_size}:{status.st_mtime_ns}"
+
+
+class DiskBlobs:
+    """New files go to one directory at a time, so that one fsync of it covers a whole batch."""
+
+    inline_below_bytes = 128 << 10
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._run = secrets.token_hex(4)
+        self._count = itertools.count()
+        self._settled: set[str] = set()
+        path.mkdir(mode=0o700, exist_ok=True)
+        sync_directory(path.parent)
+        for directory in path.iterdir():
+            with contextlib.suppress(OSError):
+                directory.rmdir()
+
+    def write(self, digest: Digest, data: Data) -> tuple[str, str]:
+        name = f"{self._run}-{next(self._count) // _FILES_PER_DIRECTORY}/{blob_name(digest)}"
+        path = self._path / name
+        if not path.parent.is_dir():
+            self._settled.clear()
+            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        try:
+            with path.open("xb") as file:
+                file.write(data)
+                file.flush()
+                os.fdatasync(file.fileno())
+                return name, _stamp(os.fstat(file.fileno()))
+        except OSError:
+            self.delete(name)
+            raise
+
+    def settle(self, names: Iterable[str]) -> None:
+        directories = {os.path.dirname(name) for name in names}
+        for directory in directories:
+            sync_directory(self._path / directory)
+        if not directories <= self._settled:
+            sync_directory(self._path)
+            self._settled |= directories
+
+    def read(self, name: str, *, cached: bool = True) -> bytes:
+        with (self._path / name).open("rb") as file:
+            if not cached:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            return file.read(min(os.fstat(file.fileno()).st_size, MAX_CHUNK_BYTES + 1))
+
+    def stamp(self, name: str) -> str:
+        return _stamp(os.stat(f"{self._path}/{name}"))
+
+    def delete(self, name: str) -> None:
+        (self._path / name).unlink(missing_ok=True)
+
+    def names(self) -> Iterator[str]:
+        for directory in self._path.iterdir():
+            if directory.is_dir():
+                yield from (f"{directory.name}/{name}" for name in os.listdir(directory))
+
+    def adopt(self, name: str) -> int:
+        with (self._path / name).open("rb") as file:
+            os.fsync(file.fileno())
+            return os.fstat(file.fileno()).st_size
+
+    def free_bytes(self) -> int:
+        """Leaves room for the index, which must be able to record deletions."""
+        usage = shutil.disk_usage(self._path.parent)
+        return max(0, usage.free - min(usage.total // 50, 256 << 20))

@@ -1,0 +1,51 @@
+"""The highest term, revision and epochs that a server has seen. Whoever is behind them is refused."""
+
+import sqlite3
+
+import msgspec
+
+from towline.protocol.store import Hold, Leader
+from towline.store.api import StoreError
+from towline.store.server.index import Index
+
+
+class Fence:
+    def __init__(self, index: Index) -> None:
+        self._index = index
+        facts = dict(index.query("SELECT key, value FROM facts"))
+        self.leader = msgspec.json.decode(facts["leader"], type=Leader) if "leader" in facts else None
+        self._epochs = {key.removeprefix("epoch/"): value for key, value in facts.items() if key.startswith("epoch/")}
+
+    async def admit_leader(self, leader: Leader) -> None:
+        seen = self.leader
+        if seen and leader.term < seen.term:
+            raise StoreError(f"term {leader.term} is over: term {seen.term} has been seen", "fenced")
+        if seen and leader.token == seen.token and leader.revision <= seen.revision:
+            return
+        older = seen is not None and leader.token != seen.token and leader.first_revision < seen.revision
+        if seen and older and not leader.accept_older:
+            raise StoreError(
+                f"the coordinator's control store is at revision {leader.first_revision}, but revision "
+                f"{seen.revision} has been seen: its disk is older than the data that it would manage",
+                "behind",
+            )
+        self.leader = leader
+        if older:
+            self._epochs.clear()  # that coordinator will number jobs again
+            await self._index.change(_forget_epochs)
+        await self._index.note("leader", msgspec.json.encode(leader))
+
+    async def learn_epoch(self, hold: Hold) -> None:
+        if hold.epoch > self._epochs.get(hold.name, 0):
+            self._epochs[hold.name] = hold.epoch
+            await self._index.note(f"epoch/{hold.name}", hold.epoch)
+
+    async def admit_hold(self, hold: Hold) -> None:
+        await self.learn_epoch(hold)
+        if 0 < hold.epoch < self._epochs[hold.name]:
+            text = f"epoch {hold.epoch} of job {hold.name} is over: epoch {self._epochs[hold.name]} has been seen"
+            raise StoreError(text, "fenced")
+
+
+def _forget_epochs(db: sqlite3.Connection) -> None:
+    db.execute("DELETE FROM facts WHERE key LIKE 'epoch/%'")

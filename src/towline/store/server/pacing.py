@@ -1,0 +1,60 @@
+"""Keeps copies between sites just under the link's rate, so that no queue builds up in front of the jobs' messages.
+
+One server of a site hands out turns for all of them. A message is sent in its turn, evenly, at the whole paced rate.
+So the link is kept busy however unevenly the chunks lie over the servers, and with any number of them down.
+"""
+
+import asyncio
+import contextlib
+
+from towline.host.clock import now_s
+from towline.protocol.store import Reserve
+from towline.store.api import StoreError
+from towline.store.fleet import Fleet
+
+LINK_SHARE = 0.9
+_UNPACED_BYTES = 64 << 10
+_MAX_TURN_DELAY_S = 0.5  # a sender does not wait for longer than this to hear of its turn
+
+
+class Pacer:
+    def __init__(self, fleet: Fleet, site: str) -> None:
+        self._fleet, self._site = fleet, site
+        self._deployment = fleet.network.deployment
+        self._link_free_at_s: dict[str, float] = {}
+        self._uplink_free_at_s = 0.0
+
+    def bytes_s(self, other: str) -> float | None:
+        """None if nothing is known to limit the way to `other`."""
+        sites = self._deployment.sites
+        if other == self._site or other not in sites:
+            return None
+        limits = [link.bytes_s for link in self._deployment.links if set(link.between) == {self._site, other}]
+        limits += filter(None, (sites[self._site].uplink_bytes_s, sites[other].uplink_bytes_s))
+        return LINK_SHARE * min(limits) if limits else None
+
+    def reserve(self, other: str, size_bytes: int) -> float:
+        if not (bytes_s := self.bytes_s(other)):
+            return 0.0
+        now = now_s()
+        start_s = max(now, self._link_free_at_s.get(other, 0.0), self._uplink_free_at_s)
+        self._link_free_at_s[other] = start_s + size_bytes / bytes_s
+        if uplink_bytes_s := self._deployment.sites[self._site].uplink_bytes_s:
+            self._uplink_free_at_s = max(now, self._uplink_free_at_s) + size_bytes / (LINK_SHARE * uplink_bytes_s)
+        return start_s - now
+
+    async def await_turn(self, other: str, size_bytes: int) -> float | None:
+        """Returns the rate at which to send."""
+        if size_bytes < _UNPACED_BYTES or not (bytes_s := self.bytes_s(other)):
+            return None
+        asking = self._fleet.background.start(self._ask_for_turn(other, size_bytes))
+        await asyncio.wait([asking], timeout=_MAX_TURN_DELAY_S)
+        await asyncio.sleep(asking.result() if asking.done() else self.reserve(other, size_bytes))
+        return bytes_s
+
+    async def _ask_for_turn(self, other: str, size_bytes: int) -> float:
+        keeper = self._fleet.ranked(self._site, "turns")[0]
+        if str(keeper.index) != self._fleet.network.identity.name:
+            with contextlib.suppress(StoreError):
+                return float(await keeper.call(Reserve(site=other, size_bytes=size_bytes), float))
+        return self.reserve(other, size_bytes)

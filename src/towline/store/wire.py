@@ -1,0 +1,220 @@
+"""Requests, replies and chunks on one link, one exchange at a time.
+
+Copying, encrypting and hashing happen in threads, so that bulk data never holds up the caller's event loop. That is
+why this is not a Channel.
+
+A frame is a 4-byte length and sealed bytes. A message is a header frame, which holds the body and the sizes of its
+chunks, and then the chunks end to end, cut into frames. An empty frame in the place of a header says "still working".
+"""
+
+import asyncio
+import contextlib
+import functools
+import socket
+import struct
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+
+from towline.net.link import TAG_BYTES, Cipher, Link
+from towline.protocol.base import Digest
+from towline.store.api import MAX_CHUNK_BYTES, Data, ErrorCode, StoreError, digest_of
+
+WIRE_VERSION = 1
+MAX_CHUNKS = 1024  # in one message, and together at most MAX_CHUNK_BYTES
+MAX_HEADER_BYTES = 1 << 20
+MAX_LEADER_HEADER_BYTES = 64 << 20  # a coordinator lists every root
+_FRAME_BYTES = 1 << 20
+_PACED_BURST_S = 0.001
+_LEAST_PACED_BYTES = 16 << 10
+
+T = TypeVar("T")
+Chunks = dict[Digest, Data]
+_threads = ThreadPoolExecutor(1024, "wire")  # made on demand; most only wait on a socket
+
+
+class Header(msgspec.Struct, array_like=True):
+    version: int
+    body: msgspec.Raw
+    sizes: Annotated[list[Annotated[int, msgspec.Meta(ge=0)]], msgspec.Meta(max_length=MAX_CHUNKS)]
+    error: ErrorCode | None  # the body is then its text
+
+
+@functools.cache
+def _decoder(shape: Any) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(shape)
+
+
+def decode(data: Data | msgspec.Raw, shape: Any) -> Any:
+    try:
+        return _decoder(shape).decode(data)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise StoreError(f"a malformed message: {error}", "invalid") from None
+
+
+class Wire:
+    """Its calls raise OSError, after which it must be closed."""
+
+    def __init__(self, link: Link, max_header_bytes: int = MAX_HEADER_BYTES) -> None:
+        self.peer, self.silence_s = link.peer, link.silence_s
+        self._sock = link.sock
+        self._max_header_bytes = max_header_bytes
+        self._sealer, self._opener = Cipher(link.send_key), Cipher(link.receive_key)
+        self._busy: asyncio.Future[Any] | None = None
+        timeout = struct.pack("ll", *divmod(int(link.silence_s * 1e6), 1_000_000))
+        for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
+            self._sock.setsockopt(socket.SOL_SOCKET, option, timeout)
+
+    def close(self) -> None:
+        if self._busy and not self._busy.done():
+            # Closing under the thread would let it use the descriptor's next owner.
+            with contextlib.suppress(OSError):
+                self._sock.shutdown(socket.SHUT_RDWR)
+            self._busy.add_done_callback(lambda busy: (busy.exception(), self._sock.close()))
+        else:
+            self._sock.close()
+
+    async def _in_thread(self, work: Callable[[], T]) -> T:
+        self._sock.setblocking(True)
+        self._busy = asyncio.get_running_loop().run_in_executor(_threads, work)
+        try:
+            result: T = await asyncio.shield(self._busy)
+        except BlockingIOError:
+            raise TimeoutError(f"{self.peer} fell silent") from None
+        self._busy = None
+        return result
+
+    async def call(self, request: object, chunks: Sequence[Data]) -> tuple[Header, Chunks]:
+        def exchange() -> tuple[Header, Chunks]:
+            self._send(request, chunks)
+            header = self._read_header()
+            return header, self._read_chunks(header.sizes)
+
+        return await self._in_thread(exchange)
+
+    async def next_request(self, idle_s: float) -> Header:
+        """An idle connection uses no thread."""
+        loop, readable = asyncio.get_running_loop(), asyncio.Event()
+        loop.add_reader(self._sock.fileno(), readable.set)
+        try:
+            async with asyncio.timeout(idle_s):
+                await readable.wait()
+        finally:
+            loop.remove_reader(self._sock.fileno())
+        return await self._in_thread(self._read_header)
+
+    async def read_chunks(self, header: Header) -> Chunks:
+        return await self._in_thread(lambda: self._read_chunks(header.sizes)) if header.sizes else {}
+
+    async def reply(self, body: object, chunks: Sequence[Data] = (), bytes_s: float | None = None) -> None:
+        await self._in_thread(lambda: self._send(body, chunks, bytes_s=bytes_s))
+
+    async def refuse(self, error: StoreError) -> None:
+        await self._in_thread(lambda: self._send(str(error), (), error.code))
+
+    async def while_working(self, work: asyncio.Future[T]) -> T:
+        """Keeps the caller waiting until `work` is done. It is cancelled if the caller has gone."""
+        try:
+            while not (await asyncio.wait([work], timeout=self.silence_s / 4))[0]:
+                await self._in_thread(lambda: self._write(self._seal(b"")))
+            return work.result()
+        finally:
+            work.cancel()
+
+    # The rest blocks.
+
+    def _seal(self, plain: Data, buffer: bytearray | None = None) -> memoryview:
+        size = len(plain) + TAG_BYTES
+        frame = memoryview(buffer or bytearray(4 + size))[: 4 + size]
+        frame[:4] = size.to_bytes(4, "big")
+        self._sealer.seal_into(plain, frame[4:])
+        return frame
+
+    def _write(self, data: memoryview) -> None:
+        while data:
+            try:
+                data = data[self._sock.send(data) :]
+            except BlockingIOError:
+                # A server that has no room for more chunks yet stops reading, but says that it is alive.
+                self._sock.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+                with contextlib.suppress(BlockingIOError):
+                    while self._read_frame(0) == b"":
+                        self._sock.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+
+    def _send(
+        self, body: object, chunks: Sequence[Data], error: ErrorCode | None = None, bytes_s: float | None = None
+    ) -> None:
+        sizes = [len(chunk) for chunk in chunks]
+        self._write(self._seal(msgspec.msgpack.encode((WIRE_VERSION, body, sizes, error))))
+        data = memoryview(chunks[0] if len(chunks) == 1 else b"".join(chunks))
+        buffer = bytearray(min(len(data), _FRAME_BYTES) + 4 + TAG_BYTES)
+        due_at = time.monotonic()
+        for at in range(0, len(data), _FRAME_BYTES):
+            frame = self._seal(data[at : at + _FRAME_BYTES], buffer)
+            if bytes_s is None:
+                self._write(frame)
+                continue
+            burst_bytes = max(_LEAST_PACED_BYTES, int(bytes_s * _PACED_BURST_S))
+            for start in range(0, len(frame), burst_bytes):
+                if (early_s := due_at - time.monotonic()) > 0:
+                    time.sleep(early_s)
+                self._write(burst := frame[start : start + burst_bytes])
+                due_at += len(burst) / bytes_s
+
+    def _fill(self, view: memoryview) -> memoryview:
+        rest = view
+        while rest:
+            if not (count := self._sock.recv_into(rest, 0, socket.MSG_WAITALL)):
+                raise ConnectionError(f"{self.peer} hung up")
+            rest = rest[count:]
+        return view
+
+    def _read_frame(self, limit_bytes: int) -> bytes:
+        size = int.from_bytes(self._fill(memoryview(bytearray(4))), "big")
+        if size > limit_bytes + TAG_BYTES:
+            raise ConnectionError(f"{self.peer} sent a frame that is too long")
+        return self._opener.open(self._fill(memoryview(bytearray(size))))
+
+    def _read_header(self) -> Header:
+        while not (plain := self._read_frame(self._max_header_bytes)):
+            pass
+        try:
+            header: Header = decode(plain, Header)
+        except StoreError as error:
+            raise ConnectionError(f"{self.peer} sent {error}") from None
+        if header.version != WIRE_VERSION:
+            raise ConnectionError(f"{self.peer} speaks version {header.version}; this Towline speaks {WIRE_VERSION}")
+        if sum(header.sizes) > MAX_CHUNK_BYTES:
+            raise ConnectionError(f"{self.peer} sent too much in one message")
+        return header
+
+    def _read_chunks(self, sizes: list[int]) -> Chunks:
+        whole = bytearray(sum(sizes))
+        data = memoryview(whole)
+        buffer = memoryview(bytearray(min(len(data), _FRAME_BYTES) + 4 + TAG_BYTES))
+        for at in range(0, len(data), _FRAME_BYTES):
+            plain = data[at : at + _FRAME_BYTES]
+            self._opener.open_into(self._fill(buffer[: 4 + len(plain) + TAG_BYTES])[4:], plain)
+        if len(sizes) == 1:
+            return {digest_of(whole): whole}
+        chunks: Chunks = {}
+        for size in sizes:
+            chunk, data = bytes(data[:size]), data[size:]
+            chunks[digest_of(chunk)] = chunk
+        return chunks
+
+
+def fit_messages(sizes: dict[Digest, int]) -> list[dict[Digest, int]]:
+    """Groups chunks so that each group fits one message."""
+    groups: list[dict[Digest, int]] = []
+    room_bytes = -1
+    for digest, size in sizes.items():
+        if size > room_bytes or len(groups[-1]) == MAX_CHUNKS:
+            groups.append({})
+            room_bytes = MAX_CHUNK_BYTES
+        groups[-1][digest] = size
+        room_bytes -= size
+    return groups

@@ -1,0 +1,105 @@
+"""Writes to one site: chunks are hashed, gathered into messages, and sent to their servers in the background."""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import Iterable, Sequence
+
+from blake3 import blake3
+
+from towline.protocol.base import Digest
+from towline.protocol.store import Claim, Hold, Put
+from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
+from towline.store.fleet import Fleet, Server
+from towline.store.manifest import save_manifest
+from towline.store.wire import MAX_CHUNKS, Chunks
+
+_MESSAGES_IN_FLIGHT = 16
+_HASHED_IN_THREAD_BYTES = 128 << 10
+_SLICE_BYTES = 512 << 10
+_REMEMBERED_DIGESTS = 1 << 16
+
+
+def _copy_and_hash(data: memoryview) -> tuple[Digest, Data]:
+    """In slices, because copying holds the interpreter's lock and hashing lets go of it."""
+    if isinstance(data.obj, bytes) and len(data.obj) == len(data):
+        return digest_of(data.obj), data.obj
+    copy, hasher = memoryview(bytearray(len(data))), blake3()
+    for at in range(0, len(data), _SLICE_BYTES):
+        copy[at : at + _SLICE_BYTES] = data[at : at + _SLICE_BYTES]
+        hasher.update(copy[at : at + _SLICE_BYTES])
+    return hasher.hexdigest(), copy
+
+
+class SiteWriter:
+    def __init__(self, fleet: Fleet, site: str, hold: Hold, copy_to: Sequence[str]) -> None:
+        self._fleet, self._site, self._hold = fleet, site, hold
+        self._copy_to = [other for other in copy_to if other != site]
+        self._gathered: Chunks = {}
+        self._gathered_bytes = 0
+        self._recent: OrderedDict[Digest, None] = OrderedDict()
+        self._room = asyncio.Semaphore(_MESSAGES_IN_FLIGHT)
+        self._sending: set[asyncio.Future[None]] = set()
+        self._failure: StoreError | None = None
+
+    async def put(self, data: Data) -> Digest:
+        view = memoryview(data).cast("B")
+        if len(view) > MAX_CHUNK_BYTES:
+            raise StoreError(f"a chunk of {len(view):,} bytes is over the limit of {MAX_CHUNK_BYTES:,}", "invalid")
+        large = len(view) >= _HASHED_IN_THREAD_BYTES
+        digest, copy = await asyncio.to_thread(_copy_and_hash, view) if large else _copy_and_hash(view)
+        async with self._room:  # holds the caller back while every message is under way
+            self._raise_failure()
+        if digest not in self._recent:
+            self._recent[digest] = None
+            if len(self._recent) > _REMEMBERED_DIGESTS:
+                self._recent.popitem(last=False)
+            if self._gathered_bytes + len(copy) > MAX_CHUNK_BYTES:
+                self._dispatch()
+            self._gathered[digest] = copy
+            self._gathered_bytes += len(copy)
+            if len(self._gathered) == MAX_CHUNKS or self._gathered_bytes > MAX_CHUNK_BYTES // 2:
+                self._dispatch()
+                await asyncio.sleep(0)
+        return digest
+
+    async def put_manifest(
+        self, payload: bytes, chunks: Iterable[Digest] = (), manifests: Iterable[Digest] = ()
+    ) -> Digest:
+        return await save_manifest(self.put, payload, chunks, manifests)
+
+    async def sync(self) -> None:
+        self._dispatch()
+        if self._sending:
+            await asyncio.wait(self._sending)
+        self._raise_failure()
+
+    def _raise_failure(self) -> None:
+        if self._failure:
+            raise StoreError(str(self._failure), self._failure.code)
+
+    def _dispatch(self) -> None:
+        if self._gathered:
+            task = self._fleet.background.start(self._send(self._gathered))
+            self._gathered, self._gathered_bytes = {}, 0
+            self._sending.add(task)
+            task.add_done_callback(self._sent)
+
+    def _sent(self, task: asyncio.Future[None]) -> None:
+        self._sending.discard(task)
+        if task.cancelled() or task.exception():
+            self._failure = self._failure or StoreError("the write was broken off")
+
+    async def _send(self, chunks: Chunks) -> None:
+        async def place(server: Server, digests: list[Digest]) -> None:
+            had = await server.call(Claim(digests=digests, hold=self._hold, copy_to=self._copy_to), dict[Digest, int])
+            if missing := [digest for digest in digests if digest not in had]:
+                put = Put(hold=self._hold, copy_to=self._copy_to)
+                if await server.call(put, list[Digest], [chunks[digest] for digest in missing]) != missing:
+                    raise StoreError(f"{server} received other data than was sent")
+
+        try:
+            async with self._room:
+                if not self._failure:
+                    await self._fleet.patiently(lambda: self._fleet.spread(self._site, chunks, place))
+        except StoreError as error:
+            self._failure = self._failure or error
