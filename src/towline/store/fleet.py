@@ -193,7 +193,7 @@ class Fleet:
     async def locate(
         self, digests: Sequence[Digest], servers: Sequence[Server]
     ) -> tuple[dict[Digest, tuple[Server, int]], list[StoreError]]:
-        """Asks the servers together, until each chunk is found. Gives holders and sizes, and why some did not answer."""
+        """Asks the servers together, until each chunk is found. Gives holders and sizes, and the failures."""
         found: dict[Digest, tuple[Server, int]] = {}
         errors: list[StoreError] = []
         request = Claim(digests=list(digests))

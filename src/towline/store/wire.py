@@ -73,9 +73,13 @@ class Wire:
             # Closing under the thread would let it use the descriptor's next owner.
             with contextlib.suppress(OSError):
                 self._sock.shutdown(socket.SHUT_RDWR)
-            self._busy.add_done_callback(lambda busy: (busy.exception(), self._sock.close()))
+            self._busy.add_done_callback(self._close_after)
         else:
             self._sock.close()
+
+    def _close_after(self, busy: asyncio.Future[Any]) -> None:
+        busy.exception()  # nobody is left to hear of it
+        self._sock.close()
 
     async def _in_thread(self, work: Callable[[], T]) -> T:
         self._sock.setblocking(True)

@@ -41,13 +41,12 @@ from towline.store.wire import MAX_CHUNKS, MAX_HEADER_BYTES, MAX_LEADER_HEADER_B
 _TRANSFERS_AT_ONCE = 32  # of each kind and for each site, so that one cannot starve or deadlock another
 _READERS: set[Role] = set(get_args(Role)) - {"gateway"}
 _WRITERS: set[Role] = {"user", "admin", "proxy", "coordinator"}
-_ROLES: dict[type, set[Role]] = {
-    **dict.fromkeys((Get, GetThrough, GetUsage), _READERS),
-    Put: _WRITERS,
-    Claim: _WRITERS | {"store"},
-    **dict.fromkeys((Pull, Reserve, Mark), {"store"}),
-    **dict.fromkeys((MakeDurable, CheckRoot, BeginCollection, MarkRoots, Sweep), {"coordinator"}),
-}
+_ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
+    ((Get, GetThrough, GetUsage), _READERS),
+    ((Put, Claim), _WRITERS),
+    ((Claim, Pull, Reserve, Mark), {"store"}),
+    ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, Sweep), {"coordinator"}),
+]
 
 log = logging.getLogger(__name__)
 
@@ -59,7 +58,7 @@ class _Sending:
 
 
 def _authorise(peer: Identity, request: Request) -> None:
-    if peer.role not in _ROLES[type(request)]:
+    if not any(isinstance(request, kinds) and peer.role in roles for kinds, roles in _ROLES):
         raise StoreError(f"{peer} may not send {type(request).__name__}", "denied")
     if isinstance(request, GetUsage) and request.leader and peer.role != "coordinator":
         raise StoreError(f"{peer} is not a coordinator", "denied")
@@ -127,7 +126,8 @@ class Requests:
             case GetThrough():
                 return await self._sending(peer, [await self._puller.read_through(request.digest, request.sources)])
             case Pull():
-                return await self._puller.pull(request.digests, request.sources, request.hold)
+                await self._puller.pull(request.digests, request.sources, request.hold)
+                return None
             case Reserve():
                 return self._pacer.reserve(request.site, request.size_bytes)
             case MakeDurable():

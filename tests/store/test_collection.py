@@ -1,0 +1,101 @@
+import asyncio
+import os
+
+from tests.store.steps import CUT, SIZES, assert_readable, failure, keeping, write
+from tests.support.stores import Stores
+from towline.net.credentials import issue
+from towline.protocol.identity import Identity
+from towline.protocol.jobs import Stored
+from towline.protocol.store import BeginCollection, Hold, Keep, Leader, Pull
+from towline.store.client import StoreClient
+from towline.store.fleet import Fleet
+
+
+async def test_collection_keeps_roots_and_live_holds_across_a_restart(site):
+    client, admin = site.client("a"), site.admin()
+    holds = [*(Hold("1", 1, cut) for cut in (1, 2, 3, 4)), Hold.of_upload("open"), Hold.of_upload("over")]
+    roots = [(await write(client, "a", hold))[0] for hold in holds]
+    site.kill("a", 0)
+    await site.start("a", 0)
+    collected = await admin.collect("a", keeping([Stored(root=roots[1], sites=["a"])], [holds[2], holds[4]]))
+    assert [await admin.is_whole(root, "a") for root in roots] == [False, True, True, True, True, False]
+    assert collected.freed_bytes > 2 * sum(SIZES[2:])
+    await admin.collect("a", keeping())
+    assert (await admin.usage("a")).stored_bytes == 0
+    assert site.blobs("a") == []
+
+
+async def test_what_is_written_or_reused_during_a_collection_survives_it_and_the_next(site):
+    client, admin, late = site.client("a"), site.admin(), Hold.of_upload("late")
+    _, garbage = await write(client, "a")
+    chunks = {}
+
+    async def keep():
+        writer = client.writer("a", late)
+        chunks.update({await writer.put(data): data for data in [*garbage.values(), os.urandom(200_000)]})
+        await writer.sync()
+        return Keep(roots=[], holds=[])
+
+    await admin.collect("a", keep)
+    await admin.collect("a", keeping(holds=[late]))
+    await assert_readable(client, chunks)
+
+
+async def test_nothing_is_deleted_while_a_manifest_is_out_of_reach(stores):
+    _, chunks = await write(stores.client("a"), "a")
+    writer = stores.client("b").writer("b", CUT)
+    root = await writer.put_manifest(b"", chunks)
+    await writer.sync()
+    stores.kill("b", 0)
+    stores.kill("b", 1)
+    assert (await stores.admin().collect("a", keeping([Stored(root=root, sites=["a", "b"])]))).freed_bytes == 0
+    await assert_readable(stores.client("a"), chunks)
+
+
+async def test_a_full_store_says_so_loses_nothing_and_recovers(tmp_path):
+    stores = Stores(tmp_path)
+    for config in stores.home.deployment.sites["b"].stores:
+        config.quota_bytes = 9 << 20
+    async with stores:
+        client, admin = stores.client("b"), stores.admin()
+        first, chunks = await write(client, "b")
+        error = await failure(write(client, "b", sizes=[1 << 20] * 20))
+        assert error.code == "full" and "at b: its quota of 9,437,184 bytes is used up" in str(error)
+        root, others = await write(stores.client("a"), "a", sizes=[1 << 20] * 8)
+        assert (await failure(admin.make_durable(root, "b", ["a"]))).code == "full"
+        assert (await admin.usage("b")).full
+        await assert_readable(client, chunks | others)
+        await admin.collect("b", keeping([Stored(root=first, sites=["b"])]))
+        await admin.make_durable(root, "b", ["a"])
+        await assert_readable(client, chunks)
+
+
+async def test_old_epochs_terms_and_disks_are_refused_even_after_a_restart(site):
+    client = site.client("a")
+    _, chunks = await write(client, "a", Hold("1", 2, 1))
+    await site.admin(term=5, revision=40).collect("a", keeping(holds=[Hold("1", 2, 0)]))
+    for index in (0, 1):
+        site.kill("a", index)
+    await asyncio.gather(site.start("a", 0), site.start("a", 1))
+    assert (await failure(write(client, "a", Hold("1", 1, 9)))).code == "fenced"
+    assert (await failure(site.admin(term=4, revision=99).collect("a", keeping()))).code == "fenced"
+    for term in (5, 6):
+        assert (await failure(site.admin(term=term, revision=39).collect("a", keeping()))).code == "behind"
+    usage = await site.admin(term=1).usage("a")
+    assert (usage.highest_term, usage.highest_revision) == (5, 40)
+    await assert_readable(client, chunks)
+    await site.admin(term=6, revision=39, accept_older=True).usage("a")
+    await write(client, "a", Hold("1", 1, 1))
+
+
+async def test_users_write_only_uploads_and_only_coordinators_collect(stores):
+    issue(stores.home, Identity("user", "guest"))
+    user = stores.closing(StoreClient(stores.network("user")))
+    _, chunks = await write(user, "b", Hold.of_upload("mine"))
+    await assert_readable(user, chunks)
+    assert (await failure(write(user, "b", CUT))).code == "denied"
+    leader = Leader(term=9, token="t", first_revision=0, revision=0)
+    for network in (stores.network("user"), stores.network("proxy", "a")):
+        server = stores.closing(Fleet(network)).servers("a")[0]
+        for request in (BeginCollection(leader=leader), Pull(digests=list(chunks), sources=["b"])):
+            assert (await failure(server.call(request))).code == "denied"
