@@ -46,6 +46,9 @@ class Crew:
         self._files, self._fabric, self._output, self._claim, self._bundle = files, fabric, output, claim, bundle
         self._mpi_ranks = context.launch.nodes[context.node].ranks
         self.processes: Ranks = Processes(context, {**files.roots, **({"bundle": bundle} if bundle else {})})
+        self._stdin = bundle / "stdin" if bundle else Path(os.devnull)  # what was piped to `towline run`, if anything
+        if self._spec.stdin:
+            self._stdin = files.roots["work"] / self._spec.stdin
         self._statuses: dict[int, asyncio.Future[int]] = {}
         self._closing: asyncio.Future[None] | None = None
         self._oom_kills = memory.oom_kills()
@@ -72,10 +75,10 @@ class Crew:
     async def load(self, phase: Phase, saved: Sequence[Digest]) -> None:
         """The processes stay parked."""
         if ranks := self.ranks_of(phase):
-            if 0 in ranks and self._spec.stdin:
-                await self._files.materialize(self._files.roots["work"] / self._spec.stdin)
+            if 0 in ranks and self._spec.stdin and self._stdin.exists():
+                await self._files.materialize(self._stdin)
             with contextlib.ExitStack() as stack:
-                stdio = {rank: stack.enter_context(self._stdio(rank, restored=True)) for rank in ranks}
+                stdio = {rank: stack.enter_context(self._stdio(rank)) for rank in ranks}
                 await self.processes.load(saved, stdio)
             self._adopt(ranks)
 
@@ -107,10 +110,8 @@ class Crew:
             raise CannotStart(f"{argv[0]} could not be started at {site}: {error.strerror or error}") from None
 
     @contextlib.contextmanager
-    def _stdio(self, rank: int, *, restored: bool = False) -> Iterator[Stdio]:
-        source = self._files.roots["work"] / self._spec.stdin if rank == 0 and self._spec.stdin else Path(os.devnull)
-        if restored and not source.exists():  # the program has removed it since
-            source = Path(os.devnull)
+    def _stdio(self, rank: int) -> Iterator[Stdio]:
+        source = self._stdin if rank == 0 and self._stdin.exists() else Path(os.devnull)  # a program may remove it
         fds = (os.open(source, os.O_RDONLY), *self._output.open_pipes(rank))
         try:
             yield Stdio(*fds)
