@@ -1,10 +1,26 @@
 """The fabric as the proxy sees it."""
 
 import asyncio
+import contextlib
+import heapq
+import os
+import shutil
+import socket
 from collections.abc import Sequence
 
+from towline.pilot.fabric import environment, in_flight
+from towline.pilot.fabric.direct import DirectSockets
+from towline.pilot.fabric.routing import Routing
 from towline.pilot.parts import Frozen, NodeContext, RankSetup
+from towline.pilot.router.control import Routes
+from towline.pilot.router.node_file import Limits, Mailbox, NodeFile, Phase, pack_record
 from towline.protocol.base import Digest, Record
+
+_KIB, _MIB = 1 << 10, 1 << 20
+_MAX_RING_BYTES, _MIN_RING_BYTES = _MIB, 16 * _KIB
+_SPIN_ON_OWN_CORE_S, _SPIN_ON_SHARED_CORE_S = 0.1, 50e-6
+_REPORTED_PAIRS_PER_RANK = 8
+_GATEWAYS_TO_SPREAD_OVER = 4
 
 
 class Traffic(Record):
@@ -17,44 +33,146 @@ class Traffic(Record):
     pairs: list[tuple[int, int, int]] = []  # the heaviest (rank, rank, bytes)
 
 
+def _limits(ranks: int) -> Limits:
+    return Limits(
+        first_window_bytes=max(64 * _KIB, min(_MIB, 32 * _MIB // ranks)),
+        max_window_bytes=32 * _MIB,
+        growth_bytes=128 * _MIB,
+        bulk_bytes=16 * _MIB,
+        small_bytes=64 * _KIB,
+    )
+
+
+def _ring_bytes(free_bytes: int, local_ranks: int) -> int:
+    """A rank that touches a ring with no memory behind it dies, and a container's /dev/shm may be as small as 64 MB."""
+    size = _MAX_RING_BYTES
+    while size > _MIN_RING_BYTES and 3 * size * local_ranks > free_bytes // 8:
+        size //= 2
+    return size
+
+
 class Fabric:
     """A `Part`. `start` does not wait for other nodes: links to them are dialled when a message needs one."""
 
     def __init__(self, context: NodeContext) -> None:
         self.aborted: asyncio.Future[tuple[int, int]] = asyncio.get_running_loop().create_future()
-        """The rank and the code of the first MPI_Abort. That rank waits to be killed, or exits with the code."""
+        """The rank and the code of the first MPI_Abort. That rank then exits with the code."""
+        self._context = context
+        nodes = context.launch.nodes
+        self._local = nodes[context.node].ranks
+        self._node_of = [0] * context.launch.spec.ranks
+        for index, node in enumerate(nodes):
+            for rank in node.ranks:
+                self._node_of[rank] = index
+        site = nodes[context.node].endpoint.site
+        self._far = {index for index, node in enumerate(nodes) if node.endpoint.site != site}
+        self._mailboxes: dict[int, Mailbox] = {}
+        self._reports: socket.socket | None = None
+        self._routing: Routing | None = None
+        self._direct: DirectSockets | None = None
 
     async def start(self, saved: Sequence[Digest] | None) -> None:
-        raise NotImplementedError
+        context, ranks = self._context, len(self._node_of)
+        self._mailboxes = NodeFile.create(
+            context.run_dir,
+            ranks,
+            self._local,
+            _ring_bytes(shutil.disk_usage(context.run_dir).free, len(self._local)),
+            _limits(ranks),
+            own_cores=bool(context.cores),
+            spin_s=_SPIN_ON_OWN_CORE_S if context.cores else _SPIN_ON_SHARED_CORE_S,
+        ).mailboxes
+        self._listen_for_reports()
+        others = set(range(len(context.launch.nodes))) - {context.node}
+        if others:
+            routes = Routes(node_of=self._node_of, far=sorted(self._far), gateways=_GATEWAYS_TO_SPREAD_OVER)
+            self._routing = Routing(context, routes)
+        if near := others - self._far:
+            self._direct = DirectSockets(context, self._mailboxes, self._node_of, near)
+        if saved:
+            await in_flight.restore(saved, context.reader, context.run_dir, self._mailboxes)
+
+    def _listen_for_reports(self) -> None:
+        self._reports = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        run_dir_fd = os.open(self._context.run_dir, os.O_PATH)  # keeps the socket's path short
+        try:
+            self._reports.bind(f"/proc/self/fd/{run_dir_fd}/fabric.sock")
+        finally:
+            os.close(run_dir_fd)
+        asyncio.get_running_loop().add_reader(self._reports, self._read_reports)
+
+    def _read_reports(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            while self._reports:
+                match self._reports.recv(64).split():
+                    case [rank, b"abort", code] if not self.aborted.done():
+                        self.aborted.set_result((int(rank), int(code)))
+                    case [rank, b"lost", peer]:
+                        self._context.break_off(f"the connection between ranks {int(rank)} and {int(peer)} has broken")
 
     def rank_setup(self, rank: int) -> RankSetup:
-        raise NotImplementedError
+        return environment.setup_for(self._context.launch.spec, rank)
 
     def rank_exited(self, rank: int) -> str | None:
         """Call when a rank has exited, or reads as exited after a restore. A text: it left MPI unfinished."""
-        raise NotImplementedError
+        self._read_reports()
+        if self.aborted.done() and not self.aborted.cancelled() and self.aborted.result()[0] == rank:
+            return f"called MPI_Abort with code {self.aborted.result()[1]}"
+        return "exited without calling MPI_Finalize" if self._mailboxes[rank].phase is Phase.IN_MPI else None
 
     def unreachable(self) -> list[int]:
-        """The nodes that messages have been waiting for, with no link to them, for over a second."""
-        raise NotImplementedError
+        """The nodes that have acknowledged none of the messages waiting for them, for over a second."""
+        return self._routing.unreachable if self._routing else []
 
     def profile(self) -> Traffic:
-        raise NotImplementedError
+        if not self._mailboxes:
+            return Traffic()
+        pairs = [
+            (rank, peer, sent)
+            for rank, mailbox in self._mailboxes.items()
+            for peer, sent in enumerate(mailbox.sent_bytes())
+            if sent
+        ]
+        busiest = max(self._mailboxes.values(), key=lambda mailbox: mailbox.exchanges)
+        return Traffic(
+            sent_bytes=sum(sent for _, _, sent in pairs),
+            cross_site_bytes=sum(sent for _, peer, sent in pairs if self._node_of[peer] in self._far),
+            exchanges=busiest.exchanges,
+            waited_s=busiest.waited_s,
+            pairs=heapq.nlargest(_REPORTED_PAIRS_PER_RANK * len(self._local), pairs, key=lambda pair: pair[2]),
+        )
 
     def standing(self) -> str:
-        raise NotImplementedError
+        self._read_reports()
+        return "aborted" if self.aborted.done() else "sound"
 
     def may_cut(self, standings: Sequence[str]) -> bool:
-        raise NotImplementedError
+        """All of MPI's state is in the ranks and their streams, so a cut may fall anywhere: in Init and Finalize too."""
+        return "aborted" not in standings
 
     async def settle(self) -> None:
-        raise NotImplementedError
+        await asyncio.gather(*(carrier.settle() for carrier in (self._routing, self._direct) if carrier))
 
     async def freeze(self) -> Frozen:
-        raise NotImplementedError
+        held = await self._routing.held(self._local) if self._routing else {}
+        spilled = self._direct.freeze() if self._direct else {}
+        records = {}
+        for rank, mailbox in self._mailboxes.items():
+            # Oldest first: a stream goes from the saved file to a ring, and from the router's ring to a socket.
+            saved = in_flight.saved_path(self._context.run_dir, rank)
+            pieces = [saved.read_bytes() if saved.exists() else b"", held.get(rank, b""), spilled.get(rank, b"")]
+            pieces += (pack_record(peer, data) for peer, data in mailbox.from_node.records(consume=False))
+            records[rank] = b"".join(pieces)
+        return in_flight.InFlight(records, {rank: mailbox.phase for rank, mailbox in self._mailboxes.items()})
 
     def thaw(self) -> None:
-        raise NotImplementedError
+        if self._direct:
+            self._direct.thaw()
 
     async def close(self) -> None:
-        raise NotImplementedError
+        if self._reports:
+            asyncio.get_running_loop().remove_reader(self._reports)
+            self._reports.close()
+        carriers = [carrier for carrier in (self._routing, self._direct) if carrier]
+        self._reports = self._routing = self._direct = None
+        await asyncio.gather(*(carrier.close() for carrier in carriers))

@@ -1,0 +1,38 @@
+/* Memory for operations, and for messages that arrive before their receives. */
+#include "fabric.h"
+#include <sys/mman.h>
+
+/* Blocks come in powers of two, and are kept for reuse: fresh pages cost far more than copying a message. */
+enum { SMALLEST_SHIFT = 7, SLAB_BYTES = 64 << 10, KEPT_LARGE_BYTES = 32 << 20 };
+static struct block { struct block *next; } *free_blocks[64];
+static size_t kept_large_bytes;
+
+static int shift_for(size_t size) { return size <= 1 << SMALLEST_SHIFT ? SMALLEST_SHIFT : 64 - __builtin_clzl(size - 1); }
+
+static void keep(void *block, int shift) {
+    ((struct block *)block)->next = free_blocks[shift];
+    free_blocks[shift] = block;
+}
+
+void *take(size_t size) {
+    int shift = shift_for(size);
+    size_t each = 1UL << shift;
+    struct block *block = free_blocks[shift];
+    if (block) {
+        free_blocks[shift] = block->next;
+        if (each >= SLAB_BYTES) kept_large_bytes -= each;
+        return block;
+    }
+    long slab = SYS(mmap, 0, MAX(each, SLAB_BYTES), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (slab < 0) die("out of memory for messages");
+    for (size_t at = each; at < SLAB_BYTES; at += each) keep((char *)slab + at, shift);
+    return (void *)slab;
+}
+
+void give_back(void *block, size_t size) {
+    int shift = shift_for(size);
+    size_t each = 1UL << shift;
+    if (each >= SLAB_BYTES && kept_large_bytes + each > KEPT_LARGE_BYTES) return (void)SYS(munmap, block, each);
+    if (each >= SLAB_BYTES) kept_large_bytes += each;
+    keep(block, shift);
+}

@@ -1,0 +1,328 @@
+/* Messages over byte streams: framing, matching and credits. All of this state is in the rank's image.
+ *
+ * A reader always empties its streams, so that one message never holds up another. Credits bound what that costs:
+ * - A message that fits the receiver's window is sent at once (EAGER), and its credit returns when it is matched.
+ * - Any other is announced (OFFER), asked for when it is matched (TAKE), and sent in pieces (DATA).
+ * - DATA and MPICH's own UNTAGGED messages need no match by the program, and share a second, bulk window.
+ * An OFFER also makes the receiver widen that peer's window, so steady traffic soon needs no handshake. */
+#include "fabric.h"
+#include <rdma/fabric.h>
+#include <rdma/fi_errno.h>
+#include <string.h>
+
+enum kind { EAGER, UNTAGGED, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS };
+enum { OVERHEAD_BYTES = 256 }; /* charged for each message, so that empty ones are bounded too */
+
+struct frame {
+    uint64_t tag, data, size, ticket; /* CREDIT: window and bulk bytes in the first two */
+    uint32_t length;                  /* of the bytes that follow */
+    uint16_t kind, has_data;
+};
+
+struct queue { struct op *head, **tail; };
+
+struct cursor { /* the frame that is passing */
+    struct frame frame;
+    size_t done;
+    struct op *op;
+};
+
+static struct peer {
+    struct queue sends;
+    struct cursor out, in;
+    bool writing, busy, owes_now;
+    int next_busy;
+    int64_t credit, bulk_credit; /* ours, for sending */
+    int64_t window, owed, bulk_owed;
+} *peers;
+
+static struct queue posted[2], unexpected[2], completed; /* indexed by whether they are tagged */
+static struct limits limits;
+static int first_busy = -1; /* the peers for which something waits to be written */
+static size_t queued_copies;
+
+static void push(struct queue *queue, struct op *op) {
+    op->next = NULL;
+    *(queue->head ? queue->tail : &queue->head) = op;
+    queue->tail = &op->next;
+}
+
+static struct op *pull(struct queue *queue, struct op **at) {
+    struct op *op = *at;
+    if (!(*at = op->next)) queue->tail = at;
+    return op;
+}
+
+static struct op *copy_of(const struct op *op) { return memcpy(take(sizeof *op), op, sizeof *op); }
+
+static void release_buffer(struct op *op) {
+    if (op->owns_buffer) give_back(op->buffer, op->size);
+    op->owns_buffer = false;
+}
+
+static void own_buffer(struct op *op) { op->buffer = take(op->size), op->room = op->size, op->owns_buffer = true; }
+
+static void mark_busy(int rank) {
+    if (peers[rank].busy) return;
+    peers[rank].busy = true, peers[rank].next_busy = first_busy, first_busy = rank;
+}
+
+/* Writing */
+
+static bool owes_credit(const struct peer *peer) {
+    return peer->owes_now || peer->owed > peer->window / 4 || peer->bulk_owed > limits.bulk_bytes / 4;
+}
+
+static bool spend(int64_t *credit, int64_t bytes) { return bytes <= *credit && (*credit -= bytes, true); }
+
+static bool start_frame(int rank) {
+    struct peer *peer = &peers[rank];
+    struct op *op = peer->sends.head;
+    if (owes_credit(peer)) {
+        peer->out = (struct cursor){{.kind = CREDIT, .tag = peer->owed, .data = peer->bulk_owed}};
+        peer->owed = peer->bulk_owed = peer->owes_now = 0;
+        return true;
+    }
+    if (!op || (op->fence && op->fence > shim_page()->files_settled)) return false;
+    if (socket_is_offered(rank)) {
+        peer->out = (struct cursor){{.kind = SOCKET_FOLLOWS, .data = node->salt}};
+        return true;
+    }
+    size_t length = op->kind == TAKE ? 0 : op->size;
+    if (op->kind == DATA) length = MIN(op->size - op->moved, (size_t)limits.bulk_bytes / 8);
+    if ((op->kind == DATA || op->kind == UNTAGGED) && !spend(&peer->bulk_credit, length + OVERHEAD_BYTES)) return false;
+    if (op->kind == EAGER && !spend(&peer->credit, length + OVERHEAD_BYTES)) {
+        if (op->flags & FI_COMPLETION) op->kind = OFFER, length = 0;
+        else peer->credit -= length + OVERHEAD_BYTES; /* MPICH's acknowledgements, whose receives are posted */
+    }
+    uint64_t ticket = op->kind == OFFER ? (uintptr_t)op : op->ticket;
+    struct frame frame = {op->tag, op->data, op->size, ticket, length, op->kind, !!(op->flags & FI_REMOTE_CQ_DATA)};
+    peer->out = (struct cursor){frame, 0, pull(&peer->sends, &peer->sends.head)};
+    return true;
+}
+
+static void end_frame(int rank) {
+    struct peer *peer = &peers[rank];
+    struct op *op = peer->out.op;
+    if (peer->out.frame.kind == SOCKET_FOLLOWS) socket_take(rank, peer->out.frame.data);
+    if (!op || op->kind == OFFER) return;
+    op->moved += peer->out.frame.length;
+    if (op->moved < op->size) return push(&peer->sends, op); /* at the back: smaller messages pass */
+    if (op->flags & FI_COMPLETION) return push(&completed, op);
+    queued_copies -= op->kind != TAKE;
+    release_buffer(op);
+    give_back(op, sizeof *op);
+}
+
+/* Writes what it can. True if anything moved. */
+static bool pump(int rank) {
+    struct peer *peer = &peers[rank];
+    struct cursor *out = &peer->out;
+    bool moved = false;
+    while (peer->writing || (peer->writing = start_frame(rank))) {
+        size_t in_frame = MIN(out->done, sizeof out->frame), in_body = out->done - in_frame;
+        struct iovec pieces[] = {
+            {(char *)&out->frame + in_frame, sizeof out->frame - in_frame},
+            {out->op ? out->op->buffer + out->op->moved + in_body : "", out->frame.length - in_body},
+        };
+        size_t length = carrier_write(rank, pieces);
+        if (!length) break;
+        moved = true;
+        if ((out->done += length) == sizeof out->frame + out->frame.length) peer->writing = false, end_frame(rank);
+    }
+    if (peer->writing || peer->sends.head) mark_busy(rank);
+    return moved;
+}
+
+void message_send(const struct op *send) {
+    struct op *op = copy_of(send);
+    op->kind = op->flags & FI_TAGGED ? EAGER : UNTAGGED;
+    op->fence = is_remote(op->peer) ? shim_page()->files_changed : 0;
+    if (!(op->flags & FI_COMPLETION)) { /* the caller reuses its buffer at once */
+        own_buffer(op);
+        memcpy(op->buffer, send->buffer, op->size);
+        queued_copies++;
+    }
+    push(&peers[op->peer].sends, op);
+    pump(op->peer);
+}
+
+/* Reading */
+
+static bool matches(const struct op *receive, const struct op *message) {
+    return (receive->peer == ANY_PEER || receive->peer == message->peer) &&
+           !((receive->tag ^ message->tag) & ~receive->ignore);
+}
+
+static void owe(int rank, int64_t *account, int64_t bytes) {
+    *account += bytes;
+    if (owes_credit(&peers[rank])) mark_busy(rank);
+}
+
+static void ask_for(struct op *message) {
+    struct op ask = {.kind = TAKE, .ticket = message->ticket, .data = (uintptr_t)message};
+    push(&peers[message->peer].sends, copy_of(&ask));
+    mark_busy(message->peer);
+    message->kind = DATA;
+}
+
+static void complete_if_whole(struct op *message) {
+    if (!message->matched || message->moved < message->size) return;
+    if (message->size > message->room) message->error = FI_ETRUNC;
+    push(&completed, message);
+}
+
+/* From here on the message's bytes go straight to the receive's buffer. */
+static void match(struct op *message, const struct op *receive) {
+    struct peer *peer = &peers[message->peer];
+    if (message->moved) memcpy(receive->buffer, message->buffer, MIN(message->moved, receive->room));
+    release_buffer(message);
+    message->buffer = receive->buffer, message->room = receive->room, message->context = receive->context;
+    message->flags |= receive->flags, message->matched = true;
+    if (message->kind == EAGER) owe(message->peer, &peer->owed, message->size + OVERHEAD_BYTES);
+    if (message->kind == UNTAGGED) owe(message->peer, &peer->bulk_owed, message->size + OVERHEAD_BYTES);
+    if (message->kind == OFFER) ask_for(message);
+    complete_if_whole(message);
+}
+
+static bool widen_window(int rank, int64_t message_bytes) {
+    struct peer *peer = &peers[rank];
+    int64_t more = MAX(peer->window, 4 * message_bytes);
+    more = MIN(more, MIN(limits.max_window_bytes - peer->window, limits.growth_bytes));
+    if (peer->window + more < message_bytes) more = 0; /* it would never fit */
+    limits.growth_bytes -= more, peer->window += more;
+    peer->owes_now = peer->owed + more > 0;
+    owe(rank, &peer->owed, more);
+    return more > 0;
+}
+
+static struct op *message_begins(int rank, const struct frame *frame) {
+    struct op *message = copy_of(&(struct op){.tag = frame->tag, .data = frame->data, .size = frame->size,
+        .ticket = frame->ticket, .peer = rank, .kind = frame->kind, .flags = frame->has_data ? FI_REMOTE_CQ_DATA : 0});
+    bool tagged = frame->kind != UNTAGGED, widened = frame->kind == OFFER && widen_window(rank, frame->size);
+    for (struct op **at = &posted[tagged].head; *at; at = &(*at)->next) {
+        if (!matches(*at, message)) continue;
+        struct op *receive = pull(&posted[tagged], at);
+        match(message, receive);
+        give_back(receive, sizeof *receive);
+        return message;
+    }
+    if (frame->kind != OFFER) own_buffer(message);
+    else if (widened && (int64_t)frame->size <= limits.small_bytes) own_buffer(message), ask_for(message);
+    push(&unexpected[tagged], message);
+    return message;
+}
+
+static void frame_begins(int rank) {
+    struct peer *peer = &peers[rank];
+    const struct frame *frame = &peer->in.frame;
+    struct op *op = (struct op *)frame->ticket;
+    switch (frame->kind) {
+    case CREDIT:
+        peer->credit += frame->tag, peer->bulk_credit += frame->data;
+        break;
+    case SOCKET_FOLLOWS:
+        socket_follows(rank, frame->data);
+        break;
+    case TAKE:
+        op->kind = DATA, op->ticket = frame->data, op->fence = 0;
+        push(op->size ? &peer->sends : &completed, op);
+        mark_busy(rank);
+        break;
+    case DATA:
+        owe(rank, &peer->bulk_owed, frame->length + OVERHEAD_BYTES);
+        peer->in.op = op;
+        break;
+    default:
+        peer->in.op = message_begins(rank, frame);
+    }
+}
+
+struct iovec stream_destination(int rank) {
+    const struct cursor *in = &peers[rank].in;
+    if (in->done < sizeof in->frame || in->op->moved >= in->op->room) return (struct iovec){NULL, 0};
+    size_t left = sizeof in->frame + in->frame.length - in->done;
+    return (struct iovec){in->op->buffer + in->op->moved, MIN(left, in->op->room - in->op->moved)};
+}
+
+void stream_read(int rank, const char *bytes, size_t length) {
+    struct cursor *in = &peers[rank].in;
+    for (size_t part; length; bytes += part, length -= part) {
+        if (in->done < sizeof in->frame) {
+            part = MIN(length, sizeof in->frame - in->done);
+            memcpy((char *)&in->frame + in->done, bytes, part);
+            if ((in->done += part) < sizeof in->frame) return;
+            frame_begins(rank);
+        } else {
+            struct iovec into = stream_destination(rank);
+            part = MIN(length, sizeof in->frame + in->frame.length - in->done);
+            if (into.iov_len && into.iov_base != bytes) memcpy(into.iov_base, bytes, MIN(part, into.iov_len));
+            in->done += part, in->op->moved += part;
+            complete_if_whole(in->op);
+        }
+        if (in->done == sizeof in->frame + in->frame.length) in->done = 0;
+    }
+}
+
+/* FI_PEEK reports a message and leaves it; with FI_CLAIM it is set aside in the context, for a later FI_CLAIM. */
+static void peek(const struct op *receive, struct op **at) {
+    struct op *report = copy_of(*at ? *at : receive);
+    report->context = receive->context, report->flags |= receive->flags, report->owns_buffer = false;
+    report->room = report->size, report->error = *at ? 0 : FI_ENOMSG;
+    push(&completed, report);
+    if (*at && receive->flags & FI_CLAIM) *(struct op **)receive->context = pull(&unexpected[true], at);
+}
+
+void message_receive(const struct op *receive) {
+    bool tagged = receive->flags & FI_TAGGED;
+    if ((receive->flags & (FI_PEEK | FI_CLAIM)) == FI_CLAIM) match(*(struct op **)receive->context, receive);
+    else {
+        struct op **at = &unexpected[tagged].head;
+        while (*at && !matches(receive, *at)) at = &(*at)->next;
+        if (receive->flags & FI_PEEK) return peek(receive, at);
+        if (!*at) return push(&posted[tagged], copy_of(receive));
+        match(pull(&unexpected[tagged], at), receive);
+    }
+    messages_write();
+}
+
+void message_cancel(void *context) {
+    for (struct queue *queue = posted; queue < posted + 2; queue++)
+        for (struct op **at = &queue->head; *at; at = &(*at)->next) {
+            if ((*at)->context != context) continue;
+            (*at)->error = FI_ECANCELED;
+            return push(&completed, pull(queue, at));
+        }
+}
+
+bool messages_write(void) {
+    bool moved = false;
+    int rank = first_busy;
+    for (first_busy = -1; rank >= 0;) {
+        int next = peers[rank].next_busy;
+        peers[rank].busy = false;
+        moved |= pump(rank);
+        rank = next;
+    }
+    return moved;
+}
+
+bool messages_are_held_up(void) { return first_busy >= 0; }
+size_t messages_copied(void) { return queued_copies; }
+struct op *completion_peek(void) { return completed.head; }
+void completion_drop(void) { give_back(pull(&completed, &completed.head), sizeof(struct op)); }
+
+/* The counts of file changes start again, and the changes themselves are all in the checkpoint. */
+static void lift_fences(void) {
+    for (int rank = first_busy; rank >= 0; rank = peers[rank].next_busy)
+        for (struct op *op = peers[rank].sends.head; op; op = op->next) op->fence = 0;
+}
+
+void messages_open(void) {
+    limits = node->limits;
+    peers = take(node->ranks * sizeof *peers);
+    for (int rank = 0; rank < node->ranks; rank++)
+        peers[rank] = (struct peer){
+            .credit = limits.first_window_bytes, .window = limits.first_window_bytes, .bulk_credit = limits.bulk_bytes};
+    shim_on_restore(lift_fences);
+}

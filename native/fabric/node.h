@@ -1,0 +1,51 @@
+/* The file `fabric.node`, shared by the ranks of one node, their proxy and its router. The proxy lays it out and
+ * chooses every limit in it. Mirrored in pilot/router/node_file.py. */
+#ifndef TOWLINE_FABRIC_NODE_H
+#define TOWLINE_FABRIC_NODE_H
+#include <stdatomic.h>
+#include <stdint.h>
+
+#define OWN_LINE _Alignas(128) /* two cache lines, because processors fetch them in pairs */
+
+/* These shape state that lives in a rank's memory, so they stay as they were in the rank's first incarnation. */
+struct limits {
+    int64_t first_window_bytes; /* what a peer may send unasked, before its window has grown */
+    int64_t max_window_bytes;
+    int64_t growth_bytes; /* by which all of a rank's windows together may grow */
+    int64_t bulk_bytes;   /* asked-for data in flight from one peer */
+    int64_t small_bytes;  /* programs count on messages up to this size being buffered */
+};
+
+struct node {
+    uint64_t salt; /* odd, and drawn anew for each incarnation */
+    int64_t ranks, ring_bytes;
+    int64_t first_mailbox_at, mailbox_bytes, rings_at; /* the last counts from the start of a mailbox */
+    int64_t own_cores, spin_ns;
+    struct limits limits;
+    OWN_LINE _Atomic uint64_t router_sleeps;
+    OWN_LINE int64_t mailbox_of[]; /* by rank; -1 for a rank on another node */
+};
+
+/* A record starts on a multiple of 64 and never wraps. It is valid once `stamp` is its position XOR the salt. */
+struct record {
+    _Atomic uint64_t stamp;
+    uint32_t peer, length;
+    char bytes[];
+};
+
+enum ring_name { FROM_NODE, FROM_ROUTER, TO_ROUTER, RINGS };
+enum phase { BEFORE_MPI, IN_MPI, AFTER_MPI };
+
+struct mailbox {
+    OWN_LINE _Atomic uint64_t sleeps;  /* whoever clears it rings the rank's bell */
+    _Atomic uint64_t notices;          /* counts sockets sent to the bell, and spills written */
+    _Atomic uint64_t router_wants_room;
+    OWN_LINE uint64_t phase, exchanges, waited_ns;
+    struct ring {
+        OWN_LINE _Atomic uint64_t reserved;
+        OWN_LINE _Atomic uint64_t consumed;
+    } rings[RINGS];
+    struct traffic { uint64_t sent_bytes, pieces; } peers[]; /* pieces: to and from the router */
+};
+
+#endif

@@ -1,0 +1,104 @@
+/* MPICH's start-up. It asks its launcher for the job's shape and for each rank's address (PMI 1.1, lines of text on
+ * the descriptor PMI_FD). An address is just the rank's number, so every answer is known in advance and is given here,
+ * inside the process. No rank waits for another, and no launcher holds state that a checkpoint would miss. */
+#include "fabric.h"
+#include <dlfcn.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+enum { PMI_FD = 2000000001 }; /* as in the environment, and never a real descriptor */
+static char answer[256];
+
+/* libc's own, or the next preloaded library's. */
+#define NEXT(name) ({ static __typeof__(name) *next; next ? next : (next = dlsym(RTLD_NEXT, #name)); })
+#define ANSWER(...) (void)snprintf(answer, sizeof answer, __VA_ARGS__)
+
+static void complain(const char *cause) {
+    char line[512];
+    SYS(write, 2, line, snprintf(line, sizeof line, "towline: rank %d: %.400s\n", shim_rank(), cause));
+}
+
+void die(const char *cause) {
+    complain(cause);
+    for (;;) SYS(exit_group, 1);
+}
+
+static void answer_get(const char *key) {
+    unsigned rank;
+    if (sscanf(key, "-allgather-%*d-%u", &rank) == 1)
+        ANSWER("cmd=get_result rc=0 value=%08X\n", __builtin_bswap32(rank));
+    else if (!strncmp(key, "PMI_process_mapping", 19)) /* a node each, so that nothing depends on the placement */
+        ANSWER("cmd=get_result rc=0 value=(vector,(0,%s,1))\n", getenv("PMI_SIZE"));
+    else
+        ANSWER("cmd=get_result rc=0 value=unavailable\n");
+}
+
+static void refuse(const char *reply, const char *cause) {
+    complain(cause);
+    ANSWER("cmd=%s_result rc=1 msg=not_supported_by_Towline\n", reply);
+}
+
+static void answer_request(const char *request) {
+#define IS(text) !strncmp(request, text, sizeof text - 1)
+    static const char no_names[] = "there is no name service: send the port's name in a message instead";
+    if (IS("cmd=get ")) answer_get(strstr(request, " key=") + 5);
+    else if (IS("cmd=init ")) ANSWER("cmd=response_to_init rc=0 pmi_version=1 pmi_subversion=1\n");
+    else if (IS("cmd=get_maxes")) ANSWER("cmd=maxes rc=0 kvsname_max=256 keylen_max=64 vallen_max=1024\n");
+    else if (IS("cmd=get_appnum")) ANSWER("cmd=appnum rc=0 appnum=%s\n", getenv("TOWLINE_APPNUM"));
+    else if (IS("cmd=get_my_kvsname")) ANSWER("cmd=my_kvsname rc=0 kvsname=towline\n");
+    else if (IS("cmd=get_universe_size")) ANSWER("cmd=universe_size rc=0 size=%s\n", getenv("PMI_SIZE"));
+    else if (IS("cmd=put ")) ANSWER("cmd=put_result rc=0\n");
+    else if (IS("cmd=barrier_in")) ANSWER("cmd=barrier_out rc=0\n");
+    else if (IS("cmd=finalize")) ANSWER("cmd=finalize_ack rc=0\n");
+    else if (IS("cmd=publish_name")) refuse("publish", no_names);
+    else if (IS("cmd=unpublish_name")) refuse("unpublish", no_names);
+    else if (IS("cmd=lookup_name")) refuse("lookup", no_names);
+    else if (IS("mcmd=spawn"))
+        refuse("spawn", "MPI_Comm_spawn is not supported, because a job's ranks are all placed at once: "
+                        "start every executable with the job (-n 8 a : -n 2 b)");
+    else if (IS("cmd=abort")) {
+        int code = atoi(strstr(request, "exitcode=") + 9);
+        shim_enter(); /* an image taken now would forget the abort */
+        tell_proxy(" abort ", code);
+        SYS(exit_group, code);
+    }
+}
+
+EXPORT ssize_t write(int fd, const void *bytes, size_t length) {
+    if (fd != PMI_FD) return NEXT(write)(fd, bytes, length);
+    char request[256] = "";
+    answer_request(memcpy(request, bytes, MIN(length, sizeof request - 1)));
+    return length;
+}
+
+EXPORT ssize_t read(int fd, void *bytes, size_t room) {
+    if (fd != PMI_FD) return NEXT(read)(fd, bytes, room);
+    size_t length = MIN(strlen(answer), room);
+    memcpy(bytes, answer, length);
+    answer[0] = 0;
+    return length;
+}
+
+/* Even alone on its node, a rank of MPICH 5 maps a file in /dev/shm. Nobody shares it, so make it plain memory. */
+static __thread int slab_fd = -1;
+
+EXPORT int shm_open(const char *name, int flags, mode_t mode) {
+    if (strncmp(name, "/mpich_", 7)) return NEXT(shm_open)(name, flags, mode);
+    shim_enter();
+    return slab_fd = SYS(memfd_create, "slab", MFD_CLOEXEC);
+}
+
+EXPORT void *mmap(void *at, size_t length, int protection, int flags, int fd, off_t offset) {
+    if (fd < 0) return (void *)syscall(SYS_mmap, at, length, protection, flags, fd, offset); /* dlsym may allocate */
+    if (fd != slab_fd) return NEXT(mmap)(at, length, protection, flags, fd, offset);
+    SYS(close, fd);
+    slab_fd = -1;
+    shim_leave();
+    return mmap(at, length, protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+}
+
+/* A signal handler may be the first to read or write, and must not be the one to look them up. */
+__attribute__((constructor)) static void find_next(void) { (void)!read(-1, NULL, 0), (void)!write(-1, "", 0); }

@@ -1,0 +1,12 @@
+TARGETS += $(OUT)/libtowline-fabric.so $(OUT)/abi/libmpich.so.12
+
+$(OUT)/libtowline-fabric.so: $(wildcard fabric/*.c fabric/*.h) $(OUT)/libtowline-image.so
+	$(CC) $(CFLAGS) $(SHARED) -flto -fvisibility=hidden -ftls-model=initial-exec -o $@ $(filter %.c,$^) \
+		-L$(OUT) -ltowline-image -Wl,-rpath,'$$ORIGIN' -ldl -lpthread
+
+# It must name libmpi.so.12 as a dependency, which is not installed at build time: an empty library stands in.
+$(OUT)/abi/libmpich.so.12: fabric/abi/libmpich.c
+	mkdir -p $(@D)
+	$(CC) $(SHARED) -Wl,-soname,libmpi.so.12 -o $@.empty -x c /dev/null
+	$(CC) $(CFLAGS) $(SHARED) -Wl,-soname,libmpich.so.12 -o $@ $< -Wl,--no-as-needed $@.empty
+	rm $@.empty

@@ -1,0 +1,176 @@
+"""Sockets from rank to rank inside a site, for pairs that talk often. They spare two routers' latency.
+
+The proxies connect and authenticate a socket, and hand each rank its end. Each keeps a copy of the descriptor: at a cut
+it reads what is in flight into the file `spill.RANK.PEER`, which goes into the checkpoint and which the rank reads
+before it returns to the socket. Nothing is kept for resending, so a socket that breaks ends the incarnation.
+"""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+import socket
+import struct
+import termios
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+from towline.net.link import Link
+from towline.pilot.parts import CannotCut, NodeContext
+from towline.pilot.router.node_file import Mailbox, pack_record
+
+_PURPOSE = "fabric-pair"
+_PAIR = struct.Struct("<II")
+_YES = b"\1"
+_MAX_SOCKETS_PER_RANK = 24  # carriers.c has room for 32
+_AFTER_PIECES = 64  # a socket costs a handshake, and a system call in each of the rank's polls
+_FIRST_LOOK_S, _LAST_LOOK_S = 0.01, 0.25
+_DRAIN_EVERY_S = 0.001
+_HELLO_LIMIT_S = 10.0
+_READ_BYTES = 1 << 20
+
+Pair = tuple[int, int]  # this node's rank, and the other
+
+
+class DirectSockets:
+    def __init__(self, context: NodeContext, mailboxes: Mapping[int, Mailbox], node_of: Sequence[int], near: set[int]):
+        """`near` holds the other nodes of this site."""
+        self._context = context
+        self._mailboxes = mailboxes
+        self._node_of = node_of
+        self._near = near
+        self._sockets: dict[Pair, socket.socket] = {}
+        self._counts: Counter[int] = Counter()  # by rank: sockets held or being dialled
+        self._tried: set[Pair] = set()
+        self._undelivered: set[Pair] = set()
+        self._dials: set[asyncio.Task[None]] = set()
+        self._draining: asyncio.Task[None] | None = None
+        self._broken = False
+        self._courier = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._run_dir_fd = os.open(context.run_dir, os.O_PATH)
+        self._watching = asyncio.create_task(self._watch())
+        context.peers.listen(_PURPOSE, self._accept)
+
+    async def _watch(self) -> None:
+        near_ranks = [rank for rank, node in enumerate(self._node_of) if node in self._near]
+        pause_s = _FIRST_LOOK_S
+        while True:
+            await asyncio.sleep(pause_s)
+            pause_s = min(1.1 * pause_s, _LAST_LOOK_S)
+            for pair in list(self._undelivered):
+                self._deliver(pair)
+            for rank, mailbox in self._mailboxes.items() if not self._draining else ():
+                pieces = mailbox.routed_pieces()
+                for peer in near_ranks:
+                    if pieces[peer] >= _AFTER_PIECES and peer > rank and (rank, peer) not in self._tried:
+                        self._start_dial((rank, peer))
+
+    def _claim(self, pair: Pair) -> bool:
+        if pair in self._tried or self._counts[pair[0]] >= _MAX_SOCKETS_PER_RANK:
+            return False
+        self._tried.add(pair)
+        self._counts[pair[0]] += 1
+        return True
+
+    def _start_dial(self, pair: Pair) -> None:
+        if self._claim(pair):
+            dial = asyncio.create_task(self._dial(pair))
+            self._dials.add(dial)
+            dial.add_done_callback(self._dials.discard)
+
+    async def _dial(self, pair: Pair) -> None:
+        """On any failure the pair simply stays with the routers."""
+        loop = asyncio.get_running_loop()
+        with contextlib.suppress(OSError), contextlib.ExitStack() as unless_agreed:
+            link = await self._context.peers.dial(self._node_of[pair[1]], _PURPOSE)
+            unless_agreed.callback(link.close)
+            await loop.sock_sendall(link.sock, _PAIR.pack(*pair))
+            if await loop.sock_recv(link.sock, 1) == _YES:
+                unless_agreed.pop_all()
+                return self._adopt(pair, link.sock)
+        self._counts[pair[0]] -= 1
+
+    async def _accept(self, node: int, link: Link) -> None:
+        loop = asyncio.get_running_loop()
+        with contextlib.suppress(OSError, struct.error), contextlib.ExitStack() as unless_agreed:
+            unless_agreed.callback(link.close)
+            peer, rank = _PAIR.unpack(await asyncio.wait_for(loop.sock_recv(link.sock, _PAIR.size), _HELLO_LIMIT_S))
+            fits = node in self._near and rank in self._mailboxes and node in self._node_of[peer : peer + 1]
+            if fits and self._claim((rank, peer)):
+                link.sock.send(_YES)
+                unless_agreed.pop_all()
+                self._adopt((rank, peer), link.sock)
+
+    def _adopt(self, pair: Pair, sock: socket.socket) -> None:
+        self._sockets[pair] = sock
+        self._undelivered.add(pair)
+        self._deliver(pair)
+
+    def _deliver(self, pair: Pair) -> None:
+        rank, peer = pair
+        rights = (socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack("i", self._sockets[pair].fileno()))
+        bell = f"/proc/self/fd/{self._run_dir_fd}/bell.{rank}"
+        with contextlib.suppress(OSError):  # the rank has no bell yet, or has not emptied it
+            self._courier.sendmsg([struct.pack("i", peer)], [rights], 0, bell)
+            self._undelivered.remove(pair)
+            self._mailboxes[rank].post_notice()
+
+    async def settle(self) -> None:
+        """Returns once all that this node's ranks wrote is in the other nodes' kernels or spill files."""
+        self._draining = self._draining or asyncio.create_task(self._keep_draining())
+        if self._dials:
+            await asyncio.wait(self._dials)
+        while not self._broken and any(map(_unsent_bytes, self._sockets.values())):
+            await asyncio.sleep(_DRAIN_EVERY_S)
+
+    async def _keep_draining(self) -> None:
+        while True:
+            self._drain()
+            await asyncio.sleep(_DRAIN_EVERY_S)
+
+    def _drain(self) -> None:
+        for (rank, peer), sock in self._sockets.items():
+            try:
+                while data := sock.recv(_READ_BYTES):
+                    with open(self._context.run_dir / f"spill.{rank}.{peer}", "ab") as spill:
+                        spill.write(pack_record(peer, data))
+                    self._mailboxes[rank].post_notice()
+                raise ConnectionResetError("closed by the other end")
+            except BlockingIOError:
+                if sock.family != socket.AF_UNIX:  # the sender's proxy is waiting for the acknowledgement
+                    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+            except OSError as error:
+                if not self._broken:
+                    self._broken = True
+                    self._context.break_off(f"messages from rank {peer} to rank {rank} were lost: {error}")
+
+    def freeze(self) -> dict[int, bytes]:
+        """The records that each rank has yet to read. Call it once every node has settled."""
+        self.thaw()
+        self._drain()
+        if self._broken:
+            raise CannotCut("a connection between two ranks has broken")
+        spilled = dict.fromkeys(self._mailboxes, b"")
+        for rank, peer in self._sockets:
+            with contextlib.suppress(FileNotFoundError):
+                spilled[rank] += (self._context.run_dir / f"spill.{rank}.{peer}").read_bytes()
+        return spilled
+
+    def thaw(self) -> None:
+        if self._draining:
+            self._draining.cancel()
+            self._draining = None
+
+    async def close(self) -> None:
+        self.thaw()
+        for task in (self._watching, *self._dials):
+            task.cancel()
+        await asyncio.gather(self._watching, *self._dials, return_exceptions=True)
+        self._near = set()  # refuses dials that are still on their way
+        for sock in (self._courier, *self._sockets.values()):
+            sock.close()
+        os.close(self._run_dir_fd)
+
+
+def _unsent_bytes(sock: socket.socket) -> int:
+    return int.from_bytes(fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(4)), "little")

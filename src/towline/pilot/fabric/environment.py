@@ -1,0 +1,48 @@
+"""What makes a program load the wheel's MPICH, and makes that MPICH use the fabric. The same in every incarnation."""
+
+import functools
+import importlib.metadata
+import itertools
+from pathlib import Path
+
+from towline.host.native import NATIVE_DIR
+from towline.pilot.parts import RankSetup
+from towline.protocol.jobs import JobSpec
+
+_LIBMPI = "libmpi.so.12"
+
+_SETTINGS = {
+    "PMI_FD": "2000000001",  # no real descriptor: native/fabric/pmi.c answers
+    "MPIR_CVAR_PMI_VERSION": "1",
+    "MPIR_CVAR_CH4_NETMOD": "ofi",
+    # Each rank is a node to MPICH. Its collectives then add in an order that no placement can change.
+    "MPIR_CVAR_NOLOCAL": "1",
+    "MPIR_CVAR_CH4_NUM_VCIS": "1",
+    "MPIR_CVAR_CH4_RESERVE_VCIS": "0",
+    # An injected send is complete before the fabric sees it, so credits could not hold back a flood of them.
+    "MPIR_CVAR_CH4_OFI_ENABLE_INJECT": "0",
+    # UCX is linked in and unused. It must not take over signals or the allocator.
+    "UCX_HANDLE_ERRORS": "none",
+    "UCX_DEBUG_SIGNO": "0",
+    "UCX_MEM_EVENTS": "no",
+    "MPI4PY_MPIABI": "mpich",
+}
+
+
+@functools.cache
+def library_dirs() -> tuple[Path, Path]:
+    """Where a program finds libmpich.so.12 and libmpi.so.12."""
+    for file in importlib.metadata.files("mpich") or ():
+        if file.name == _LIBMPI:
+            return NATIVE_DIR / "abi", Path(file.locate()).parent.resolve()
+    raise FileNotFoundError(f"the Python package mpich is installed without {_LIBMPI}")
+
+
+def setup_for(spec: JobSpec, rank: int) -> RankSetup:
+    ends = itertools.accumulate(program.ranks for program in spec.programs)
+    program = next(index for index, end in enumerate(ends) if rank < end)
+    return RankSetup(
+        env=_SETTINGS | {"PMI_RANK": str(rank), "PMI_SIZE": str(spec.ranks), "TOWLINE_APPNUM": str(program)},
+        preload=[NATIVE_DIR / "libtowline-fabric.so"],
+        library_dirs=list(library_dirs()),
+    )

@@ -1,0 +1,75 @@
+"""The stored form of the messages that were in flight at a cut.
+
+Each node stores what had reached it and its ranks had not read: for each rank, records of (sender, bytes) in the order
+of each pair's stream. That says nothing of where ranks run, so it restores under any placement.
+"""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+
+from towline.pilot.router.node_file import Mailbox, Phase
+from towline.protocol.base import Digest, Record
+from towline.store.api import MAX_CHUNK_BYTES, Reader, Writer
+
+VERSION = 1
+
+
+class _Version(Record):
+    version: int
+
+
+class _Receiver(Record):
+    rank: int
+    phase: Phase
+    chunks: list[Digest]
+
+
+class _Manifest(_Version):
+    receivers: list[_Receiver]
+
+
+class InFlight:
+    """A `Frozen`."""
+
+    def __init__(self, records: dict[int, bytes], phases: Mapping[int, Phase]) -> None:
+        self._records = records
+        self._phases = phases
+
+    async def store(self, writer: Writer) -> Digest:
+        receivers = []
+        for rank, records in self._records.items():
+            starts = range(0, len(records), MAX_CHUNK_BYTES)
+            chunks = [await writer.put(memoryview(records)[at : at + MAX_CHUNK_BYTES]) for at in starts]
+            receivers.append(_Receiver(rank=rank, phase=self._phases[rank], chunks=chunks))
+        payload = msgspec.msgpack.encode(_Manifest(version=VERSION, receivers=receivers))
+        return await writer.put_manifest(payload, [chunk for receiver in receivers for chunk in receiver.chunks])
+
+    def discard(self) -> None:
+        self._records = {}
+
+
+def saved_path(run_dir: Path, rank: int) -> Path:
+    """The rank reads this before anything else, and removes it."""
+    return run_dir / f"saved.{rank}"
+
+
+async def restore(saved: Sequence[Digest], reader: Reader, run_dir: Path, mailboxes: Mapping[int, Mailbox]) -> None:
+    receivers: dict[int, _Receiver] = {}
+    for payload in await asyncio.gather(*map(reader.get_manifest, saved)):
+        if (version := msgspec.msgpack.decode(payload, type=_Version).version) != VERSION:
+            raise ValueError(f"the checkpoint's messages are in format {version}, and this Towline reads {VERSION}")
+        receivers |= {each.rank: each for each in msgspec.msgpack.decode(payload, type=_Manifest).receivers}
+    if missing := mailboxes.keys() - receivers.keys():
+        raise ValueError(f"the checkpoint has no record of the messages for rank {min(missing)}")
+
+    async def fetch(receiver: _Receiver) -> None:
+        mailboxes[receiver.rank].phase = receiver.phase
+        for chunk in receiver.chunks:
+            data = await reader.get(chunk)
+            with open(saved_path(run_dir, receiver.rank), "ab") as file:
+                file.write(data)
+
+    await asyncio.gather(*(fetch(receivers[rank]) for rank in mailboxes))

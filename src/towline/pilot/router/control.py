@@ -1,0 +1,74 @@
+"""What a proxy and its router say to each other, one message to a packet of a Unix socket."""
+
+import socket
+from collections.abc import Sequence
+from typing import Generic, TypeVar
+
+import msgspec
+
+from towline.protocol.base import Message, Record
+
+_MAX_BYTES = 64 << 10
+ROUTES = "fabric.routes"  # a file in the run directory, which holds `Routes`
+
+
+class Routes(Record):
+    node_of: list[int]  # by rank
+    far: list[int]  # the nodes at other sites
+    gateways: int
+
+
+class NewLane(Message):
+    """Comes with the socket. `via` None: the other node dialled, and sends on it. No keys: inside the site."""
+
+    node: int
+    via: int | None
+    keys: tuple[bytes, bytes] | None  # to send, and to receive
+    silence_s: float
+
+
+class Settle(Message):
+    """Answered once other nodes have acknowledged all that this node's ranks have sent."""
+
+    ticket: int
+
+
+class CopyHeld(Message):
+    """Answered once the records that wait for each rank have been copied to `held.RANK`."""
+
+    ticket: int
+
+
+class Done(Message):
+    ticket: int
+
+
+class Dial(Message):
+    """Answered with a NewLane, however many attempts that takes."""
+
+    node: int
+    via: int
+
+
+class Unreachable(Message):
+    nodes: list[int]
+
+
+ToRouter = NewLane | Settle | CopyHeld
+ToProxy = Done | Dial | Unreachable
+Incoming = TypeVar("Incoming")
+
+
+class Control(Generic[Incoming]):
+    def __init__(self, sock: socket.socket, decoder: "msgspec.msgpack.Decoder[Incoming]") -> None:
+        self.sock = sock
+        self._decoder = decoder
+
+    def send(self, message: Message, fds: Sequence[int] = ()) -> None:
+        socket.send_fds(self.sock, [msgspec.msgpack.encode(message)], fds)
+
+    def receive(self) -> tuple[Incoming, list[int]]:
+        data, fds, _, _ = socket.recv_fds(self.sock, _MAX_BYTES, 1)
+        if not data:
+            raise EOFError
+        return self._decoder.decode(data), fds
