@@ -147,7 +147,7 @@ class Fabric:
         return "aborted" if self.aborted.done() else "sound"
 
     def may_cut(self, standings: Sequence[str]) -> bool:
-        """All of MPI's state is in the ranks and their streams, so a cut may fall anywhere: in Init and Finalize too."""
+        """All of MPI's state is in the ranks and their streams, so a cut may fall anywhere, even inside MPI_Init."""
         return "aborted" not in standings
 
     async def settle(self) -> None:

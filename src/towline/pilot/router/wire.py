@@ -22,7 +22,8 @@ class Wire:
 
     def __init__(self, sock: socket.socket, keys: tuple[bytes, bytes] | None) -> None:
         self.sock = sock
-        self._sealer, self._opener = (Cipher(keys[0]), Cipher(keys[1])) if keys else (None, None)
+        self._sealer = Cipher(keys[0]) if keys else None
+        self._opener = Cipher(keys[1]) if keys else None
         self._queued: deque[bytes | bytearray] = deque()
         self._unsent: memoryview | None = None  # the rest of a frame that the socket took only in part
         self._inbox = memoryview(mmap.mmap(-1, 2 * _MAX_WIRE_BYTES, mmap.MAP_PRIVATE))  # takes memory only as used
