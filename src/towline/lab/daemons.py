@@ -1,0 +1,146 @@
+"""The product's daemons, each on a machine of its own, and started again when it exits as an init system would."""
+
+import asyncio
+import os
+import resource
+import shutil
+import signal
+import socket
+from collections.abc import Callable
+
+from towline.host.services import Service
+from towline.lab import linux
+from towline.lab.machines import Machines, freeze, processes_of, send_signal
+from towline.lab.record import Recorder
+from towline.net.sockets import split_address
+from towline.protocol.base import Refusal
+from towline.protocol.identity import Identity
+
+_RESTART_S = 1.0
+
+
+class Daemon:
+    def __init__(self, service: Service, machines: Machines, record: Recorder, bytes_s: float | None) -> None:
+        self.service, self.name = service, service.name
+        self.machine = machines.add(service.site, service.name, split_address(service.address)[0], bytes_s)
+        self.pid: int | None = None
+        self.unexpected_exits = 0
+        self.log = machines.files.logs / f"{self.name}.log"
+        self._machines, self._record = machines, record
+        self._disk = machines.files.disk(service.site, service.name)
+        self._old_disk = machines.files.lab / "old-disks" / service.name
+        self._holds = 0  # faults that keep it down
+        self._fulls = 0  # faults that fill its disk
+        self._killed = False
+
+    def start(self) -> None:
+        if self.pid is not None or self._holds:
+            return
+        files, (kind, site, index) = self._machines.files, (self.service.kind, self.service.site, self.service.index)
+        if kind == "gateway":
+            shown = {files.entry(site): files.doors(site)}
+        else:
+            self._disk.mkdir(parents=True, exist_ok=True)
+            shown = {self._disk: self._disk} | ({files.queue(site): files.queue(site)} if kind == "agent" else {})
+        arguments = self.service.command(self._machines.home)[1:]
+        log_fd = self._open_log()
+        try:
+            identity = Identity(kind, str(index), site)
+            self.pid = self._machines.run_python(self.machine, arguments, identity, shown, log_fd, self._exited)
+        finally:
+            os.close(log_fd)
+        self._killed = False
+        self._limit_writes()
+        if self.machine.freezes:
+            send_signal([self.machine], signal.SIGSTOP)
+        self._record.note("daemon started", daemon=self.name)
+
+    def _open_log(self) -> int:
+        file_fd = os.open(self.log, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+        if self.service.kind != "store":
+            return file_fd
+        # Through a pipe, so that a server whose disk is full can still say so.
+        read_fd, write_fd = os.pipe()
+        loop = asyncio.get_running_loop()
+
+        def copy() -> None:
+            if not os.write(file_fd, os.read(read_fd, 1 << 16)):
+                loop.remove_reader(read_fd)
+                os.close(read_fd)
+                os.close(file_fd)
+
+        loop.add_reader(read_fd, copy)
+        return write_fd
+
+    def _exited(self, status: int) -> None:
+        self.pid = None
+        send_signal([self.machine], signal.SIGKILL)
+        self.unexpected_exits += not self._killed
+        self._record.note("daemon exited", daemon=self.name, status=status, expected=self._killed)
+        self._record.at(self._record.now_s + (0.0 if self._killed else _RESTART_S), self.start)
+
+    @property
+    def listens(self) -> bool:
+        with linux.in_network(self.machine.port.namespace.fd), socket.socket() as sock:
+            sock.settimeout(0.2)
+            return sock.connect_ex(split_address(self.service.address)) == 0
+
+    async def kill(self, lose_host: bool = False) -> Callable[[], None]:
+        """Returns what lets it come back. With `lose_host`, its peers hear nothing, not even that it is gone."""
+
+        def come_back() -> None:
+            if lose_host:
+                self.machine.port.plug()
+            self._holds -= 1
+            self.start()
+
+        self._holds, self._killed = self._holds + 1, True
+        if lose_host:
+            self.machine.port.unplug()
+        send_signal([self.machine], signal.SIGKILL)
+        while self.pid is not None or processes_of([self.machine]):
+            await asyncio.sleep(0.005)
+        return come_back
+
+    async def wipe(self) -> Callable[[], None]:
+        come_back = await self.kill()
+        if self._disk.exists():
+            shutil.rmtree(self._disk)
+        return come_back
+
+    def copy_disk(self) -> None:
+        if not self._disk.exists():
+            raise Refusal(f"{self.name} has no disk")
+        thaw = freeze([self.machine])
+        try:
+            shutil.rmtree(self._old_disk, ignore_errors=True)
+            shutil.copytree(self._disk, self._old_disk, symlinks=True, ignore=_not_data)
+        finally:
+            thaw()
+
+    async def rewind(self) -> Callable[[], None]:
+        if not self._old_disk.exists():
+            raise Refusal(f"{self.name} has no older disk yet: strike it with copy_disk first")
+        come_back = await self.wipe()
+        shutil.copytree(self._old_disk, self._disk, symlinks=True)
+        return come_back
+
+    def fill_disk(self) -> Callable[[], None]:
+        def free() -> None:
+            self._fulls -= 1
+            self._limit_writes()
+
+        self._fulls += 1
+        self._limit_writes()
+        return free
+
+    def _limit_writes(self) -> None:
+        """A limit of zero on the size of files fails every write, as a full disk does, and needs no privilege."""
+        soft, hard = resource.getrlimit(resource.RLIMIT_FSIZE)
+        if self.pid is not None and processes_of([self.machine]):
+            resource.prlimit(self.pid, resource.RLIMIT_FSIZE, (0 if self._fulls else soft, hard))
+
+
+def _not_data(directory: str, names: list[str]) -> list[str]:
+    paths = {name: os.path.join(directory, name) for name in names}
+    return [name for name, path in paths.items() if not (os.path.isfile(path) or os.path.isdir(path))]

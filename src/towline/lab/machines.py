@@ -1,0 +1,162 @@
+"""The lab's machines. Each is a network namespace, and its processes are whatever runs in that namespace.
+
+The lab is the first process of its own PID namespace, so /proc shows nothing but its own, and it reaps all orphans.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import signal
+import socket
+import subprocess
+import sys
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+from towline.host.home import Home
+from towline.lab import linux
+from towline.lab.layout import Files, Plan
+from towline.lab.network import Port, Wan
+from towline.lab.view import View, software_paths
+from towline.protocol.identity import Identity
+
+OnExit = Callable[[int], None]
+_NOT_INHERITED = ("TMPDIR", "TOWLINE_HOME", "XDG_RUNTIME_DIR")
+
+
+@dataclass(eq=False)
+class Machine:
+    site: str
+    name: str
+    port: Port
+    tmp: Path | None = None
+    freezes: int = 0
+
+
+def processes_of(machines: Iterable[Machine]) -> list[int]:
+    """Oldest first, unless the pids have wrapped."""
+    wanted = {os.fstat(machine.port.namespace.fd).st_ino for machine in machines}
+    found = []
+    for pid in sorted(int(name) for name in os.listdir("/proc") if name.isdecimal()):
+        with contextlib.suppress(OSError):
+            if os.stat(f"/proc/{pid}/ns/net").st_ino in wanted:
+                found.append(pid)
+    return found
+
+
+def send_signal(machines: list[Machine], signum: int) -> None:
+    """To every process, those that fork meanwhile included if the signal stops them from forking on."""
+    reached: set[int] = set()
+    while fresh := [pid for pid in processes_of(machines) if pid not in reached]:
+        for pid in fresh:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signum)
+        if signum not in (signal.SIGKILL, signal.SIGSTOP):
+            return
+        reached.update(fresh)
+
+
+def freeze(machines: list[Machine]) -> Callable[[], None]:
+    """Returns what thaws them, unless another freeze still holds."""
+
+    def thaw() -> None:
+        for machine in machines:
+            machine.freezes -= 1
+        send_signal([machine for machine in machines if not machine.freezes], signal.SIGCONT)
+
+    for machine in machines:
+        machine.freezes += 1
+    send_signal(machines, signal.SIGSTOP)
+    return thaw
+
+
+class Machines:
+    def __init__(self, home: Home, plan: Plan) -> None:
+        self.home, self.files = home, Files(home.path)
+        self.wan = Wan(plan)
+        self._software = software_paths(plan.options.shared)
+        self._children: dict[int, tuple[subprocess.Popen[bytes], OnExit | None]] = {}
+        self._serials = itertools.count()
+        self.files.hosts.write_text("127.0.0.1 localhost\n")
+        asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._reap)
+
+    def add(self, site: str, name: str, address: str, bytes_s: float | None = None) -> Machine:
+        machine = Machine(site, name, self.wan.attach(site, address))
+        if bytes_s:
+            machine.port.limit(bytes_s)
+        with self.files.hosts.open("a") as hosts:
+            hosts.write(f"{address} {name}\n")
+        return machine
+
+    def run_python(
+        self,
+        machine: Machine,
+        arguments: list[str],
+        identity: Identity,
+        shown: dict[Path, Path],
+        log_fd: int,
+        on_exit: OnExit,
+    ) -> int:
+        """Of the home directory it sees the deployment, its own credential, and `shown`."""
+        clock = self.files.clock(machine.site)
+        own = (self.home.file, self.home.authority, self.home.credential(identity), clock)
+        command = [sys.executable, "-P", str(Path(__file__).with_name("stepped_clock.py")), str(clock), *arguments]
+        return self.run(machine, command, {path: path for path in own} | shown, log_fd, on_exit)
+
+    def run(
+        self,
+        machine: Machine,
+        command: list[str],
+        shown: dict[Path, Path] | None,
+        log_fd: int = subprocess.DEVNULL,
+        on_exit: OnExit | None = None,
+    ) -> int:
+        """With `shown` None, the command sees the host's whole file system."""
+        if machine.tmp is None:
+            machine.tmp = self.files.scratch / f"{machine.name}.{next(self._serials)}"
+            (machine.tmp / machine.site).mkdir(parents=True)
+        view = View(self.home.path, machine.tmp, self._software, {Path("/etc/hosts"): self.files.hosts, **(shown or {})})
+
+        def move_in() -> None:
+            linux.unshare(linux.NEW_HOSTNAME)
+            socket.sethostname(machine.name)
+            if shown is not None:
+                try:
+                    view.enter()
+                except OSError as error:
+                    os.write(2, f"the lab cannot lay out this machine's files: {error}\n".encode())
+                    os._exit(1)
+                linux.drop_privileges()
+
+        with linux.in_network(machine.port.namespace.fd):
+            child = subprocess.Popen(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=log_fd,
+                stderr=log_fd,
+                env={name: value for name, value in os.environ.items() if name not in _NOT_INHERITED},
+                start_new_session=True,
+                preexec_fn=move_in,
+            )
+        self.watch(child, on_exit)
+        return child.pid
+
+    def watch(self, child: subprocess.Popen[bytes], on_exit: OnExit | None = None) -> None:
+        self._children[child.pid] = (child, on_exit)
+
+    def clear_tmp(self, machine: Machine) -> None:
+        if machine.tmp:
+            remove = 'rm -rf -- "$0" || { chmod -R u+rwX -- "$0"; rm -rf -- "$0"; }'
+            self.watch(subprocess.Popen(["sh", "-c", remove, machine.tmp], stderr=subprocess.DEVNULL))
+            machine.tmp = None
+
+    def _reap(self) -> None:
+        with contextlib.suppress(ChildProcessError):
+            while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+                if ended[0] in self._children:
+                    child, on_exit = self._children.pop(ended[0])
+                    child.returncode = os.waitstatus_to_exitcode(ended[1])
+                    if on_exit:
+                        asyncio.get_running_loop().call_soon(on_exit, child.returncode)
