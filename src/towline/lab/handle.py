@@ -46,7 +46,9 @@ class Lab:
         return [json.loads(line) for line in self.files.events.read_text().split("\n")[:-1]]
 
     def doorway(self, site: str, machine: str = "login", confined: bool = False) -> control.Doorway:
-        doorway: control.Doorway = self.ask(control.Enter(site=site, machine=machine, confined=confined), control.Doorway)
+        doorway: control.Doorway = self.ask(
+            control.Enter(site=site, machine=machine, confined=confined), control.Doorway
+        )
         return doorway
 
     def prefix(self, site: str, machine: str = "login", confined: bool = False) -> list[str]:

@@ -46,6 +46,7 @@ class Plan(Record):
 
     trace: Trace
     options: Options
+    core_locks: str  # the host's directory in which proxies claim cores: all labs' nodes share the same real ones
 
 
 class Files:
@@ -155,9 +156,7 @@ def _site(site: Site, addresses: Addresses, options: Options, timing: Timing) ->
         StoreConfig(address=f"{addresses.store(index)}:7200", path=f"sites/{name}/store-{name}-{index}")
         for index in range(options.stores)
     ]
-    config.gateways = [
-        GatewayConfig(address=f"{addresses.gateway(index)}:7300") for index in range(options.gateways)
-    ]
+    config.gateways = [GatewayConfig(address=f"{addresses.gateway(index)}:7300") for index in range(options.gateways)]
     if name not in options.outbound_only:
         for index, gateway in enumerate(config.gateways):
             gateway.public, gateway.entry = f"{addresses.gateway(index)}:7301", f"unix:entry/{name}/gateway-{index}"

@@ -25,6 +25,7 @@ from towline.lab.network import TOOL_PATH
 from towline.lab.user import admin_network
 from towline.net.credentials import issue_all
 from towline.net.leader import LeaderConnection
+from towline.pilot.directories import MEMORY_PATH, account_directory
 from towline.protocol.api import GetSites, SiteStatus
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
@@ -46,7 +47,9 @@ def up(
         trace = trace if isinstance(trace, Trace) else load_trace(trace)
     except TraceError as error:
         raise Refusal(str(error)) from None
-    plan, lab = Plan(trace=trace, options=options or Options()), Lab(home)
+    core_locks = account_directory(MEMORY_PATH) / "cores"
+    core_locks.mkdir(exist_ok=True)
+    plan, lab = Plan(trace=trace, options=options or Options(), core_locks=str(core_locks)), Lab(home)
     plan.options.shared = [os.path.abspath(path) for path in plan.options.shared]
     deployment, unshare = describe(trace, plan.options), _way_to_unshare()
     lock_fd = _claim(lab, deployment)

@@ -20,9 +20,10 @@ from towline.lab import linux
 from towline.lab.layout import Files, Plan
 from towline.lab.network import Port, Wan
 from towline.lab.view import View, software_paths
+from towline.pilot.directories import MEMORY_PATH
 from towline.protocol.identity import Identity
 
-OnExit = Callable[[int], None]
+OnExit = Callable[[int], object]
 _NOT_INHERITED = ("TMPDIR", "TOWLINE_HOME", "XDG_RUNTIME_DIR")
 
 
@@ -77,6 +78,10 @@ class Machines:
         self.home, self.files = home, Files(home.path)
         self.wan = Wan(plan)
         self._software = software_paths(plan.options.shared)
+        self._shown_to_all = {
+            Path("/etc/hosts"): self.files.hosts,
+            MEMORY_PATH / f"towline-{os.getuid()}" / "cores": Path(plan.core_locks),
+        }
         self._children: dict[int, tuple[subprocess.Popen[bytes], OnExit | None]] = {}
         self._serials = itertools.count()
         self.files.hosts.write_text("127.0.0.1 localhost\n")
@@ -117,7 +122,7 @@ class Machines:
         if machine.tmp is None:
             machine.tmp = self.files.scratch / f"{machine.name}.{next(self._serials)}"
             (machine.tmp / machine.site).mkdir(parents=True)
-        view = View(self.home.path, machine.tmp, self._software, {Path("/etc/hosts"): self.files.hosts, **(shown or {})})
+        view = View(self.home.path, machine.tmp, self._software, self._shown_to_all | (shown or {}))
 
         def move_in() -> None:
             linux.unshare(linux.NEW_HOSTNAME)

@@ -73,6 +73,7 @@ def _route(network: str, device: str) -> str:
 
 def _bring_up(device: str, networks: Iterable[str]) -> list[str]:
     return [
+        "link set lo up",
         f"link set {device} up",
         f"neigh replace {_NEXT_HOP} lladdr {_MAC} dev {device} nud permanent",
         *(_route(network, device) for network in networks),
@@ -87,7 +88,7 @@ class Port:
         self._switch, self._device = switch, device
         self._unplugged = 0
         switch.run("ip", [_cable(device, "eth0", self.namespace), *_bring_up(device, [address])], [self.namespace])
-        own = ["link set lo up", f"addr add {address}/16 dev eth0 noprefixroute"]
+        own = [f"addr add {address}/16 dev eth0 noprefixroute"]
         self.namespace.run("ip", own + _bring_up("eth0", reaches))
 
     def limit(self, bytes_s: float | None) -> None:
@@ -154,7 +155,13 @@ class Wan:
     def _start_delay_lines(self) -> list[subprocess.Popen[bytes]]:
         links, closed = self._plan.trace.links, self._plan.options.outbound_only
         lines = [
-            (self._device(one, other), self._device(other, one), link.rtt_ms / 2e3, link.jitter_ms / 2e3, other in closed)
+            (
+                self._device(one, other),
+                self._device(other, one),
+                link.rtt_ms / 2e3,
+                link.jitter_ms / 2e3,
+                other in closed,
+            )
             for link in links
             for one, other in (link.between, link.between[::-1])
         ]

@@ -71,6 +71,6 @@ def _hidden_directories() -> list[Path]:
 
 def _show(source_fd: int, target: Path) -> None:
     if not target.exists():
-        target.parent.mkdir(parents=True, exist_ok=True)
+        target.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         target.mkdir() if stat.S_ISDIR(os.fstat(source_fd).st_mode) else target.touch()
     linux.bind(source_fd, target)
