@@ -46,7 +46,7 @@ def job_ids(_: click.Context, __: click.Parameter, words: Sequence[str]) -> list
         try:
             ids += map(str, parse_members(word)) if re.fullmatch(r"\d[\d,-]*", word) else [word]
         except ValueError:
-            raise click.BadParameter(f"{word!r} is not a job's id, a range of up to 10,000 ids, or `last`") from None
+            raise click.BadParameter(f"{word!r} is not a job's id, a range of up to 5,000 ids, or `last`") from None
     return list(dict.fromkeys(ids))
 
 

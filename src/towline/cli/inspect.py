@@ -1,6 +1,7 @@
 """Commands that only look. `views` is imported late, so that scripts that poll with --json do not pay for it."""
 
 import contextlib
+import signal
 import time
 
 import click
@@ -97,3 +98,14 @@ def pilots(include_ended: bool, as_json: bool) -> None:
     from towline.cli import views
 
     views.console().print(views.pilot_list(found))
+
+
+@click.command()
+@click.option("--port", type=click.IntRange(0, 65535), default=0, help="Default: any free one.")
+def web(port: int) -> None:
+    """Bring the coordinator's web page to a browser on this machine."""
+    with connect() as client, contextlib.suppress(KeyboardInterrupt):
+        client.sites()  # fail here, not in the browser, if no coordinator answers
+        click.echo(client.serve_page(port))
+        note("open that address, which is as good as your credential for reading. Ctrl-C stops serving it")
+        signal.pause()

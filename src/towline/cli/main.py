@@ -12,7 +12,8 @@ from towline.protocol.base import Refusal
 # Each module is imported only when one of its commands is used, which keeps the start quick.
 _SECTIONS = {
     "Running jobs": {"launch": ["run", "submit"], "jobs": ["wait", "logs", "fetch", "cancel", "rerun", "remove"]},
-    "Looking at them": {"inspect": ["status", "history", "why", "sites", "pilots"]},
+    "Looking at them": {"inspect": ["status", "history", "why", "sites", "pilots", "web"]},
+    "Running a deployment": {"deploy": ["init", "export", "add-user", "up", "down", "drain", "completion"]},
 }
 _MODULES = {name: module for section in _SECTIONS.values() for module, names in section.items() for name in names}
 

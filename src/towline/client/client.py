@@ -7,7 +7,7 @@ import secrets
 import threading
 from collections.abc import AsyncIterator, Awaitable, Iterator, Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import uvloop
 
@@ -19,9 +19,14 @@ from towline.client.session import Session, default_home, find_person
 from towline.host.home import Home
 from towline.protocol import api
 from towline.protocol.base import JobId, Message, Refusal
+from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobSpec, JobStatus, StoryLine
+from towline.protocol.timeline import Timeline
 from towline.store.api import StoreError
 from towline.store.tree import Progress
+
+if TYPE_CHECKING:
+    from towline.web.server import WebServer
 
 T = TypeVar("T")
 
@@ -50,6 +55,7 @@ class Client:
             return Session(self.home, self.person, patience_s)
 
         self._session = self._run(connect())
+        self._page: WebServer | None = None
 
     def submit(self, job: Job, progress: Progress | None = None) -> list[JobId]:
         """Returns once the submission is acknowledged: one id for each member."""
@@ -133,12 +139,28 @@ class Client:
     def pilots(self, *, include_ended: bool = False) -> list[api.PilotStatus]:
         return self._call(api.GetPilots(include_ended=include_ended), list[api.PilotStatus])
 
+    def timeline(self) -> Timeline:
+        """Which job ran on which pilot, and when. `towline.web.page.render_page` draws it."""
+        return self._call(api.GetTimeline(), Timeline)
+
+    def serve_page(self, port: int = 0) -> str:
+        """Serves the web page on loopback until this client is closed, and returns its secret address."""
+        from towline.web.server import start_local_web
+
+        def ask(_: Identity, request: Message) -> Awaitable[Any]:
+            return self._session.leader.call(request, Any)
+
+        self._page = self._run(start_local_web(self.home, self.person, port, ask))
+        return self._page.url
+
     def drain(self, site: str, *, draining: bool = True) -> None:
         """Moves all jobs off a site and requests no pilots there, or ends that."""
         self._call(api.Drain(site=site, draining=draining), type(None))
 
     def close(self) -> None:
         async def finish() -> None:
+            if self._page:
+                await self._page.close()
             await self._session.close()
             others = asyncio.all_tasks() - {asyncio.current_task()}
             for task in others:

@@ -3,7 +3,7 @@
 import math
 import re
 
-MAX_MEMBERS = 10_000
+MAX_MEMBERS = 5_000
 _SECONDS = {"ms": 0.001, "s": 1, "m": 60, "min": 60, "h": 3600, "d": 86400}
 _NUMBER = r"(\d+(?:\.\d*)?|\.\d+)"
 _PART = re.compile(rf"{_NUMBER}\s*(ms|min|s|m|h|d)\s*")

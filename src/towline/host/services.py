@@ -4,10 +4,12 @@ import subprocess
 import sys
 from collections.abc import Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Literal
 
 from towline.host.home import Home
 from towline.protocol.deployment import Deployment
+from towline.protocol.identity import Identity
 
 Kind = Literal["coordinator", "agent", "gateway", "store"]
 _MODULES: dict[Kind, str] = {
@@ -29,15 +31,21 @@ class Service:
     def name(self) -> str:
         return f"{self.kind}-{self.site}-{self.index}"
 
+    @property
+    def identity(self) -> Identity:
+        return Identity(self.kind, str(self.index), self.site)
+
+    def log(self, home: Home) -> Path:
+        return home.path / "logs" / f"{self.name}.log"
+
     def command(self, home: Home) -> list[str]:
         options = ["--home", str(home.path), "--site", self.site, "--index", str(self.index)]
         return [sys.executable, "-m", _MODULES[self.kind], *options]
 
     def start(self, home: Home, prefix: Sequence[str] = ()) -> subprocess.Popen[bytes]:
-        """In a session of its own, logging to `logs/NAME.log` in the home directory."""
-        logs = home.path / "logs"
-        logs.mkdir(exist_ok=True)
-        with open(logs / f"{self.name}.log", "ab") as log:
+        """In a session of its own."""
+        self.log(home).parent.mkdir(exist_ok=True)
+        with open(self.log(home), "ab") as log:
             return subprocess.Popen(
                 [*prefix, *self.command(home)],
                 stdin=subprocess.DEVNULL,

@@ -11,7 +11,7 @@ import asyncio
 import secrets
 import socket
 import ssl
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 
@@ -74,6 +74,12 @@ class Credential:
                 raise Refusal(f"cannot load {home.credential(identity)} with {home.authority}: {error}") from None
 
 
+def identify(certificate: Any) -> Identity:
+    """Of a verified certificate, as `ssl` describes it."""
+    subject = dict(field for part in certificate["subject"] for field in part)
+    return Identity(subject["organizationalUnitName"], subject["commonName"], subject.get("localityName", ""))
+
+
 class _Tls:
     def __init__(self, sock: socket.socket, context: ssl.SSLContext, *, server: bool) -> None:
         self.sock = sock
@@ -91,9 +97,7 @@ class _Tls:
             except ssl.SSLError as error:
                 await self._flush()  # the alert tells the other end why
                 raise ConnectionError(f"the other end is not of this deployment ({error.reason})") from None
-        subject = {pair[0][0]: pair[0][1] for pair in (self._tls.getpeercert() or {})["subject"]}
-        fields = {"role": "organizationalUnitName", "name": "commonName", "site": "localityName"}
-        return msgspec.convert({field: subject.get(key, "") for field, key in fields.items()}, Identity)
+        return identify(self._tls.getpeercert())
 
     async def write(self, message: msgspec.Struct) -> None:
         self._tls.write(msgspec.msgpack.encode(message))

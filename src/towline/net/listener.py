@@ -17,7 +17,7 @@ class Listener:
         self, sock: socket.socket, address: str, serve: Callable[[socket.socket], Coroutine[None, None, None]]
     ) -> None:
         self._sock, self._serve = sock, serve
-        self.address = address if sock.family == socket.AF_UNIX else sockets.join_address(*sock.getsockname()[:2])
+        self.address = sockets.bound_address(sock, address)
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
         self._watch()

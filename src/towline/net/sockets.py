@@ -57,6 +57,22 @@ def bind(address: str, base: Path) -> socket.socket:
         return sock
 
 
+def bound_address(sock: socket.socket, address: str) -> str:
+    """`address` with its host resolved, and the port that the kernel chose for port 0."""
+    return address if sock.family == socket.AF_UNIX else join_address(*sock.getsockname()[:2])
+
+
+def is_local(address: str) -> bool:
+    """Whether this host could listen there."""
+    if address.startswith(UNIX):
+        return True
+    try:
+        bind(join_address(split_address(address)[0], 0), Path()).close()
+    except OSError:
+        return False
+    return True
+
+
 def tune(sock: socket.socket) -> None:
     """No delay for small frames, and an end to connections whose other host has vanished."""
     if sock.family != socket.AF_UNIX:

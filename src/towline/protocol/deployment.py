@@ -3,7 +3,9 @@
 An address is `host:port` or `unix:PATH`. Relative paths, those of Unix sockets too, start at the home directory.
 """
 
-from typing import Literal
+import re
+from collections.abc import Iterator
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -12,25 +14,29 @@ from towline.protocol.providers import ProviderConfig
 
 DEPLOYMENT_VERSION = 1
 
+Address = Annotated[str, msgspec.Meta(pattern=r"^(unix:.+|\S+:[0-9]{1,5})$")]
+Count = Annotated[int, msgspec.Meta(ge=1)]
+Positive = Annotated[float, msgspec.Meta(gt=0)]
+
 
 class Config(msgspec.Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     pass
 
 
 class Timing(Config):
-    lease_s: float = 20.0  # coordinator to agent; each lease below it is shorter. Other time-outs scale with it.
-    patience_s: float = 90.0  # how long a silent site or pilot is waited for before its jobs restart elsewhere
+    lease_s: Positive = 20.0  # coordinator to agent; each lease below it is shorter. Other time-outs scale with it.
+    patience_s: Positive = 90.0  # how long a silent site or pilot is waited for before its jobs restart elsewhere
     idle_pilot_s: float = 300.0  # how long a pilot that nothing needs is kept
-    orphan_s: float = 900.0  # a pilot that has had no agent for this long ends itself
+    orphan_s: Positive = 900.0  # a pilot that has had no agent for this long ends itself
 
 
 class CoordinatorConfig(Config):
     site: str
-    address: str
+    address: Address
     path: str  # its control store
-    web: str | None = None  # where the web page and the metrics are served
-    etcd_peer: str | None = None  # set on all replicas if there are several; must be reachable from the others
-    etcd_client: str | None = None
+    web: Address | None = None  # where the web page and the metrics are served
+    etcd_peer: Address | None = None  # set on all replicas if there are several; must be reachable from the others
+    etcd_client: Address | None = None
 
     @property
     def endpoint(self) -> Endpoint:
@@ -40,19 +46,19 @@ class CoordinatorConfig(Config):
 class AgentConfig(Config):
     """The first agent of a site that is up acts; the others stand by."""
 
-    address: str
+    address: Address
     path: str
 
 
 class GatewayConfig(Config):
-    address: str  # as the site's own nodes reach it
-    public: str | None = None  # as other sites reach it; None where the site allows only outbound connections
-    entry: str | None = None  # as clients reach it, if not at `public`
-    listen: str | None = None  # what to bind for `public`, if that is not an address of this host
+    address: Address  # as the site's own nodes reach it
+    public: Address | None = None  # as other sites reach it; None where the site allows only outbound connections
+    entry: Address | None = None  # as clients reach it, if not at `public`
+    listen: Address | None = None  # what to bind for `public`, if that is not an address of this host
 
 
 class StoreConfig(Config):
-    address: str
+    address: Address
     path: str
     s3_url: str | None = None  # s3://bucket/prefix; `path` then holds only bookkeeping
     s3_endpoint: str | None = None
@@ -68,13 +74,13 @@ class SiteConfig(Config):
     stores: list[StoreConfig] = []
     node_path: str = "/tmp"  # on each compute node: where a proxy keeps working directories
     kind: Literal["batch", "on_demand"] = "batch"
-    slots_per_node: int = 1
+    slots_per_node: Count = 1
     memory_per_node_bytes: int | None = None
     cpu_flags: list[str] = []  # of its compute nodes; learned from the first pilot if left out
-    node_limit: int = 1
-    max_nodes_per_pilot: int = 1
-    max_pilots: int = 100  # queued or running
-    wall_limit_s: float | None = None
+    node_limit: Count = 1
+    max_nodes_per_pilot: Count = 1
+    max_pilots: Count = 100  # queued or running
+    wall_limit_s: Positive | None = None
     kill_after_term_s: float = 0.0
     notice_s: float = 0.0
     budget_slot_hours: float | None = None
@@ -89,7 +95,7 @@ class SiteConfig(Config):
 class LinkConfig(Config):
     between: tuple[str, str]
     rtt_ms: float
-    bytes_s: float
+    bytes_s: Positive
 
 
 class Deployment(Config):
@@ -99,6 +105,28 @@ class Deployment(Config):
     sites: dict[str, SiteConfig]
     links: list[LinkConfig] = []
     timing: Timing = msgspec.field(default_factory=Timing)
+
+    def __post_init__(self) -> None:
+        if problem := next(self._problems(), None):
+            raise ValueError(problem)
+
+    def _problems(self) -> Iterator[str]:
+        if not self.coordinators:
+            yield "`coordinators` is empty"
+        if len(self.coordinators) > 1 and not all(each.etcd_peer and each.etcd_client for each in self.coordinators):
+            yield "`coordinators`: when there are several, each needs etcd_peer and etcd_client"
+        named = [each.site for each in self.coordinators] + [name for link in self.links for name in link.between]
+        for name in set(named).difference(self.sites):
+            yield f"there is no site called {name!r}: the sites are {', '.join(self.sites)}"
+        if not self.storage_sites:
+            yield "no site has a store"
+        for name, site in self.sites.items():
+            if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,31}", name):
+                yield f"{name!r} cannot name a site: use up to 32 letters, digits and _ . -"
+            if site.provider and not site.agents:
+                yield f"the site {name} has a provider, so it needs an agent"
+            if len(self.sites) > 1 and site.provider and len(self.storage_sites) < 2:
+                yield "a deployment of several sites keeps its data at two, so at least two need a store"
 
     @property
     def storage_sites(self) -> list[str]:

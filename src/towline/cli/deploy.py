@@ -1,0 +1,113 @@
+"""Commands that set a deployment up, and start and stop its daemons."""
+
+import os
+import re
+import sys
+from pathlib import Path
+
+import click
+import click.shell_completion
+
+from towline import deploy
+from towline.cli.common import connect, note
+from towline.client.session import default_home
+from towline.host import supervisor
+from towline.host.home import Home
+from towline.protocol.identity import Identity
+
+_directory = click.argument("directory", type=click.Path(file_okay=False, path_type=Path), metavar="DIR")
+
+
+def _site_plans(_: click.Context, __: click.Parameter, texts: tuple[str, ...]) -> list[deploy.SitePlan]:
+    plans = []
+    for text in texts:
+        found = re.fullmatch(r"([\w.-]+)=(\w+)@([\w.-]+)(?::([0-9]{1,5}))?", text, re.ASCII)
+        if not found or found[2] not in deploy.PROVIDER_TEMPLATES:
+            kinds = ", ".join(deploy.PROVIDER_TEMPLATES)
+            raise click.BadParameter(f"write {text!r} as NAME=KIND@HOST or NAME=KIND@HOST:PORT. KIND is one of {kinds}")
+        plans.append(deploy.SitePlan(found[1], found[2], found[3], int(found[4] or deploy.FIRST_PORT)))
+    return plans
+
+
+@click.command()
+@click.option(
+    "--site",
+    "plans",
+    multiple=True,
+    callback=_site_plans,
+    metavar="NAME=KIND@HOST[:PORT]",
+    help="A site, its queue and the host for its daemons, as in kestrel=slurm@login1.example.org. Repeatable.",
+)
+def init(plans: list[deploy.SitePlan]) -> None:
+    """Write deployment.toml and the credentials in TOWLINE_HOME.
+
+    With no --site, the deployment is this machine alone. If deployment.toml exists, it is checked, and credentials
+    are issued for whatever you have added to it.
+    """
+    home = Home(default_home())
+    deploy.initialise(home, plans)
+    note(f"{home.file} and its credentials are ready")
+    if plans:
+        note("edit the limits and accounts in it. Then, for each site: towline export SITE DIR")
+    elif len(home.deployment.sites) == 1:
+        note("start it with: towline up")
+
+
+@click.command()
+@click.argument("site")
+@_directory
+def export(site: str, directory: Path) -> None:
+    """Write a home for one site, with only that site's credentials. Again after each edit."""
+    deploy.export_site(Home(default_home()), site, directory)
+    note(f"copy {directory} to where {site}'s daemons and compute nodes can read it. With TOWLINE_HOME set: towline up")
+
+
+@click.command("add-user")
+@click.argument("name")
+@_directory
+@click.option("--admin", is_flag=True, help="May see and cancel everybody's jobs, and drain sites.")
+def add_user(name: str, directory: Path, admin: bool) -> None:
+    """Issue a credential, and write a home for its holder in DIR."""
+    deploy.export_person(Home(default_home()), Identity("admin" if admin else "user", name), directory)
+    note(f"give {directory} to {name}, to use as TOWLINE_HOME")
+
+
+@click.command()
+@click.option("--site", "sites", multiple=True, metavar="NAME", help="Only this site's. Repeatable.")
+@click.option("--foreground", is_flag=True, help="Do not return, as for a service manager.")
+def up(sites: tuple[str, ...], foreground: bool) -> None:
+    """Start the daemons whose addresses are on this host. Does nothing if they run."""
+    home = Home(default_home())
+    chosen = deploy.services_here(home, sites)
+    if supervisor.running_pid(home):
+        return note("the daemons already run. After an edit, restart them: towline down, then towline up")
+    if foreground:
+        os.execv(sys.executable, supervisor.command(home, chosen))
+    deploy.start_services(home, chosen)
+    note(f"started {', '.join(service.name for service in chosen)}. Their logs are in {home.path / 'logs'}")
+
+
+@click.command()
+def down() -> None:
+    """Stop this host's daemons. Jobs are kept, and go on after `up`."""
+    note("stopped" if supervisor.stop(Home(default_home())) else "no daemons of this deployment run on this host")
+
+
+@click.command()
+@click.argument("site")
+@click.option("--undo", is_flag=True, help="Use the site again.")
+def drain(site: str, undo: bool) -> None:
+    """Move all jobs off a site, and request no more pilots there."""
+    with connect() as client:
+        client.drain(site, draining=not undo)
+    note(f"{site} is in use again" if undo else f"{site} is draining. `towline sites` shows when it is empty")
+
+
+@click.command()
+@click.argument("shell", type=click.Choice(["bash", "zsh", "fish"]))
+@click.pass_context
+def completion(context: click.Context, shell: str) -> None:
+    """Print the shell's completion script, as in: eval "$(towline completion bash)"."""
+    click.shell_completion.shell_complete(
+        context.find_root().command, {}, "towline", "_TOWLINE_COMPLETE", f"{shell}_source"
+    )

@@ -1,0 +1,1 @@
+"""The web page: a timeline of pilots and members, and a page for each job."""

@@ -1,0 +1,182 @@
+// Draws a layout on a canvas, and handles pointing, zooming and panning.
+
+const LEFT = 132, AXIS = 22, GAP = 12, SITES_HEIGHT = 500, LINK_HEIGHT = 22, MOST_LINKS = 12, FEW_MOVES = 120;
+const TICKS_S = [1, 2, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 14400, 21600, 43200, 86400, 172800, 604800];
+
+function amount(bytes) {
+  const power = Math.max(0, Math.min(4, Math.floor(Math.log10(bytes || 1) / 3)));
+  return `${(bytes / 1000 ** power).toFixed(power ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+function colourOf(job) {
+  const hash = [...job].reduce((sum, letter) => (sum * 10 + letter.codePointAt(0)) % 99991, 0);
+  return `hsl(${(hash * 137.508 + 140) % 360} 55% 55%)`;
+}
+
+class Chart {
+  constructor(canvas, {clock, onPoint, onPick}) {
+    Object.assign(this, {canvas, clock, view: null, chosen: null, pointed: null});
+    let dragged = 0;
+    canvas.addEventListener("wheel", event => {
+      event.preventDefault();
+      const [from, to] = this.range(), at = this.timeAt(event.offsetX), factor = Math.exp(event.deltaY / 500);
+      this.look(at - (at - from) * factor, at + (to - at) * factor);
+    }, {passive: false});
+    canvas.addEventListener("pointerdown", () => { dragged = 0; });
+    canvas.addEventListener("pointermove", event => {
+      if (event.buttons) {
+        const [from, to] = this.range(), shift = this.timeAt(0) - this.timeAt(event.movementX);
+        dragged += Math.abs(event.movementX);
+        return this.look(from + shift, to + shift);
+      }
+      const box = this.boxAt(event);
+      this.point(box?.span.job ?? null);
+      onPoint(box, event);
+    });
+    canvas.addEventListener("pointerleave", event => { this.point(null); onPoint(null, event); });
+    canvas.addEventListener("click", event => { if (dragged < 4) onPick(this.boxAt(event)?.span.job); });
+    canvas.addEventListener("dblclick", () => this.look(-Infinity, Infinity));
+    addEventListener("resize", () => this.redraw());
+  }
+
+  show(layout) {
+    this.layout = layout;
+    const weight = layout.sites.reduce((sum, site) => sum + Math.sqrt(site.depth), 0);
+    let top = AXIS;
+    this.bands = new Map(layout.sites.map(site => {
+      const height = Math.min(site.depth * 28, SITES_HEIGHT * Math.sqrt(site.depth) / weight);
+      const band = {top, scale: height / site.depth};
+      top += Math.max(height, 16) + GAP;
+      return [site.name, band];
+    }));
+    this.linksTop = top;
+    this.redraw();
+  }
+
+  range() { return this.view ?? [this.layout.start, this.layout.end]; }
+  x(time) { return LEFT + (time - this.from) * this.pixelsPerSecond; }
+  timeAt(x) { return this.from + (x - LEFT) / this.pixelsPerSecond; }
+
+  rectangle(box) {
+    const band = this.bands.get(box.site), left = this.x(box.start), height = box.size * band.scale;
+    return [left, band.top + box.top * band.scale, Math.max(0.5, this.x(box.end) - left), height > 4 ? height - 1 : height];
+  }
+
+  boxAt({offsetX, offsetY}) {
+    const hit = box => {
+      const [x, y, width, height] = this.rectangle(box);
+      return offsetX >= Math.max(x, LEFT) && offsetX <= x + width && offsetY >= y && offsetY <= y + Math.max(1, height);
+    };
+    return this.layout?.pieces.find(hit) ?? this.layout?.pilots.find(hit);
+  }
+
+  look(from, to) {
+    const {start, end} = this.layout, length = Math.max(1, to - from);
+    from = Math.max(start, Math.min(from, end - length));
+    this.view = length >= end - start ? null : [from, from + length];
+    this.redraw();
+  }
+
+  point(job) { if (job !== this.pointed) { this.pointed = job; this.redraw(); } }
+  choose(job) { this.chosen = job; this.redraw(); }
+  redraw() { this.frame ??= requestAnimationFrame(() => { this.frame = null; if (this.layout) this.draw(); }); }
+
+  draw() {
+    const {canvas} = this, style = getComputedStyle(canvas), pen = canvas.getContext("2d");
+    const links = this.layout.links.slice(0, MOST_LINKS);
+    const width = canvas.clientWidth, height = Math.ceil(this.linksTop + links.length * LINK_HEIGHT);
+    canvas.style.height = `${height}px`;
+    canvas.width = width * devicePixelRatio;
+    canvas.height = height * devicePixelRatio;
+    pen.scale(devicePixelRatio, devicePixelRatio);
+    const names = ["ink", "faint", "rule", "pilot", "link", "expired", "preempted", "lost"];
+    this.colours = Object.fromEntries(names.map(name => [name, style.getPropertyValue(`--${name}`)]));
+    [this.from, this.to] = this.range();
+    this.pixelsPerSecond = (width - LEFT - 4) / (this.to - this.from);
+    this.drawLabels(pen, height, links);
+    pen.beginPath();
+    pen.rect(LEFT, AXIS, width, height);
+    pen.clip();
+    this.drawPilotsAndRuns(pen);
+    this.drawMoves(pen);
+    links.forEach((link, index) => this.drawLink(pen, link, this.linksTop + (index + 1) * LINK_HEIGHT - 3, width));
+    canvas.dataset.drawn = this.layout.pieces.length;
+  }
+
+  drawLabels(pen, height, links) {
+    const step = TICKS_S.find(each => each * this.pixelsPerSecond > 90) ?? 2419200;
+    pen.font = "11px system-ui, sans-serif";
+    for (let time = Math.ceil(this.from / step) * step; time <= this.to; time += step) {
+      pen.fillStyle = this.colours.rule;
+      pen.fillRect(this.x(time), 4, 1, height);
+      pen.fillStyle = this.colours.faint;
+      pen.fillText(this.clock(time), this.x(time) + 4, 13);
+    }
+    links.forEach((link, index) => {
+      pen.fillText(`${link.source} \u2192 ${link.target}`, 0, this.linksTop + (index + 1) * LINK_HEIGHT - 6, LEFT - 8);
+    });
+    pen.font = "600 13px system-ui, sans-serif";
+    pen.fillStyle = this.colours.ink;
+    for (const [name, band] of this.bands) pen.fillText(name, 0, band.top + 12, LEFT - 8);
+  }
+
+  drawPilotsAndRuns(pen) {
+    const visible = box => box.end >= this.from && box.start <= this.to;
+    const pilots = this.layout.pilots.filter(visible), focus = this.pointed ?? this.chosen;
+    pen.fillStyle = this.colours.pilot;
+    for (const pilot of pilots) pen.fillRect(...this.rectangle(pilot));
+    pen.font = "600 11px system-ui, sans-serif";
+    for (const piece of this.layout.pieces.filter(visible)) {
+      const [x, y, width, height] = this.rectangle(piece), run = piece.span, focused = run.job === focus;
+      pen.globalAlpha = focus === null || focused ? 1 : 0.18;
+      pen.fillStyle = piece.colour ??= colourOf(run.job);
+      pen.fillRect(x, y, width, focused ? Math.max(3, height) : height);
+      pen.fillStyle = "#fff";
+      if ((height > 2 || focused) && width > 4 * run.checkpoints_s.length) {
+        for (const time of run.checkpoints_s) pen.fillRect(this.x(time) - 1, y + height * 0.6, 1.5, Math.max(2, height * 0.4));
+      }
+      if (height > 13 && width > 8 * run.job.length + 8) pen.fillText(run.job, Math.max(x, LEFT) + 4, y + 11);
+    }
+    pen.globalAlpha = focus === null ? 1 : 0.4;
+    for (const pilot of pilots) {
+      const [, y, , height] = this.rectangle(pilot), {end, end_s, deadline_s} = pilot.span;
+      const colour = this.colours[end ?? "expired"], time = end_s ?? deadline_s;
+      pen.fillStyle = colour;
+      if (colour && time !== null) pen.fillRect(this.x(time) - 1, y, height > 4 ? 3 : 1.5, height);
+    }
+    pen.globalAlpha = 1;
+  }
+
+  drawMoves(pen) {
+    const focus = this.pointed ?? this.chosen, {moves} = this.layout;
+    pen.lineWidth = 1.5;
+    pen.globalAlpha = focus === null ? 0.55 : 1;
+    for (const [from, to] of moves) {
+      if (focus === null ? moves.length > FEW_MOVES : from.span.job !== focus) continue;
+      const [x0, y0, width, height0] = this.rectangle(from), [x1, y1, , height1] = this.rectangle(to);
+      const bend = Math.max(16, (x1 - x0 - width) / 2), start = y0 + height0 / 2, end = y1 + height1 / 2;
+      pen.strokeStyle = colourOf(from.span.job);
+      pen.beginPath();
+      pen.moveTo(x0 + width, start);
+      pen.bezierCurveTo(x0 + width + bend, start, x1 - bend, end, x1, end);
+      pen.stroke();
+    }
+    pen.globalAlpha = 1;
+  }
+
+  drawLink(pen, link, floor, width) {
+    const peak = link.samples.reduce((most, [, rate]) => Math.max(most, rate), 0);
+    pen.fillStyle = this.colours.link;
+    pen.globalAlpha = 0.6;
+    link.samples.forEach(([time, rate], index) => {
+      const left = this.x(index ? link.samples[index - 1][0] : this.layout.start), height = rate / peak * (LINK_HEIGHT - 6);
+      pen.fillRect(left, floor - height, this.x(time) - left, height);
+    });
+    pen.globalAlpha = 1;
+    pen.font = "11px system-ui, sans-serif";
+    pen.fillStyle = this.colours.faint;
+    pen.textAlign = "right";
+    pen.fillText(`peak ${amount(peak)}/s`, width - 6, floor - 4);
+    pen.textAlign = "left";
+  }
+}
