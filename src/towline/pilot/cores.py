@@ -30,7 +30,7 @@ class CoreClaim:
         # On a host that is mostly not ours, other work may sit on any core, and only the kernel can dodge it.
         self._owns_host = len(allowed) <= slots * _MAX_THREADS_PER_CORE
         self._locks: dict[int, int] = {}
-        directory = account_directory(MEMORY_PATH)
+        (directory := account_directory(MEMORY_PATH) / "cores").mkdir(exist_ok=True)
         for cpu in sorted(allowed, key=_placement_order):
             if len(self._locks) == count:
                 break

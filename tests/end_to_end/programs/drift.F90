@@ -23,12 +23,15 @@ program drift
   real(8) :: peak, highest, tally
   integer :: rank, ranks, steps, step, step_ms, count, error, i
   character(64) :: text
+  character(1000) :: hurry
+  logical :: hurried
 
   call get_command_argument(1, text)
   read (text, *) steps
   step_ms = 0
   call get_environment_variable('STEP_MS', text, status=error)
   if (error == 0) read (text, *) step_ms
+  call get_environment_variable('HURRY', hurry)
   call MPI_Init(error)
   call MPI_Comm_rank(MPI_COMM_WORLD, rank, error)
   call MPI_Comm_size(MPI_COMM_WORLD, ranks, error)
@@ -43,7 +46,8 @@ program drift
     count = merge(cells, 1 + mod(step*37, 300), mod(step, 16) == 0)
     call MPI_Irecv(halo, count, MPI_DOUBLE_PRECISION, mod(rank + ranks - 1, ranks), 0, MPI_COMM_WORLD, requests(1), error)
     call MPI_Isend(field, count, MPI_DOUBLE_PRECISION, mod(rank + 1, ranks), 0, MPI_COMM_WORLD, requests(2), error)
-    error = usleep(1000*step_ms)
+    inquire (file=hurry, exist=hurried)
+    if (.not. hurried) error = usleep(1000*step_ms)
     call MPI_Waitall(2, requests, MPI_STATUSES_IGNORE, error)
     field(:count) = 0.9d0*field(:count) + 0.1d0*halo(:count)
     field = 3.9d0*field*(1 - field)

@@ -1,6 +1,6 @@
 /* drift STEPS: a ring of ranks whose every step depends on all earlier ones. It prints, appends to a log, overwrites a
  * record in place and replaces a file, so a lost, repeated or reordered message or write shows in the output.
- * STEP_MS in the environment slows it down without changing the result. */
+ * Each step sleeps for $STEP_MS until the file $HURRY exists, which does not change the result. */
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -34,6 +34,7 @@ static void write_files(int rank, int step, uint64_t total) {
 int main(int argc, char **argv) {
     static uint64_t field[CELLS], halo[CELLS];
     int rank, size, steps = atoi(argv[1]), step_ms = getenv("STEP_MS") ? atoi(getenv("STEP_MS")) : 0;
+    const char *hurry = getenv("HURRY") ? getenv("HURRY") : "";
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);
@@ -46,7 +47,7 @@ int main(int argc, char **argv) {
         MPI_Status statuses[2];
         MPI_Irecv(halo, CELLS, MPI_UINT64_T, MPI_ANY_SOURCE, step % 1000, MPI_COMM_WORLD, &requests[0]);
         MPI_Isend(field, count, MPI_UINT64_T, (rank + 1) % size, step % 1000, MPI_COMM_WORLD, &requests[1]);
-        usleep(1000 * step_ms); /* so that a cut finds messages in flight */
+        if (step_ms && access(hurry, F_OK)) usleep(1000 * step_ms); /* so that a cut finds messages in flight */
         MPI_Waitall(2, requests, statuses);
         MPI_Get_count(&statuses[0], MPI_UINT64_T, &received);
         uint64_t sum = 0, total;

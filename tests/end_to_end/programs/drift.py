@@ -18,7 +18,8 @@ with open(f"log.{rank}", "x") as log:
     for step in range(int(sys.argv[1])):
         count = 1 + step * 37 % 300 if step % 16 else len(field)
         requests = [world.Irecv(halo[:count], (rank - 1) % size), world.Isend(field[:count], (rank + 1) % size)]
-        time.sleep(int(os.environ.get("STEP_MS", 0)) / 1000)
+        if not os.path.exists(os.environ.get("HURRY", "")):
+            time.sleep(int(os.environ.get("STEP_MS", 0)) / 1000)
         MPI.Request.Waitall(requests)
         field[:count] = field[:count] * np.uint64(6364136223846793005) + halo[:count]
         if step % 10 == 0:

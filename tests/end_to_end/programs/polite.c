@@ -17,7 +17,7 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     for (step = 0; step < atoi(argv[1]) && !stop; step++) {
         int asked = asked_to_stop;
-        usleep(1000 * step_ms);
+        if (step_ms && access(getenv("HURRY"), F_OK)) usleep(1000 * step_ms);
         MPI_Allreduce(&asked, &stop, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
     }
     printf("rank %d made %d steps\n", rank, step);
