@@ -29,6 +29,11 @@ async def serve(home: Home, site: str, index: int) -> None:
         stack.push_async_callback(control.close)
         replica = Replica(network, control)
         stack.callback((await network.listen(replicas[index].address, replica.on_link)).close)
+        if address := replicas[index].web:
+            from towline.web.server import start_web  # slow to import, and an embedded deployment has no use for it
+
+            web = await start_web(home, network.identity, address, replica.ask, replica.metrics)
+            stack.push_async_callback(web.close)
         await replica.campaign_forever()
 
 
