@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import errno
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from towline.host.clock import now_s
@@ -17,8 +17,9 @@ from towline.pilot.image import Processes
 from towline.pilot.output import Output
 from towline.pilot.parts import NodeContext, Ranks, Stdio
 from towline.pilot.tasks import together
-from towline.pilot.verdict import Ending
+from towline.pilot.verdict import Ending, with_stderr
 from towline.protocol.base import Digest
+from towline.protocol.gang import Failure
 from towline.protocol.snapshot import Phase
 
 SHELL = Path("/bin/sh")
@@ -153,17 +154,16 @@ class Crew:
             self._oom_kills, self._oom_seen_s = kills, now_s()
         return self._oom_seen_s is not None and now_s() - self._oom_seen_s < 10 * MEMORY_CHECK_S
 
-    async def watch_memory(self, fail: Callable[[str], None]) -> None:
+    async def outgrown_memory(self) -> Failure:
+        """Waits until a rank uses more than the job asked for. Meanwhile it keeps `oom_killed` up to date."""
         limit_bytes = self._spec.memory_per_rank_bytes
         while True:
             await asyncio.sleep(MEMORY_CHECK_S)
             self.oom_killed()
             for rank, pid in self.processes.pids().items():
                 if limit_bytes and rank in self._mpi_ranks and (used := memory.resident_bytes(pid)) > limit_bytes:
-                    return fail(
-                        f"rank {rank} ran out of memory: it uses {used >> 20} MiB, and the job asked for "
-                        f"{limit_bytes >> 20} MiB for each rank"
-                    )
+                    text = f"rank {rank} ran out of memory: it uses {used >> 20} MiB of {limit_bytes >> 20} asked for"
+                    return Failure(text=with_stderr(text, self._output.stderr_tail(rank)))
 
     async def close(self) -> None:
         """May be called again."""

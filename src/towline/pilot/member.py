@@ -200,7 +200,7 @@ class Member:
         self._watchers.start(self._watch_phase(phase))
         if phase == "ranks":
             self._watchers.start(self._watch_abort())
-            self._watchers.start(self._crew.watch_memory(self.context.fail))
+            self._watchers.start(self._watch_memory())
 
     async def _watch_phase(self, phase: Phase) -> None:
         async def succeeds(rank: int) -> bool:
@@ -212,6 +212,9 @@ class Member:
             await self.files.settle()
             if not self._broken:
                 self._update(finished=phase)
+
+    async def _watch_memory(self) -> None:
+        self._fail(await self._crew.outgrown_memory())
 
     async def _watch_abort(self) -> None:
         await asyncio.shield(self.fabric.aborted)

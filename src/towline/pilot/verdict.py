@@ -47,6 +47,10 @@ class Loss:
     cause: Literal["pilot", "restore"]
 
 
+def with_stderr(text: str, stderr: str) -> str:
+    return f"{text}; its stderr ends:\n{stderr}" if stderr else text
+
+
 def judge(ending: Ending, *, warned: bool, oom_killed: bool, stderr: str) -> Failure | Loss:
     """`warned`: the queue has signalled this node. `oom_killed`: the kernel has just killed a process here."""
     killed = ending.status == -signal.SIGKILL
@@ -58,7 +62,5 @@ def judge(ending: Ending, *, warned: bool, oom_killed: bool, stderr: str) -> Fai
         return Loss(f"{text} while its pilot was ending", "pilot")
     elif killed:
         return Loss(text, "restore")
-    if stderr:
-        text += f"; its stderr ends:\n{stderr}"
     status = ending.shell_status if ending.abort_code is None else ending.abort_code % 256
-    return Failure(text=text, exit_status=status or 1)
+    return Failure(text=with_stderr(text, stderr), exit_status=status or 1)
