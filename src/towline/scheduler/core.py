@@ -1,9 +1,22 @@
 """The scheduler as its drivers see it: events in, instructions out."""
 
+import math
+
 from towline.protocol.base import JobId, PilotId
 from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
+from towline.scheduler import admission, explain, moves, queue
+from towline.scheduler.checkpoints import Checkpoints
 from towline.scheduler.events import Event, JobSubmitted
 from towline.scheduler.instructions import Instruction
+from towline.scheduler.ledger import Ledger
+from towline.scheduler.placement import Placement
+from towline.scheduler.provisioning import Provisioning
+from towline.scheduler.state import State
+
+# A pass takes time in proportion to the jobs, so the gap between passes grows likewise, and their share of a core
+# stays the same. Cuts, copies and launches are not held up by it.
+PLACEMENT_GAP_S_PER_JOB = 0.0005
+PROVISIONING_GAP_S_PER_JOB = 0.005
 
 
 class Scheduler:
@@ -12,40 +25,99 @@ class Scheduler:
     def __init__(
         self, sites: dict[str, SiteConfig], links: list[LinkConfig], timing: Timing, pilot_prefix: str = "p"
     ) -> None:
-        raise NotImplementedError
+        self.state = State(sites, links, timing)
+        self._checkpoints = Checkpoints(self.state)
+        self._ledger = Ledger(self.state, self._checkpoints)
+        self._placement = Placement(self.state)
+        self._provisioning = Provisioning(self.state, pilot_prefix)
+        self._placed_s = self._provisioned_s = self._ticked_s = -math.inf
+        self._provisioning_is_stale = False
+        self._next_departure_s = math.inf
 
     def tell(self, now_s: float, event: Event) -> None:
         """Takes note of an event. It is cheap: tell a whole batch, then call `decide`."""
-        raise NotImplementedError
+        self.state.advance(now_s)
+        self._ledger.enter(event)
 
     def decide(self, now_s: float) -> list[Instruction]:
         """What to do now, in order. Call it after events, and at `wake_at_s`."""
-        raise NotImplementedError
+        state = self.state
+        state.advance(now_s)
+        if state.now_s >= self._placement_due_s:
+            self._place()
+        self._checkpoints.plan()
+        self._placement.launch()
+        if state.now_s >= self._provisioning_due_s:
+            self._provisioned_s, self._provisioning_is_stale = state.now_s, False
+            self._provisioning.provision()
+        instructions, state.instructions = state.instructions, []
+        return instructions
+
+    def _place(self) -> None:
+        state = self.state
+        if state.now_s >= self._ticked_s + state.tick_s:
+            self._ticked_s = state.now_s
+            queue.update_horizons(state)
+            self._checkpoints.measure_load()
+        self._next_departure_s = moves.plan_deadlines(state)
+        moves.leave_closed_sites(state)
+        state.changed = False
+        self._placement.place()
+        self.improve()
+        for site in state.sites.values():
+            if site.reachable:
+                self._provisioning.release_retired(site)
+        self._placed_s, self._provisioning_is_stale = state.now_s, True
+
+    def improve(self) -> None:
+        moves.improve(self.state)
+
+    @property
+    def _placement_due_s(self) -> float:
+        state = self.state
+        if state.changed:
+            return self._placed_s + PLACEMENT_GAP_S_PER_JOB * max(len(state.jobs) - 20, 0)
+        if not state.jobs and not state.pilots:
+            return math.inf
+        return min(self._ticked_s + state.tick_s, self._next_departure_s)
+
+    @property
+    def _provisioning_due_s(self) -> float:
+        if not self._provisioning_is_stale:
+            return math.inf
+        return self._provisioned_s + PROVISIONING_GAP_S_PER_JOB * max(len(self.state.jobs) - 20, 0)
 
     @property
     def wake_at_s(self) -> float | None:
         """When `decide` should next be called if nothing happens."""
-        raise NotImplementedError
+        due_s = min(self._placement_due_s, self._provisioning_due_s, self._checkpoints.wake_at_s)
+        return None if due_s == math.inf else max(due_s, self.state.now_s)
 
     def refusal(self, job: JobSubmitted) -> str | None:
         """Why such a job could never run here, if so."""
-        raise NotImplementedError
+        return admission.refusal(self.state.sites, job)
 
     def reason(self, job: JobId) -> str | None:
         """Why the job waits, in one line."""
-        raise NotImplementedError
+        known = self.state.jobs.get(job)
+        return explain.reason(self.state, known) if known else None
 
     def why(self, now_s: float, job: JobId) -> list[str]:
         """Sentences on what the job is doing or waiting for, and when it should start."""
-        raise NotImplementedError
+        self.state.advance(now_s)
+        known = self.state.jobs.get(job)
+        return explain.why(self.state, known) if known else []
 
     def pilot_reason(self, now_s: float, pilot: PilotId) -> str:
         """Why the pilot is held."""
-        raise NotImplementedError
+        self.state.advance(now_s)
+        known = self.state.pilots.get(pilot)
+        return explain.pilot_reason(self.state, known) if known else ""
 
     def progress_s(self, job: JobId) -> float:
         """The run time that the job's newest checkpoint holds."""
-        raise NotImplementedError
+        known = self.state.jobs.get(job)
+        return known.saved_s if known else 0.0
 
     def used_slot_hours(self, site: str) -> float:
-        raise NotImplementedError
+        return self.state.sites[site].used_slot_s / 3600

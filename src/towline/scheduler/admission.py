@@ -1,0 +1,48 @@
+"""Whether a job could ever run on a deployment."""
+
+import math
+
+from towline.scheduler.events import JobSubmitted
+from towline.scheduler.sites import Site
+
+
+def ranks_per_node(sites: dict[str, Site], job: JobSubmitted) -> dict[Site, int]:
+    """For each site that the job may use and that can run at least one rank, how many fit on a node."""
+    fitting = {}
+    for site in _allowed(sites, job):
+        ranks = site.config.slots_per_node // job.cores_per_rank
+        if job.memory_per_rank_bytes and site.node_memory_bytes < math.inf:
+            ranks = min(ranks, int(site.node_memory_bytes // job.memory_per_rank_bytes))
+        if ranks:
+            fitting[site] = ranks
+    return fitting
+
+
+def refusal(sites: dict[str, Site], job: JobSubmitted) -> str | None:
+    if job.ranks < 1 or job.cores_per_rank < 1:
+        return "a job needs at least one rank, and a rank at least one core"
+    for name in job.sites:
+        if name not in sites:
+            return f"there is no site named {name!r}; the sites are {', '.join(sites)}"
+    allowed = _allowed(sites, job)
+    if not allowed:
+        return "none of the sites that it may use runs pilots"
+    most_cores = max(site.config.slots_per_node for site in allowed)
+    if job.cores_per_rank > most_cores:
+        return f"it can never fit: a rank needs {job.cores_per_rank} cores, and the largest node has {most_cores}"
+    fitting = ranks_per_node(sites, job)
+    if not fitting:
+        needed_gb = (job.memory_per_rank_bytes or 0) / 1e9
+        return f"it can never fit: a rank needs {needed_gb:.3g} GB of memory, and no node with enough cores has that"
+    most = {site.name: site.node_limit * ranks for site, ranks in fitting.items()}
+    if job.ranks > sum(most.values()):
+        each = ", ".join(f"{name} {ranks}" for name, ranks in most.items())
+        return (
+            f"it can never fit: it needs {job.ranks} ranks at once, "
+            f"and its sites together hold {sum(most.values())} ({each})"
+        )
+    return None
+
+
+def _allowed(sites: dict[str, Site], job: JobSubmitted) -> list[Site]:
+    return [site for name, site in sites.items() if site.node_limit and (not job.sites or name in job.sites)]

@@ -1,0 +1,127 @@
+"""How long things take, from what was configured and what has been measured."""
+
+import itertools
+import math
+
+from towline.protocol.deployment import Timing
+from towline.scheduler.jobs import Gang, Job
+from towline.scheduler.sites import Link, Site
+
+GUESSED_PAUSE_S = 0.2
+GUESSED_LAUNCH_S = 1.0
+GUESSED_EXCHANGES_PER_S = 10.0
+GUESSED_CROSSING_SHARE = 0.3
+LATENCY_S = 0.25  # of a store or a copy, however small
+LONGEST_INTERVAL_S = 3600.0
+ON_DEMAND_WORTH = 0.9  # a paid slot must be this much better than a batch slot to be chosen
+UNWRITABLE_WORTH = 0.5
+
+
+def write_bytes_s(job: Job, site: Site, ranks: int) -> float:
+    """The rate at which so many of a job's ranks can write to, or read from, their site's storage."""
+    nodes = math.ceil(ranks / (job.per_node.get(site) or 1))
+    return min(site.storage_bytes_s, nodes * site.node_bytes_s)
+
+
+def ideal_store_s(job: Job, sites: dict[Site, int]) -> float:
+    rank_bytes = job.state_bytes / job.spec.ranks
+    return LATENCY_S + max(rank_bytes * ranks / write_bytes_s(job, site, ranks) for site, ranks in sites.items())
+
+
+def store_s(job: Job, sites: dict[Site, int]) -> float:
+    """From asking for a cut until it is stored."""
+    return (job.pause_s or GUESSED_PAUSE_S) + max(job.store_s or 0.0, ideal_store_s(job, sites))
+
+
+def copy_s(job: Job, site: Site) -> float:
+    """A copy over the site's best link."""
+    times_s = [link.copy_s(job.state_bytes) for target, link in site.links.items() if target.writable]
+    return LATENCY_S + min(times_s) if times_s else 0.0
+
+
+def move_s(job: Job, sites: dict[Site, int]) -> float:
+    """How long the job stands still in a planned move."""
+    launch_s = max(job.launch_s or 0.0, GUESSED_LAUNCH_S + ideal_store_s(job, sites))
+    return store_s(job, sites) + max(copy_s(job, site) for site in sites) + launch_s
+
+
+def usual_move_s(job: Job) -> float:
+    site = job.checkpoint_sites[0] if job.checkpoint_sites else next(iter(job.per_node))
+    return move_s(job, job.gang.sites if job.gang else {site: job.spec.ranks})
+
+
+def margin_s(job: Job, sites: dict[Site, int], timing: Timing) -> float:
+    """How long before a deadline the last cut must begin. It allows for a slow store and a change of leader."""
+    life_s = min(site.life_s for site in sites)
+    return min(2 * store_s(job, sites) + min(2 * timing.patience_s, 0.1 * life_s), 0.4 * life_s)
+
+
+def least_life_s(job: Job, site: Site, timing: Timing) -> float:
+    """A pilot with less time than this is not worth starting the job on. A fresh one always is."""
+    sites = {site: job.spec.ranks}
+    if not job.cuttable:
+        return min(1.1 * (job.spec.time_s or math.inf), 0.9 * site.life_s, 86400.0)
+    return min(margin_s(job, sites, timing) + 3 * move_s(job, sites), 0.55 * site.life_s)
+
+
+def link_loads(job: Job, sites: dict[Site, int]) -> dict[Link, float]:
+    """The bytes a second that a spanning job would send over each link if nothing slowed it."""
+    traits = job.traits
+    if len(sites) == 1 or traits is None:
+        return {}
+    crossing_bytes_s = GUESSED_CROSSING_SHARE * traits.sent_bytes_s
+    if traits.cross_site_bytes_s:
+        crossing_bytes_s = traits.cross_site_bytes_s
+    weights = {one.links[other]: sites[one] * sites[other] for one, other in itertools.permutations(sites, 2)}
+    total = sum(weights.values())
+    return {link: crossing_bytes_s * weight / total for link, weight in weights.items()}
+
+
+def slowdown(job: Job, sites: dict[Site, int]) -> float:
+    """Step time across these sites over step time at one: latency, or the links' spare bandwidth if that is worse."""
+    if len(sites) == 1:
+        return 1.0
+    exchanges_per_s = traits.exchanges_per_s if (traits := job.traits) else GUESSED_EXCHANGES_PER_S
+    rtt_s = max(one.links[other].rtt_s for one, other in itertools.combinations(sites, 2))
+    by_latency = 1 + exchanges_per_s * rtt_s / 2
+    own = job.gang.link_loads if job.gang else {}
+    by_bandwidth = [
+        load / max(link.bytes_s - link.messages_bytes_s + own.get(link, 0.0), link.bytes_s / 4)
+        for link, load in link_loads(job, sites).items()
+    ]
+    return max([by_latency, *by_bandwidth])
+
+
+def best_interval_s(job: Job, gang: Gang) -> float:
+    """Young's interval between cuts, for the measured pause and the measured rate of losses that no notice covers."""
+    surprises_s = sum(pilot.site.surprises.per_s for pilot in gang.pilots)
+    pause_s = job.pause_s or GUESSED_PAUSE_S
+    return max(min(math.sqrt(2 * pause_s / surprises_s), LONGEST_INTERVAL_S), 3 * store_s(job, gang.sites))
+
+
+def fetch_s(job: Job, sites: dict[Site, int]) -> float:
+    """The extra time that a restore takes at sites which do not hold the checkpoint."""
+    if job.gang:
+        return 0.0  # the copy will be sent to wherever it goes
+    holders = job.copying[-1].copy_to[:2] if job.copying else job.checkpoint_sites
+    if not holders:
+        return 0.0
+    rank_bytes = job.state_bytes / job.spec.ranks
+    return sum(
+        min(holder.links[site].copy_s(rank_bytes * ranks) for holder in holders)
+        for site, ranks in sites.items()
+        if site not in holders
+    )
+
+
+def worth(job: Job, gang: Gang, now_s: float) -> float:
+    """Useful run time per second on this gang, discounted for paid slots and for storage that takes no cuts."""
+    one_move_s = move_s(job, gang.sites)
+    life_s, left_s = gang.deadline_s - now_s, job.left_s(now_s)
+    stay_s = max(min(life_s, left_s, 86400.0), one_move_s)
+    overhead = (fetch_s(job, gang.sites) + (one_move_s if life_s < left_s else 0.0)) / stay_s
+    redone_s = best_interval_s(job, gang) / 2
+    overhead += sum(p.site.losses.per_s * one_move_s + p.site.surprises.per_s * redone_s for p in gang.pilots)
+    paid = sum(ranks for site, ranks in gang.sites.items() if site.on_demand) / job.spec.ranks
+    value = (1 - paid * (1 - ON_DEMAND_WORTH)) / (slowdown(job, gang.sites) * (1 + overhead))
+    return value if all(site.can_store(job.state_bytes) for site in gang.sites) else value * UNWRITABLE_WORTH

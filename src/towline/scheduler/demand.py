@@ -1,0 +1,161 @@
+"""How many slots each site should hold, given the jobs that run and wait."""
+
+import itertools
+import math
+from collections import Counter
+from dataclasses import dataclass, field
+
+from towline.scheduler import costs, queue
+from towline.scheduler.fit import Room, splits
+from towline.scheduler.jobs import Job
+from towline.scheduler.moves import is_stranded
+from towline.scheduler.placement import must_span, span_is_affordable
+from towline.scheduler.sites import Site
+from towline.scheduler.state import State
+
+
+@dataclass(slots=True)
+class Need:
+    slots: float = 0.0
+    missing_slots: float = 0.0  # at least so many more are needed, whatever is free: the rest is of no use
+    least_life_s: float = math.inf  # of a pilot that some waiting job could use
+    backlog: bool = False  # more jobs wait than there is room for
+    gang_nodes: Counter[int] = field(default_factory=Counter)  # gang size in nodes -> slots in such gangs
+
+
+def expected_wait_s(state: State, site: Site) -> float:
+    if state.now_s < site.retry_at_s or site.problem or site.refusals > 1:
+        return math.inf
+    return 0.0 if has_ripe_request(state, site) else site.waits.typical_s
+
+
+def has_ripe_request(state: State, site: Site) -> bool:
+    """Whether a request has waited its turn, and is held only by our own node limit."""
+    return state.now_s - site.blocked_at_s < state.timing.patience_s
+
+
+class Demand:
+    """Gives each job a home site. A job that waits gets the quickest, and one on paid slots a batch site as well."""
+
+    def __init__(self, state: State) -> None:
+        self._state = state
+        self.needs = {site: Need() for site in state.sites.values()}
+        self._waits_s = {site: expected_wait_s(state, site) for site in self.needs}
+        self._sites = sorted((site for site in self.needs if site.open), key=self._waits_s.__getitem__)
+        self._homeless: set[tuple[object, ...]] = set()
+        self._measured: set[tuple[object, ...]] = set()
+        self._second_homes: list[Job] = []
+
+        leaving = [job for job in {**state.placed, **state.claiming} if self._count_placed(job)]
+        users = [queue.queue_of(user, state.now_s) for user in state.users.values() if user.seekers]
+        waiting = [job for turn in itertools.zip_longest(*users) for job in turn if job]
+        for job in sorted(waiting, key=lambda job: job.reserved_s is None):
+            self._find_home(job)
+        for job in leaving:
+            self._find_stopgap(job)
+        self._homeless.clear()
+        for job in self._second_homes:
+            self._find_second_home(job)
+
+    def _count_placed(self, job: Job) -> bool:
+        """Returns whether the job may soon need slots elsewhere."""
+        gang = job.claim.gang if job.claim else job.gang
+        if gang is None or not job.counted_slots:
+            return False
+        self._add(job, gang.sites)
+        if len(gang.sites) > 1 or gang.main_site.on_demand:
+            self._second_homes.append(job)
+        return not job.claim and (job.leave_at_s < math.inf or not all(site.reachable for site in gang.sites))
+
+    def _add(self, job: Job, sites: dict[Site, int]) -> None:
+        for site, ranks in sites.items():
+            need, slots = self.needs[site], job.footprint(site, ranks)
+            need.slots += slots
+            need.gang_nodes[math.ceil(slots / site.config.slots_per_node)] += round(slots)
+
+    def _room(self, job: Job, site: Site) -> int:
+        """In ranks."""
+        if not job.can_use(site):
+            return 0
+        return int((site.slot_limit - self.needs[site].slots) / job.footprint(site, 1) + 1e-6)
+
+    def _find_home(self, job: Job) -> None:
+        shape = job.shape
+        if shape in self._homeless:
+            return
+        ranks = job.spec.ranks
+        room = {site: self._room(job, site) for site in self._sites}
+        fitting = [site for site in room if room[site] >= ranks]
+        if fitting:
+            home = {min(fitting, key=lambda site: self._delay_s(job, site)): ranks}
+        else:
+            home = self._split(job, room)
+        if not home:
+            self._homeless.add(shape)
+            for site in job.per_node:
+                self.needs[site].backlog = True
+            return
+        for site, site_ranks in home.items():
+            need = self.needs[site]
+            need.least_life_s = min(need.least_life_s, costs.least_life_s(job, site, self._state.timing))
+            if (shape, site) not in self._measured and not job.gang and not job.held:
+                self._measured.add((shape, site))
+                missing = min(site_ranks, room[site]) - Room(self._state, job).ranks_at(site)
+                need.missing_slots = max(need.missing_slots, job.footprint(site, missing))
+        self._add(job, home)
+        if any(site.on_demand for site in home):
+            self._second_homes.append(job)
+
+    def _delay_s(self, job: Job, site: Site) -> float:
+        unspoken_slots = site.running_slots - self.needs[site].slots
+        covered = unspoken_slots >= job.footprint(site, job.spec.ranks) and (job.gang or job.held or job.copying)
+        return 0.0 if covered else self._waits_s[site]
+
+    def _split(self, job: Job, room: dict[Site, int]) -> dict[Site, int]:
+        ranks, forced = job.spec.ranks, must_span(job)
+        options = splits(ranks, room)
+        if not options and job.reserved_s is not None:  # the jobs in its way will be moved out
+            limits = {site: site.node_limit * job.per_node[site] for site in self._sites if job.can_use(site)}
+            options = splits(ranks, limits) if forced else [{site: ranks} for site in limits if limits[site] >= ranks]
+        elif not forced:
+            options = [split for split in options if job.cuttable and span_is_affordable(job, split)]
+        run_s = min(job.left_s(self._state.now_s), *(site.life_s for site in job.per_node), 86400.0)
+
+        def finish_s(split: dict[Site, int]) -> float:
+            lacking = [site for site in split if site.running_slots < job.footprint(site, split[site])]
+            return max((self._waits_s[site] for site in lacking), default=0.0) + run_s * costs.slowdown(job, split)
+
+        return min(options, key=finish_s, default={})
+
+    def _find_stopgap(self, job: Job) -> None:
+        """Asks a quick site for slots when the job's own site is silent, or its successor is late."""
+        state = self._state
+        assert job.gang
+        if is_stranded(state, job):
+            self._find_home(job)
+            return
+        own = job.gang.main_site
+        stays_s = job.leave_at_s - state.now_s
+        if has_ripe_request(state, own) or len(job.gang.sites) > 1:
+            return
+        for site in self._sites:
+            is_due = stays_s < min(site.waits.long_s + state.tick_s, job.left_s(state.now_s))
+            if is_due and 2 * self._waits_s[site] < self._waits_s[own] and self._room(job, site) >= job.spec.ranks:
+                self._add(job, {site: job.spec.ranks})
+                return
+
+    def _find_second_home(self, job: Job) -> None:
+        if job.shape in self._homeless:
+            return
+        here = job.gang.sites if job.gang and len(job.gang.sites) > 1 else {}
+        fitting = [
+            site
+            for site in self._sites
+            if (here or not site.on_demand) and self._room(job, site) + here.get(site, 0) >= job.spec.ranks
+        ]
+        if not fitting and not here:
+            self._homeless.add(job.shape)
+        for site in fitting:
+            if job.left_s(self._state.now_s) > site.waits.typical_s + queue.turn_s(job):
+                self._add(job, {site: job.spec.ranks - here.get(site, 0)})
+                return

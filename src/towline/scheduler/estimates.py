@@ -1,0 +1,76 @@
+"""What the scheduler learns of a site: how long its queue takes, and how often it loses pilots."""
+
+from collections import deque
+from collections.abc import Iterable
+
+SAMPLES_KEPT = 200
+LEAST_STARTS = 3
+PRIOR_EVENTS = 0.3  # a first guess is worth less than one real event
+EVENTS_REMEMBERED = 200.0
+
+
+def blend(old: float | None, new: float) -> float:
+    """A moving average that follows bad news faster than good."""
+    if old is None:
+        return new
+    return old + (0.5 if new > old else 0.25) * (new - old)
+
+
+class Waits:
+    """Queue waits. Most requests are cancelled or still waiting, so quantiles come from the Kaplan-Meier curve."""
+
+    def __init__(self, guess_s: float | None) -> None:
+        self._guess_s = guess_s or 0.0
+        self._started: deque[float] = deque(maxlen=SAMPLES_KEPT)
+        self._given_up: deque[float] = deque(maxlen=SAMPLES_KEPT)
+        self.typical_s = self._guess_s
+        self.long_s = 2 * self._guess_s
+
+    def started(self, wait_s: float) -> None:
+        self._started.append(wait_s)
+        if len(self._started) == SAMPLES_KEPT and self._given_up:
+            self._given_up.popleft()
+
+    def gave_up(self, wait_s: float) -> None:
+        if wait_s > 0:
+            self._given_up.append(wait_s)
+
+    def update(self, waiting_s: Iterable[float]) -> None:
+        """`waiting_s`: how long each request that is still queued is known to have needed."""
+        unfinished = [*self._given_up, *waiting_s]
+        samples = sorted([(wait_s, False) for wait_s in self._started] + [(wait_s, True) for wait_s in unfinished])
+        longest_s = samples[-1][0] if samples else 0.0
+        median_s = late_s = None
+        if len(self._started) >= LEAST_STARTS:
+            still_waiting = 1.0
+            for index, (wait_s, is_unfinished) in enumerate(samples):
+                if not is_unfinished:
+                    still_waiting *= 1 - 1 / (len(samples) - index)
+                if median_s is None and still_waiting <= 0.5:
+                    median_s = wait_s
+                if still_waiting <= 0.05:
+                    late_s = wait_s
+                    break
+        self.typical_s = max(self._guess_s, longest_s) if median_s is None else median_s
+        self.long_s = 2 * self.typical_s if late_s is None else 1.2 * late_s
+
+
+class Rate:
+    """Events per second of exposure, starting from a guess."""
+
+    def __init__(self, guess_per_s: float) -> None:
+        self._events = PRIOR_EVENTS
+        self._exposure_s = PRIOR_EVENTS / guess_per_s
+
+    @property
+    def per_s(self) -> float:
+        return self._events / self._exposure_s
+
+    def expose(self, seconds: float) -> None:
+        self._exposure_s += seconds
+
+    def count(self) -> None:
+        self._events += 1
+        if self._events > EVENTS_REMEMBERED:
+            self._events /= 2
+            self._exposure_s /= 2

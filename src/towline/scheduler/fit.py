@@ -1,0 +1,165 @@
+"""Finds slots for one job: which pilots at a site, and which sites if it must span."""
+
+import math
+from collections.abc import Iterable
+
+from towline.scheduler import costs
+from towline.scheduler.jobs import Gang, Job
+from towline.scheduler.sites import Node, Pilot, Site
+from towline.scheduler.state import State
+
+Parts = list[tuple[Node, int]]
+
+
+class Room:
+    """The slots that a job could have: those that are free, its own, and those of the jobs that it would displace."""
+
+    def __init__(self, state: State, job: Job, avoid: Iterable[Pilot] = ()) -> None:
+        self._state = state
+        self._job = job
+        self._avoid = set(avoid)
+        self._tenants: dict[Node, list[tuple[Job, int]]] = {}
+        self._pilots: dict[Site, dict[str, Pilot]] = {}
+        self._extra_slots: dict[Site, int] = {}
+        self._offers: dict[Site, list[tuple[Pilot, int, Parts]]] = {}
+        if job.gang:
+            self.displace(job)
+
+    def displace(self, job: Job) -> None:
+        assert job.gang
+        for node, ranks in job.gang.parts:
+            site = node.pilot.site
+            if node.pilot.id in site.running:
+                self._tenants.setdefault(node, []).append((job, ranks))
+                self._pilots.setdefault(site, {})[node.pilot.id] = node.pilot
+                self._extra_slots[site] = self._extra_slots.get(site, 0) + ranks * job.spec.cores_per_rank
+                self._offers.pop(site, None)
+
+    def displaced_by(self, gang: Gang) -> list[Job]:
+        """The jobs that have to leave for this gang, the job itself aside."""
+        leaving = {self._job: None}
+        for node, ranks in gang.parts:
+            tenants = self._tenants.get(node, [])
+            for tenant, _ in tenants:
+                if self._ranks_on(node, [each for each in tenants if each[0] in leaving]) >= ranks:
+                    break
+                leaving[tenant] = None
+        return list(leaving)[1:]
+
+    def might_hold(self, site: Site) -> bool:
+        return site.free_slots + self._extra_slots.get(site, 0) >= self._job.slots and self._job.can_use(site)
+
+    def ranks_at(self, site: Site) -> int:
+        return sum(ranks for _, ranks, _ in self._offers_at(site))
+
+    def at_one_site(self) -> Gang | None:
+        job, now_s = self._job, self._state.now_s
+        fitting = [site for site in job.per_node if self.might_hold(site) and self.ranks_at(site) >= job.spec.ranks]
+        gangs = [Gang(self._parts_at(site, job.spec.ranks)) for site in fitting]
+        if len(gangs) < 2:
+            return gangs[0] if gangs else None
+        return max(gangs, key=lambda gang: costs.worth(job, gang, now_s))
+
+    def across_sites(self) -> Gang | None:
+        job = self._job
+        sites = [site for site in job.per_node if job.can_use(site)]
+        if sum(site.free_slots + self._extra_slots.get(site, 0) for site in sites) < job.slots:
+            return None
+        gangs = [
+            Gang([part for site, ranks in split.items() for part in self._parts_at(site, ranks)])
+            for split in splits(job.spec.ranks, {site: self.ranks_at(site) for site in sites})
+        ]
+        return max(gangs, key=lambda gang: costs.worth(job, gang, self._state.now_s), default=None)
+
+    def _ranks_on(self, node: Node, tenants: Iterable[tuple[Job, int]]) -> int:
+        spec = self._job.spec
+        slots, memory_bytes = node.free_slots, node.free_bytes
+        for tenant, ranks in tenants:
+            slots += ranks * tenant.spec.cores_per_rank
+            memory_bytes += ranks * (tenant.spec.memory_per_rank_bytes or 0)
+        ranks = slots // spec.cores_per_rank
+        if spec.memory_per_rank_bytes and memory_bytes < math.inf:
+            ranks = min(ranks, int(memory_bytes // spec.memory_per_rank_bytes))
+        return ranks
+
+    def _offers_at(self, site: Site) -> list[tuple[Pilot, int, Parts]]:
+        if site in self._offers:
+            return self._offers[site]
+        offers = self._offers[site] = []
+        pilots = site.with_room | self._pilots.get(site, {})
+        if not pilots:
+            return offers
+        job = self._job
+        least_deadline_s = self._state.now_s + costs.least_life_s(job, site, self._state.timing)
+        for pilot in pilots.values():
+            if pilot.retiring or pilot in self._avoid or pilot.deadline_s < least_deadline_s:
+                continue
+            parts = [
+                (node, ranks)
+                for node in pilot.nodes
+                if (node.free_slots > 0 or node in self._tenants)
+                and (ranks := self._ranks_on(node, self._tenants.get(node, ()))) > 0
+                and (not job.cpu_flags or job.cpu_flags <= node.cpu_flags)
+            ]
+            if parts:
+                offers.append((pilot, sum(ranks for _, ranks in parts), parts))
+        return offers
+
+    def _parts_at(self, site: Site, wanted: int) -> Parts:
+        """A gang lives as long as its shortest pilot, so it takes few pilots, with deadlines close together."""
+        now_s = self._state.now_s
+        offers = sorted(self._offers_at(site), key=lambda offer: (-offer[0].deadline_s, -offer[1]))
+        covered = 0
+        for pilot, ranks, _ in offers:
+            covered += ranks
+            if covered >= wanted:
+                best_life_s = pilot.deadline_s - now_s
+                break
+        # Life beyond the job's end is no use to it, and a little less than the best is worth a tighter gang.
+        enough_s = min(0.7 * best_life_s, 1.1 * self._job.left_s(now_s) + self._state.timing.patience_s)
+        offers = [offer for offer in offers if offer[0].deadline_s - now_s >= enough_s]
+        parts: Parts = []
+        while wanted:
+            whole = [offer for offer in offers if offer[1] >= wanted]
+            if whole:  # the tightest fit, so that other pilots can fall idle and be released
+                offer = min(whole, key=lambda offer: offer[1])
+                return parts + _take(offer[2], wanted)
+            offer = max(offers, key=lambda offer: offer[1])
+            offers.remove(offer)
+            parts += offer[2]
+            wanted -= offer[1]
+        return parts
+
+
+def _take(offered: Parts, wanted: int) -> Parts:
+    """The fewest nodes, ending with the fullest one that has room for the rest."""
+    offered = sorted(offered, key=lambda part: -part[1])
+    parts: Parts = []
+    for index, (node, ranks) in enumerate(offered):
+        if ranks >= wanted:
+            last, _ = min((part for part in offered[index:] if part[1] >= wanted), key=lambda part: part[1])
+            return [*parts, (last, wanted)]
+        parts.append((node, ranks))
+        wanted -= ranks
+    return parts
+
+
+def splits(ranks: int, room: dict[Site, int]) -> list[dict[Site, int]]:
+    """Ways to share ranks among sites: from each site outwards, by round trip and by room."""
+    room = {site: free for site, free in room.items() if free > 0}
+    if sum(room.values()) < ranks:
+        return []
+    found: dict[frozenset[tuple[Site, int]], dict[Site, int]] = {}
+    for first in room:
+        for by_room in (False, True):
+            split = {first: min(room[first], ranks)}
+            while missing := ranks - sum(split.values()):
+                nearness = {
+                    site: (-min(free, missing) if by_room else 0, max(site.links[each].rtt_s for each in split))
+                    for site, free in room.items()
+                    if site not in split
+                }
+                site = min(nearness, key=nearness.__getitem__)
+                split[site] = min(room[site], missing)
+            found[frozenset(split.items())] = split
+    return list(found.values())

@@ -1,0 +1,170 @@
+"""The scheduler's picture of demand: users, their jobs, and the slots and cuts that each job has."""
+
+from __future__ import annotations
+
+import math
+from dataclasses import dataclass, field
+from typing import Literal
+
+from towline.protocol.orders import Profile
+from towline.scheduler.events import JobSubmitted
+from towline.scheduler.sites import Link, Node, Pilot, Site
+
+Phase = Literal["waiting", "starting", "running", "stopping"]
+
+
+class Gang:
+    """Slots for all of a job's ranks: how many ranks go on each node."""
+
+    __slots__ = ("link_loads", "parts", "pilots", "sites")
+
+    def __init__(self, parts: list[tuple[Node, int]]) -> None:
+        self.parts = parts
+        self.pilots = list(dict.fromkeys(node.pilot for node, _ in parts))
+        self.sites: dict[Site, int] = {}
+        for node, ranks in parts:
+            self.sites[node.pilot.site] = self.sites.get(node.pilot.site, 0) + ranks
+        self.link_loads: dict[Link, float] = {}  # bytes a second, while it is held
+
+    @property
+    def deadline_s(self) -> float:
+        return min(pilot.deadline_s for pilot in self.pilots)
+
+    @property
+    def main_site(self) -> Site:
+        return max(self.sites, key=self.sites.__getitem__)
+
+
+@dataclass(eq=False, slots=True)
+class Claim:
+    """A job's next gang, whole, set aside for the moments in which its checkpoint travels and others leave."""
+
+    gang: Gang
+    displaced: list[Job]
+    why: str
+
+
+@dataclass(eq=False, slots=True)
+class Departure:
+    """A running job is to be cut and stopped. An optional one is called off if the cut fails."""
+
+    why: str
+    optional: bool
+
+
+@dataclass(eq=False, slots=True)
+class Cut:
+    progress_s: float
+    sites: list[Site]
+    since_s: float  # when it was asked for, and later when its copy began
+    parked: bool = False
+    number: int = 0
+    copy_to: list[Site] = field(default_factory=list)
+    link_bytes: dict[Link, float] = field(default_factory=dict)
+    expected_copy_s: float = 0.0
+
+
+@dataclass(eq=False, slots=True)
+class User:
+    name: str
+    jobs: dict[Job, None] = field(default_factory=dict)
+    seekers: dict[Job, None] = field(default_factory=dict)  # jobs that need a gang and have no claim
+    queue: list[Job] | None = None  # the seekers in order, until they change
+    slots: int = 0  # held or claimed by jobs that are staying
+    horizon_s: float = 0.0  # how long all its work would take on its share of the slots
+    longest_s: float = 0.0  # the most run time that any of its jobs has left
+    profiles: dict[int, Profile] = field(default_factory=dict)  # by rank count: a first guess for similar jobs
+
+
+@dataclass(eq=False, slots=True)
+class Job:
+    spec: JobSubmitted
+    user: User
+    order: int
+    slots: int
+    per_node: dict[Site, int]  # ranks that fit on a node, for each site that it may use
+    cpu_flags: frozenset[str] | None  # None until its first placement
+    waiting_since_s: float
+    phase: Phase = "waiting"
+    ended: bool = False
+    blocked: str | None = None
+    counted_slots: int = 0  # its part of `user.slots`
+    reserved_s: float | None = None  # from then on, smaller jobs only borrow the slots that it needs
+    displaced_why: str | None = None
+    false_starts: int = 0  # incarnations in a row that never ran
+    retry_at_s: float = -math.inf
+
+    gang: Gang | None = None
+    claim: Claim | None = None
+    departure: Departure | None = None
+    placed_s: float = -math.inf
+    leave_at_s: float = math.inf
+
+    progress_s: float = 0.0  # run time done as of `progress_at_s`
+    progress_at_s: float = 0.0
+    speed: float = 0.0
+    stalled: bool = False
+
+    cutting: Cut | None = None
+    held: Cut | None = None  # stored, and not being copied
+    copying: list[Cut] = field(default_factory=list)
+    saved_s: float = 0.0  # progress in the newest checkpoint
+    checkpoint_sites: list[Site] = field(default_factory=list)
+    last_cut_s: float = 0.0
+    last_copy_s: float = 0.0
+    cut_due_s: float = math.inf
+    no_cut_before_s: float = -math.inf
+    failed_cuts: int = 0  # in a row
+    cuttable: bool = True
+
+    profile: Profile | None = None
+    size_bytes: float = 0.0
+    pause_s: float | None = None
+    store_s: float | None = None
+    launch_s: float | None = None
+
+    @property
+    def id(self) -> str:
+        return self.spec.job
+
+    @property
+    def shape(self) -> tuple[object, ...]:
+        """Jobs of one shape fit in the same places."""
+        spec = self.spec
+        return (spec.ranks, spec.cores_per_rank, spec.memory_per_rank_bytes, self.cpu_flags, *spec.sites)
+
+    @property
+    def traits(self) -> Profile | None:
+        return self.profile or self.user.profiles.get(self.spec.ranks)
+
+    @property
+    def state_bytes(self) -> float:
+        return self.size_bytes or (traits.state_bytes if (traits := self.traits) else 0.0)
+
+    @property
+    def stored_s(self) -> float:
+        """Progress in the newest cut that is stored, whether or not it counts yet."""
+        cuts = [*self.copying, self.held] if self.held else self.copying
+        return max([self.saved_s, *(cut.progress_s for cut in cuts)])
+
+    def done_s(self, now_s: float) -> float:
+        return self.progress_s + self.speed * (now_s - self.progress_at_s)
+
+    def set_speed(self, now_s: float, speed: float) -> None:
+        self.progress_s, self.progress_at_s, self.speed = self.done_s(now_s), now_s, speed
+
+    def left_s(self, now_s: float) -> float:
+        """Run time to go. Infinite without an estimate, or once the estimate has proved too low."""
+        estimate_s = self.spec.time_s
+        if estimate_s is None:
+            return math.inf
+        left_s = estimate_s - self.done_s(now_s)
+        return max(left_s, 0.0) if left_s > -0.02 * estimate_s else math.inf
+
+    def can_use(self, site: Site) -> bool:
+        lacking = self.cpu_flags and site.cpu_flags and not self.cpu_flags <= site.cpu_flags
+        return site.open and site in self.per_node and not lacking
+
+    def footprint(self, site: Site, ranks: int) -> float:
+        """The slots that so many ranks take up at a site, with those that their memory or cores leave unusable."""
+        return ranks * site.config.slots_per_node / (self.per_node.get(site) or site.config.slots_per_node)

@@ -1,0 +1,261 @@
+"""Enters each event in the state. Decisions are left to the planners."""
+
+import itertools
+import math
+
+from towline.protocol.site import PilotNews
+from towline.scheduler import costs, events
+from towline.scheduler.admission import ranks_per_node, refusal
+from towline.scheduler.checkpoints import Checkpoints
+from towline.scheduler.estimates import blend
+from towline.scheduler.instructions import RefuseJob
+from towline.scheduler.jobs import Gang, Job, User
+from towline.scheduler.sites import Node, Pilot, Site
+from towline.scheduler.state import State
+
+FREE_FALSE_STARTS = 2
+
+
+class Ledger:
+    def __init__(self, state: State, checkpoints: Checkpoints) -> None:
+        self._state = state
+        self._checkpoints = checkpoints
+        self._orders = itertools.count()
+
+    def enter(self, event: events.Event) -> None:
+        state = self._state
+        if isinstance(event, events.PilotChanged | events.SiteChanged | events.StorageChanged):
+            if site := state.sites.get(event.site):
+                self._enter_for_site(site, event)
+                state.changed = True
+        elif isinstance(event, events.JobSubmitted):
+            self._submitted(event)
+        elif job := state.jobs.get(event.job):
+            self._enter_for_job(job, event)
+            state.refile(job)
+
+    def _enter_for_site(self, site: Site, event: events.Event) -> None:
+        match event:
+            case events.PilotChanged():
+                self._pilot_changed(site, event.news)
+            case events.SiteChanged():
+                was_reachable = site.reachable
+                site.reachable, site.drained, site.problem = event.reachable, event.drained, event.problem
+                if event.used_slot_hours is not None:
+                    site.used_slot_s = max(site.used_slot_s, 3600 * event.used_slot_hours)
+                if was_reachable != site.reachable:
+                    site.silent_since_s = self._state.now_s
+                    for job in site.jobs:
+                        self._checkpoints.set_pace(job)
+            case events.StorageChanged():
+                site.writable = event.writable and bool(site.config.stores)
+                site.spare_bytes = math.inf if event.quota_bytes is None else event.quota_bytes - event.used_bytes
+
+    def _enter_for_job(self, job: Job, event: events.Event) -> None:
+        state = self._state
+        match event:
+            case events.JobFound() if job.gang is None:
+                self._found(job, event)
+            case events.JobStarted() if job.phase == "starting":
+                job.launch_s = blend(job.launch_s, max(event.launch_s, state.now_s - job.placed_s))
+                self._started(job, 0.0)
+            case events.JobStalled():
+                job.stalled = event.stalled
+                self._checkpoints.set_pace(job)
+            case events.JobProfiled():
+                job.profile = job.user.profiles[job.spec.ranks] = event.profile
+                if job.gang and len(job.gang.sites) > 1:
+                    state.load_links(job, job.gang)
+                    self._checkpoints.set_pace(job)
+            case events.JobStopping():
+                self._broke(job)
+            case events.JobVacated() if job.gang:
+                self._vacated(job, job.gang)
+            case events.JobBlocked() if event.reason != job.blocked:
+                job.blocked = event.reason
+                state.drop_claim(job)
+                state.changed = True
+            case events.JobEnded():
+                job.ended = True
+                state.drop_claim(job)
+                state.wind_down(job)
+                self._forget_if_done(job)
+            case events.CutStored():
+                self._checkpoints.stored(job, event)
+            case events.CutCommitted():
+                self._checkpoints.committed(job, event)
+            case events.CutFailed():
+                self._checkpoints.failed(job, event)
+
+    def _submitted(self, event: events.JobSubmitted) -> None:
+        state = self._state
+        if event.job in state.jobs:
+            return
+        if reason := refusal(state.sites, event):
+            state.instructions.append(RefuseJob(job=event.job, reason=reason))
+            return
+        user = state.users.setdefault(event.user, User(event.user))
+        job = state.jobs[event.job] = Job(
+            spec=event,
+            user=user,
+            order=next(self._orders),
+            slots=event.ranks * event.cores_per_rank,
+            per_node=ranks_per_node(state.sites, event),
+            cpu_flags=frozenset(event.cpu_flags) or None,
+            waiting_since_s=state.now_s - event.age_s,
+            progress_s=event.progress_s,
+            saved_s=event.progress_s,
+            checkpoint_sites=[state.sites[name] for name in event.checkpoint_sites if name in state.sites],
+            size_bytes=event.state_bytes,
+        )
+        user.jobs[job] = None
+        state.changed = True
+        state.refile(job)
+
+    def _found(self, job: Job, event: events.JobFound) -> None:
+        state = self._state
+        parts = []
+        for share in event.shares:
+            pilot = state.pilots.get(share.pilot)
+            if pilot and share.node < len(pilot.nodes):
+                parts.append((pilot.nodes[share.node], len(share.ranks)))
+        gang = Gang(parts)
+        state.drop_claim(job)
+        state.hold(job, gang)
+        state.occupy(job, gang)
+        if not parts or len(parts) < len(event.shares):
+            state.stop(job, "one of its pilots is gone")
+        elif event.started:
+            self._started(job, event.age_s)
+
+    def _started(self, job: Job, age_s: float) -> None:
+        state = self._state
+        assert job.gang
+        job.phase, job.false_starts = "running", 0
+        job.progress_s = job.saved_s + age_s / costs.slowdown(job, job.gang.sites)
+        job.last_cut_s = job.last_copy_s = state.now_s - age_s
+        self._checkpoints.set_pace(job)
+        self._checkpoints.schedule(job)
+        state.changed = True
+
+    def _broke(self, job: Job) -> None:
+        state = self._state
+        if job.phase == "starting":
+            job.false_starts += 1
+            if job.false_starts > FREE_FALSE_STARTS:
+                job.retry_at_s = state.now_s + state.timing.lease_s * min(2.0**job.false_starts / 64, 16)
+        state.wind_down(job)
+
+    def _vacated(self, job: Job, gang: Gang) -> None:
+        state = self._state
+        self._broke(job)
+        state.free(job, gang)
+        for site in gang.sites:
+            del site.jobs[job]
+        for pilot in gang.pilots:
+            pilot.site.job_pilots -= 1
+        if job.cutting:
+            state.end_copy(job.cutting)
+        job.gang, job.cutting, job.phase = None, None, "waiting"
+        for other in state.claiming:
+            if other.claim and job in other.claim.displaced:
+                other.claim.displaced.remove(job)
+        self._forget_if_done(job)
+
+    def _forget_if_done(self, job: Job) -> None:
+        state = self._state
+        if job.ended and job.gang is None:
+            for cut in job.copying:
+                state.end_copy(cut)
+            del state.jobs[job.id], job.user.jobs[job]
+            if not job.user.jobs:
+                del state.users[job.user.name]
+            state.changed = True
+
+    def _pilot_changed(self, site: Site, news: PilotNews) -> None:
+        state = self._state
+        pilot = state.pilots.get(news.id)
+        if pilot is None:
+            if news.state == "ended" or news.id in state.released:
+                return
+            pilot = state.pilots[news.id] = Pilot(news.id, site, news.node_count, state.now_s - news.age_s)
+            site.queued[pilot.id] = pilot
+            if news.state == "running":
+                pilot.blocked_s = pilot.requested_s  # its wait is unknown
+        if news.state == "ended":
+            self._pilot_ended(pilot, news)
+        elif news.state == "running" and news.nodes:
+            if not pilot.nodes:
+                self._pilot_started(pilot, news)
+            if news.ends_in_s is not None:
+                pilot.deadline_s = min(pilot.deadline_s, state.now_s + news.ends_in_s)
+            if news.warned and not pilot.warned:
+                self._pilot_warned(pilot)
+
+    def _pilot_started(self, pilot: Pilot, news: PilotNews) -> None:
+        site, now_s = pilot.site, self._state.now_s
+        pilot.started_s, pilot.idle_since_s = now_s - news.age_s, now_s
+        if pilot.blocked_s is None:
+            site.waits.started(max(pilot.started_s - pilot.requested_s, 0.0))
+        else:
+            site.waits.gave_up(pilot.known_wait_s(now_s))
+        for index, node in enumerate(news.nodes):
+            flags = frozenset(node.cpu_flags)
+            flags = site.cpu_flags if flags == site.cpu_flags else flags  # thousands of nodes share one set
+            pilot.nodes.append(Node(pilot, index, node.slots, node.memory_bytes or math.inf, flags))
+            if not site.config.cpu_flags:
+                site.cpu_flags = flags
+            if node.memory_bytes and not site.config.memory_per_node_bytes:
+                self._learn_memory(site, node.memory_bytes)
+        pilot.node_count = len(pilot.nodes)
+        pilot.slots = pilot.free_slots = sum(node.slots for node in news.nodes)
+        del site.queued[pilot.id]
+        site.running[pilot.id] = site.with_room[pilot.id] = pilot
+        site.running_nodes += pilot.node_count
+        site.running_slots += pilot.slots
+        site.free_slots += pilot.slots
+        site.refusals, site.retry_at_s = 0, -math.inf
+
+    def _learn_memory(self, site: Site, memory_bytes: int) -> None:
+        """Goes by the largest node seen, and refuses the waiting jobs that turn out never to fit."""
+        state = self._state
+        if memory_bytes <= site.node_memory_bytes < math.inf:
+            return
+        site.node_memory_bytes = memory_bytes
+        for job in [job for job in state.jobs.values() if job.spec.memory_per_rank_bytes and not job.gang]:
+            if reason := refusal(state.sites, job.spec):
+                state.instructions.append(RefuseJob(job=job.id, reason=reason))
+                self.enter(events.JobEnded(job=job.id))
+            else:
+                job.per_node = ranks_per_node(state.sites, job.spec)
+
+    def _pilot_warned(self, pilot: Pilot) -> None:
+        state = self._state
+        pilot.warned = pilot.retiring = True
+        if pilot.deadline_s == math.inf:
+            pilot.deadline_s = state.now_s + pilot.site.config.notice_s
+        pilot.site.losses.count()
+        for gang, job in list(pilot.gangs.items()):
+            if gang is not job.gang:
+                state.drop_claim(job)
+            elif job.cuttable:
+                state.depart(job, f"pilot {pilot.id} at {pilot.site.name} was given notice")
+
+    def _pilot_ended(self, pilot: Pilot, news: PilotNews) -> None:
+        state, site = self._state, pilot.site
+        state.forget_pilot(pilot)
+        if not pilot.nodes:
+            if state.now_s >= site.retry_at_s:  # requests that were made together fail together, and count once
+                site.refusals += 1
+                site.retry_at_s = state.now_s + state.timing.lease_s * min(2.0 ** min(site.refusals, 20) / 8, 90)
+            site.refusal = news.detail or "the pilot ended before it started"
+        elif not pilot.warned and news.end != "expired":
+            site.losses.count()
+        for gang, job in list(pilot.gangs.items()):
+            if gang is not job.gang:
+                state.drop_claim(job)
+                continue
+            if job.phase == "running":
+                site.surprises.count()
+            if job.phase != "stopping":
+                state.stop(job, f"pilot {pilot.id} at {site.name} ended ({news.end or 'lost'})")

@@ -1,0 +1,155 @@
+"""When running jobs leave their pilots: ahead of a deadline, out of a closed site, or for somewhere better."""
+
+import math
+
+from towline.scheduler import costs, queue
+from towline.scheduler.checkpoints import outflow_bytes_s
+from towline.scheduler.fit import Room
+from towline.scheduler.jobs import Claim, Gang, Job
+from towline.scheduler.placement import WORST_CHOSEN_SLOWDOWN, busy_sites, must_span
+from towline.scheduler.sites import Pilot, Site
+from towline.scheduler.state import State
+
+SPARSE = 0.5  # a pilot with no more than this share in use is worth emptying
+PAYBACK = 3  # a move by choice must win back this many times its cost
+
+
+def plan_deadlines(state: State) -> float:
+    """Sets when each job must leave, backwards from the last deadline at its site, so that copies never pile up.
+
+    Starts the departures that are due, and returns the time of the next one.
+    """
+    deadlines_s = {job: job.gang.deadline_s for job in state.placed if job.phase == "running" and job.gang}
+    free_until_s = dict.fromkeys(state.sites.values(), math.inf)
+    next_s = math.inf
+    for job in sorted(deadlines_s, key=deadlines_s.__getitem__, reverse=True):
+        gang, deadline_s = job.gang, deadlines_s[job]
+        if deadline_s == math.inf or job.departure or not job.cuttable or gang is None:
+            continue
+        latest_s = job.leave_at_s = deadline_s - costs.margin_s(job, gang.sites, state.timing)
+        for site, ranks in gang.sites.items():
+            copy_s = job.state_bytes * ranks / job.spec.ranks / outflow_bytes_s(site)
+            free_until_s[site] = min(free_until_s[site], latest_s) - copy_s
+            job.leave_at_s = min(job.leave_at_s, max(free_until_s[site], latest_s - site.life_s / 4))
+        if job.leave_at_s > state.now_s:
+            next_s = min(next_s, job.leave_at_s)
+        else:
+            _leave_for_deadline(state, job, gang)
+    return next_s
+
+
+def _leave_for_deadline(state: State, job: Job, gang: Gang) -> None:
+    first = min(gang.pilots, key=lambda pilot: pilot.deadline_s)
+    for pilot in gang.pilots:
+        if pilot.deadline_s <= first.deadline_s + (first.deadline_s - state.now_s) / 2:
+            pilot.retiring = True
+    state.depart(job, f"pilot {first.id} at {first.site.name} was about to reach its wall limit")
+
+
+def leave_closed_sites(state: State) -> None:
+    for site in state.sites.values():
+        if budget := site.config.budget_slot_hours:
+            wind_up_s = min(2 * state.timing.patience_s, 0.1 * site.life_s) + state.tick_s
+            site.over_budget |= site.used_slot_s + site.running_slots * wind_up_s >= 3600 * budget
+        elif budget is not None:
+            site.over_budget = True
+        if site.open:
+            continue
+        for job in list(site.jobs):
+            if not site.reachable:
+                _leave_silent_site(state, job, site)
+            elif job.cuttable:
+                state.depart(job, f"{site.name} {'is being drained' if site.drained else 'has spent its budget'}")
+            elif site.over_budget and job.phase != "stopping":
+                state.stop(job, f"{site.name} has spent its budget")
+
+
+def is_stranded(state: State, job: Job) -> bool:
+    """Whether a site of the job has been silent for so long that waiting has cost more than starting again would."""
+    if job.gang is None or job.phase == "stopping":
+        return False
+    silent_s = max((state.now_s - site.silent_since_s for site in job.gang.sites if not site.reachable), default=-1.0)
+    patience_s = state.timing.patience_s
+    return silent_s >= min(max(patience_s, job.done_s(state.now_s) - job.saved_s), 20 * patience_s)
+
+
+def _leave_silent_site(state: State, job: Job, site: Site) -> None:
+    if job.gang is None or not is_stranded(state, job):
+        return
+    spans = len(job.gang.sites) > 1
+    if spans or job.phase == "starting" or job.gang.deadline_s <= state.now_s:
+        state.stop(job, f"{site.name} is out of reach")
+    elif not job.claim and not job.blocked:
+        room = Room(state, job)
+        if gang := room.at_one_site() or room.across_sites():
+            state.stop(job, f"{site.name} is out of reach")
+            state.claim(job, Claim(gang, [], f"{site.name} is out of reach"))
+
+
+def improve(state: State) -> None:
+    """Offers the slots that no waiting job could use to running jobs."""
+    now_s = state.now_s
+    most_free = max(site.free_slots for site in state.sites.values())
+    busy = busy_sites(state)
+    tried = set()
+    candidates = [job for job in state.placed if job.gang and (job.slots <= most_free or len(job.gang.sites) > 1)]
+    for job in sorted(candidates, key=lambda job: (job.leave_at_s, -job.left_s(now_s))):
+        gang = job.gang
+        assert gang
+        if not busy.isdisjoint(gang.sites) or not queue.can_move(job, now_s):
+            continue
+        kind = (job.shape, *gang.sites) if len(gang.sites) == 1 and not _sparse_pilots(gang) else job
+        if kind not in tried and now_s - job.placed_s > PAYBACK * costs.move_s(job, gang.sites):
+            if _improve(state, job, gang):
+                busy = busy_sites(state)
+            else:
+                tried.add(kind)
+
+
+def _improve(state: State, job: Job, gang: Gang) -> bool:
+    now_s = state.now_s
+    cost_s = costs.move_s(job, gang.sites)
+    left_s = job.left_s(now_s)
+    if left_s < PAYBACK * cost_s:
+        return False
+    expiring = [p for p in gang.pilots if p.deadline_s - now_s < min(left_s, _successor_lead_s(job, p))]
+    paid = [pilot for pilot in gang.pilots if pilot.site.on_demand]
+    sparse = _sparse_pilots(gang)
+    if not (expiring or paid or sparse or len(gang.sites) > 1):
+        return False
+    room = Room(state, job, avoid=[*expiring, *sparse])
+    better = room.across_sites() if must_span(job) else room.at_one_site()
+    if better is None:
+        if not must_span(job) and costs.slowdown(job, gang.sites) > 1.25 * WORST_CHOSEN_SLOWDOWN:
+            state.depart(job, "it proved to run too slowly across sites")
+        return False
+    gain = costs.worth(job, better, now_s) / costs.worth(job, gang, now_s) - 1
+    stay_s = min(left_s, better.deadline_s - now_s, 100 * queue.turn_s(job))
+    if expiring and gain > -0.05 and better.deadline_s - gang.deadline_s > PAYBACK * cost_s:
+        why = "a pilot with more time had started"
+    elif gain > 0.05 and gain * stay_s > PAYBACK * cost_s:
+        why = "it could run at one site" if len(gang.sites) > len(better.sites) == 1 else "better slots were free"
+    elif sparse and gain > -0.02 and stay_s > queue.turn_s(job) and _packs_tighter(sparse, better):
+        why = "its pilot was mostly idle"
+    else:
+        return False
+    state.depart(job, why, optional=True)
+    state.claim(job, Claim(better, [], why))
+    return True
+
+
+def _successor_lead_s(job: Job, pilot: Pilot) -> float:
+    """A successor is requested this long before a deadline, and may start at any time from then on."""
+    assert job.gang
+    margin_s = job.gang.deadline_s - job.leave_at_s if job.leave_at_s < math.inf else 0.0
+    return min(pilot.site.waits.long_s + margin_s, 0.75 * pilot.site.life_s)
+
+
+def _sparse_pilots(gang: Gang) -> list[Pilot]:
+    return [pilot for pilot in gang.pilots if pilot.free_slots >= (1 - SPARSE) * pilot.slots]
+
+
+def _packs_tighter(sparse: list[Pilot], better: Gang) -> bool:
+    """Only moves from emptier pilots to fuller or smaller ones, so that jobs do not trade places for ever."""
+    idle_before = min(pilot.free_slots for pilot in sparse)
+    return all(pilot.free_slots <= idle_before for pilot in better.pilots)

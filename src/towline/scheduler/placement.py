@@ -1,0 +1,201 @@
+"""Gives waiting jobs whole gangs, in fair order.
+
+A job that cannot start holds nothing. The first few such jobs get a reservation: smaller jobs may still backfill,
+but they only borrow their slots, and are checkpointed and moved out as soon as the reserved job fits without them.
+So backfill needs no run-time estimates, and a wrong one delays nobody.
+"""
+
+import heapq
+import math
+from collections.abc import Iterable, Iterator
+
+from towline.scheduler import costs, neighbours, queue
+from towline.scheduler.fit import Room
+from towline.scheduler.instructions import PlaceJob
+from towline.scheduler.jobs import Claim, Gang, Job, User
+from towline.scheduler.sites import Site
+from towline.scheduler.state import State
+
+RESERVATIONS = 3
+WORST_CHOSEN_SLOWDOWN = 1.6  # a job that one site could hold does not span at a higher cost than this
+LINK_BUDGET = 0.6  # of a link, for the messages of jobs that could do without it
+MOVES_AT_ONCE = 3  # by choice, from one site
+
+
+def must_span(job: Job) -> bool:
+    return not any(site.node_limit * ranks >= job.spec.ranks for site, ranks in job.per_node.items() if site.open)
+
+
+def span_is_affordable(job: Job, sites: dict[Site, int]) -> bool:
+    slowdown = costs.slowdown(job, sites)
+    return slowdown <= WORST_CHOSEN_SLOWDOWN and all(
+        link.messages_bytes_s + load / slowdown <= LINK_BUDGET * link.bytes_s
+        for link, load in costs.link_loads(job, sites).items()
+    )
+
+
+def busy_sites(state: State) -> set[Site]:
+    """Sites that have enough jobs on their way out."""
+    leaving: dict[Site, int] = {}
+    for job in [*state.departing, *(job for job in state.uncopied if job.held)]:
+        for site in job.gang.sites if job.gang else job.held.sites if job.held else ():
+            leaving[site] = leaving.get(site, 0) + 1
+    return {site for site, count in leaving.items() if count >= MOVES_AT_ONCE}
+
+
+class Placement:
+    def __init__(self, state: State) -> None:
+        self._state = state
+        self._reserved: dict[Job, None] = {}  # those that are waiting
+        self._no_room: set[tuple[object, ...]] = set()
+
+    def place(self) -> None:
+        state = self._state
+        self._no_room.clear()
+        users = [user for user in state.users.values() if user.seekers]
+        reserved = [job for user in users for job in user.seekers if job.reserved_s is not None]
+        for job in sorted(reserved, key=lambda job: (-job.slots, job.order)):
+            if self._is_ready(job) and not self._take_free(job):
+                self._displace(job, queue.borrowers(state, job), "it was in slots reserved for job", at_once=True)
+        self._reserved = {job: None for job in reserved if not job.claim}
+
+        turns = [
+            (user.slots, min(job.order for job in user.seekers), iter(queue.queue_of(user, state.now_s)), user)
+            for user in users
+            if user.seekers
+        ]
+        heapq.heapify(turns)
+        passed_over: list[Job] = []
+        while turns:
+            _, order, jobs, user = heapq.heappop(turns)
+            if self._serve(user, jobs, passed_over):
+                heapq.heappush(turns, (user.slots, order, jobs, user))
+        self._span_leftovers(passed_over)
+
+    def _serve(self, user: User, jobs: Iterator[Job], passed_over: list[Job]) -> bool:
+        """Places the user's first job that can be placed."""
+        state = self._state
+        free_slots = sum(site.free_slots for site in state.sites.values())
+        for job in jobs:
+            is_head = (user.name,) not in self._no_room
+            if not (is_head or job.gang or job.slots <= free_slots) or job.claim or not self._is_ready(job):
+                continue
+            if self._take_free(job) or (is_head and self._make_room(job)):
+                return True
+            passed_over.append(job)
+            if is_head:
+                self._no_room.add((user.name,))
+                self._reserve(job)
+        return False
+
+    def _is_ready(self, job: Job) -> bool:
+        """A job whose cut still queues for a link would only keep slots idle."""
+        now_s = self._state.now_s
+        if job.held and job.phase != "running":
+            outage_s = max((now_s - site.silent_since_s for site in job.held.sites if not site.reachable), default=0.0)
+            waited_s = max(outage_s, now_s - job.waiting_since_s - 4 * queue.turn_s(job))
+            if waited_s < max(job.held.progress_s - job.saved_s, 1e-3):
+                return False
+        return now_s >= job.retry_at_s and job in job.user.seekers
+
+    def _reserve(self, job: Job) -> None:
+        has_one = any(other.user is job.user for other in self._reserved)
+        if job.reserved_s is None and len(self._reserved) < RESERVATIONS and not has_one:
+            job.reserved_s = self._state.now_s
+            self._reserved[job] = None
+
+    def _take_free(self, job: Job) -> bool:
+        if not job.gang and job.shape in self._no_room:
+            return False
+        room = Room(self._state, job)
+        gang = room.across_sites() if must_span(job) else room.at_one_site()
+        if gang is None:
+            if job.cuttable:
+                self._no_room.add(job.shape)
+            return False
+        self._state.claim(job, Claim(gang, [], "no site can hold it" if len(gang.sites) > 1 else "slots were free"))
+        return True
+
+    def _make_room(self, job: Job) -> bool:
+        state = self._state
+        if state.now_s - job.waiting_since_s < 2 * costs.usual_move_s(job):
+            return False  # pilots may be on their way
+        return self._displace(
+            job, queue.siblings_ahead(state, job), "it had time in hand, and gave its turn to job"
+        ) or self._displace(job, queue.over_their_share(state, job), "its user held more than a fair share; see job")
+
+    def _displace(self, job: Job, candidates: Iterable[Job], why: str, at_once: bool = False) -> bool:
+        """Moves out as few of the candidates as will make room, or none if all of them would not."""
+        state = self._state
+        room = Room(state, job)
+        busy = set() if at_once else busy_sites(state)
+        spans = must_span(job)
+        gang = None
+        for other in candidates:
+            if other.gang is None or other.claim or not busy.isdisjoint(other.gang.sites):
+                continue
+            room.displace(other)
+            if not spans and any(map(room.might_hold, other.gang.sites)) and (gang := room.at_one_site()):
+                break
+        if spans:
+            gang = room.across_sites()
+        if gang is None:
+            return False
+        displaced = room.displaced_by(gang)
+        state.claim(job, Claim(gang, displaced, "other jobs made way"))
+        for other in displaced:
+            other.displaced_why = f"{why} {job.id}"
+            state.depart(other, other.displaced_why, optional=not at_once)
+        return True
+
+    def _span_leftovers(self, jobs: list[Job]) -> None:
+        """Slots that no job can use at one site go to jobs that finish sooner across sites than by waiting."""
+        state = self._state
+        tried = set()
+        for job in jobs:
+            traits = job.traits
+            kind = (job.shape, traits and round(traits.exchanges_per_s))
+            if job.claim or job.gang or kind in tried or not job.cuttable:
+                continue
+            soonest_s = min((site.waits.typical_s for site in job.per_node if site.queued), default=math.inf)
+            waited_s = state.now_s - job.waiting_since_s
+            if waited_s < min(2 * soonest_s, state.timing.patience_s) + 4 * costs.usual_move_s(job):
+                continue
+            gang = Room(state, job).across_sites()
+            if gang and span_is_affordable(job, gang.sites):
+                state.claim(job, Claim(gang, [], "no one site had room, and spanning costs less than waiting"))
+            else:
+                tried.add(kind)
+
+    def launch(self) -> None:
+        """Turns each claim whose slots are clear and whose checkpoint counts into an incarnation."""
+        state = self._state
+        for job in list(state.claiming):
+            claim = job.claim
+            assert claim
+            if not all(site.open for site in claim.gang.sites) or any(p.retiring for p in claim.gang.pilots):
+                state.drop_claim(job)
+            elif not (job.gang or claim.displaced or job.copying) and not self._awaits_copy(job):
+                self._launch(job, claim)
+
+    def _awaits_copy(self, job: Job) -> bool:
+        if job.held is None:
+            return False
+        storages = sum(site.can_store(job.state_bytes) for site in self._state.sites.values())
+        return storages >= self._state.copies and all(site.reachable for site in job.held.sites)
+
+    def _launch(self, job: Job, claim: Claim) -> None:
+        state = self._state
+        job.claim = job.held = None
+        job.progress_s = job.saved_s
+        if job.cpu_flags is None:
+            job.cpu_flags = _baseline(job, claim.gang)
+        state.occupy(job, claim.gang)
+        shares = neighbours.shares(claim.gang, job.spec.ranks, job.profile.pairs if job.profile else [])
+        state.instructions.append(PlaceJob(job=job.id, shares=shares, cpu_flags=sorted(job.cpu_flags), why=claim.why))
+
+
+def _baseline(job: Job, gang: Gang) -> frozenset[str]:
+    """What every CPU has that the job is known to be able to meet."""
+    known = [site.cpu_flags for site in job.per_node if site.cpu_flags]
+    return frozenset.intersection(*known, *(node.cpu_flags for node, _ in gang.parts))

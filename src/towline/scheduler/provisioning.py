@@ -1,0 +1,194 @@
+"""Requests, cancels and releases pilots, so that each site holds what its jobs need.
+
+Queue waits are long and uncertain, and cancelling a request is free. So a slow site is asked for more than is
+missing, the first pilots to start are kept, and the rest are cancelled. Successors are requested one long wait ahead
+of each deadline. Where a site is at its node limit they cannot start early, and take over the moment there is room.
+"""
+
+import itertools
+import math
+
+from towline.scheduler import costs
+from towline.scheduler.checkpoints import outflow_bytes_s
+from towline.scheduler.demand import Demand, Need
+from towline.scheduler.instructions import RequestPilot
+from towline.scheduler.sites import Pilot, Site
+from towline.scheduler.state import State
+
+REQUESTS_PER_GANG = 4  # at a slow site, for each gang that is missing
+STANDING_QUEUE = 0.25  # of the node limit, at a slow site that is in full use
+GOLDEN = (math.sqrt(5) - 1) / 2
+
+
+class Provisioning:
+    def __init__(self, state: State, pilot_prefix: str) -> None:
+        self._state = state
+        self._names = (f"{pilot_prefix}{number}" for number in itertools.count(1))
+        self._waits_updated_s = -math.inf
+
+    def provision(self) -> None:
+        state = self._state
+        refresh = state.now_s - self._waits_updated_s >= state.tick_s
+        if refresh:
+            self._waits_updated_s = state.now_s
+        for site in state.sites.values():
+            self._watch_queue(site, refresh)
+        for site, need in Demand(state).needs.items():
+            if not site.reachable:
+                continue
+            site.wanted_slots = min(need.slots + self._spare_slots(site, need), site.slot_limit) if site.open else 0
+            idle = self._idle_to_release(site, need)
+            self._adjust_queue(site, need, [pilot for pilot, _ in idle])
+            # After the cancellations, or a request that is no longer wanted would start in the room this makes.
+            for pilot, why in idle:
+                state.release(pilot, why)
+
+    def release_retired(self, site: Site) -> None:
+        for pilot in [pilot for pilot in site.with_room.values() if pilot.retiring and not pilot.gangs]:
+            self._state.release(pilot, "it was given notice" if pilot.warned else "it is near its wall limit")
+
+    def _watch_queue(self, site: Site, refresh: bool) -> None:
+        now_s = self._state.now_s
+        room = site.node_limit - site.running_nodes
+        for pilot in site.queued.values():
+            if pilot.node_count > room:
+                if pilot.blocked_s is None:
+                    pilot.blocked_s = now_s
+                if now_s - pilot.requested_s > site.waits.typical_s:
+                    site.blocked_at_s = now_s
+        if refresh:
+            site.waits.update(wait_s for p in site.queued.values() if (wait_s := p.known_wait_s(now_s)) > 0)
+
+    def _is_slow(self, site: Site) -> bool:
+        return not site.on_demand and site.waits.typical_s > self._state.timing.idle_pilot_s
+
+    def _spare_slots(self, site: Site, need: Need) -> float:
+        """A pool keeps enough idle workers to stand in for those that it loses while their replacements start."""
+        if not site.on_demand:
+            return 0.0
+        lost_nodes = need.slots / site.config.slots_per_node * site.losses.per_s * site.waits.typical_s
+        spare_nodes = min(lost_nodes + 2 * math.sqrt(lost_nodes), 0.03 * need.slots / site.config.slots_per_node)
+        return int(spare_nodes) * site.config.slots_per_node
+
+    def _idle_to_release(self, site: Site, need: Need) -> list[tuple[Pilot, str]]:
+        state = self._state
+        idle = sorted((p for p in site.with_room.values() if not p.gangs), key=lambda p: (p.deadline_s, -p.slots))
+        surplus = sum(p.slots for p in site.running.values() if not p.retiring) - site.wanted_slots
+        out_of_requests = len(site.running) >= site.config.max_pilots and need.missing_slots > 0
+        chosen = []
+        for pilot in idle:
+            idle_s = state.now_s - pilot.idle_since_s
+            if not site.open:
+                why = "its site takes no more jobs"
+            elif pilot.deadline_s - state.now_s < need.least_life_s < math.inf:
+                why = "it has too little time left for any waiting job"
+            elif out_of_requests and pilot.node_count < site.config.max_nodes_per_pilot:
+                why = "a larger pilot is needed in its place"
+            elif idle_s >= state.timing.idle_pilot_s and surplus >= pilot.slots:
+                why = "no job needs it"
+            else:
+                continue
+            surplus -= 0 if pilot.retiring else pilot.slots
+            chosen.append((pilot, why))
+        return chosen
+
+    def _adjust_queue(self, site: Site, need: Need, leaving: list[Pilot]) -> None:
+        state, config = self._state, site.config
+        staying = [p for p in site.running.values() if not p.retiring and p not in leaving]
+        wanted = math.ceil(site.wanted_slots / config.slots_per_node - 1e-6)
+        room = site.node_limit - sum(pilot.node_count for pilot in staying)
+        short = max(wanted - (site.node_limit - room), math.ceil(need.missing_slots / config.slots_per_node), 0)
+        short = min(short, room) if site.open else 0
+        ahead = self._nodes_ahead(site, need, staying, wanted) if site.open else 0
+        gang_nodes = min(_usual_gang_nodes(need), config.max_nodes_per_pilot)
+        size = self._size(site, gang_nodes, wanted)
+
+        queue_nodes = short + ahead
+        if self._is_slow(site):
+            queue_nodes = max(queue_nodes, REQUESTS_PER_GANG * short)
+        queued = sorted(site.queued.values(), key=lambda pilot: (pilot.requested_s, pilot.node_count))
+        excess = sum(min(pilot.node_count, size) for pilot in queued) - queue_nodes
+        tolerated = queue_nodes / 2 if self._is_slow(site) else 0
+        largest = max([size, room, *(pilot.node_count for pilot in staying)])
+        for pilot in reversed(queued):
+            counts = min(pilot.node_count, size)
+            if excess - counts >= tolerated or pilot.node_count > largest:
+                excess -= counts
+                state.release(pilot, "it is no longer needed")
+
+        if state.now_s < site.retry_at_s:
+            return
+        allowed = config.max_pilots - len(site.queued) - len(site.running) + len(leaving)
+        if site.problem or site.refusals > 1:  # one at a time, until the queue works again
+            allowed = min(allowed, 1 - len(site.queued))
+        if short and not any(pilot.node_count <= room for pilot in site.queued.values()):
+            if allowed < 1 and site.queued:
+                state.release(max(site.queued.values(), key=lambda p: p.requested_s), "it is too large to start")
+                allowed += 1
+            excess = min(excess, -1)
+        # A long way short, large pilots fill the site sooner: fewer of the requests have to come up.
+        large = size
+        if self._is_slow(site):
+            large = max(size, min(config.max_nodes_per_pilot, short // REQUESTS_PER_GANG) // gang_nodes * gang_nodes)
+        while excess < 0 and allowed > 0:
+            nodes = self._next_size(site, large, short, room, max(wanted, short), -excess)
+            self._request(site, nodes)
+            excess += min(nodes, size)
+            allowed -= 1
+
+    def _nodes_ahead(self, site: Site, need: Need, staying: list[Pilot], wanted: int) -> int:
+        """The nodes to have queued for the deadlines and losses that will come within one long wait."""
+        state, lead_s = self._state, site.waits.long_s
+        is_full = wanted >= site.node_limit
+        expiring_slots = 0.0
+        for pilot in staying:
+            if not pilot.gangs or pilot.deadline_s - state.now_s > lead_s + 0.4 * site.life_s:
+                continue
+            jobs = [job for gang, job in pilot.gangs.items() if gang is job.gang and job.counted_slots]
+            margin_s = max((costs.margin_s(job, {site: job.spec.ranks}, state.timing) for job in jobs), default=0.0)
+            ends_in_s = pilot.deadline_s - margin_s - state.now_s
+            if jobs and ends_in_s <= lead_s + min(state.tick_s, lead_s):
+                if need.backlog or any(job.left_s(state.now_s) > ends_in_s for job in jobs):
+                    expiring_slots += pilot.slots - pilot.free_slots
+        nodes = math.ceil(expiring_slots / site.config.slots_per_node) * max(1.0, site.waits.typical_s / site.life_s)
+        if self._is_slow(site):
+            nodes += wanted * site.losses.per_s * lead_s
+            if is_full:
+                nodes = max(2 * nodes, STANDING_QUEUE * site.node_limit)
+        return round(nodes)
+
+    def _size(self, site: Site, gang_nodes: int, wanted: int) -> int:
+        """The size of the usual gang, or a multiple if the site takes too few requests for that."""
+        generations = 1 if site.life_s == math.inf else 3
+        gangs = math.ceil(generations * wanted / site.config.max_pilots / gang_nodes)
+        return max(1, min(gang_nodes * gangs, site.config.max_nodes_per_pilot, wanted))
+
+    def _next_size(self, site: Site, size: int, short: int, room: int, wanted: int, missing: int) -> int:
+        if short and not any(pilot.node_count <= room for pilot in site.queued.values()):
+            return min(size, short)
+        if not self._is_slow(site):
+            return min(size, missing)
+        tiles = [size] * (wanted // size) + [wanted % size] * bool(wanted % size)
+        return tiles[site.requests_made % len(tiles)] if tiles else size
+
+    def _request(self, site: Site, nodes: int) -> None:
+        state = self._state
+        wall_s = site.config.wall_limit_s
+        if wall_s is not None:  # pilots that start together then end over as long as their copies take
+            copy_all_s = sum(job.state_bytes for job in itertools.islice(site.jobs, 1)) * len(site.jobs)
+            spread_s = min(copy_all_s / outflow_bytes_s(site), 0.05 * wall_s)
+            wall_s -= math.floor(spread_s * (site.requests_made * GOLDEN % 1))
+        pilot = Pilot(next(name for name in self._names if name not in state.pilots), site, nodes, state.now_s)
+        state.pilots[pilot.id] = site.queued[pilot.id] = pilot
+        site.requests_made += 1
+        state.instructions.append(RequestPilot(site=site.name, pilot=pilot.id, nodes=nodes, wall_s=wall_s))
+
+
+def _usual_gang_nodes(need: Need) -> int:
+    """The gang size that the middle slot belongs to."""
+    half = need.gang_nodes.total() / 2
+    for nodes, slots in sorted(need.gang_nodes.items()):
+        half -= slots
+        if half < 0:
+            return max(nodes, 1)
+    return 1

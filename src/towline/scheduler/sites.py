@@ -1,0 +1,125 @@
+"""The scheduler's picture of capacity: sites, their pilots and nodes, and the links between them."""
+
+from __future__ import annotations
+
+import math
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
+
+from towline.protocol.base import PilotId
+from towline.protocol.deployment import SiteConfig
+from towline.scheduler.estimates import Rate, Waits
+
+if TYPE_CHECKING:
+    from towline.scheduler.jobs import Gang, Job
+
+GUESSED_BYTES_S = 1e9
+GUESSED_RTT_S = 0.02
+GUESSED_LIVES_PER_CRASH = 10
+GUESSED_SHARE_UNWARNED = 0.25
+DAY_S = 86400.0
+
+
+@dataclass(eq=False, slots=True)
+class Node:
+    """`free_slots` is negative while a claim waits for the jobs that it displaces."""
+
+    pilot: Pilot
+    index: int
+    free_slots: int
+    free_bytes: float
+    cpu_flags: frozenset[str]
+
+
+@dataclass(eq=False, slots=True)
+class Pilot:
+    id: PilotId
+    site: Site
+    node_count: int
+    requested_s: float
+    blocked_s: float | None = None  # when our own node limit began to hold it in the queue
+    nodes: list[Node] = field(default_factory=list)  # empty while it is queued
+    slots: int = 0
+    free_slots: int = 0
+    started_s: float = 0.0
+    deadline_s: float = math.inf
+    warned: bool = False
+    retiring: bool = False  # it takes no more jobs
+    idle_since_s: float = 0.0
+    gangs: dict[Gang, Job] = field(default_factory=dict)  # running or claimed
+
+    def known_wait_s(self, now_s: float) -> float:
+        """How long the site's queue, and not our own limit, has kept it waiting."""
+        return (now_s if self.blocked_s is None else self.blocked_s) - self.requested_s
+
+
+class Site:
+    def __init__(self, name: str, config: SiteConfig) -> None:
+        self.name = name
+        self.config = config
+        self.on_demand = config.kind == "on_demand"
+        self.node_limit = min(config.node_limit, config.max_pilots * config.max_nodes_per_pilot)
+        if config.provider is None:
+            self.node_limit = 0
+        self.slot_limit = self.node_limit * config.slots_per_node
+        self.life_s = config.wall_limit_s or math.inf
+        self.node_bytes_s = config.node_bytes_s or GUESSED_BYTES_S
+        self.storage_bytes_s = config.storage_bytes_s or GUESSED_BYTES_S
+        self.uplink_bytes_s = config.uplink_bytes_s or math.inf
+        self.cpu_flags = frozenset(config.cpu_flags)
+        self.node_memory_bytes = config.memory_per_node_bytes or math.inf
+
+        self.reachable = False
+        self.silent_since_s = 0.0
+        self.drained = False
+        self.over_budget = False
+        self.problem: str | None = None
+        self.writable = bool(config.stores)
+        self.spare_bytes = math.inf
+        self.used_slot_s = 0.0
+
+        self.queued: dict[PilotId, Pilot] = {}
+        self.running: dict[PilotId, Pilot] = {}
+        self.with_room: dict[PilotId, Pilot] = {}
+        self.running_nodes = 0
+        self.running_slots = 0
+        self.free_slots = 0
+        self.jobs: dict[Job, None] = {}  # those with ranks here
+        self.links: dict[Site, Link] = {}  # outgoing
+
+        self.wanted_slots = 0.0
+        self.requests_made = 0
+        self.refusals = 0  # in a row
+        self.refusal = ""
+        self.retry_at_s = -math.inf
+        self.blocked_at_s = -math.inf  # when a request that had waited long enough was last held by our own limit
+
+        preemptions_s = (config.preemptions_per_pilot_hour or 0.0) / 3600
+        crashes_s = 1 / min(GUESSED_LIVES_PER_CRASH * self.life_s, DAY_S)
+        self.waits = Waits(config.queue_wait_s)
+        self.losses = Rate(preemptions_s + crashes_s)  # of a pilot, before its deadline
+        unwarned = GUESSED_SHARE_UNWARNED if config.notice_s else 1.0
+        self.surprises = Rate(preemptions_s * unwarned + crashes_s)  # of a job's pilot, with its work unsaved
+        self.job_pilots = 0  # over running jobs, how many pilots each has here
+
+    @property
+    def open(self) -> bool:
+        """Whether jobs may be placed and pilots requested here."""
+        return self.reachable and not self.drained and not self.over_budget
+
+    def can_store(self, size_bytes: float) -> bool:
+        return self.reachable and self.writable and self.spare_bytes >= size_bytes
+
+
+@dataclass(eq=False, slots=True)
+class Link:
+    """One direction."""
+
+    rtt_s: float
+    bytes_s: float
+    slowness: float = 1.0  # measured copy time over expected
+    copying_bytes: float = 0.0
+    messages_bytes_s: float = 0.0  # of the jobs that span it
+
+    def copy_s(self, size_bytes: float) -> float:
+        return self.slowness * size_bytes / max(self.bytes_s - self.messages_bytes_s, self.bytes_s / 4)

@@ -1,0 +1,194 @@
+"""All that the scheduler knows, and the bookkeeping that every planner shares."""
+
+import itertools
+import math
+
+from towline.protocol.base import JobId, PilotId
+from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
+from towline.scheduler import costs
+from towline.scheduler.instructions import Instruction, ReleasePilot, StopJob
+from towline.scheduler.jobs import Claim, Cut, Departure, Gang, Job, User
+from towline.scheduler.sites import GUESSED_BYTES_S, GUESSED_RTT_S, Link, Pilot, Site
+
+RELEASED_IDS_KEPT = 20_000
+
+
+class State:
+    def __init__(self, sites: dict[str, SiteConfig], links: list[LinkConfig], timing: Timing) -> None:
+        self.timing = timing
+        self.tick_s = timing.patience_s / 3  # slow changes are looked at this often
+        self.sites = {name: Site(name, config) for name, config in sites.items()}
+        configured = {frozenset(link.between): link for link in links}
+        for one, other in itertools.permutations(self.sites.values(), 2):
+            link = configured.get(frozenset((one.name, other.name)))
+            rtt_s, bytes_s = (link.rtt_ms / 1000, link.bytes_s) if link else (GUESSED_RTT_S, GUESSED_BYTES_S)
+            one.links[other] = Link(rtt_s, min(bytes_s, one.uplink_bytes_s, other.uplink_bytes_s))
+        self.copies = min(2, sum(1 for config in sites.values() if config.stores))
+
+        self.now_s = -math.inf
+        self.jobs: dict[JobId, Job] = {}
+        self.users: dict[str, User] = {}
+        self.pilots: dict[PilotId, Pilot] = {}
+        self.released: dict[PilotId, None] = {}  # late news of these must not bring them back
+        self.placed: dict[Job, None] = {}
+        self.claiming: dict[Job, None] = {}
+        self.departing: dict[Job, None] = {}
+        self.cutting: dict[Job, None] = {}
+        self.uncopied: dict[Job, None] = {}  # stopped, with a cut that must count before they restart
+        self.instructions: list[Instruction] = []
+        self.changed = False  # supply or demand, since the last placement pass
+
+    def advance(self, now_s: float) -> None:
+        elapsed_s = now_s - self.now_s
+        if elapsed_s <= 0:
+            return
+        self.now_s = now_s
+        for site in self.sites.values():
+            if site.running:
+                site.used_slot_s += elapsed_s * site.running_slots
+                site.losses.expose(elapsed_s * len(site.running))
+                site.surprises.expose(elapsed_s * site.job_pilots)
+
+    def refile(self, job: Job) -> None:
+        """Brings the indexes up to date with a job's phase, claim and departure."""
+        user = job.user
+        staying = job.phase in ("starting", "running") and not job.departure
+        wanted = not job.ended and job.blocked is None
+        seeking = wanted and not staying and not job.claim
+        if seeking != (job in user.seekers):
+            user.queue = None
+        _file(user.seekers, job, seeking)
+        _file(self.placed, job, job.gang is not None)
+        _file(self.claiming, job, job.claim is not None)
+        _file(self.departing, job, job.departure is not None and job.phase == "running")
+        _file(self.cutting, job, job.cutting is not None)
+        _file(self.uncopied, job, wanted and job.held is not None and job.phase in ("stopping", "waiting"))
+        slots = job.slots if staying or job.claim else 0
+        user.slots += slots - job.counted_slots
+        job.counted_slots = slots
+
+    def hold(self, job: Job, gang: Gang) -> None:
+        self._adjust(job, gang, -1)
+        for pilot in gang.pilots:
+            pilot.gangs[gang] = job
+        self.load_links(job, gang)
+
+    def free(self, job: Job, gang: Gang) -> None:
+        self._adjust(job, gang, +1)
+        for pilot in gang.pilots:
+            del pilot.gangs[gang]
+            pilot.idle_since_s = self.now_s
+        self._unload_links(gang)
+        self.changed = True
+
+    def load_links(self, job: Job, gang: Gang) -> None:
+        slowdown = costs.slowdown(job, gang.sites)
+        self._unload_links(gang)
+        gang.link_loads = {link: load / slowdown for link, load in costs.link_loads(job, gang.sites).items()}
+        for link, load in gang.link_loads.items():
+            link.messages_bytes_s += load
+
+    def _unload_links(self, gang: Gang) -> None:
+        for link, load in gang.link_loads.items():
+            link.messages_bytes_s -= load
+        gang.link_loads = {}
+
+    def _adjust(self, job: Job, gang: Gang, sign: int) -> None:
+        for node, ranks in gang.parts:
+            before = max(node.free_slots, 0)
+            node.free_slots += sign * ranks * job.spec.cores_per_rank
+            node.free_bytes += sign * ranks * (job.spec.memory_per_rank_bytes or 0)
+            pilot = node.pilot
+            if pilot.id in pilot.site.running:
+                change = max(node.free_slots, 0) - before
+                pilot.free_slots += change
+                pilot.site.free_slots += change
+                if pilot.free_slots:
+                    pilot.site.with_room[pilot.id] = pilot
+                else:
+                    pilot.site.with_room.pop(pilot.id, None)
+
+    def occupy(self, job: Job, gang: Gang) -> None:
+        """An incarnation begins on a gang that is already held."""
+        job.gang, job.phase, job.placed_s = gang, "starting", self.now_s
+        job.displaced_why = None
+        for site in gang.sites:
+            site.jobs[job] = None
+        for pilot in gang.pilots:
+            pilot.site.job_pilots += 1
+        self.refile(job)
+
+    def claim(self, job: Job, claim: Claim) -> None:
+        job.claim = claim
+        self.hold(job, claim.gang)
+        self.refile(job)
+
+    def drop_claim(self, job: Job) -> None:
+        if job.claim:
+            self.free(job, job.claim.gang)
+            job.claim = None
+            self.refile(job)
+
+    def depart(self, job: Job, why: str, optional: bool = False) -> None:
+        if job.phase == "starting":
+            self.stop(job, why)
+        elif job.phase == "running" and (job.departure is None or (job.departure.optional and not optional)):
+            if job.departure is None:
+                job.waiting_since_s = self.now_s
+            job.departure = Departure(why, optional)
+            self.changed = True
+            self.refile(job)
+
+    def call_off_departure(self, job: Job) -> None:
+        job.departure = None
+        self.drop_claim(job)
+        for other in [other for other in self.claiming if other.claim and job in other.claim.displaced]:
+            self.drop_claim(other)
+        self.refile(job)
+
+    def stop(self, job: Job, why: str) -> None:
+        self.instructions.append(StopJob(job=job.id, why=why))
+        self.wind_down(job)
+
+    def wind_down(self, job: Job) -> None:
+        """The incarnation will do no more work. A cut under way may still be reported as stored."""
+        if job.phase in ("waiting", "stopping"):
+            return
+        if job.departure is None:
+            job.waiting_since_s = self.now_s
+        job.phase, job.departure, job.stalled = "stopping", None, False
+        job.cut_due_s = job.leave_at_s = math.inf
+        job.progress_s, job.speed = job.stored_s, 0.0
+        self.changed = True
+        self.refile(job)
+
+    def end_copy(self, cut: Cut) -> None:
+        for link, size_bytes in cut.link_bytes.items():
+            link.copying_bytes = max(link.copying_bytes - size_bytes, 0.0)
+        cut.link_bytes = {}
+
+    def release(self, pilot: Pilot, why: str) -> None:
+        self.instructions.append(ReleasePilot(site=pilot.site.name, pilot=pilot.id, why=why))
+        if not pilot.nodes:
+            pilot.site.waits.gave_up(pilot.known_wait_s(self.now_s))
+        self.forget_pilot(pilot)
+
+    def forget_pilot(self, pilot: Pilot) -> None:
+        site = pilot.site
+        del self.pilots[pilot.id]
+        self.released[pilot.id] = None
+        if len(self.released) > RELEASED_IDS_KEPT:
+            del self.released[next(iter(self.released))]
+        site.queued.pop(pilot.id, None)
+        if site.running.pop(pilot.id, None):
+            site.with_room.pop(pilot.id, None)
+            site.running_nodes -= pilot.node_count
+            site.running_slots -= pilot.slots
+            site.free_slots -= pilot.free_slots
+
+
+def _file(index: dict[Job, None], job: Job, belongs: bool) -> None:
+    if belongs:
+        index[job] = None
+    else:
+        index.pop(job, None)
