@@ -10,6 +10,7 @@ import secrets
 import shutil
 import signal
 import struct
+import subprocess
 import sys
 from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
@@ -114,6 +115,9 @@ class Supervisor:
                 record.at(burst.at_s, functools.partial(self._queues[site.name].burst, burst))
         for fault in trace.faults:
             record.at(fault.at_s, functools.partial(self._spawn, functools.partial(self._faults.from_trace, fault)))
+        if members:
+            users = [sys.executable, "-P", "-m", "towline.lab.members", "--home", str(self._home.path)]
+            self._machines.watch(subprocess.Popen([*users, "--began", repr(record.began_s)]))
 
     def _spawn(self, work: Callable[[], Coroutine[None, None, None]]) -> None:
         task = asyncio.create_task(work())

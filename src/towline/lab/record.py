@@ -11,18 +11,18 @@ from towline.host.clock import now_s
 
 
 class Recorder:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, began_s: float | None = None) -> None:
         self._file = path.open("a", buffering=1)
-        self._began_s: float | None = None
+        self.began_s = began_s
 
     def begin(self) -> None:
-        self._began_s = now_s()
+        self.began_s = now_s()
         self.note("began")
 
     @property
     def now_s(self) -> float:
         """On the trace's clock."""
-        return 0.0 if self._began_s is None else now_s() - self._began_s
+        return 0.0 if self.began_s is None else now_s() - self.began_s
 
     def at(self, instant_s: float, action: Callable[[], object]) -> asyncio.TimerHandle | None:
         if math.isinf(instant_s):

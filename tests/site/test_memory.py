@@ -1,0 +1,47 @@
+import random
+
+import pytest
+
+from tests.support.agent_rig import RUN, Rig
+from towline.protocol.base import Refusal
+from towline.site.memory import Memory, decode_memory, encode_memory, load_memory, merge_memories, save_memory
+from towline.site.pilot import Pilot
+
+
+@pytest.fixture
+def memory():
+    rig = Rig()
+    rig.run_pilot("p", nodes=2)
+    rig.launch(RUN, ("p", 0))
+    return rig.disk
+
+
+def test_memory_comes_back_as_it_was_saved(memory, tmp_path):
+    assert load_memory(tmp_path / "agent" / "file") == Memory()
+    save_memory(tmp_path / "agent" / "file", memory)
+    assert load_memory(tmp_path / "agent" / "file") == memory
+
+
+def test_an_unknown_version_is_refused():
+    with pytest.raises(Refusal, match="version 2"):
+        decode_memory(b'{"version": 2, "pilots": "reshaped"}', "file")
+
+
+def test_damage_is_refused_or_harmless(memory):
+    luck, whole, refused = random.Random(1), encode_memory(memory), 0
+    for _ in range(3000):
+        data = bytearray(whole[: luck.choice([len(whole), len(whole), luck.randrange(1, len(whole))])])
+        data[luck.randrange(len(data))] = luck.choice([luck.randrange(256), *b"019-"])
+        try:
+            found = decode_memory(bytes(data), "file")
+        except Refusal:
+            refused += 1
+        else:
+            for known in found.pilots:
+                Pilot.recall(known, found.cpus, 0.0).news(0.0)
+    assert 0 < refused < 3000
+
+
+def test_a_standby_never_lowers_what_it_has_seen(memory):
+    merged = merge_memories(Memory(highest_term=9, highest_epochs={"1": 4, "2": 1}), memory)
+    assert (merged.highest_term, merged.highest_epochs, merged.pilots) == (9, {"1": 4, "2": 1}, memory.pilots)
