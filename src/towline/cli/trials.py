@@ -35,7 +35,9 @@ def lab() -> None:
 @click.option("--shared", multiple=True, type=click.Path(exists=True, resolve_path=True), help="Seen by all sites.")
 def up(trace: Path, home: Path, members: bool, **options: Any) -> None:
     """Start every daemon for the sites in TRACE. The trace's clock starts on return."""
-    given = {name: list(value) if isinstance(value, tuple) else value for name, value in options.items() if value}
+    given: dict[str, Any] = {
+        name: list(value) if isinstance(value, tuple) else value for name, value in options.items() if value
+    }
     labs.up(trace, home, members, options=labs.Options(**given))
     note(f"the lab is up. Use it with: export TOWLINE_HOME={home}")
 

@@ -1,0 +1,85 @@
+import subprocess
+
+import pytest
+
+from towline.client import Job, Refusal
+from towline.client.members import expand
+
+MAIN = '#include <stdlib.h>\nint helper(void); int main(void) { return helper() + !getenv("TIDE_GAUGE"); }'
+
+
+def compile_c(directory, output, source, *flags, compiler="cc"):
+    command = [compiler, "-x", "c", "-", "-x", "none", "-o", output, "-Wl,--no-as-needed", *flags]
+    subprocess.run(command, cwd=directory, input=source, text=True, check=True)
+
+
+def script(path, text):
+    path.write_bytes(text)
+    path.chmod(0o755)
+
+
+def member(directory, *command, **fields):
+    return expand(Job(command=list(command), ranks=2, input=str(directory), **fields))[0]
+
+
+@pytest.fixture
+def inputs(tmp_path):
+    """Holds `model`, which needs MPICH and a library from elsewhere."""
+    (tmp_path / "in").mkdir()
+    compile_c(tmp_path, "libhelper.so", "int helper(void) { return 0; }", "-shared")
+    compile_c(tmp_path, "in/model", MAIN, "-L.", "-lhelper", f"-Wl,-rpath,{tmp_path}", compiler="mpicc.mpich")
+    return tmp_path / "in"
+
+
+def test_libraries_travel_but_not_glibc_or_mpi(inputs):
+    found = member(inputs, "./model")
+    assert (found.spec.programs[0].executable, found.spec.programs[0].source) == ("model", "input")
+    assert found.bundle == {"lib/libhelper.so": inputs.parent / "libhelper.so"}
+
+
+def test_a_program_outside_the_inputs_travels(inputs, tmp_path):
+    (tmp_path / "empty").mkdir()
+    found = member(tmp_path / "empty", str(inputs / "model"))
+    assert (found.spec.programs[0].executable, found.spec.programs[0].source) == ("bin/model", "bundle")
+    assert set(found.bundle) == {"bin/model", "lib/libhelper.so"}
+
+
+def test_the_libraries_of_a_binary_that_a_script_starts_travel(inputs):
+    script(inputs / "start.sh", b'#!/bin/sh\n# was: mpiexec -n 4 model\ncp a b\n"$PWD/model" > log\n')
+    for command in (["./start.sh"], ["sh", "start.sh"], ["env", "A=1", "./model"]):
+        assert set(member(inputs, *command).bundle) == {"lib/libhelper.so"}
+
+
+def test_only_variables_that_the_program_names_or_that_tune_it_are_passed(inputs, monkeypatch):
+    script(inputs / "start.sh", b"#!/bin/sh\necho $API_TOKEN $HOME $DATABASE; ./model\n")
+    shell = {"TIDE_GAUGE": "7", "OMP_STACKSIZE": "1G", "API_TOKEN": "x", "DIARY": "x", "DATABASE": "pg://me:pw@db"}
+    for name, value in shell.items():
+        monkeypatch.setenv(name, value)
+    assert {*shell, "HOME"} & set(member(inputs, "./start.sh").spec.env) == {"TIDE_GAUGE", "OMP_STACKSIZE"}
+
+
+def test_what_cannot_run_is_refused_with_the_remedy(inputs):
+    compile_c(inputs, "static", "int main(void) { return 0; }", "-static")
+    compile_c(inputs, "libmpi.so.40", "int helper(void) { return 0; }", "-shared", "-Wl,-soname,libmpi.so.40")
+    compile_c(inputs, "openmpi", MAIN, "libmpi.so.40")
+    script(inputs / "windows.sh", b"#!/bin/sh\r\n./model\r\n")
+    script(inputs / "nested.sh", b"#!/bin/sh\n\n  mpiexec -n 4 ./model\n")
+    script(inputs / "cut-short", (inputs / "model").read_bytes()[:100])
+    script(inputs / "arm", (inputs / "model").read_bytes().replace(b"\x03\x00\x3e\x00", b"\x03\x00\xb7\x00", 1))
+    (inputs / "data").touch()
+    (inputs.parent / "libhelper.so").unlink()
+    causes = {
+        "./absent": "was not found in",
+        "./static": "statically linked.*drop -static",
+        "./openmpi": "Open MPI.*mpicc.mpich",
+        "./windows.sh": "Windows line endings",
+        "./nested.sh": "line 3, calls mpiexec",
+        "./cut-short": "damaged",
+        "./arm": "built for AARCH64",
+        "./data": "not executable",
+        "./model": "needs libhelper.so",
+        "mpirun": "takes the place of mpirun",
+    }
+    for program, cause in causes.items():
+        with pytest.raises(Refusal, match=cause):
+            member(inputs, program)
