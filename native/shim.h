@@ -21,12 +21,15 @@ struct node_page {
 /* False in a process that was not started by a proxy: the libraries then only pass calls through. */
 int shim_active(void);
 int shim_rank(void);
-/* The directory that holds this incarnation's sockets and shared pages. It changes at a restore. */
+/* A path to this incarnation's sockets and shared pages. After a restore it leads to the new incarnation's. */
 const char *shim_run_dir(void);
 /* The address stays the same across restores. */
 struct node_page *shim_page(void);
 /* Returns once the lease is good. Call it before delivering a message or changing a file. */
 void shim_await_lease(void);
+
+/* What this kernel calls the process that the program knows as `pid`. The two differ after a restore. */
+int shim_host_pid(int pid);
 
 /* The calling thread is not parked between these two; they nest. A cut waits for shim_leave, so what lies
  * between may wait for this node's proxy, but never for the program or for another rank. */

@@ -1,4 +1,11 @@
-TARGETS += $(OUT)/libtowline-image.so
+TARGETS += $(OUT)/libtowline-image.so $(OUT)/towline-restorer
 
-$(OUT)/libtowline-image.so: $(wildcard image/*.c image/*.h)
-	$(CC) $(CFLAGS) $(SHARED) -fvisibility=hidden -Wl,-soname,libtowline-image.so -o $@ $(filter %.c,$^)
+# initfirst: other libraries' constructors already set signal handlers and ask what the processor can do.
+$(OUT)/libtowline-image.so: $(filter-out image/restorer.c,$(wildcard image/*.c image/*.h))
+	$(CC) $(CFLAGS) $(SHARED) -U_FORTIFY_SOURCE -fvisibility=hidden -Wl,-z,initfirst -Wl,-soname,libtowline-image.so \
+		-o $@ $(filter %.c,$^) -ldl -pthread
+
+# The address is RESTORER_START in pilot/image/layout.py.
+$(OUT)/towline-restorer: image/restorer.c image/puppet.h image/syscall.h
+	$(CC) $(CFLAGS) -ffreestanding -nostdlib -fno-stack-protector -fPIE -static -no-pie -Wl,--no-relax \
+		-Wl,-Ttext-segment=0x200000000000 -o $@ $<

@@ -1,74 +1,149 @@
-/* The services of shim.h. */
-#include "shim.h"
-#include "syscall.h"
-#include <errno.h>
+/* Start-up, and the services of shim.h. */
+#include "internal.h"
 #include <fcntl.h>
-#include <stdlib.h>
-#include <string.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/un.h>
-#include <time.h>
 
-enum { FIRST_HIDDEN_FD = 900, HIDDEN_FDS = 124 };
-static char run_dir[96];
-static int rank = -1;
+enum { FIRST_HIDDEN_FD = 900, MAX_HOOKS = 8 };
+struct report report;
+TLS volatile int no_cut_depth, cut_deferred;
+volatile int restores;
 static struct node_page *page;
-static _Atomic char hidden[HIDDEN_FDS];
+static void (*hooks[MAX_HOOKS])(void);
+static _Atomic int hook_count;
 
 int shim_active(void) { return page != 0; }
-int shim_rank(void) { return rank; }
-const char *shim_run_dir(void) { return run_dir; }
+int shim_rank(void) { return report.rank; }
+const char *shim_run_dir(void) { return RUN_DIR; }
 struct node_page *shim_page(void) { return page; }
 
 void shim_await_lease(void) {
-    for (struct timespec now; page; SYS(nanosleep, &((struct timespec){0, 5000000}))) {
-        clock_gettime(CLOCK_BOOTTIME, &now);
-        if (now.tv_sec * 1000000000L + now.tv_nsec < page->lease_until_ns) return;
+    while (page && host_ns(CLOCK_BOOTTIME) >= page->lease_until_ns) SYS(nanosleep, &((struct timespec){0, 2000000}));
+}
+
+void shim_enter(void) { no_cut_depth++; }
+
+void shim_leave(void) {
+    if (--no_cut_depth == 0 && cut_deferred) SYS(tgkill, SYS(getpid), SYS(gettid), SIG_PARK);
+}
+
+void shim_on_restore(void (*hook)(void)) {
+    int slot = hook_count++;
+    if (slot >= MAX_HOOKS) abort();
+    hooks[slot] = hook;
+}
+
+void run_hooks(void) {
+    for (int i = 0; i < hook_count; i++) hooks[i]();
+}
+
+/* If the table is full the mapping stays unlisted, and the proxy refuses the cut when it meets it. */
+void shim_exclude(void *start, size_t length) {
+    for (long i = 0; i < report.excluded_count; i++)
+        if (report.excluded[i].start == (long)start) report.excluded[i].start = 0;
+    for (long i = 0; length && i < MAX_EXCLUDED; i++) {
+        if (!atomic_compare_exchange_strong(&report.excluded[i].start, &(long){0}, (long)start)) continue;
+        report.excluded[i].length = length;
+        for (long count; (count = report.excluded_count) <= i;)
+            __sync_bool_compare_and_swap(&report.excluded_count, count, i + 1);
+        return;
     }
 }
 
-void shim_enter(void) {}
-void shim_leave(void) {}
-void shim_on_restore(void (*hook)(void)) {}
-void shim_exclude(void *start, size_t length) {}
-
-int shim_hide_fd(int fd) {
-    long high = SYS(fcntl, fd, F_DUPFD_CLOEXEC, FIRST_HIDDEN_FD);
-    SYS(close, fd);
-    if (high < 0 || high >= FIRST_HIDDEN_FD + HIDDEN_FDS) return -1;
-    hidden[high - FIRST_HIDDEN_FD] = 1;
-    return high;
-}
+/* ---- hidden descriptors ---- */
 
 int shim_is_hidden_fd(int fd) {
-    return fd >= FIRST_HIDDEN_FD && fd < FIRST_HIDDEN_FD + HIDDEN_FDS && hidden[fd - FIRST_HIDDEN_FD];
+    if (fd == RUN_DIR_FD) return shim_active();
+    return fd >= FIRST_HIDDEN_FD && fd < MAX_HIDDEN_FD && report.hidden_fds[fd / 8] >> fd % 8 & 1;
+}
+
+int shim_hide_fd(int fd) {
+    shim_enter();
+    long high = SYS(fcntl, fd, F_DUPFD_CLOEXEC, FIRST_HIDDEN_FD);
+    SYS(close, fd);
+    if (high >= MAX_HIDDEN_FD) SYS(close, high);
+    else if (high >= 0) __sync_fetch_and_or(&report.hidden_fds[high / 8], 1 << high % 8);
+    shim_leave();
+    return high >= 0 && high < MAX_HIDDEN_FD ? high : -1;
 }
 
 void shim_close_fd(int fd) {
-    if (shim_is_hidden_fd(fd)) hidden[fd - FIRST_HIDDEN_FD] = 0, SYS(close, fd);
+    shim_enter();
+    if (fd != RUN_DIR_FD && shim_is_hidden_fd(fd)) {
+        __sync_fetch_and_and(&report.hidden_fds[fd / 8], ~(1 << fd % 8));
+        SYS(close, fd);
+    }
+    shim_leave();
 }
 
 int shim_connect(const char *name, int socket_type) {
-    struct sockaddr_un address = {AF_UNIX};
-    if (strlen(run_dir) + strlen(name) + 2 > sizeof address.sun_path) return -1;
-    strcpy(stpcpy(stpcpy(address.sun_path, run_dir), "/"), name);
+    struct sockaddr_un address = {AF_UNIX, RUN_DIR "/"};
+    if (strlen(name) + sizeof RUN_DIR >= sizeof address.sun_path) return -1;
+    strcat(address.sun_path, name);
+    shim_enter();
     long fd = SYS(socket, AF_UNIX, socket_type | SOCK_CLOEXEC), error;
-    if (fd < 0) return -1;
     while ((error = SYS(connect, fd, &address, sizeof address)) == -EINTR) continue;
-    if (!error) return shim_hide_fd(fd);
-    SYS(close, fd);
-    return -1;
+    if (error) SYS(close, fd);
+    fd = error ? -1 : shim_hide_fd(fd);
+    shim_leave();
+    return fd;
 }
 
-__attribute__((constructor)) static void set_up(void) {
-    const char *dir = getenv("TOWLINE_RUN_DIR"), *number = getenv("TOWLINE_RANK");
-    char path[sizeof run_dir + 16];
-    if (!dir || strlen(dir) >= sizeof run_dir) return;
-    strcpy(run_dir, dir);
-    rank = number ? atoi(number) : -1;
-    strcpy(stpcpy(path, dir), "/node.page");
-    long fd = SYS(open, path, O_RDWR), at = SYS(mmap, 0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+/* Programs close all descriptors before an exec, and cannot know about ours. */
+EXPORT int close(int fd) { return shim_is_hidden_fd(fd) ? (errno = EBADF, -1) : NEXT(close)(fd); }
+
+EXPORT int close_range(unsigned first, unsigned last, int flags) {
+    for (unsigned fd = first; fd <= last && fd < MAX_HIDDEN_FD; fd++) {
+        if (!shim_is_hidden_fd(fd)) continue;
+        if (fd > first && NEXT(close_range)(first, fd - 1, flags)) return -1;
+        first = fd + 1;
+    }
+    return first > last ? 0 : NEXT(close_range)(first, last, flags);
+}
+
+EXPORT void closefrom(int first) {
+    if (close_range(first, ~0U, 0) == 0) return;
+    for (long fd = first, limit = sysconf(_SC_OPEN_MAX); fd < limit; fd++) close(fd);
+}
+
+/* ---- start-up ---- */
+
+void map_page(void) {
+    long fd = SYS(open, RUN_DIR "/node.page", O_RDWR);
+    long at = SYS(mmap, page, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | (page ? MAP_FIXED : 0), fd, 0);
     SYS(close, fd);
-    if (at > 0) page = (void *)at;
+    if (at > 0) shim_exclude(page = (void *)at, 4096);
+}
+
+static const char *variable(char **env, const char *prefix) {
+    for (; *env; env++)
+        if (!strncmp(*env, prefix, strlen(prefix))) return *env + strlen(prefix);
+    return 0;
+}
+
+static void find_hidden_functions(void) {
+    extern struct hidden_function __start_hidden_functions[], __stop_hidden_functions[];
+    for (struct hidden_function *f = __start_hidden_functions; f < __stop_hidden_functions; f++)
+        f->address = dlsym(RTLD_NEXT, f->name);
+}
+
+/* Runs before libc's own constructor, when getenv does not work yet. */
+__attribute__((constructor)) static void set_up(int argc, char **argv, char **env) {
+    const char *dir = variable(env, "TOWLINE_RUN_DIR="), *number = variable(env, "TOWLINE_RANK=");
+    find_hidden_functions();
+    if (!dir) return;
+    long fd = SYS(open, dir, O_RDONLY | O_DIRECTORY);
+    if (fd < 0) return;
+    if (fd != RUN_DIR_FD) SYS(dup2, fd, RUN_DIR_FD), (void)SYS(close, fd);
+    report.rank = number ? atoi(number) : -1;
+    map_page();
+    if (!page) return;
+    load_pids();
+    set_up_clocks();
+    set_up_resuming();
+    set_up_signals();
+    set_up_cpuid(variable(env, "TOWLINE_CPUID_MASK="));
+    set_up_parking();
 }

@@ -1,64 +1,235 @@
-"""This node's rank processes."""
+"""This node's rank processes: starts them, and takes them through cuts and restores."""
 
 import asyncio
 import contextlib
 import os
-import signal
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
 from pathlib import Path
+from typing import TypeVar, TypeVarTuple
 
-from towline.host.native import NATIVE_DIR
+from towline.pilot.image import baseline, layout, pages, procfs
+from towline.pilot.image.buffers import Buffer, spare_bytes
+from towline.pilot.image.capture import CapturedRank, Report, capture_rank, check_nothing_is_shared
+from towline.pilot.image.copies import Copies
+from towline.pilot.image.frozen import FrozenImages
+from towline.pilot.image.keeper import Keeper
+from towline.pilot.image.open_files import Identity, OpenFiles, identity
+from towline.pilot.image.parking import Parked, park_all
+from towline.pilot.image.paths import LazyFiles, Roots, StablePaths
+from towline.pilot.image.pids import PidTable
+from towline.pilot.image.records import RankImage
+from towline.pilot.image.refusals import Patience
+from towline.pilot.image.restore import Restoration, read_images
+from towline.pilot.image.tasks import all_of, to_the_end
 from towline.pilot.parts import CannotCut, Frozen, NodeContext, RankSetup, Stdio
 from towline.protocol.base import Digest
 
+_THREADS = 64  # they mostly wait for a rank
+_LINGER_POLL_S = 0.05
+_MEMORY_POLL_S = 0.25
+_Result = TypeVar("_Result")
+_Arguments = TypeVarTuple("_Arguments")
+
+
+@dataclass
+class _Rank:
+    pid: int  # of its first process
+    ending: asyncio.Future[int]
+    stdio: list[Identity]
+    cpu_flags: list[str]
+    pids: PidTable = field(default_factory=PidTable)
+
+
+def _fds(stdio: Stdio) -> list[int]:
+    return [stdio.stdin, stdio.stdout, stdio.stderr]
+
+
+def _identities(stdio: Stdio) -> list[Identity]:
+    return [identity(os.fstat(fd)) for fd in _fds(stdio)]
+
 
 class Processes:
-    """Implements `Ranks`. Others save what lies below `roots`; an image names such files relative to their root."""
+    """Implements `Ranks`. Others save what lies below `roots`; an image names such files relative to their root.
 
-    def __init__(self, context: NodeContext, roots: Mapping[str, Path]) -> None:
+    `freeze` copies memory into buffers if the node can spare them. Otherwise, and with `stay_parked`, the processes
+    are read as they are stored, and `release` takes effect only after that.
+    """
+
+    def __init__(self, context: NodeContext, roots: Mapping[str, Path], lazy_files: LazyFiles | None = None) -> None:
         self._context = context
-        self._roots = roots
-        self._ranks: dict[int, asyncio.subprocess.Process] = {}
+        self._roots = Roots(roots, lazy_files)
+        self._stable = StablePaths(context.run_dir, roots)
+        self._copies = Copies(context.reader, context.cache_dir)
+        self._threads = ThreadPoolExecutor(_THREADS, "image")
+        self._keeper = Keeper(context.run_dir, lambda: context.break_off("the ranks' parent process was killed"))
+        self._patience = Patience()
+        self._ranks: dict[int, _Rank] = {}
+        self._parked = Parked()
+        self._frozen: FrozenImages | None = None
+        self._release_when_stored = False
+        self._kept: dict[int, Buffer] = {}  # by pid
+        self._watching = asyncio.create_task(self._watch_memory())
+
+    async def _run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
+        return await asyncio.get_running_loop().run_in_executor(self._threads, function, *arguments)
 
     def rank_setup(self, rank: int) -> RankSetup:
-        env = {"TOWLINE_RUN_DIR": str(self._context.run_dir), "TOWLINE_RANK": str(rank)}
-        return RankSetup(env=env, preload=[NATIVE_DIR / "libtowline-image.so"])
+        launch = self._context.launch
+        env = {"TOWLINE_RUN_DIR": layout.RUN_DIR, "TOWLINE_RANK": str(rank)}
+        return RankSetup(env=env | baseline.pin_to(launch.cpu_flags, launch.spec.env), preload=[layout.LIBRARY])
 
     async def spawn(
         self, rank: int, executable: Path, argv: Sequence[str], env: Mapping[str, str], cwd: Path, stdio: Stdio
     ) -> None:
-        self._ranks[rank] = await asyncio.create_subprocess_exec(
-            *argv,
-            executable=executable,
-            env=dict(env),
-            cwd=cwd,
-            stdin=stdio.stdin,
-            stdout=stdio.stdout,
-            stderr=stdio.stderr,
-            start_new_session=True,
-        )
+        path, env = self._stable.of_executable(executable, cwd), self._stable.of_environment(env)
+        pid, ending = await self._keeper.spawn(path, argv, env, cwd, _fds(stdio))
+        flags = baseline.flags_in_use(self._context.launch.cpu_flags)
+        self._ranks[rank] = _Rank(pid, ending, _identities(stdio), flags)
 
     async def load(self, saved: Sequence[Digest], stdio: Mapping[int, Stdio]) -> None:
-        raise NotImplementedError
+        images = await read_images(self._context.reader, saved, stdio.keys())
+        restoration = Restoration(self._context, self._keeper, self._roots, self._copies, self._threads)
+
+        async def load_rank(rank: int, image: RankImage) -> None:
+            ended: asyncio.Future[int] = asyncio.get_running_loop().create_future()
+            entry = _Rank(0, ended, _identities(stdio[rank]), image.cpu_flags)
+            if image.processes:
+                entry.pid, entry.ending, entry.pids = await restoration.restore(rank, image, _fds(stdio[rank]))
+            if image.exit_status is not None:
+                ended.set_result(image.exit_status)
+                entry.pid, entry.ending = 0, ended
+            self._ranks[rank] = entry
+
+        try:
+            await all_of(*(load_rank(rank, image) for rank, image in images.items()))
+        finally:
+            self._parked = Parked({p.pid: p for puppets in restoration.puppets for p in puppets.values()})
 
     async def wait(self, rank: int) -> int:
-        return await self._ranks[rank].wait()
+        """As under mpiexec, a rank that succeeds has ended only once nothing that it left behind can still print."""
+        entry = self._ranks[rank]
+        status = await asyncio.shield(entry.ending)
+        while status == 0 and self._is_held_open(entry.stdio[1:]):
+            await asyncio.sleep(_LINGER_POLL_S)
+        return status
+
+    def _is_held_open(self, outputs: Sequence[Identity]) -> bool:
+        outputs = [output for output in outputs if output != identity(os.stat(os.devnull))]
+        firsts = {entry.pid for entry in self._ranks.values()}
+        orphans = [pid for pid in procfs.children(self._keeper.pid) if pid not in firsts]
+        for pid in orphans:
+            orphans += procfs.children(pid)
+            with contextlib.suppress(OSError):
+                if any(identity(os.stat(f"/proc/{pid}/fd/{fd}")) in outputs for fd in procfs.descriptors(pid)):
+                    return True
+        return False
 
     def pids(self) -> Mapping[int, int]:
-        return {rank: process.pid for rank, process in self._ranks.items() if process.returncode is None}
+        return {rank: entry.pid for rank, entry in self._ranks.items() if not entry.ending.done()}
 
     async def park(self) -> None:
-        raise CannotCut("this build takes no process images")
+        def accounted_for(parked: Parked) -> bool:
+            self._keeper.catch_up()
+            return all(pid in parked.puppets for pid in self.pids().values())
+
+        try:
+            self._parked = await park_all(self._context.run_dir, self._keeper.pid, accounted_for)
+        except CannotCut as error:
+            raise self._patience.judge(error) from None
+        if self._context.launch.spec.checkpoint == "files":
+            self._patience.succeeded()
 
     async def freeze(self, *, stay_parked: bool) -> Frozen:
-        raise CannotCut("this build takes no process images")
+        ranks = [self._empty_capture(rank, entry) for rank, entry in self._ranks.items()]
+        frozen = FrozenImages(ranks, {}, self._copies, self._threads, self._on_stored)
+        try:
+            await self._capture(ranks)
+            if not stay_parked:
+                await self._copy_to_buffers(ranks, frozen.buffers)
+        except BaseException as error:
+            frozen.discard()
+            if isinstance(error, CannotCut):
+                raise self._patience.judge(error) from None
+            if isinstance(error, OSError):
+                raise self._patience.judge(CannotCut(f"a process could not be read ({error}). Try again")) from error
+            raise
+        self._patience.succeeded()
+        self._frozen = frozen
+        return frozen
+
+    def _empty_capture(self, rank: int, entry: _Rank) -> CapturedRank:
+        image = RankImage(
+            cpu_flags=entry.cpu_flags,
+            restores=entry.pids.restores,
+            keeper_pid=entry.pids.program_pid(self._keeper.pid),
+            exit_status=None if entry.pid in self._parked.puppets else entry.ending.result(),
+        )
+        writable = os.fsencode(self._context.launch.spec.env.get("TOWLINE_WRITABLE", "")).split(b":")
+        files = OpenFiles(entry.stdio, self._roots, list(filter(None, writable)), self._context.data_dir)
+        return CapturedRank(rank, image, files, [])
+
+    async def _capture(self, ranks: Sequence[CapturedRank]) -> None:
+        parked = self._parked
+        tops = {rank: [entry.pid] if entry.pid in parked.puppets else [] for rank, entry in self._ranks.items()}
+        firsts = {entry.pid for entry in self._ranks.values()}
+        reports = {}
+        for orphan in (pid for pid in parked.children[self._keeper.pid] if pid not in firsts):
+            report = reports[orphan] = await self._run(Report, parked.puppets[orphan])
+            if report.rank not in tops:
+                raise CannotCut(f"{procfs.name(orphan)} belongs to no rank. Leave TOWLINE_RANK as it is")
+            tops[report.rank].append(orphan)
+        # Each must be done with its pipes before any process is released, so none is cancelled.
+        captures = [
+            self._run(capture_rank, rank, tops[rank.rank], reports, parked, self._ranks[rank.rank].pids, self._roots)
+            for rank in ranks
+        ]
+        await to_the_end(*captures)
+        check_nothing_is_shared(ranks)
+
+    async def _copy_to_buffers(self, ranks: Sequence[CapturedRank], buffers: dict[int, Buffer]) -> None:
+        processes = [process for rank in ranks for process in rank.processes]
+        kept = {p.puppet.pid: self._kept.pop(p.puppet.pid, None) or Buffer() for p in processes}
+        self._drop_kept_buffers()
+        needed_bytes = sum(process.space.size_bytes for process in processes)
+        more_bytes = sum(max(0, p.space.size_bytes - kept[p.puppet.pid].used_bytes) for p in processes)
+        # Half as much again must stay free, for a program that grows while its image is being stored.
+        if spare_bytes() - more_bytes >= needed_bytes // 2:
+            buffers |= kept
+            await all_of(
+                *(self._run(pages.copy_out, p.puppet, p.space, p.space.batches, kept[p.puppet.pid]) for p in processes)
+            )
+
+    def _on_stored(self, frozen: FrozenImages) -> None:
+        self._kept |= frozen.buffers
+        if frozen is self._frozen:
+            self._frozen = None
+            if self._release_when_stored:
+                self.release()
+        frozen.buffers.clear()
+
+    def _drop_kept_buffers(self) -> None:
+        kept, self._kept = self._kept, {}
+        if kept:
+            self._threads.submit(kept.clear)  # freeing gigabytes takes a while
+
+    async def _watch_memory(self) -> None:
+        while True:
+            await asyncio.sleep(_MEMORY_POLL_S)
+            if self._kept and spare_bytes() < sum(buffer.used_bytes for buffer in self._kept.values()) // 2:
+                self._drop_kept_buffers()
 
     def release(self) -> None:
-        pass
+        self._release_when_stored = self._frozen is not None and not self._frozen.buffers
+        if not self._release_when_stored:
+            self._parked.release()
+            self._parked = Parked()
 
     async def close(self) -> None:
-        for pid in self.pids().values():
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(pid, signal.SIGKILL)
-        for process in self._ranks.values():
-            await process.wait()
+        self._watching.cancel()
+        await self._keeper.close()
+        self._frozen = None
+        self.release()
+        self._drop_kept_buffers()
+        self._threads.shutdown(wait=False)

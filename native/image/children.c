@@ -1,0 +1,113 @@
+/* Starting children. libc's system and popen keep a host pid to themselves, so they are rebuilt on the wrappers. */
+#include "internal.h"
+#include <fcntl.h>
+#include <spawn.h>
+#include <stdio.h>
+#include <sys/wait.h>
+
+EXPORT pid_t fork(void) {
+    shim_enter();
+    pid_t pid = program_pid(NEXT(fork)());
+    if (pid == 0) {
+        parked_threads = 0;
+        forget_revival();
+    }
+    shim_leave();
+    return pid;
+}
+
+/* The child shares the parent's count of no-cut sections, so neither is parked until the child has gone its way. */
+__attribute__((used)) static pid_t finish_vfork(long result) {
+    if (result == 0) return 0;
+    pid_t pid = result < 0 ? (errno = -result, -1) : program_pid(result);
+    shim_leave();
+    return pid;
+}
+
+/* The child overwrites the stack, so the return address waits in a register. */
+__asm__(".text\n.globl vfork\n.type vfork, @function\nvfork:\n"
+        "push %rax\n call shim_enter@PLT\n pop %rax\n"
+        "pop %rdi\n mov $58, %eax\n syscall\n push %rdi\n"
+        "mov %rax, %rdi\n jmp finish_vfork");
+
+static int spawn(typeof(posix_spawn) *start, pid_t *pid, const char *path, const posix_spawn_file_actions_t *actions,
+                 const posix_spawnattr_t *attributes, char *const argv[], char *const env[]) {
+    posix_spawnattr_t host = attributes ? *attributes : (posix_spawnattr_t){0};
+    pid_t child = 0;
+    shim_enter();
+    host.__sd = *HOST_SIGNALS(&host.__sd), host.__ss = *HOST_SIGNALS(&host.__ss);
+    host.__pgrp = shim_host_pid(host.__pgrp);
+    int error = start(&child, path, actions, &host, argv, env);
+    if (pid && !error) *pid = program_pid(child);
+    shim_leave();
+    return error;
+}
+
+EXPORT int posix_spawn(pid_t *pid, const char *path, const posix_spawn_file_actions_t *actions,
+                       const posix_spawnattr_t *attributes, char *const argv[], char *const env[]) {
+    return spawn(NEXT(posix_spawn), pid, path, actions, attributes, argv, env);
+}
+
+EXPORT int posix_spawnp(pid_t *pid, const char *name, const posix_spawn_file_actions_t *actions,
+                        const posix_spawnattr_t *attributes, char *const argv[], char *const env[]) {
+    return spawn(NEXT(posix_spawnp), pid, name, actions, attributes, argv, env);
+}
+
+static pid_t start_shell(const char *command, const posix_spawn_file_actions_t *actions, const sigset_t *mask) {
+    pid_t pid;
+    posix_spawnattr_t attributes = {0};
+    if (mask) attributes.__flags = POSIX_SPAWN_SETSIGMASK, attributes.__ss = *mask;
+    char *argv[] = {"sh", "-c", (char *)command, 0};
+    return (errno = posix_spawn(&pid, "/bin/sh", actions, &attributes, argv, environ)) ? -1 : pid;
+}
+
+static int await_shell(pid_t pid) {
+    int status = -1;
+    while (waitpid(pid, &status, 0) < 0 && errno == EINTR) continue;
+    return status;
+}
+
+EXPORT int system(const char *command) {
+    if (!command || !shim_active()) return NEXT(system)(command);
+    sigset_t before;
+    sigprocmask(SIG_BLOCK, &(sigset_t){{BIT(SIGCHLD)}}, &before);
+    pid_t pid = start_shell(command, 0, &before);
+    int status = pid < 0 ? W_EXITCODE(127, 0) : await_shell(pid);
+    sigprocmask(SIG_SETMASK, &before, 0);
+    return status;
+}
+
+static struct piped { struct piped *next; FILE *stream; pid_t pid; } *piped;
+static pthread_mutex_t piped_lock = PTHREAD_MUTEX_INITIALIZER;
+
+EXPORT FILE *popen(const char *command, const char *mode) {
+    int ends[2], theirs = *mode == 'r'; /* both an end of the pipe and a descriptor of the child */
+    if (*mode != 'r' && *mode != 'w') return errno = EINVAL, NULL;
+    struct piped *entry = malloc(sizeof *entry);
+    if (!entry || pipe2(ends, O_CLOEXEC)) return free(entry), NULL;
+    posix_spawn_file_actions_t actions;
+    posix_spawn_file_actions_init(&actions);
+    posix_spawn_file_actions_adddup2(&actions, ends[theirs], theirs);
+    entry->stream = fdopen(ends[!theirs], theirs ? "r" : "w");
+    entry->pid = entry->stream ? start_shell(command, &actions, 0) : -1;
+    posix_spawn_file_actions_destroy(&actions);
+    close(ends[theirs]);
+    if (entry->pid < 0) return entry->stream ? fclose(entry->stream) : close(ends[!theirs]), free(entry), NULL;
+    pthread_mutex_lock(&piped_lock);
+    entry->next = piped, piped = entry;
+    pthread_mutex_unlock(&piped_lock);
+    return entry->stream;
+}
+
+EXPORT int pclose(FILE *stream) {
+    pthread_mutex_lock(&piped_lock);
+    struct piped **link = &piped, *entry;
+    while ((entry = *link) && entry->stream != stream) link = &entry->next;
+    if (entry) *link = entry->next;
+    pthread_mutex_unlock(&piped_lock);
+    if (!entry) return NEXT(pclose)(stream);
+    pid_t pid = entry->pid;
+    free(entry);
+    fclose(stream);
+    return await_shell(pid);
+}

@@ -1,0 +1,72 @@
+/* Runs the system calls that the proxy sends, which leaves all decisions to pilot/image/. Both a parked process and
+ * the restorer run it. It changes no memory but its own stack frame, so a process can be copied while it runs. */
+#ifndef TOWLINE_PUPPET_H
+#define TOWLINE_PUPPET_H
+#include "syscall.h"
+#include <errno.h>
+#include <fcntl.h>
+#include <sys/socket.h>
+
+/* Mirrored in puppet.py. A number from 0 up is a system call. */
+enum { OP_SEND = -1, OP_RECEIVE = -2, OP_CALL = -3, OP_TAKE_FD = -4, OP_MOVE_CHANNEL = -5, OP_FORK = -6, OP_COPY = -7 };
+struct op { long number, arg[6], wants_reply; };
+
+/* Sends or receives exactly `length` bytes; false at the end of the stream or on an error. */
+static inline int transfer(long call, long fd, const void *data, long length) {
+    for (long at = 0, n; at < length; at += n)
+        if ((n = raw_syscall(call, fd, (long)data + at, length - at, MSG_NOSIGNAL, 0, 0)) <= 0) return 0;
+    return 1;
+}
+
+static inline long move_fd(long fd, long to, long flags) {
+    if (fd == to) return SYS(fcntl, fd, F_SETFD, flags ? FD_CLOEXEC : 0) ?: fd;
+    long result = SYS(dup3, fd, to, flags);
+    SYS(close, fd);
+    return result;
+}
+
+/* Receives a descriptor, and gives it the number `to` unless that is negative. */
+static inline long take_fd(long channel, long to, long flags) {
+    char byte;
+    struct { struct cmsghdr header; int fd; } control = {.fd = -1};
+    struct iovec part = {&byte, 1};
+    struct msghdr message = {0, 0, &part, 1, &control, sizeof control};
+    if (SYS(recvmsg, channel, &message) != 1 || control.fd < 0) return -EMFILE;
+    return to < 0 ? control.fd : move_fd(control.fd, to, flags);
+}
+
+/* Pages that the program could not read either, past the end of a mapped file, are stepped over. */
+static inline long copy_out(long fd, long address, long length, long offset) {
+    for (long at = 0, n; at < length; at += n) {
+        n = SYS(pwrite64, fd, address + at, length - at, offset + at);
+        if (n == -EFAULT) n = 4096;
+        if (n < 0) return n;
+    }
+    return 0;
+}
+
+/* Returns when the proxy hangs up. A reply is the first error since the last reply, or else the latest result. */
+static inline void serve(long channel) {
+    struct op op;
+    for (long error = 0, result, *a = op.arg; transfer(SYS_recvfrom, channel, &op, sizeof op);) {
+        switch (result = 0, op.number) {
+        case OP_SEND: if (!transfer(SYS_sendto, channel, (void *)a[0], a[1])) return; break;
+        case OP_RECEIVE: if (!transfer(SYS_recvfrom, channel, (void *)a[0], a[1])) return; break;
+        case OP_CALL: ((void (*)(long, long))a[0])(a[1], channel); break;
+        case OP_TAKE_FD: result = take_fd(channel, a[0], a[1]); break;
+        case OP_MOVE_CHANNEL: channel = move_fd(channel, a[0], 0); break;
+        case OP_COPY: result = copy_out(a[0], a[1], a[2], a[3]); break;
+        case OP_FORK: /* the child goes on with descriptor a[0] as its channel */
+            if ((result = SYS(clone, a[1])) != 0) SYS(close, a[0]);
+            else op.wants_reply = 0, move_fd(a[0], channel, 0);
+            break;
+        default: result = raw_syscall(op.number, a[0], a[1], a[2], a[3], a[4], a[5]);
+        }
+        if (result < 0 && !error) error = result;
+        if (!op.wants_reply) continue;
+        transfer(SYS_sendto, channel, error ? &error : &result, sizeof result);
+        error = 0;
+    }
+}
+
+#endif

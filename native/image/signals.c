@@ -1,0 +1,154 @@
+/* Keeps the batch queue's signals from the program. The kernel ignores the signals that queues send, and the program
+ * gets a real-time signal in the place of each, so that those it sends itself still arrive. */
+#include "internal.h"
+#include <sys/signalfd.h>
+
+/* Mirrored in layout.py. */
+static const int SHIELDED[] = {SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM, SIG_PARK};
+enum { SHIELDED_COUNT = sizeof SHIELDED / sizeof *SHIELDED, FIRST_STAND_IN = _NSIG - SHIELDED_COUNT };
+
+TLS volatile unsigned our_interruptions, program_interruptions;
+static struct sigaction program_actions[_NSIG];
+
+int host_signal(int signal) {
+    for (int i = 0; shim_active() && i < SHIELDED_COUNT; i++)
+        if (signal == SHIELDED[i]) return FIRST_STAND_IN + i;
+    return signal;
+}
+
+int program_signal(int signal) {
+    return shim_active() && signal >= FIRST_STAND_IN && signal < _NSIG ? SHIELDED[signal - FIRST_STAND_IN] : signal;
+}
+
+const sigset_t *host_signals(const sigset_t *set, sigset_t *copy) {
+    if (!set || !shim_active()) return set;
+    unsigned long from = set->__val[0], to = from & (BIT(FIRST_STAND_IN) - 1);
+    for (int i = 0; i < SHIELDED_COUNT; i++)
+        if (from & BIT(SHIELDED[i])) to ^= BIT(SHIELDED[i]) | BIT(FIRST_STAND_IN + i);
+    copy->__val[0] = cpuid_masked ? to & ~BIT(SIGSEGV) : to;
+    return copy;
+}
+
+static void to_program_signals(sigset_t *set) {
+    for (int i = 0; set && shim_active() && i < SHIELDED_COUNT; i++) {
+        set->__val[0] &= ~BIT(SHIELDED[i]);
+        if (set->__val[0] & BIT(FIRST_STAND_IN + i)) set->__val[0] ^= BIT(SHIELDED[i]) | BIT(FIRST_STAND_IN + i);
+    }
+}
+
+static void to_program_info(siginfo_t *info) {
+    if (info->si_signo == SIGCHLD || info->si_code == SI_USER || info->si_code == SI_QUEUE || info->si_code == SI_TKILL)
+        info->si_pid = program_pid(info->si_pid);
+    info->si_signo = program_signal(info->si_signo);
+}
+
+unsigned long block_signals(void) {
+    unsigned long all = -1, old;
+    SYS(rt_sigprocmask, SIG_SETMASK, &all, &old, sizeof old);
+    return old;
+}
+
+void restore_signals(unsigned long mask) { SYS(rt_sigprocmask, SIG_SETMASK, &mask, 0, sizeof mask); }
+
+/* Every handler of the program runs below this one. */
+static void deliver(int signal, siginfo_t *info, void *frame) {
+    int seen = restores;
+    struct xsave_layout layout = xsave_layout;
+    struct sigaction *action = &program_actions[program_signal(signal)];
+    void (*handler)(int, siginfo_t *, void *) = action->sa_sigaction;
+    if (signal == SIGSEGV && cpuid_masked) {
+        if (emulate_cpuid(info, frame)) return;
+        if (action->sa_flags & SA_RESETHAND) action->sa_handler = SIG_DFL;
+        if ((void *)handler == SIG_DFL || (void *)handler == SIG_IGN) {
+            NEXT(sigaction)(SIGSEGV, &(struct sigaction){0}, 0);
+            return (void)raise(SIGSEGV);
+        }
+    }
+    unsigned long outer = outer_registers_used;
+    outer_registers_used |= registers_used(frame);
+    program_interruptions++;
+    to_program_info(info);
+    handler(program_signal(signal), info, frame);
+    outer_registers_used = outer;
+    if (seen != restores) no_cut_depth = 1, return_through(frame, layout);
+}
+
+EXPORT int sigaction(int signal, const struct sigaction *wanted, struct sigaction *old) {
+    if (!shim_active()) return NEXT(sigaction)(signal, wanted, old);
+    if (signal < 1 || signal >= FIRST_STAND_IN) return errno = EINVAL, -1;
+    struct sigaction before = program_actions[signal], action = wanted ? *wanted : before;
+    int shared = signal == SIGSEGV && cpuid_masked;
+    /* Not otherwise: a child of vfork resets its handlers while it shares this table with its parent. */
+    if (wanted && (shared || (action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN))) {
+        program_actions[signal] = action;
+        action.sa_sigaction = deliver;
+        action.sa_flags |= SA_SIGINFO;
+        if (shared) action.sa_flags = (action.sa_flags | SA_NODEFER) & ~SA_RESETHAND;
+        action.sa_mask = *HOST_SIGNALS(&action.sa_mask);
+    }
+    if (NEXT(sigaction)(host_signal(signal), wanted ? &action : 0, old)) return -1;
+    if (old && old->sa_sigaction == deliver) *old = before;
+    return 0;
+}
+
+static sighandler_t set_handler(int signal, sighandler_t handler, int flags) {
+    struct sigaction action = {.sa_handler = handler, .sa_flags = flags}, old;
+    return sigaction(signal, &action, &old) ? SIG_ERR : old.sa_handler;
+}
+
+EXPORT sighandler_t signal(int signal, sighandler_t handler) { return set_handler(signal, handler, SA_RESTART); }
+EXPORT sighandler_t __sysv_signal(int signal, sighandler_t handler) {
+    return set_handler(signal, handler, SA_RESETHAND | SA_NODEFER);
+}
+EXPORT int __libc_current_sigrtmax(void) { return shim_active() ? FIRST_STAND_IN - 1 : _NSIG - 1; }
+
+EXPORT int pthread_sigmask(int how, const sigset_t *set, sigset_t *old) {
+    int error = NEXT(pthread_sigmask)(how, HOST_SIGNALS(set), old);
+    to_program_signals(old);
+    return error;
+}
+
+EXPORT int sigprocmask(int how, const sigset_t *set, sigset_t *old) {
+    int error = pthread_sigmask(how, set, old);
+    return error ? (errno = error, -1) : 0;
+}
+
+EXPORT int sigpending(sigset_t *set) {
+    int result = NEXT(sigpending)(set);
+    to_program_signals(set);
+    return result;
+}
+
+EXPORT int raise(int signal) { return NEXT(raise)(host_signal(signal)); }
+EXPORT int sigsuspend(const sigset_t *set) { return UNBROKEN(NEXT(sigsuspend)(HOST_SIGNALS(set)), 1); }
+
+EXPORT int sigtimedwait(const sigset_t *set, siginfo_t *info, const struct timespec *limit) {
+    int signal = UNBROKEN(NEXT(sigtimedwait)(HOST_SIGNALS(set), info, limit), EINTR_IN_ERRNO);
+    if (signal > 0 && info) to_program_info(info);
+    return program_signal(signal);
+}
+
+EXPORT int sigwaitinfo(const sigset_t *set, siginfo_t *info) { return sigtimedwait(set, info, 0); }
+
+EXPORT int sigwait(const sigset_t *set, int *signal) {
+    int error = NEXT(sigwait)(HOST_SIGNALS(set), signal);
+    if (!error) *signal = program_signal(*signal);
+    return error;
+}
+
+/* Reading one would give the stand-ins' numbers, and no image can hold it. */
+EXPORT int signalfd(int fd, const sigset_t *set, int flags) {
+    return shim_active() ? (errno = ENOSYS, -1) : NEXT(signalfd)(fd, set, flags);
+}
+
+EXPORT int timer_create(clockid_t clock, struct sigevent *event, timer_t *timer) {
+    if (!event || event->sigev_notify != SIGEV_SIGNAL) return NEXT(timer_create)(clock, event, timer);
+    struct sigevent copy = *event;
+    copy.sigev_signo = host_signal(event->sigev_signo);
+    return NEXT(timer_create)(clock, &copy, timer);
+}
+
+void set_up_signals(void) {
+    for (int i = 0; i < SHIELDED_COUNT; i++)
+        NEXT(sigaction)(SHIELDED[i], &(struct sigaction){.sa_handler = SIG_IGN}, 0);
+}

@@ -1,0 +1,102 @@
+/* Thread ids. libc caches each thread's id, and held mutexes record it, so a restore leaves those copies as they
+ * were. The calls that would aim a cached id at the kernel are redirected. */
+#include "internal.h"
+#include <sched.h>
+#include <sys/prctl.h>
+
+enum { MAX_CACHED_TIDS = 4096, UNLIKE_ANY_TID = 1 << 29, SIG_CANCEL = 32 };
+static int cached_tids[MAX_CACHED_TIDS], cached_tid_count;
+static TLS struct identity { int host_tid, *cached_tid; } own; /* zero while libc's copy is right */
+
+static struct identity *identity_of(pthread_t thread) { return (void *)((long)&own - pthread_self() + thread); }
+static int host_tid(pthread_t thread) { /* 0 also once the thread has ended */
+    struct identity *identity = identity_of(thread);
+    return identity->host_tid && *identity->cached_tid > 0 ? identity->host_tid : 0;
+}
+
+void note_revived(struct thread *thread) {
+    if (thread->cached_tid) own = (struct identity){SYS(gettid), thread->cached_tid};
+}
+
+void forget_revival(void) { own.host_tid = 0; }
+
+void note_cached_tids(void) {
+    cached_tid_count = 0;
+    for (struct thread *t = parked_threads; t && cached_tid_count < MAX_CACHED_TIDS; t = t->next)
+        if (t->cached_tid) cached_tids[cached_tid_count++] = *t->cached_tid;
+}
+
+/* A new thread that draws a restored thread's old id would pass for the owner of that thread's mutexes. */
+static void avoid_cached_tids(void) {
+    int *cached, tid = SYS(gettid);
+    for (int i = 0; i < cached_tid_count; i++) {
+        if (cached_tids[i] != tid || SYS(prctl, PR_GET_TID_ADDRESS, &cached)) continue;
+        own = (struct identity){tid, cached};
+        *cached = tid | UNLIKE_ANY_TID | restores % 128 << 22;
+    }
+}
+
+struct start { void *(*function)(void *), *argument; };
+
+static void *start_thread(void *allocated) {
+    struct start start = *(struct start *)allocated;
+    shim_enter();
+    avoid_cached_tids();
+    shim_leave();
+    free(allocated);
+    return start.function(start.argument);
+}
+
+EXPORT int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*function)(void *), void *arg) {
+    if (!restores) return NEXT(pthread_create)(thread, attributes, function, arg);
+    struct start *start = malloc(sizeof *start);
+    if (!start) return EAGAIN;
+    *start = (struct start){function, arg};
+    int error = NEXT(pthread_create)(thread, attributes, start_thread, start);
+    if (error) free(start);
+    return error;
+}
+
+/* Makes the system call `call` with `tid` if the thread was restored, and else leaves the work to `libc`. */
+#define REDIRECT(thread, call, libc) ({ \
+    shim_enter(); \
+    int tid = host_tid(thread); \
+    long result = tid ? (call) : 0; \
+    shim_leave(); \
+    !tid ? (libc) : result < 0 ? -result : 0; })
+
+EXPORT int pthread_kill(pthread_t thread, int signal) {
+    if (thread == pthread_self()) return raise(signal) ? errno : 0;
+    signal = host_signal(signal);
+    return REDIRECT(thread, SYS(tgkill, SYS(getpid), tid, signal), NEXT(pthread_kill)(thread, signal));
+}
+
+EXPORT int pthread_cancel(pthread_t thread) {
+    int tid = host_tid(thread), error = NEXT(pthread_cancel)(thread);
+    if (!tid || thread == pthread_self() || (error && error != ESRCH)) return error;
+    struct sigaction action; /* libc sets its handler only when it first needs the signal */
+    if (!SYS(rt_sigaction, SIG_CANCEL, 0, &action, sizeof(long)) && action.sa_handler != SIG_DFL)
+        SYS(tgkill, SYS(getpid), tid, SIG_CANCEL);
+    return 0;
+}
+
+EXPORT int pthread_setaffinity_np(pthread_t thread, size_t size, const cpu_set_t *set) {
+    return REDIRECT(thread, SYS(sched_setaffinity, tid, size, set), NEXT(pthread_setaffinity_np)(thread, size, set));
+}
+
+EXPORT int pthread_getaffinity_np(pthread_t thread, size_t size, cpu_set_t *set) {
+    memset(set, 0, size);
+    return REDIRECT(thread, SYS(sched_getaffinity, tid, size, set), NEXT(pthread_getaffinity_np)(thread, size, set));
+}
+
+/* libc asks for the thread's affinity on the way. A thread that asks about itself can lend libc its real id. */
+EXPORT int pthread_getattr_np(pthread_t thread, pthread_attr_t *attributes) {
+    if (thread != pthread_self() || !own.host_tid) return NEXT(pthread_getattr_np)(thread, attributes);
+    unsigned long mask = block_signals();
+    int cached = *own.cached_tid;
+    *own.cached_tid = own.host_tid;
+    int error = NEXT(pthread_getattr_np)(thread, attributes);
+    *own.cached_tid = cached;
+    restore_signals(mask);
+    return error;
+}

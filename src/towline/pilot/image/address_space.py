@@ -1,0 +1,153 @@
+"""Decides, for a parked process, how each mapping comes back and which pages must be saved."""
+
+import mmap
+import os
+import stat
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+from numpy.typing import NDArray
+
+from towline.pilot.image import procfs
+from towline.pilot.image.layout import PAGE_BYTES
+from towline.pilot.image.paths import Roots
+from towline.pilot.image.procfs import Region
+from towline.pilot.image.records import Mapping, Place
+from towline.pilot.image.refusals import Unsupported
+from towline.store.api import MAX_CHUNK_BYTES
+
+_MAP_GROWSDOWN, _MAP_NORESERVE, _MADV_WIPEONFORK = 0x100, 0x4000, 18
+_FLAGS = {b"gd": _MAP_GROWSDOWN, b"nr": _MAP_NORESERVE}
+_ADVICE = {b"hg": mmap.MADV_HUGEPAGE, b"nh": mmap.MADV_NOHUGEPAGE, b"dc": mmap.MADV_DONTFORK, b"wf": _MADV_WIPEONFORK}
+_FROM_KERNEL = (b"[vvar", b"[vdso", b"[vsyscall", b"[uprobes")
+_PAGEMAP_STEP_BYTES = 1 << 30
+# From this size a mapping has chunks to itself, cut at fixed offsets, so that unchanged parts keep their digests.
+_OWN_CHUNKS_BYTES = 1 << 20
+
+Run = tuple[int, int]  # address and length
+
+
+@dataclass
+class Batch:
+    """The memory that makes one chunk."""
+
+    keep_zeros: bool  # a page of zeros that hides a page of a file must be kept
+    runs: list[Run] = field(default_factory=list)
+    size_bytes: int = 0
+
+
+def true_runs(mask: NDArray[np.bool_]) -> list[list[int]]:
+    """The start and the end of each stretch of True."""
+    runs: list[list[int]] = np.flatnonzero(np.diff(mask, prepend=False, append=False)).reshape(-1, 2).tolist()
+    return runs
+
+
+class AddressSpace:
+    def __init__(self, pid: int, vdso: int, excluded: Sequence[Run], roots: Roots) -> None:
+        self.mappings: list[Mapping] = []
+        self.batches: list[Batch] = []
+        self.unreadable: list[Mapping] = []  # with pages to save, so they must be opened up for the copy
+        self.shared: list[Region] = []  # writable, and saved as this process's own: nobody else may have them
+        self.outside_files: dict[bytes, os.stat_result] = {}
+        self._roots = roots
+        self._places: dict[tuple[bytes, int], Place | None] = {}
+        self._filling: dict[bool, Batch] = {}
+        excluded = [(start, start + length + PAGE_BYTES - 1) for start, length in excluded]
+        with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
+            self._pagemap = pagemap.fileno()
+            for region in procfs.regions(pid):
+                if region.path.startswith(_FROM_KERNEL) and region.start != vdso:
+                    continue
+                protection = sum(1 << bit for bit in range(3) if region.permissions[bit] != ord("-"))
+                flags = mmap.MAP_PRIVATE | sum(_FLAGS.get(flag, 0) for flag in region.flags)
+                advice = [_ADVICE[flag] for flag in region.flags if flag in _ADVICE]
+                mapping = Mapping(region.start, region.size_bytes, protection, flags, advice)
+                self.mappings.append(mapping)
+                if _is_covered(region, excluded):
+                    mapping.flags |= _MAP_NORESERVE
+                else:
+                    self._add_pages(mapping, self._choose_pages(region, mapping))
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(batch.size_bytes for batch in self.batches)
+
+    def _choose_pages(self, region: Region, mapping: Mapping) -> list[Run]:
+        everything = [(region.start, region.size_bytes)]
+        if region.path == b"[vdso]":
+            return everything
+        if b"io" in region.flags or b"pf" in region.flags or region.path.startswith((b"anon_inode:", b"/[aio]")):
+            raise Unsupported(f"has mapped the device {os.fsdecode(region.path)}. Run without it", lasting=True)
+        is_shared = region.permissions.endswith(b"s")
+        mapping.opened_for_writing = is_shared and b"mw" in region.flags
+        if is_shared or (region.inode and region.path != b"/dev/zero"):
+            mapping.source, mapping.offset = self._place(region), region.offset
+            if is_shared and (mapping.opened_for_writing or (mapping.source and mapping.source.root)):
+                mapping.flags ^= mmap.MAP_PRIVATE | mmap.MAP_SHARED
+            if not mapping.source:
+                if mapping.opened_for_writing:
+                    self.shared.append(region)
+                return everything if mapping.protection or is_shared or region.own_bytes else []
+            if mapping.opened_for_writing and not mapping.source.root:
+                raise Unsupported(
+                    f"shares memory through {os.fsdecode(region.path)}. Use private memory or MPI's windows"
+                )
+        if region.own_bytes == region.size_bytes:
+            return everything
+        return list(self._own_pages(region)) if region.own_bytes else []
+
+    def _place(self, region: Region) -> Place | None:
+        """None if the file can no longer be reached by any name."""
+        key = (region.path, region.inode)
+        if key not in self._places:
+            try:
+                found = os.stat(region.path)
+            except OSError:
+                found = None
+            if found and stat.S_ISREG(found.st_mode) and found.st_ino == region.inode:
+                place = self._places[key] = self._roots.place(region.path)
+                if not place.root:
+                    self.outside_files[region.path] = found
+            else:
+                self._places[key] = self._roots.place_of_unlinked(region.device, region.inode)
+        return self._places[key]
+
+    def _own_pages(self, region: Region) -> Iterator[Run]:
+        """Those that are in memory or swapped out, and are not a file's."""
+        for start in range(region.start, region.end, _PAGEMAP_STEP_BYTES):
+            count = min(region.end - start, _PAGEMAP_STEP_BYTES) // PAGE_BYTES
+            bits = np.frombuffer(os.pread(self._pagemap, count * 8, start // PAGE_BYTES * 8), np.uint64) >> 61
+            for first, end in true_runs((bits >= 2) & (bits & 1 == 0)):
+                yield start + first * PAGE_BYTES, (end - first) * PAGE_BYTES
+
+    def _add_pages(self, mapping: Mapping, runs: list[Run]) -> None:
+        if not runs:
+            return
+        mapping.filled = True
+        if not mapping.protection & mmap.PROT_READ:
+            self.unreadable.append(mapping)
+        keep_zeros = mapping.source is not None
+        own_chunks = mapping.size_bytes >= _OWN_CHUNKS_BYTES and not keep_zeros
+        batch, slice_number = None if own_chunks else self._filling.get(keep_zeros), 0
+        for address, length in runs:
+            while length:
+                number, within = divmod(address - mapping.start, MAX_CHUNK_BYTES)
+                size = min(length, MAX_CHUNK_BYTES - within)
+                if not batch or batch.size_bytes + size > MAX_CHUNK_BYTES or (own_chunks and number != slice_number):
+                    batch, slice_number = Batch(keep_zeros), number
+                    self.batches.append(batch)
+                batch.runs.append((address, size))
+                batch.size_bytes += size
+                address, length = address + size, length - size
+        if batch and not own_chunks:
+            self._filling[keep_zeros] = batch
+
+
+def _is_covered(region: Region, ranges: Sequence[tuple[int, int]]) -> bool:
+    """Neighbouring mappings merge, so a region may take several ranges. `ranges` are sorted (start, end) pairs."""
+    covered_to = region.start
+    for start, end in ranges:
+        if start <= covered_to < end:
+            covered_to = end // PAGE_BYTES * PAGE_BYTES
+    return covered_to >= region.end

@@ -1,0 +1,163 @@
+"""Describes one rank's parked processes: all of its image but the contents of memory and files. For threads."""
+
+import os
+import re
+import resource
+import signal
+import struct
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+from towline.pilot.image import layout, procfs
+from towline.pilot.image.address_space import AddressSpace, Run
+from towline.pilot.image.open_files import OpenFiles
+from towline.pilot.image.parking import Parked
+from towline.pilot.image.paths import Roots
+from towline.pilot.image.pids import MAX_PROCESSES, PidTable
+from towline.pilot.image.puppet import Call, Puppet
+from towline.pilot.image.records import ProcessImage, ProcessState, RankImage, Timer
+from towline.pilot.image.refusals import Unsupported
+from towline.pilot.parts import CannotCut
+
+_PORTABLE_REGISTERS = 0x2FF  # x87 to AVX-512, and the protection keys, which are left as the new host sets them
+_LIMITS = (resource.RLIMIT_STACK, resource.RLIMIT_NOFILE, resource.RLIMIT_CORE, resource.RLIMIT_FSIZE)
+_IGNORED_SIGNALS = sum(map(layout.signal_bit, (*layout.SHIELDED, signal.SIGCONT, signal.SIGTSTP)))
+_TIMER = re.compile(rb"ID: (\d+)\nsignal: (\d+)/(\w+)\nnotify: (\w+)/(\w+)\.\d+\nClockID: (-?\d+)")
+_SIGEV_SIGNAL, _SIGEV_NONE = 0, 1
+
+
+class Report:
+    """What a parked process says of itself: `struct report` in native/image/internal.h."""
+
+    def __init__(self, puppet: Puppet) -> None:
+        with puppet.session():
+            self.address: int = struct.unpack("q", puppet.receive(8))[0]
+            *numbers, self._hidden = layout.REPORT.unpack(puppet.read(self.address, layout.REPORT.size))
+            self.rank, self.resume, self.brk, self.vdso, self.registers, self.pending, self._channel, count = numbers
+            ranges = puppet.read(self.address + layout.REPORT.size, count * layout.RANGE.size)
+        self.excluded: list[Run] = sorted(run for run in layout.RANGE.iter_unpack(ranges) if run[0])
+
+    def __contains__(self, fd: object) -> bool:
+        """Whether a descriptor is the shim's own."""
+        if fd in (self._channel, layout.RUN_DIR_FD):
+            return True
+        return isinstance(fd, int) and fd // 8 < len(self._hidden) and bool(self._hidden[fd // 8] >> fd % 8 & 1)
+
+
+@dataclass
+class CapturedProcess:
+    puppet: Puppet
+    space: AddressSpace
+    state: ProcessState
+
+
+@dataclass
+class CapturedRank:
+    rank: int
+    image: RankImage
+    files: OpenFiles
+    processes: list[CapturedProcess]
+
+    @property
+    def outside_files(self) -> dict[bytes, os.stat_result]:
+        mapped = {path: found for process in self.processes for path, found in process.space.outside_files.items()}
+        return mapped | self.files.outside_files
+
+
+def capture_rank(
+    captured: CapturedRank,
+    tops: Sequence[int],
+    reports: dict[int, Report],
+    parked: Parked,
+    pids: PidTable,
+    roots: Roots,
+) -> None:
+    """Fills in `captured` with the processes `tops`, which are the keeper's children, and all their descendants."""
+    image, tree = captured.image, list(tops)
+    for pid in tree:
+        tree += parked.children.get(pid, ())
+        found = procfs.stat(pid)
+        ids = map(pids.program_pid, (pid, found.parent, found.group, found.session))
+        process = ProcessImage(**dict(zip(("pid", "parent", "group", "session"), ids, strict=True)), state=None)
+        image.processes.append(process)
+        if pid not in parked.puppets:
+            process.wait_status = found.field(52)
+            continue
+        puppet = parked.puppets[pid]
+        try:
+            if len(tree) > MAX_PROCESSES:
+                raise Unsupported(f"is one of more than {MAX_PROCESSES} processes of its rank. Start fewer at once")
+            report = reports.get(pid) or Report(puppet)
+            space = AddressSpace(pid, report.vdso, report.excluded, roots)
+            process.state = _capture_process(puppet, report, found, space, captured.files, roots)
+        except Unsupported as error:
+            raise CannotCut(f"rank {captured.rank} ({procfs.name(pid)}) {error}", lasting=error.lasting) from None
+        captured.processes.append(CapturedProcess(puppet, space, process.state))
+    image.files, image.pipes = captured.files.files, captured.files.pipes
+
+
+def _capture_process(
+    puppet: Puppet, report: Report, found: procfs.Stat, space: AddressSpace, files: OpenFiles, roots: Roots
+) -> ProcessState:
+    pid = puppet.pid
+    if report.registers & ~_PORTABLE_REGISTERS:
+        raise Unsupported("is using AMX or other registers that images do not hold. Turn them off in its libraries")
+    status = procfs.table(pid, "status")
+    pending = int(status[b"ShdPnd"], 16) & ~_IGNORED_SIGNALS
+    own_pending = report.pending & ~_IGNORED_SIGNALS & ~pending
+    if own_pending and found.threads > 1:
+        raise Unsupported("has a thread that leaves a blocked signal pending. Let the thread take the signal")
+    if os.stat(f"/proc/{pid}/cwd").st_nlink == 0:
+        raise Unsupported("has removed its current directory. Change to another first")
+    return ProcessState(
+        resume_address=report.resume,
+        layout=[*map(found.field, (26, 27, 45, 46, 47)), report.brk, *map(found.field, (28, 48, 49, 50, 51))],
+        auxv=procfs.read(pid, "auxv"),
+        cwd=roots.place(procfs.link(pid, "cwd")),
+        umask=int(status[b"Umask"], 8),
+        limits={limit: resource.prlimit(pid, limit)[0] for limit in _LIMITS},
+        pending_signals=[n for n in range(1, signal.NSIG) if (pending | own_pending) & layout.signal_bit(n)],
+        timers=_capture_timers(puppet, report),
+        descriptors=files.note(pid, report),
+        mappings=space.mappings,
+    )
+
+
+def _capture_timers(puppet: Puppet, report: Report) -> list[Timer]:
+    timers = []
+    for number, signal_number, value, how, whom, clock in _TIMER.findall(procfs.read(puppet.pid, "timers")):
+        if whom == b"tid" or int(clock) < 0:
+            raise Unsupported("has a timer that is tied to a thread or to processor time. Run without the profiler")
+        with puppet.session():
+            puppet.call(Call.TIMER_GETTIME, int(number), report.address)
+            setting = puppet.read(report.address, 32)
+        notify = _SIGEV_NONE if how == b"none" else _SIGEV_SIGNAL
+        timers.append(
+            Timer(
+                id=int(number),
+                clock=int(clock),
+                notify=notify,
+                signal=int(signal_number),
+                value=int(value, 16),
+                setting=setting,
+            )
+        )
+    return sorted(timers, key=lambda timer: timer.id)
+
+
+def check_nothing_is_shared(ranks: Iterable[CapturedRank]) -> None:
+    """What an image saves as its own would come back as two things if it could be reached in two ways."""
+    ways: Counter[tuple[int, int]] = Counter()
+    names = {}
+    for captured in ranks:
+        ways.update(captured.files.unnamed_numbers.keys())
+        for process in captured.processes:
+            # mprotect splits a mapping, but leaves its parts at one distance from the start of the file.
+            views = {((r.device, r.inode), r.start - r.offset) for r in process.space.shared}
+            ways.update(memory for memory, _ in views)
+            names |= {(r.device, r.inode): r.path for r in process.space.shared}
+    for memory, count in ways.items():
+        if count > 1:
+            name = os.fsdecode(names.get(memory, b"a deleted file").removesuffix(procfs.DELETED))
+            raise CannotCut(f"the job's processes share memory ({name}). Use threads or MPI's windows instead")

@@ -1,0 +1,125 @@
+"""Files outside the roots that a process has mapped or is reading, such as its libraries.
+
+They travel with the image, since another site may lack them or have other versions. Each is stored once, and a node
+that has the very same file uses its own.
+"""
+
+import asyncio
+import contextlib
+import os
+import tempfile
+from collections.abc import Iterable, Mapping
+from functools import lru_cache
+from pathlib import Path
+from typing import BinaryIO
+
+import blake3
+
+from towline.pilot.image.records import CannotRestore, FileCopy
+from towline.pilot.parts import CannotCut
+from towline.protocol.base import Digest
+from towline.store.api import MAX_CHUNK_BYTES, Reader, Writer
+
+MAX_COPY_BYTES = 1 << 30
+_SAMPLES = 64  # of a larger file
+
+_Version = tuple[int, int, int, int]
+
+
+def _version(found: os.stat_result) -> _Version:
+    return found.st_dev, found.st_ino, found.st_size, found.st_mtime_ns
+
+
+@lru_cache(maxsize=4096)
+def _fingerprint(path: bytes, version: _Version) -> str:
+    size_bytes = version[2]
+    offsets: Iterable[int] = range(0, size_bytes, MAX_CHUNK_BYTES)
+    if size_bytes > MAX_COPY_BYTES:
+        offsets = (n * (size_bytes - MAX_CHUNK_BYTES) // (_SAMPLES - 1) for n in range(_SAMPLES))
+    hasher = blake3.blake3()
+    with open(path, "rb") as file:
+        for offset in offsets:
+            hasher.update(os.pread(file.fileno(), MAX_CHUNK_BYTES, offset))
+    return hasher.hexdigest()
+
+
+async def put_file(writer: Writer, file: BinaryIO) -> list[Digest]:
+    chunks = []
+    while data := await asyncio.to_thread(file.read, MAX_CHUNK_BYTES):
+        chunks.append(await writer.put(data))
+    return chunks
+
+
+async def get_file(reader: Reader, chunks: Iterable[Digest], file: BinaryIO) -> None:
+    for chunk in chunks:
+        await asyncio.to_thread(file.write, await reader.get(chunk))
+    file.flush()
+
+
+class Copies:
+    def __init__(self, reader: Reader, cache_dir: Path) -> None:
+        self._reader = reader
+        self._directory = cache_dir / "mapped"
+        self._stored: dict[tuple[bytes, _Version], FileCopy] = {}
+        self._found: dict[tuple[bytes, str], asyncio.Task[bytes]] = {}
+        self._few_at_once = asyncio.Semaphore(8)
+
+    async def store(self, writer: Writer, files: Mapping[bytes, os.stat_result]) -> dict[bytes, FileCopy]:
+        """What the last cut stored is named again, which the store allows once that cut has synced."""
+        earlier, self._stored = self._stored, {}
+        stored = {}
+        for path, found in files.items():
+            key = (path, _version(found))
+            stored[key] = earlier.get(key) or await self._store_one(writer, *key)
+        if stored.keys() - earlier.keys():
+            await writer.sync()
+        self._stored = stored
+        return {path: copy for (path, _), copy in stored.items()}
+
+    async def _store_one(self, writer: Writer, path: bytes, version: _Version) -> FileCopy:
+        changed = CannotCut(f"{os.fsdecode(path)} changed while it was being saved")
+        size_bytes = version[2]
+        try:
+            with open(path, "rb") as file:
+                chunks = await put_file(writer, file) if size_bytes <= MAX_COPY_BYTES else None
+            fingerprint = await asyncio.to_thread(_fingerprint, path, version)
+            if _version(os.stat(path)) != version:
+                raise changed
+        except FileNotFoundError:
+            raise changed from None
+        return FileCopy(path=path, size_bytes=size_bytes, fingerprint=fingerprint, chunks=chunks)
+
+    async def find(self, copy: FileCopy) -> bytes:
+        """A path on this node that has the copy's contents."""
+        key = (copy.path, copy.fingerprint)
+        if key not in self._found:
+            self._found[key] = asyncio.create_task(self._find(copy))
+        return await self._found[key]
+
+    async def _find(self, copy: FileCopy) -> bytes:
+        cached = self._directory / copy.fingerprint
+        async with self._few_at_once:
+            for path in (copy.path, bytes(cached)):
+                if await asyncio.to_thread(_matches, path, copy):
+                    return path
+            if copy.chunks is None:
+                raise CannotRestore(
+                    f"the job reads {os.fsdecode(copy.path)}, which is missing or different here and too large to"
+                    " travel with it. Link it into the job's input directory, or keep the job to one site"
+                )
+            self._directory.mkdir(parents=True, exist_ok=True)
+            with tempfile.TemporaryDirectory(dir=self._directory) as directory:
+                with open(partial := Path(directory, "partial"), "wb") as file:
+                    await get_file(self._reader, copy.chunks, file)
+                # A link fails rather than replace a file that another job's ranks have mapped.
+                with contextlib.suppress(FileExistsError):
+                    cached.hardlink_to(partial)
+        return bytes(cached)
+
+
+def _matches(path: bytes, copy: FileCopy) -> bool:
+    try:
+        found = os.stat(path)
+        return found.st_size == copy.size_bytes and _fingerprint(path, _version(found)) == copy.fingerprint
+    except OSError:
+        return False

@@ -1,0 +1,36 @@
+"""Numbers and structures that are shared with native/image/. A change to any needs a new IMAGE_VERSION."""
+
+import signal
+import struct
+
+from towline.host.native import NATIVE_DIR
+
+LIBRARY = NATIVE_DIR / "libtowline-image.so"
+RESTORER = NATIVE_DIR / "towline-restorer"
+PAGE_BYTES = 4096
+
+RUN_DIR_FD = 1023
+RUN_DIR = f"/proc/self/fd/{RUN_DIR_FD}"
+SOCKET_NAME = "image.sock"
+
+PARK_SIGNAL = signal.SIGURG
+# The kernel ignores these in a rank. The program gets the last real-time signals in their place, in this order.
+SHIELDED = (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM, PARK_SIGNAL)
+FIRST_STAND_IN = signal.NSIG - len(SHIELDED)
+
+# The restorer lives where Linux puts nothing of its own accord. The host's vDSO is moved next to it.
+RESTORER_START, SCRATCH_START, VDSO_START, RESTORER_END = (0x2000_0000_0000 + (n << 20) for n in range(4))
+USER_SPACE_END = 0x7FFF_FFFF_F000
+VDSO_CALLS = ("clock_gettime", "gettimeofday", "time", "getcpu", "clock_getres", "getrandom")
+
+REPORT = struct.Struct("32x8q8192s")  # struct report, up to its table of excluded ranges
+RANGE = struct.Struct("2q")
+HANDOVER = struct.Struct(f"{len(VDSO_CALLS) + 2}q")
+
+
+def program_signal(number: int) -> int:
+    return SHIELDED[number - FIRST_STAND_IN] if number >= FIRST_STAND_IN else number
+
+
+def signal_bit(number: int) -> int:
+    return 1 << (number - 1)

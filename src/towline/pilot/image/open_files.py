@@ -1,0 +1,164 @@
+"""Notes the open files of one rank's parked processes. reopen.py is the way back."""
+
+import contextlib
+import fcntl
+import os
+import re
+import shutil
+import stat
+import tempfile
+from collections.abc import Container, Sequence
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+
+from towline.pilot.image import procfs
+from towline.pilot.image.paths import Roots
+from towline.pilot.image.records import Descriptor, Lock, OpenFile, Pipe, Place
+from towline.pilot.image.refusals import Unsupported
+
+Identity = tuple[int, int]  # device and inode
+
+_PLAIN_DEVICES = (b"/dev/null", b"/dev/zero", b"/dev/full", b"/dev/random", b"/dev/urandom")
+_LOCK = re.compile(rb"^lock:\s+\d+: (\w+) +\w+ +(\w+) +\S+ \S+ (\d+) (\w+)", re.MULTILINE)
+_WATCH = re.compile(rb"tfd: *(\d+) events: *(\w+) data: *(\w+)")
+
+
+def identity(found: os.stat_result) -> Identity:
+    return found.st_dev, found.st_ino
+
+
+class OpenFiles:
+    """`stdio` is what the proxy gave the rank. Below `writable`, the user answers for what a restart repeats."""
+
+    def __init__(self, stdio: Sequence[Identity], roots: Roots, writable: Sequence[bytes], spill_dir: Path) -> None:
+        self.files: list[OpenFile] = []
+        self.pipes: list[Pipe] = []
+        self.unnamed: list[BinaryIO] = []
+        self.unnamed_numbers: dict[Identity, int] = {}
+        self.outside_files: dict[bytes, os.stat_result] = {}
+        self._stdio = stdio
+        self._roots = roots
+        self._writable = tuple(prefix.rstrip(b"/") + b"/" for prefix in writable)
+        self._spill_dir = spill_dir
+        self._pipe_numbers: dict[Identity, int] = {}
+        self._seen: dict[Identity, list[tuple[int, int, int]]] = {}  # pid, descriptor, index in `files`
+
+    def close(self) -> None:
+        for file in self.unnamed:
+            file.close()
+
+    def note(self, pid: int, hidden: Container[int]) -> list[Descriptor]:
+        return [self._note_one(pid, fd) for fd in procfs.descriptors(pid) if fd not in hidden]
+
+    def _note_one(self, pid: int, fd: int) -> Descriptor:
+        found = os.stat(f"/proc/{pid}/fd/{fd}")
+        info = procfs.read(pid, f"fdinfo/{fd}")
+        _, offset, _, octal_flags = info.split(maxsplit=4)[:4]
+        flags = int(octal_flags, 8)
+        seen = self._seen.setdefault(identity(found), [])
+        index = next((index for *other, index in seen if procfs.same_open_file(pid, fd, *other)), len(self.files))
+        if index == len(self.files):
+            file = OpenFile(kind="path", flags=flags & ~os.O_CLOEXEC, offset=int(offset))
+            self._classify(file, pid, fd, found, info)
+            self.files.append(file)
+            seen.append((pid, fd, index))
+        return Descriptor(fd, index, bool(flags & os.O_CLOEXEC), self._locks(self.files[index], info))
+
+    def _classify(self, file: OpenFile, pid: int, fd: int, found: os.stat_result, info: bytes) -> None:
+        path, handle = procfs.link(pid, f"fd/{fd}"), f"/proc/{pid}/fd/{fd}"
+        place = self._roots.place(path)
+        if path in _PLAIN_DEVICES:
+            file.place, file.offset = place, 0
+        elif identity(found) in self._stdio and not place.root:
+            file.kind = "stdio"
+            file.number = fd if fd < 3 and self._stdio[fd] == identity(found) else self._stdio.index(identity(found))
+        elif path.startswith((b"/proc/", b"/sys/")):
+            file.kind, file.place = "kernel", Place(None, path.replace(b"/proc/%d/" % pid, b"/proc/self/"))
+        elif stat.S_ISREG(found.st_mode) and path.startswith(b"/"):
+            self._classify_regular(file, path, handle, found)
+        elif stat.S_ISDIR(found.st_mode) and found.st_nlink:
+            file.place, file.offset = place, _directory_offset(handle, file.offset, path)
+        elif path.startswith(b"pipe:"):
+            file.kind, file.number = "pipe", self._pipe_numbers.setdefault(identity(found), len(self.pipes))
+            if file.number == len(self.pipes):
+                self.pipes.append(_peek(handle))
+        elif path == b"anon_inode:[eventfd]":
+            fields = procfs.table(pid, f"fdinfo/{fd}")
+            file.kind, file.number = "eventfd", int(fields[b"eventfd-count"], 16)
+            file.offset = int(fields.get(b"eventfd-semaphore", 0))
+        elif path == b"anon_inode:[eventpoll]":
+            file.kind = "epoll"
+            file.watches = [(int(fd), int(events, 16), int(data, 16)) for fd, events, data in _WATCH.findall(info)]
+        elif stat.S_ISSOCK(found.st_mode):
+            raise Unsupported("holds a socket, whose other end no checkpoint can save. Communicate through MPI or files")
+        else:
+            kind = "the named pipe " if stat.S_ISFIFO(found.st_mode) else ""
+            raise Unsupported(f"has {kind}{os.fsdecode(path)} open, which no checkpoint can hold. Run without it")
+
+    def _classify_regular(self, file: OpenFile, path: bytes, handle: str, found: os.stat_result) -> None:
+        if path.endswith(procfs.DELETED) and not (os.path.exists(path) and os.path.samestat(os.stat(path), found)):
+            file.place = self._roots.place_of_unlinked(*identity(found))
+            if not file.place:
+                file.kind, file.number = "unnamed", self.unnamed_numbers.setdefault(identity(found), len(self.unnamed))
+                if file.number == len(self.unnamed):
+                    self._spill(handle)
+            return
+        file.place = self._roots.place(path)
+        if file.place.root or (path + b"/").startswith(self._writable):
+            return
+        if file.flags & os.O_ACCMODE != os.O_RDONLY:
+            raise Unsupported(
+                f"has {os.fsdecode(path)} open for writing, outside its working and scratch directories, where a"
+                " restart cannot undo what it writes. Keep the file in one of those"
+            )
+        file.kind = "copy"
+        self.outside_files[path] = found
+
+    def _spill(self, handle: str) -> None:
+        copy = tempfile.TemporaryFile(dir=self._spill_dir)  # noqa: SIM115
+        self.unnamed.append(copy)
+        with open(handle, "rb") as original:
+            shutil.copyfileobj(original, copy, 1 << 20)
+        copy.seek(0)
+
+    def _locks(self, file: OpenFile, info: bytes) -> list[Lock]:
+        locks = []
+        for kind, access, start, end in _LOCK.findall(info):
+            if kind not in (b"FLOCK", b"POSIX", b"OFDLCK") or file.kind in ("copy", "stdio", "kernel"):
+                name = os.fsdecode(file.place.path) if file.place else "its output"
+                if access == b"READ" and file.kind == "copy":  # as HDF5 takes on any input; it guards nothing of ours
+                    continue
+                raise Unsupported(f"holds a lock on {name} that cannot move with it. Keep the file in its directory")
+            length = 0 if end == b"EOF" else int(end) - int(start) + 1
+            locks.append(msgspec.convert((kind.decode(), access == b"WRITE", int(start), length), Lock))
+        return locks
+
+
+def _directory_offset(handle: str, offset: int, path: bytes) -> int:
+    """A position in a directory means nothing on another file system, unless it is the start or the end."""
+    if offset == 0:
+        return 0
+    fd = os.open(handle, os.O_RDONLY)
+    try:
+        os.lseek(fd, offset, os.SEEK_SET)
+        if procfs.read_directory(fd):
+            raise Unsupported(f"is half-way through listing {os.fsdecode(path)}. Read the whole listing at once")
+    finally:
+        os.close(fd)
+    return -1
+
+
+def _peek(handle: str) -> Pipe:
+    """Empties the pipe and fills it again, unseen by the parked processes at its ends."""
+    fd = os.open(handle, os.O_RDWR | os.O_NONBLOCK)
+    try:
+        capacity_bytes = fcntl.fcntl(fd, fcntl.F_GETPIPE_SZ)
+        data = b""
+        with contextlib.suppress(BlockingIOError):
+            data = os.read(fd, capacity_bytes)
+        os.write(fd, data)
+        return Pipe(capacity_bytes=capacity_bytes, data=data)
+    finally:
+        os.close(fd)

@@ -1,0 +1,53 @@
+"""Moves a process's pages: out into a buffer, and from there into chunks. Blocking, so for threads."""
+
+import mmap
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from towline.pilot.image.address_space import AddressSpace, Batch, Run, true_runs
+from towline.pilot.image.buffers import Buffer
+from towline.pilot.image.layout import PAGE_BYTES
+from towline.pilot.image.puppet import Call, Puppet
+
+
+def copy_out(puppet: Puppet, space: AddressSpace, batches: Sequence[Batch], buffer: Buffer) -> None:
+    """The process does the copying, on its own core and with no right to trace. The batches land end to end."""
+    buffer.reserve(sum(batch.size_bytes for batch in batches))
+    with puppet.session():
+        fd, offset = puppet.give(buffer.fd), 0
+        for mapping in space.unreadable:
+            puppet.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection | mmap.PROT_READ)
+        for batch in batches:
+            for address, length in batch.runs:
+                puppet.post(Call.COPY, fd, address, length, offset)
+                offset += length
+        for mapping in space.unreadable:
+            puppet.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection)
+        puppet.call(Call.CLOSE, fd)
+
+
+def without_zeros(batches: Sequence[Batch], data: memoryview) -> list[tuple[memoryview, list[Run]]]:
+    """The chunk for each batch, if any of it is left, and where its bytes belong."""
+    chunks, offset = [], 0
+    for batch in batches:
+        chunk = data[offset : offset + batch.size_bytes]
+        offset += batch.size_bytes
+        pages = np.frombuffer(chunk, np.uint64).reshape(-1, PAGE_BYTES // 8)
+        # One word of each page settles it for nearly all dense data.
+        if batch.keep_zeros or pages[:, 99].all() or (kept := pages.max(axis=1) > 0).all():
+            chunks.append((chunk, batch.runs))
+        elif kept.any():
+            chunks.append((pages[kept].data.cast("B"), _kept_runs(batch.runs, kept)))
+    return chunks
+
+
+def _kept_runs(runs: Sequence[Run], kept: NDArray[np.bool_]) -> list[Run]:
+    result, page = [], 0
+    for address, length in runs:
+        count = length // PAGE_BYTES
+        for first, end in true_runs(kept[page : page + count]):
+            result.append((address + first * PAGE_BYTES, (end - first) * PAGE_BYTES))
+        page += count
+    return result

@@ -1,0 +1,112 @@
+"""Brings every process below the keeper to a stop, in its own signal handler (native/image/park.c).
+
+A process's children are looked for only once it is parked, since until then they may come and go. The signal is
+repeated until it works: a process passes it over while it is inside exec or the vDSO.
+"""
+
+import asyncio
+import contextlib
+import os
+import socket
+import struct
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from towline.host.clock import now_s
+from towline.pilot.image import layout, procfs
+from towline.pilot.image.puppet import Puppet
+from towline.pilot.parts import CannotCut
+
+_FIRST_RETRY_S, _LAST_RETRY_S = 0.001, 0.02
+_LIMIT_S = 20.0  # a no-cut section may be waiting for a file from another site
+_LIMIT_WITHOUT_SHIM_S = 2.0
+
+
+@dataclass
+class Parked:
+    puppets: dict[int, Puppet] = field(default_factory=dict)
+    children: dict[int, list[int]] = field(default_factory=dict)  # of the keeper and of each puppet; some have ended
+
+    def release(self) -> None:
+        for puppet in self.puppets.values():
+            puppet.dismiss()
+
+
+async def park_all(run_dir: Path, keeper_pid: int, accounted_for: Callable[[Parked], bool]) -> Parked:
+    """`accounted_for` confirms that the end of each rank that is not among the parked has been heard of."""
+    parked = Parked()
+    path = run_dir / layout.SOCKET_NAME
+    started_s, retry_s = now_s(), _FIRST_RETRY_S
+    with socket.socket(socket.AF_UNIX) as listener:
+        try:
+            listener.bind(bytes(path))
+            listener.listen(socket.SOMAXCONN)
+            listener.setblocking(False)
+            while True:
+                _accept_all(listener, parked)
+                running = _find_running(keeper_pid, parked)
+                # Twice, because what ends while the keeper's children are listed can hide another.
+                if not running and accounted_for(parked) and not _find_running(keeper_pid, parked):
+                    return parked
+                _give_up_on(running, now_s() - started_s)
+                for pid in running:
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(pid, layout.PARK_SIGNAL)
+                await asyncio.sleep(retry_s)
+                retry_s = min(retry_s * 1.3, _LAST_RETRY_S)
+        except BaseException:
+            parked.release()
+            raise
+        finally:
+            path.unlink(missing_ok=True)
+
+
+def _accept_all(listener: socket.socket, parked: Parked) -> None:
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            channel = listener.accept()[0]
+            pid = struct.unpack("3i", channel.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
+            parked.puppets[pid] = Puppet(channel, pid)
+            parked.children[pid] = procfs.children(pid)
+
+
+def _find_running(keeper_pid: int, parked: Parked) -> list[int]:
+    parked.children[keeper_pid] = procfs.children(keeper_pid)
+    running = []
+    for parent, children in parked.children.items():
+        for pid in [pid for pid in children if pid not in parked.puppets]:
+            try:
+                if parent == keeper_pid or not procfs.stat(pid).ended:
+                    running.append(pid)
+            except (FileNotFoundError, ProcessLookupError):  # its parent ignores SIGCHLD
+                children.remove(pid)
+    return running
+
+
+def _give_up_on(running: list[int], waited_s: float) -> None:
+    if waited_s < _LIMIT_WITHOUT_SHIM_S:
+        return
+    for pid in running:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            status = procfs.table(pid, "status")
+            age_s = now_s() - procfs.stat(pid).field(22) / os.sysconf("SC_CLK_TCK")
+            has_shim = int(status[b"SigCgt"], 16) & layout.signal_bit(layout.PARK_SIGNAL)
+            if not has_shim and age_s > _LIMIT_WITHOUT_SHIM_S and not _loads_shim(pid):
+                raise CannotCut(
+                    f"the job runs {procfs.name(pid)}, which does not load Towline's library: it is linked statically"
+                    " or was started without LD_PRELOAD. Link it dynamically and keep the environment"
+                )
+            if waited_s > _LIMIT_S:
+                raise CannotCut(
+                    f"{procfs.name(pid)} did not stop within {_LIMIT_S:.0f} s: it is suspended, waits for a file"
+                    " system, or has a thread that blocks all signals, as those of POSIX AIO and SIGEV_THREAD timers do"
+                )
+    if waited_s > 2 * _LIMIT_S:
+        raise CannotCut("the job's processes did not come to rest")
+
+
+def _loads_shim(pid: int) -> bool:
+    """True also for a process that is starting or ending."""
+    maps = procfs.read(pid, "maps")
+    return not maps or layout.LIBRARY.name.encode() in maps

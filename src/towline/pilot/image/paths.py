@@ -1,0 +1,80 @@
+"""Paths that outlive a move.
+
+A process keeps its environment, its library search path and `$0` for life, while the directories that they name
+differ from node to node. So it is given paths through the run directory, which it holds as a fixed descriptor.
+"""
+
+import os
+import sys
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Protocol
+
+from towline.host.native import NATIVE_DIR
+from towline.pilot.image.layout import RUN_DIR
+from towline.pilot.image.records import CannotRestore, Place
+
+
+class LazyFiles(Protocol):
+    """The owner of a root whose files may have lost their names, or may not have their contents on this node yet."""
+
+    def locate(self, device: int, inode: int, /) -> Path | None: ...
+
+    async def materialize(self, path: Path, /) -> None: ...
+
+
+def _below(path: bytes, directory: bytes) -> bytes | None:
+    return path[len(directory) + 1 :] if (path + b"/").startswith(directory + b"/") else None
+
+
+class Roots:
+    """The directories whose contents others save and roll back."""
+
+    def __init__(self, roots: Mapping[str, Path], lazy_files: LazyFiles | None) -> None:
+        self._roots = {name: os.fsencode(path.resolve()) for name, path in roots.items()}
+        self._lazy_files = lazy_files
+
+    def place(self, path: bytes) -> Place:
+        for name, root in self._roots.items():
+            if (relative := _below(path, root)) is not None:
+                return Place(name, relative)
+        return Place(None, path)
+
+    def place_of_unlinked(self, device: int, inode: int) -> Place | None:
+        path = self._lazy_files and self._lazy_files.locate(device, inode)
+        return self.place(os.fsencode(os.path.realpath(path))) if path else None
+
+    def path(self, place: Place) -> bytes:
+        if place.root is None:
+            return place.path
+        if place.root not in self._roots:
+            raise CannotRestore(f"the job has no directory {place.root!r} here")
+        return os.path.join(self._roots[place.root], place.path)
+
+    async def materialize(self, place: Place) -> None:
+        if self._lazy_files and place.root != "bundle":
+            await self._lazy_files.materialize(Path(os.fsdecode(self.path(place))))
+
+
+class StablePaths:
+    def __init__(self, run_dir: Path, roots: Mapping[str, Path]) -> None:
+        targets = {"native": NATIVE_DIR, **{f"root-{name}": path for name, path in roots.items()}}
+        self._trees = {str(run_dir): RUN_DIR} | {str(path): f"{RUN_DIR}/{name}" for name, path in targets.items()}
+        # Only the directory itself, which holds MPICH. Below it lie Python's packages, which are the site's affair.
+        self._libraries = str(Path(sys.prefix, "lib"))
+        for name, path in (*targets.items(), ("lib", Path(self._libraries))):
+            (run_dir / name).symlink_to(path.absolute())
+
+    def of_path(self, path: str) -> str:
+        if path == self._libraries:
+            return f"{RUN_DIR}/lib"
+        for directory, stable in self._trees.items():
+            if f"{path}/".startswith(f"{directory}/"):
+                return stable + path[len(directory) :]
+        return path
+
+    def of_environment(self, env: Mapping[str, str]) -> dict[str, str]:
+        return {name: ":".join(map(self.of_path, value.split(":"))) for name, value in env.items()}
+
+    def of_executable(self, executable: Path, cwd: Path) -> str:
+        return f"./{executable.relative_to(cwd)}" if executable.is_relative_to(cwd) else self.of_path(str(executable))

@@ -1,0 +1,117 @@
+"""What /proc says about a process. All of it can be read without the right to trace."""
+
+import ctypes
+import os
+import re
+from typing import NamedTuple
+
+DELETED = b" (deleted)"
+_SYS_GETDENTS64, _SYS_KCMP = 217, 312
+_libc = ctypes.CDLL(None, use_errno=True)
+
+_REGION = re.compile(
+    rb"([0-9a-f]+)-([0-9a-f]+) (\S+) ([0-9a-f]+) (\w+):(\w+) (\d+) *([^\n]*)\n"
+    rb".*?\nAnonymous: *(\d+).*?\nSwap: *(\d+).*?\nVmFlags:([^\n]*)\n",
+    re.DOTALL,
+)
+
+
+class Region(NamedTuple):
+    start: int
+    end: int
+    permissions: bytes
+    offset: int
+    device: int
+    inode: int
+    path: bytes
+    own_bytes: int  # in pages that no file holds
+    flags: list[bytes]
+
+    @property
+    def size_bytes(self) -> int:
+        return self.end - self.start
+
+
+class Stat(NamedTuple):
+    state: bytes
+    parent: int
+    group: int
+    session: int
+    threads: int
+    fields: list[bytes]
+
+    def field(self, number: int) -> int:
+        """By its number in proc(5)."""
+        return int(self.fields[number - 3])
+
+    @property
+    def ended(self) -> bool:
+        return self.state in b"ZX" and self.threads == 1
+
+
+def read(pid: int, name: str) -> bytes:
+    with open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
+        return file.readall()
+
+
+def link(pid: int, name: str) -> bytes:
+    return os.readlink(f"/proc/{pid}/{name}".encode())
+
+
+def regions(pid: int) -> list[Region]:
+    found = _REGION.findall(read(pid, "smaps"))
+    return [
+        Region(
+            int(start, 16),
+            int(end, 16),
+            permissions,
+            int(offset, 16),
+            os.makedev(int(major, 16), int(minor, 16)),
+            int(inode),
+            path,
+            (int(anonymous_kb) + int(swapped_kb)) << 10,
+            flags.split(),
+        )
+        for start, end, permissions, offset, major, minor, inode, path, anonymous_kb, swapped_kb, flags in found
+    ]
+
+
+def stat(pid: int) -> Stat:
+    fields = read(pid, "stat").rpartition(b") ")[2].split()
+    return Stat(fields[0], int(fields[1]), int(fields[2]), int(fields[3]), int(fields[17]), fields)
+
+
+def table(pid: int, name: str) -> dict[bytes, bytes]:
+    """A file of `key: value` lines, such as status."""
+    return dict(re.findall(rb"^([\w-]+):[ \t]*(.*)$", read(pid, name), re.MULTILINE))
+
+
+def name(pid: int) -> str:
+    return read(pid, "comm").decode(errors="replace").strip()
+
+
+def children(pid: int) -> list[int]:
+    """Complete only while none of them is being reaped. Empty if the process is gone."""
+    try:
+        threads = os.listdir(f"/proc/{pid}/task")
+        return [int(child) for thread in threads for child in read(pid, f"task/{thread}/children").split()]
+    except (FileNotFoundError, ProcessLookupError):
+        return []
+
+
+def descriptors(pid: int) -> list[int]:
+    return sorted(map(int, os.listdir(f"/proc/{pid}/fd")))
+
+
+def same_open_file(pid: int, fd: int, other_pid: int, other_fd: int) -> bool:
+    order: int = _libc.syscall(*map(ctypes.c_long, (_SYS_KCMP, pid, other_pid, 0, fd, other_fd)))
+    if order < 0:
+        raise OSError(ctypes.get_errno(), "kcmp is not allowed on this node")
+    return order == 0
+
+
+def read_directory(fd: int) -> bool:
+    """Moves on by one batch of entries. False at the end."""
+    batch = ctypes.create_string_buffer(1 << 15)
+    size: int = _libc.syscall(ctypes.c_long(_SYS_GETDENTS64), ctypes.c_long(fd), batch, ctypes.c_long(len(batch)))
+    return size > 0

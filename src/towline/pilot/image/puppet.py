@@ -1,0 +1,128 @@
+"""The proxy's end of native/image/puppet.h: makes another process run system calls. Blocking, so for threads."""
+
+import contextlib
+import os
+import socket
+import struct
+import threading
+from collections.abc import Iterator
+from enum import IntEnum
+
+from towline.store.api import Data
+
+_OP = struct.Struct("8q")
+_RESULT = struct.Struct("q")
+
+
+class Call(IntEnum):
+    """x86-64 system calls, and below zero the puppet's own operations."""
+
+    COPY = -7
+    FORK = -6
+    MOVE_CHANNEL = -5
+    TAKE_FD = -4
+    CALL = -3
+    RECEIVE = -2
+    SEND = -1
+    OPEN = 2
+    CLOSE = 3
+    MMAP = 9
+    MPROTECT = 10
+    MUNMAP = 11
+    RT_SIGPROCMASK = 14
+    MREMAP = 25
+    MADVISE = 28
+    GETPID = 39
+    KILL = 62
+    FCNTL = 72
+    FLOCK = 73
+    CHDIR = 80
+    UMASK = 95
+    SETPGID = 109
+    SETSID = 112
+    PRCTL = 157
+    TIMER_CREATE = 222
+    TIMER_SETTIME = 223
+    TIMER_GETTIME = 224
+    TIMER_DELETE = 226
+    EXIT_GROUP = 231
+    EPOLL_CTL = 233
+
+
+class Puppet:
+    """Calls are posted in batches. An error shows at the next call that waits for its result."""
+
+    def __init__(self, channel: socket.socket, pid: int) -> None:
+        channel.setblocking(True)
+        self.pid = pid
+        self._channel = channel
+        self._posted = bytearray()
+        self._in_use = threading.Lock()
+        self._dismissed = False
+
+    @contextlib.contextmanager
+    def session(self) -> Iterator[None]:
+        """Keeps other threads away, and keeps `dismiss` from letting the process go half-way through a change."""
+        try:
+            with self._in_use:
+                yield
+        finally:
+            if self._dismissed:
+                self.dismiss()
+
+    def dismiss(self) -> None:
+        """Hangs up, which releases a parked process. Does not block."""
+        self._dismissed = True
+        if self._in_use.acquire(blocking=False):
+            self._channel.close()
+            self._in_use.release()
+
+    def post(self, call: Call, *arguments: int, wants_reply: bool = False) -> None:
+        self._posted += _OP.pack(call, *arguments, *(0,) * (6 - len(arguments)), wants_reply)
+
+    def flush(self) -> None:
+        posted, self._posted = self._posted, bytearray()
+        self._channel.sendall(posted)
+
+    def receive(self, size_bytes: int) -> bytes:
+        self.flush()
+        data = b""
+        while len(data) < size_bytes:
+            if not (more := self._channel.recv(size_bytes - len(data), socket.MSG_WAITALL)):
+                raise ConnectionResetError(f"process {self.pid} has died")
+            data += more
+        return data
+
+    def call(self, call: Call, *arguments: int) -> int:
+        self.post(call, *arguments, wants_reply=True)
+        return self.result()
+
+    def result(self) -> int:
+        result: int = _RESULT.unpack(self.receive(_RESULT.size))[0]
+        if result < 0:
+            raise OSError(-result, os.strerror(-result))
+        return result
+
+    def check(self) -> None:
+        """Waits for all that was posted."""
+        self.call(Call.GETPID)
+
+    def read(self, address: int, size_bytes: int) -> bytes:
+        self.post(Call.SEND, address, size_bytes)
+        return self.receive(size_bytes)
+
+    def write(self, address: int, data: Data) -> int:
+        self.post(Call.RECEIVE, address, len(data))
+        if len(data) < 1 << 16:
+            self._posted += data
+        else:
+            self.flush()
+            self._channel.sendall(data)
+        return address
+
+    def give(self, fd: int, number: int = -1, *, close_on_exec: bool = False) -> int:
+        """Hands over a copy of `fd`, as `number` if one is given, and returns its number there."""
+        self.post(Call.TAKE_FD, number, os.O_CLOEXEC * close_on_exec, wants_reply=True)
+        self.flush()
+        socket.send_fds(self._channel, [b"."], [fd])
+        return self.result()

@@ -1,0 +1,171 @@
+"""The steps that turn a restorer (native/image/restorer.c) into a saved process. Blocking, so for threads."""
+
+import ctypes
+import mmap
+import os
+import resource
+import signal
+import socket
+import struct
+from bisect import bisect_right
+from collections.abc import Callable, Sequence
+from functools import cache
+
+from towline.pilot.image import layout, procfs
+from towline.pilot.image.layout import SCRATCH_START
+from towline.pilot.image.puppet import Call, Puppet
+from towline.pilot.image.records import CannotRestore, Place, ProcessImage, ProcessState, RankImage, Timer
+from towline.store.api import Data
+
+_MAP_FIXED_NOREPLACE, _MREMAP_TO = 0x100000, 3
+_CLONE_PARENT = 0x8000
+_PR_SET_MM, _PR_SET_MM_MAP = 35, 14
+_HUGE_PAGE_BYTES = 2 << 20
+_MAX_TIMER_ID = 100_000
+_READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
+
+
+@cache
+def _vdso_offsets() -> list[int | None]:
+    vdso = ctypes.CDLL("linux-vdso.so.1")
+    start = next(region.start for region in procfs.regions(os.getpid()) if region.path == b"[vdso]")
+    entries = (ctypes.cast(getattr(vdso, f"__vdso_{name}", 0), ctypes.c_void_p).value for name in layout.VDSO_CALLS)
+    return [entry and entry - start for entry in entries]
+
+
+def allowed_limit(limit: int, wanted: int) -> int:
+    most = resource.getrlimit(limit)[1]
+    return wanted if most == resource.RLIM_INFINITY or 0 <= wanted <= most else most
+
+
+def clear(puppet: Puppet, image: RankImage) -> list[int]:
+    """Leaves nothing in the saved processes' way, and returns the entry points of this host's vDSO."""
+    states = [process.state for process in image.processes if process.state]
+    taken = {descriptor.number for state in states for descriptor in state.descriptors}
+    puppet.post(Call.MOVE_CHANNEL, next(fd for fd in range(3, len(taken) + 4) if fd not in taken))
+    puppet.post(Call.CLOSE, 1)
+    puppet.post(Call.CLOSE, 2)
+    flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_FIXED_NOREPLACE
+    puppet.call(Call.MMAP, SCRATCH_START, layout.VDSO_START - SCRATCH_START, _READ_WRITE, flags, -1, 0)
+    parts = [region for region in procfs.regions(puppet.pid) if region.path.startswith((b"[vvar", b"[vdso"))]
+    shift = layout.VDSO_START - parts[0].start
+    for part in parts:
+        puppet.post(Call.MREMAP, part.start, part.size_bytes, part.size_bytes, _MREMAP_TO, part.start + shift)
+    puppet.call(Call.MUNMAP, layout.RESTORER_END, layout.USER_SPACE_END - layout.RESTORER_END)
+    start = next(part.start for part in parts if part.path == b"[vdso]") + shift
+    return [start + offset if offset else 0 for offset in _vdso_offsets()]
+
+
+def grow_tree(image: RankImage, puppets: dict[int, Puppet]) -> None:
+    """Forks the rank's other processes from its first, adding each to `puppets` by the id that the program knows."""
+    first = puppets[image.processes[0].pid]
+    for process in image.processes[1:]:
+        parent = puppets.get(process.parent)
+        ours, theirs = socket.socketpair()
+        with theirs:
+            channel = (parent or first).give(theirs.fileno())
+        pid = (parent or first).call(Call.FORK, channel, signal.SIGCHLD | (0 if parent else _CLONE_PARENT))
+        puppet = puppets[process.pid] = Puppet(ours, pid)
+        if process.session == process.pid:
+            puppet.call(Call.SETSID)
+        elif process.group in puppets and os.getsid(puppets[process.group].pid) == os.getsid(pid):
+            puppet.call(Call.SETPGID, 0, puppets[process.group].pid)
+    for process in image.processes:
+        if not process.state:
+            _end(puppets[process.pid], process)
+
+
+def _end(puppet: Puppet, process: ProcessImage) -> None:
+    if os.WIFSIGNALED(process.wait_status):
+        resource.prlimit(puppet.pid, resource.RLIMIT_CORE, (0, 0))
+        puppet.post(Call.RT_SIGPROCMASK, signal.SIG_SETMASK, puppet.write(SCRATCH_START, bytes(8)), 0, 8)
+        puppet.post(Call.KILL, puppet.pid, os.WTERMSIG(process.wait_status))
+    puppet.post(Call.EXIT_GROUP, os.WEXITSTATUS(process.wait_status))
+    puppet.flush()
+    puppet.dismiss()
+
+
+def _write_path(puppet: Puppet, path: bytes) -> int:
+    return puppet.write(SCRATCH_START, path + b"\0")
+
+
+def map_memory(puppet: Puppet, state: ProcessState, locate: Callable[[Place], bytes]) -> None:
+    """The puppet has no descriptors yet, so each file that it opens becomes number 0."""
+    starts = [mapping.start for mapping in state.mappings]
+    stored_bytes = [0] * len(starts)
+    for address, length in (run for pages in state.pages for run in pages.runs):
+        stored_bytes[bisect_right(starts, address) - 1] += length
+    for mapping, filled_bytes in zip(state.mappings, stored_bytes, strict=True):
+        place = (mapping.start, mapping.size_bytes, _READ_WRITE if mapping.filled else mapping.protection)
+        flags = mapping.flags | _MAP_FIXED_NOREPLACE
+        if mapping.source:
+            access = os.O_RDWR if mapping.opened_for_writing else os.O_RDONLY
+            puppet.post(Call.OPEN, _write_path(puppet, locate(mapping.source)), access)
+            puppet.post(Call.MMAP, *place, flags, 0, mapping.offset)
+            puppet.post(Call.CLOSE, 0)
+        else:
+            puppet.post(Call.MMAP, *place, flags | mmap.MAP_ANONYMOUS, -1, 0)
+        advice = mapping.advice
+        # Memory that is about to be filled anyway faults in several times faster as huge pages.
+        if not (advice or mapping.source) and filled_bytes >= max(mapping.size_bytes * 0.9, 2 * _HUGE_PAGE_BYTES):
+            advice = [mmap.MADV_HUGEPAGE] if _has_huge_pages() else []
+        for kind in advice:
+            if kind not in (mmap.MADV_HUGEPAGE, mmap.MADV_NOHUGEPAGE) or _has_huge_pages():
+                puppet.post(Call.MADVISE, mapping.start, mapping.size_bytes, kind)
+    puppet.check()
+
+
+@cache
+def _has_huge_pages() -> bool:
+    return os.path.exists("/sys/kernel/mm/transparent_hugepage")
+
+
+def fill(puppet: Puppet, runs: Sequence[tuple[int, int]], data: Data) -> None:
+    if sum(length for _, length in runs) != len(data):
+        raise CannotRestore("a chunk of memory does not have the size that its image gives")
+    view, offset = memoryview(data), 0
+    with puppet.session():
+        for address, length in runs:
+            puppet.write(address, view[offset : offset + length])
+            offset += length
+        puppet.flush()
+
+
+def set_limits(puppet: Puppet, state: ProcessState) -> None:
+    for limit, wanted in state.limits.items():
+        resource.prlimit(puppet.pid, limit, (allowed_limit(limit, wanted), resource.getrlimit(limit)[1]))
+
+
+def resume(puppet: Puppet, state: ProcessState, cwd: bytes, vdso: Sequence[int]) -> None:
+    """Returns once all threads are back. They stay parked until the puppet is dismissed."""
+    for mapping in state.mappings:
+        if mapping.filled and mapping.protection != _READ_WRITE:
+            puppet.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection)
+    puppet.post(Call.UMASK, state.umask)
+    auxv = puppet.write(SCRATCH_START + layout.PAGE_BYTES, state.auxv)
+    addresses = struct.pack("12QIi", *state.layout, auxv, len(state.auxv), -1)
+    puppet.call(Call.PRCTL, _PR_SET_MM, _PR_SET_MM_MAP, puppet.write(SCRATCH_START, addresses), len(addresses))
+    try:
+        puppet.call(Call.CHDIR, _write_path(puppet, cwd))
+    except FileNotFoundError:
+        raise CannotRestore(f"the job's current directory, {os.fsdecode(cwd)}, does not exist here") from None
+    for timer in state.timers:
+        _create_timer(puppet, timer)
+    handover = layout.HANDOVER.pack(*vdso, layout.RESTORER_START, layout.VDSO_START - layout.RESTORER_START)
+    puppet.post(Call.CALL, state.resume_address, puppet.write(SCRATCH_START, handover))
+    puppet.result()
+    for number in state.pending_signals:
+        os.kill(puppet.pid, number)
+
+
+def _create_timer(puppet: Puppet, timer: Timer) -> None:
+    """The kernel numbers a process's timers in turn, so it is asked until it gives the number that the program has."""
+    event = puppet.write(SCRATCH_START, struct.pack("Qii48x", timer.value, timer.signal, timer.notify))
+    answer = event + 64
+    for _ in range(_MAX_TIMER_ID):
+        puppet.call(Call.TIMER_CREATE, timer.clock, event, answer)
+        if (number := struct.unpack("i", puppet.read(answer, 4))[0]) == timer.id:
+            puppet.call(Call.TIMER_SETTIME, number, 0, puppet.write(SCRATCH_START, timer.setting))
+            return
+        puppet.post(Call.TIMER_DELETE, number)
+    raise CannotRestore(f"this kernel would not give a timer the number {timer.id}")

@@ -1,0 +1,150 @@
+"""The stored format of process images: a manifest for each node, which names a manifest for each of its ranks."""
+
+from typing import Literal, TypeVar
+
+import msgspec
+
+from towline.protocol.base import Digest, Record, Refusal
+
+IMAGE_VERSION = 1
+
+
+class CannotRestore(Refusal):
+    def __init__(self, text: str) -> None:
+        super().__init__(text, "restore")
+
+
+class Place(msgspec.Struct, frozen=True, array_like=True):
+    """A path below one of the roots, or an absolute one if `root` is None."""
+
+    root: str | None
+    path: bytes
+
+
+class FileCopy(Record):
+    """A file that nobody else saves. One that is too large has no chunks, and must be found at `path` again."""
+
+    path: bytes
+    size_bytes: int
+    fingerprint: str
+    chunks: list[Digest] | None
+
+
+class Mapping(msgspec.Struct, array_like=True):
+    start: int
+    size_bytes: int
+    protection: int
+    flags: int
+    advice: list[int]
+    source: Place | None = None  # outside the roots, one of the rank's `copies`
+    offset: int = 0
+    filled: bool = False  # whether any stored pages belong here
+    opened_for_writing: bool = False
+
+
+class Pages(msgspec.Struct, array_like=True):
+    """The chunk holds these (address, length) runs, end to end."""
+
+    chunk: Digest
+    runs: list[tuple[int, int]]
+
+
+class OpenFile(Record):
+    """An open file description, which several descriptors and processes may share."""
+
+    kind: Literal["stdio", "path", "copy", "kernel", "unnamed", "pipe", "eventfd", "epoll"]
+    flags: int
+    offset: int = 0  # for a directory, -1 stands for its end
+    place: Place | None = None
+    number: int = 0  # which of stdio, of the rank's pipes or of its unnamed files; the count of an eventfd
+    watches: list[tuple[int, int, int]] = []  # epoll: descriptor, events, data
+
+
+class Lock(msgspec.Struct, array_like=True):
+    kind: Literal["FLOCK", "POSIX", "OFDLCK"]
+    exclusive: bool
+    start: int
+    length: int  # 0: to the end
+
+
+class Descriptor(msgspec.Struct, array_like=True):
+    number: int
+    file: int  # index in the rank's `files`
+    close_on_exec: bool
+    locks: list[Lock]
+
+
+class Pipe(Record):
+    capacity_bytes: int
+    data: bytes
+
+
+class Timer(Record):
+    id: int
+    clock: int
+    notify: int
+    signal: int
+    value: int
+    setting: bytes  # struct itimerspec
+
+
+class ProcessState(Record):
+    resume_address: int
+    layout: list[int]  # the addresses of struct prctl_mm_map
+    auxv: bytes
+    cwd: Place
+    umask: int
+    limits: dict[int, int]
+    pending_signals: list[int]
+    timers: list[Timer]
+    descriptors: list[Descriptor]
+    mappings: list[Mapping]
+    pages: list[Pages] = []
+
+
+class ProcessImage(Record):
+    """Ids are those that the program knows."""
+
+    pid: int
+    parent: int
+    group: int
+    session: int
+    state: ProcessState | None  # None: it has ended, and its parent has yet to collect `wait_status`
+    wait_status: int = 0
+
+
+class RankImage(Record):
+    version: int = IMAGE_VERSION
+    cpu_flags: list[str]
+    restores: int
+    keeper_pid: int
+    exit_status: int | None  # of the rank's first process, whose children may outlive it
+    processes: list[ProcessImage] = []  # parents before children, and the rank's first process first
+    files: list[OpenFile] = []
+    pipes: list[Pipe] = []
+    unnamed: list[list[Digest]] = []  # the contents of files that no directory lists
+    copies: list[FileCopy] = []
+
+
+class NodeImages(Record):
+    version: int = IMAGE_VERSION
+    ranks: dict[int, Digest]
+
+
+class _Versioned(Record):
+    version: int
+
+
+_Stored = TypeVar("_Stored", RankImage, NodeImages)
+
+
+def decode(payload: bytes, kind: type[_Stored]) -> _Stored:
+    try:
+        version = msgspec.msgpack.decode(payload, type=_Versioned).version
+        if version != IMAGE_VERSION:
+            raise CannotRestore(
+                f"the checkpoint's process images have version {version}, and this Towline reads {IMAGE_VERSION}"
+            )
+        return msgspec.msgpack.decode(payload, type=kind)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise CannotRestore(f"the checkpoint holds no valid process image: {error}") from error

@@ -1,0 +1,124 @@
+"""Restores a node's ranks side by side, filling each process's memory while further chunks are being fetched."""
+
+import asyncio
+import contextlib
+import resource
+import socket
+import tempfile
+from collections.abc import Callable, Collection, Sequence
+from concurrent.futures import Executor
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import BinaryIO, TypeVar, TypeVarTuple
+
+from towline.host.cpu import missing_flags
+from towline.pilot.image import layout, rebuild
+from towline.pilot.image.copies import Copies, get_file
+from towline.pilot.image.keeper import Keeper
+from towline.pilot.image.paths import Roots
+from towline.pilot.image.pids import PidTable
+from towline.pilot.image.puppet import Puppet
+from towline.pilot.image.records import CannotRestore, NodeImages, Place, ProcessState, RankImage, decode
+from towline.pilot.image.reopen import reopen_all
+from towline.pilot.image.tasks import all_of
+from towline.pilot.parts import NodeContext
+from towline.protocol.base import Digest
+from towline.store.api import Reader
+
+_CHUNKS_AT_ONCE, _CHUNKS_AT_ONCE_A_PROCESS = 32, 12
+_Result = TypeVar("_Result")
+_Arguments = TypeVarTuple("_Arguments")
+
+
+async def read_images(reader: Reader, saved: Sequence[Digest], ranks: Collection[int]) -> dict[int, RankImage]:
+    manifests: dict[int, Digest] = {}
+    for payload in await all_of(*map(reader.get_manifest, saved)):
+        manifests |= decode(payload, NodeImages).ranks
+    if absent := [rank for rank in ranks if rank not in manifests]:
+        raise CannotRestore(f"the checkpoint has no image of rank {absent[0]}")
+    payloads = await all_of(*(reader.get_manifest(manifests[rank]) for rank in ranks))
+    images = {rank: decode(payload, RankImage) for rank, payload in zip(ranks, payloads, strict=True)}
+    if lacking := missing_flags(flag for image in images.values() if image.processes for flag in image.cpu_flags):
+        raise CannotRestore(
+            f"this node's processor lacks {', '.join(lacking)}, which the job may have been using since it started."
+            " Keep the job to the sites that it was first launched for"
+        )
+    return images
+
+
+@dataclass
+class Restoration:
+    """One node's, with `puppets` for the caller to dismiss whether or not it succeeds."""
+
+    context: NodeContext
+    keeper: Keeper
+    roots: Roots
+    copies: Copies
+    threads: Executor
+    puppets: list[dict[int, Puppet]] = field(default_factory=list)
+    _fetching: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_CHUNKS_AT_ONCE))
+
+    async def _run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
+        return await asyncio.get_running_loop().run_in_executor(self.threads, function, *arguments)
+
+    async def restore(
+        self, rank: int, image: RankImage, stdio: Sequence[int]
+    ) -> tuple[int, asyncio.Future[int], PidTable]:
+        """Returns the pid of the rank's first process, its ending, and the ids of all."""
+        try:
+            return await self._restore(rank, image, stdio)
+        except OSError as error:
+            raise CannotRestore(f"rank {rank} could not be rebuilt: {error}") from error
+
+    async def _restore(
+        self, rank: int, image: RankImage, stdio: Sequence[int]
+    ) -> tuple[int, asyncio.Future[int], PidTable]:
+        states = {process.pid: process.state for process in image.processes if process.state}
+        # The limit at exec decides how much room later mappings leave for the stack.
+        stack_limits = [state.limits[resource.RLIMIT_STACK] for state in states.values()]
+        stack_bytes = rebuild.allowed_limit(resource.RLIMIT_STACK, -1 if -1 in stack_limits else max(stack_limits))
+        ours, theirs = socket.socketpair()
+        with theirs, contextlib.ExitStack() as on_error:
+            on_error.enter_context(ours)
+            pid, ending = await self.keeper.spawn(
+                str(layout.RESTORER), ["towline-restorer"], {}, Path("/"), [theirs.fileno(), *stdio[1:]], stack_bytes
+            )
+            on_error.pop_all()
+        puppets = {image.processes[0].pid: Puppet(ours, pid)}
+        self.puppets.append(puppets)
+        vdso = await self._run(rebuild.clear, puppets[image.processes[0].pid], image)
+        await self._run(rebuild.grow_tree, image, puppets)
+        restored = {puppet.pid: known for known, puppet in puppets.items()} | {self.keeper.pid: image.keeper_pid}
+        pids = PidTable(image.restores + 1, restored)
+        pids.publish(self.context.run_dir, rank)
+
+        found = await all_of(*map(self.copies.find, image.copies))
+        copies = {copy.path: path for copy, path in zip(image.copies, found, strict=True)}
+        await all_of(*(self._restore_memory(puppets[known], state, copies) for known, state in states.items()))
+        with contextlib.ExitStack() as stack:
+            unnamed: list[BinaryIO] = []
+            for chunks in image.unnamed:
+                unnamed.append(stack.enter_context(tempfile.TemporaryFile(dir=self.context.data_dir)))
+                await get_file(self.context.reader, chunks, unnamed[-1])
+            descriptors = [(puppets[known], state.descriptors) for known, state in states.items()]
+            await self._run(reopen_all, image, descriptors, stdio, self.roots, copies, unnamed)
+        for known, state in states.items():
+            await self._run(rebuild.resume, puppets[known], state, self.roots.path(state.cwd), vdso)
+        return pid, ending, pids
+
+    async def _restore_memory(self, puppet: Puppet, state: ProcessState, copies: dict[bytes, bytes]) -> None:
+        def locate(place: Place) -> bytes:
+            return self.roots.path(place) if place.root else copies[place.path]
+
+        for place in {mapping.source for mapping in state.mappings if mapping.source and mapping.source.root}:
+            await self.roots.materialize(place)
+        rebuild.set_limits(puppet, state)
+        await self._run(rebuild.map_memory, puppet, state, locate)
+        remaining = iter(state.pages)
+
+        async def fill() -> None:
+            for pages in remaining:
+                async with self._fetching:
+                    await self._run(rebuild.fill, puppet, pages.runs, await self.context.reader.get(pages.chunk))
+
+        await all_of(*(fill() for _ in range(_CHUNKS_AT_ONCE_A_PROCESS)))
