@@ -44,7 +44,9 @@ def spare_bytes() -> int:
         if not controllers:
             spare += _spare_in_groups(Path("/sys/fs/cgroup"), group, "max", "current", "")
         elif "memory" in controllers.split(","):
-            spare += _spare_in_groups(Path("/sys/fs/cgroup/memory"), group, "limit_in_bytes", "usage_in_bytes", "total_")
+            spare += _spare_in_groups(
+                Path("/sys/fs/cgroup/memory"), group, "limit_in_bytes", "usage_in_bytes", "total_"
+            )
     return min(spare)
 
 

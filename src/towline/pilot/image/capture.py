@@ -149,7 +149,7 @@ def _capture_timers(puppet: Puppet, report: Report) -> list[Timer]:
 def check_nothing_is_shared(ranks: Iterable[CapturedRank]) -> None:
     """What an image saves as its own would come back as two things if it could be reached in two ways."""
     ways: Counter[tuple[int, int]] = Counter()
-    names = {}
+    names: dict[tuple[int, int], bytes] = {}
     for captured in ranks:
         ways.update(captured.files.unnamed_numbers.keys())
         for process in captured.processes:

@@ -10,7 +10,7 @@ from towline.pilot.image import pages
 from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.capture import CapturedProcess, CapturedRank
 from towline.pilot.image.copies import Copies, put_file
-from towline.pilot.image.records import FileCopy, NodeImages, Pages
+from towline.pilot.image.records import IMAGE_VERSION, FileCopy, NodeImages, Pages
 from towline.pilot.image.tasks import all_of
 from towline.pilot.parts import CannotCut
 from towline.protocol.base import Digest
@@ -52,7 +52,7 @@ class FrozenImages:
             manifests = {captured.rank: await self._store_rank(writer, captured, copies) for captured in self._ranks}
         finally:
             self.discard()
-        payload = msgspec.msgpack.encode(NodeImages(ranks=manifests))
+        payload = msgspec.msgpack.encode(NodeImages(version=IMAGE_VERSION, ranks=manifests))
         return await writer.put_manifest(payload, manifests=manifests.values())
 
     async def _store_memory(self, writer: Writer, process: CapturedProcess) -> None:

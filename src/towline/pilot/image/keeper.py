@@ -27,8 +27,8 @@ class Keeper:
         self._channel, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         with theirs:
             self._process = subprocess.Popen(
-                [sys.executable, "-I", "-S", Path(__file__).with_name("keeper_main.py")],
-                stdin=theirs,
+                [sys.executable, "-I", "-S", str(Path(__file__).with_name("keeper_main.py"))],
+                stdin=theirs.fileno(),
                 stdout=subprocess.DEVNULL,
                 cwd="/",
                 env={name: os.environ[name] for name in ("LD_LIBRARY_PATH",) if name in os.environ},

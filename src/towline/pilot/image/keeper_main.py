@@ -59,13 +59,13 @@ def _spawn(request: dict[str, Any], stdio: list[int]) -> tuple[str, int, int]:
 
 def _serve(channel: socket.socket, wakeup: int) -> None:
     while True:
-        ready = select.select([channel, wakeup], [], [])[0]
+        ready = select.select([channel.fileno(), wakeup], [], [])[0]
         if wakeup in ready:
             os.read(wakeup, 4096)
             with contextlib.suppress(ChildProcessError):
                 while (ended := os.waitpid(-1, os.WNOHANG))[0]:
                     channel.send(marshal.dumps(("ended", *ended)))
-        if channel in ready:
+        if channel.fileno() in ready:
             fds = socket.recv_fds(channel, 1, 4)[1]
             if not fds:
                 return

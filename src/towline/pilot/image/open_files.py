@@ -92,7 +92,9 @@ class OpenFiles:
             file.kind = "epoll"
             file.watches = [(int(fd), int(events, 16), int(data, 16)) for fd, events, data in _WATCH.findall(info)]
         elif stat.S_ISSOCK(found.st_mode):
-            raise Unsupported("holds a socket, whose other end no checkpoint can save. Communicate through MPI or files")
+            raise Unsupported(
+                "holds a socket, whose other end no checkpoint can save. Communicate through MPI or files"
+            )
         else:
             kind = "the named pipe " if stat.S_ISFIFO(found.st_mode) else ""
             raise Unsupported(f"has {kind}{os.fsdecode(path)} open, which no checkpoint can hold. Run without it")

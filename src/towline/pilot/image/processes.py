@@ -19,7 +19,7 @@ from towline.pilot.image.open_files import Identity, OpenFiles, identity
 from towline.pilot.image.parking import Parked, park_all
 from towline.pilot.image.paths import LazyFiles, Roots, StablePaths
 from towline.pilot.image.pids import PidTable
-from towline.pilot.image.records import RankImage
+from towline.pilot.image.records import IMAGE_VERSION, RankImage
 from towline.pilot.image.refusals import Patience
 from towline.pilot.image.restore import Restoration, read_images
 from towline.pilot.image.tasks import all_of, to_the_end
@@ -161,6 +161,7 @@ class Processes:
 
     def _empty_capture(self, rank: int, entry: _Rank) -> CapturedRank:
         image = RankImage(
+            version=IMAGE_VERSION,
             cpu_flags=entry.cpu_flags,
             restores=entry.pids.restores,
             keeper_pid=entry.pids.program_pid(self._keeper.pid),
@@ -190,7 +191,7 @@ class Processes:
 
     async def _copy_to_buffers(self, ranks: Sequence[CapturedRank], buffers: dict[int, Buffer]) -> None:
         processes = [process for rank in ranks for process in rank.processes]
-        kept = {p.puppet.pid: self._kept.pop(p.puppet.pid, None) or Buffer() for p in processes}
+        kept = {p.puppet.pid: self._kept.get(p.puppet.pid) or Buffer() for p in processes}
         self._drop_kept_buffers()
         needed_bytes = sum(process.space.size_bytes for process in processes)
         more_bytes = sum(max(0, p.space.size_bytes - kept[p.puppet.pid].used_bytes) for p in processes)

@@ -114,7 +114,7 @@ class ProcessImage(Record):
 
 
 class RankImage(Record):
-    version: int = IMAGE_VERSION
+    version: int
     cpu_flags: list[str]
     restores: int
     keeper_pid: int
@@ -127,7 +127,7 @@ class RankImage(Record):
 
 
 class NodeImages(Record):
-    version: int = IMAGE_VERSION
+    version: int
     ranks: dict[int, Digest]
 
 
