@@ -1,0 +1,43 @@
+"""`python -m towline.sim.deterministic --seeds 1000` runs many seeds; `--replay SEED` tells the story of one."""
+
+import argparse
+import dataclasses
+import multiprocessing
+import sys
+import time
+import traceback
+from collections import Counter
+
+from towline.sim.deterministic.world import Summary, World
+
+
+def run_seed(seed: int) -> Summary | str:
+    try:
+        return World(seed).run()
+    except Exception as error:
+        place = traceback.extract_tb(error.__traceback__)[-1]
+        return f"seed {seed}: {error!r} in {place.name}"
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m towline.sim.deterministic", description=__doc__)
+    parser.add_argument("--seeds", type=int, default=300, help="how many")
+    parser.add_argument("--first", type=int, default=0)
+    parser.add_argument("--processes", type=int, default=1)
+    parser.add_argument("--replay", type=int, metavar="SEED")
+    args = parser.parse_args()
+    if args.replay is not None:
+        print(World(args.replay, trace=print).run())
+        return 0
+    began_s, totals = time.monotonic(), Counter[str]()
+    with multiprocessing.Pool(args.processes) as pool:
+        for result in pool.imap_unordered(run_seed, range(args.first, args.first + args.seeds), chunksize=10):
+            if isinstance(result, str):
+                print(result, flush=True)
+            totals.update({"failed": 1} if isinstance(result, str) else {"passed": 1, **dataclasses.asdict(result)})
+    print(", ".join(f"{count:,.0f} {name}" for name, count in totals.items()), f"in {time.monotonic() - began_s:.0f} s")
+    return 1 if totals["failed"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,132 @@
+"""What can go wrong. Each fault picks its own victim, and mends by itself."""
+
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+from towline.sim.deterministic.agents import Agent
+from towline.sim.deterministic.queues import Allocation, Queue
+from towline.site.memory import Memory
+
+if TYPE_CHECKING:
+    from towline.sim.deterministic.world import World
+
+MAX_FAULT_S = 60.0
+
+
+class Faults:
+    def __init__(self, world: "World") -> None:
+        self._world, self._kernel, self._draw = world, world.kernel, world.kernel.random
+        self._sites = list(world.deployment.sites)
+        self.kinds: dict[str, Callable[[str, float], None]] = {
+            "coordinator_crash": self._crash_coordinator,
+            "coordinator_freeze": self._freeze_coordinator,
+            "election": lambda site, for_s: world.elect(force=True),
+            "clock_step": self._step_clock,
+            "agent_crash": self._crash_agent,
+            "agent_freeze": self._freeze_agent,
+            "site_cut_off": self._cut_off,
+            "link_cut": self._cut_link,
+            "preemption": self._preempt,
+            "node_crash": self._crash_node,
+            "zombie": self._make_zombie,
+            "node_freeze": self._freeze_node,
+            "queue_down": self._stop_queue,
+            "storage_down": self._stop_storage,
+            "storage_full": self._fill_storage,
+            "storage_damaged": lambda site, for_s: world.stores.damage(site, self._draw.choice([0.2, 1.0])),
+        }
+
+    def strike(self, kind: str, site: str | None = None, for_s: float | None = None) -> None:
+        """Durations cluster around the lease and the patience, where the edges are."""
+        timing = self._world.deployment.timing
+        site = site or self._draw.choice(self._sites)
+        if for_s is None:
+            for_s = self._draw.choice([2.0, timing.lease_s, timing.patience_s]) * self._draw.uniform(0.3, 2.0)
+        self._kernel.note("FAULT", f"{kind} at {site} for {for_s:.1f} s")
+        self.kinds[kind](site, min(for_s, MAX_FAULT_S))
+
+    def _crash_coordinator(self, site: str, for_s: float) -> None:
+        for replica in self._world.replicas:
+            if replica.host.up and (replica.leader or self._kernel.chance(0.2)):
+                replica.crash(silently=self._kernel.chance(0.5))
+                self._kernel.nature.after(for_s, replica.host.start)
+
+    def _freeze_coordinator(self, site: str, for_s: float) -> None:
+        for replica in self._world.replicas:
+            if replica.leader:
+                replica.host.freeze(for_s)
+
+    def _step_clock(self, site: str, for_s: float) -> None:
+        self._draw.choice(self._world.replicas).wall_offset_s += self._draw.uniform(-3600, 3600)
+
+    def _crash_agent(self, site: str, for_s: float) -> None:
+        agents = self._world.agents[site]
+        for agent in [agent for agent in agents if agent.host.up]:
+            agent.host.crash(silently=self._kernel.chance(0.5))
+        self._kernel.nature.after(for_s / 2, self._restart_agent, self._draw.choice(agents))
+
+    def _restart_agent(self, agent: Agent) -> None:
+        if not any(other.host.up for other in self._world.agents[agent.host.site]):
+            agent.start(self._draw.choice([agent.saved[-1], agent.saved[-1], self._draw.choice(agent.saved), Memory()]))
+
+    def _freeze_agent(self, site: str, for_s: float) -> None:
+        """A standby takes over, and for a while after the thaw both act."""
+        acting = [agent for agent in self._world.agents[site] if agent.host.up]
+        if len(acting) == 1:
+            acting[0].host.freeze(for_s)
+            self._kernel.nature.after(for_s / 2, self._take_over, acting[0], for_s / 2 + self._draw.uniform(0, 8))
+
+    def _take_over(self, old: Agent, overlap_s: float) -> None:
+        for standby in self._world.agents[old.host.site]:
+            if old.host.frozen and not standby.host.up:
+                standby.start(old.saved[-1])
+                self._kernel.nature.after(overlap_s, lambda new=standby: new.host.up and old.host.crash())
+
+    def _cut_off(self, site: str, for_s: float) -> None:
+        for other in self._sites:
+            self._cut(site, other, for_s)
+            self._cut(other, site, for_s)
+
+    def _cut_link(self, site: str, for_s: float) -> None:
+        other = self._draw.choice(self._sites)
+        self._cut(site, other, for_s)
+        if self._kernel.chance(0.5):
+            self._cut(other, site, for_s)
+
+    def _cut(self, source: str, target: str, for_s: float) -> None:
+        if source != target:
+            until_s = self._kernel.now_s + max(for_s, self._kernel.cut_for_s(source, target))
+            self._kernel.cut_until_s[source, target] = until_s
+
+    def _victims(self, site: str) -> list[tuple[Queue, Allocation]]:
+        queue = self._world.queues[site]
+        return [(queue, self._draw.choice(queue.running))] if queue.running else []
+
+    def _preempt(self, site: str, for_s: float) -> None:
+        for queue, allocation in self._victims(site):
+            notice_s = self._world.deployment.sites[site].notice_s if self._kernel.chance(0.7) else 0.0
+            queue.preempt(allocation, "preempted", notice_s)
+
+    def _crash_node(self, site: str, for_s: float) -> None:
+        for queue, allocation in self._victims(site):
+            self._draw.choice(allocation.nodes).die(power_off=self._kernel.chance(0.5))
+            self._kernel.nature.after(for_s / 2, queue.kill, allocation, "lost")
+
+    def _make_zombie(self, site: str, for_s: float) -> None:
+        for queue, allocation in self._victims(site):
+            queue.kill(allocation, "expired", linger_s=for_s)
+            for node in allocation.nodes:
+                node.host.freeze(for_s * self._draw.random())
+
+    def _freeze_node(self, site: str, for_s: float) -> None:
+        for _, allocation in self._victims(site):
+            self._draw.choice(allocation.nodes).host.freeze(for_s)
+
+    def _stop_queue(self, site: str, for_s: float) -> None:
+        self._world.queues[site].down_until_s = self._kernel.now_s + for_s
+
+    def _stop_storage(self, site: str, for_s: float) -> None:
+        self._world.stores.disks[site].down_until_s = self._kernel.now_s + for_s
+
+    def _fill_storage(self, site: str, for_s: float) -> None:
+        self._world.stores.disks[site].full_until_s = self._kernel.now_s + for_s
