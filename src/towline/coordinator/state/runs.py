@@ -183,13 +183,12 @@ class Runs:
     def _watch(self, active: Active) -> None:
         context, timing = self._context, self._context.timing
         site = max(active.sites, key=self._agents.silent_for_s)
-        silent_s = self._agents.silent_for_s(site)
-        silent_site = site if silent_s > timing.lease_s else None
+        silent_site = site if self._agents.silent_for_s(site) > timing.lease_s else None
         if silent_site != active.silent_site:
             active.silent_site = silent_site
             context.touch(active.job.id)
-        if silent_site and silent_s > timing.patience_s:
-            self._disturb(active, f"{site} has been out of reach for over {timing.patience_s:g} s")
+        if silent_site:  # the scheduler gives up on the site once the job has somewhere else to go
+            active.stalled_s = context.now_s
         elif active.stalled and context.now_s > active.stalled_s + timing.patience_s:
             self._disturb(active, f"it stood still for over {timing.patience_s:g} s: {active.stalled}")
 

@@ -159,5 +159,6 @@ class Upkeep:
     def _tell_owners_of_lost_output(self, root: Digest) -> None:
         for job in self._context.ledger.jobs.values():
             if job.output == root:
-                job.reason = "every copy of its output has since been destroyed; run it again"
-                self._context.narrate(job, "lost", job.reason)
+                news = "every copy of its output has since been destroyed"
+                job.reason = f"{job.reason}\n({news})" if job.reason else news
+                self._context.narrate(job, "lost", news)

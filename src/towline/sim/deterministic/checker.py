@@ -149,7 +149,8 @@ class Checker:
 
     def untidy(self) -> str | None:
         """What has yet to be repaired, collected or released once all jobs have ended."""
-        stores, needed = self._stores, set()
+        stores = self._stores
+        needed: set[Digest] = set()
         for job, root in self._needed():
             needed.update(stores.contents[root].chunks)
             whole = sum(stores.is_whole(root, site) for site in stores.disks)

@@ -80,7 +80,11 @@ class Faults:
         for standby in self._world.agents[old.host.site]:
             if old.host.frozen and not standby.host.up:
                 standby.start(old.saved[-1])
-                self._kernel.nature.after(overlap_s, lambda new=standby: new.host.up and old.host.crash())
+                self._kernel.nature.after(overlap_s, self._stand_down, old, standby)
+
+    def _stand_down(self, old: Agent, new: Agent) -> None:
+        if new.host.up:
+            old.host.crash()
 
     def _cut_off(self, site: str, for_s: float) -> None:
         for other in self._sites:

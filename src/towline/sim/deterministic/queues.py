@@ -89,4 +89,6 @@ class Queue:
     def _listed(self, allocation: Allocation) -> Listed:
         ends_in_s = None if allocation.deadline_s is None else max(0.0, allocation.deadline_s - self._kernel.now_s)
         request = allocation.request
-        return Listed(id=request.id, state=allocation.state, nodes=request.nodes, ends_in_s=ends_in_s, end=allocation.end)
+        return Listed(
+            id=request.id, state=allocation.state, nodes=request.nodes, ends_in_s=ends_in_s, end=allocation.end
+        )

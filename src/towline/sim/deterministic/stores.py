@@ -79,7 +79,9 @@ class Stores:
         if not self.answers(site, caller):
             return StoreError(f"{site} does not answer")
         full = not self.writable(site, site)
-        return Usage(stored_bytes=len(self.disks[site].chunks), free_bytes=0 if full else 1 << 40, full=full, servers_up=1)
+        return Usage(
+            stored_bytes=len(self.disks[site].chunks), free_bytes=0 if full else 1 << 40, full=full, servers_up=1
+        )
 
     def begin_collection(self, site: str) -> set[Digest]:
         recording: set[Digest] = set()

@@ -64,10 +64,11 @@ def draw_deployment(draw: random.Random) -> Deployment:
         )
 
     replicas = names if len(names) == 3 and draw.random() < 0.7 else names[:1]
+    members = {"etcd_peer": "model", "etcd_client": "model"}
     return Deployment(
         version=DEPLOYMENT_VERSION,
         name="simulated",
-        coordinators=[CoordinatorConfig(site=name, address="", path="") for name in replicas],
+        coordinators=[CoordinatorConfig(site=name, address=name, path="", **members) for name in replicas],
         sites={name: site() for name in names},
         timing=TIMING,
     )
