@@ -43,6 +43,7 @@ class Outcomes:
             exit_status=report.exit_status,
             exited_at=self._context.unix_s,
         )
+        run.disturbed |= run.is_live and self._runs.active[job.id].stalled is not None
         self._checkpoints.drop_candidates(job)
         self._context.save(job)
         self._runs.stop(job, "the program ended" if report.failure is None else "the program failed")

@@ -81,6 +81,9 @@ class Leader:
         else:
             self._once_committed(lambda: reply(answer))
 
+    def explanations(self) -> list[str]:
+        return [self._state.views.explanation(job) for job in self._state.ledger.jobs.values() if not job.outcome]
+
     def hear_hello(self, end: End, agent: "Agent", hello: SiteHello) -> None:
         if not self.leads:
             return end.close()

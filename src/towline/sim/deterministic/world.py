@@ -122,7 +122,7 @@ class World:
         until_s = self.kernel.now_s + CALM_S
         while problem := self.checker.unfinished() or self.checker.untidy():
             if self.kernel.now_s > until_s:
-                raise Breach(f"long after the last fault, {problem}")
+                raise Breach(f"long after the last fault, {problem}{self._excuses()}")
             self.kernel.run_until(self.kernel.now_s + LOOK_S)
         self.checker.judge_outcomes()
 
@@ -149,6 +149,10 @@ class World:
         if launch.incarnation not in self.gangs:
             self.gangs[launch.incarnation] = Gang(self, launch)
         return self.gangs[launch.incarnation]
+
+    def _excuses(self) -> str:
+        leader = self.find_leader(None)
+        return "".join(f"\n{text}" for text in leader.explanations()) if leader else ""
 
     def _hold_elections(self) -> None:
         self.kernel.nature.after(ELECTION_S, self._hold_elections)
