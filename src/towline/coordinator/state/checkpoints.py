@@ -63,7 +63,7 @@ class Checkpoints:
         run.stored_cut, run.stored_root = report.cut, report.root
         for candidate in list(job.candidates):
             if not candidate.copy_to or self._progress_of(job, candidate).overdue:
-                self._drop(job, candidate)
+                self._drop(job, candidate, superseded=True)
         if len(job.candidates) >= MAX_CANDIDATES:  # the oldest is nearest to counting
             self._drop(job, job.candidates[-1])
         candidate = Candidate(
@@ -150,12 +150,10 @@ class Checkpoints:
             run.resume = None  # a cut shows that the restore is over
         self._runs.credit(job, candidate.taken_at)
         self._traffic.add_copy(candidate.sources, sites, candidate.size_bytes)
-        progress = self._progress_of(job, candidate)
-        progress.announced = False
         context.tell(events.CutCommitted(job=job.id, cut=candidate.cut, sites=sites))
         job.progress_s, job.state_bytes = context.scheduler.progress_s(job.id), candidate.size_bytes
         for older in [older for older in job.candidates if older.cut <= candidate.cut]:
-            self._drop(job, older)
+            self._drop(job, older, superseded=True)
         alone = " (this deployment has one site, and keeps one copy)" if context.deployment.copies == 1 else ""
         context.narrate(job, "checkpointed", f"checkpoint {number} is durable at {' and '.join(sites)}{alone}")
 
@@ -171,10 +169,12 @@ class Checkpoints:
         del self._asked[job.id]
         return True
 
-    def _drop(self, job: Job, candidate: Candidate) -> None:
+    def _drop(self, job: Job, candidate: Candidate, *, superseded: bool = False) -> None:
+        """The scheduler needs no word on a cut that a newer one has `superseded`."""
         progress = self._progress.pop((job.id, candidate.cut), _Progress())
         if progress.copying:
             self._custody.end(progress.copying)
+        if not superseded:
             self._give_verdict(progress, events.CutFailed(job=job.id, cut=candidate.cut))
         job.candidates.remove(candidate)
         self._context.garbage_marks += 1
