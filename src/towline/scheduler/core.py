@@ -22,14 +22,18 @@ PROVISIONING_GAP_S_PER_JOB = 0.005
 class Scheduler:
     """`now_s` is any clock that never steps back. Pilots are named `pilot_prefix` and a number."""
 
+    # The policies that the simulator compares with replace these.
+    placement_type = Placement
+    provisioning_type = Provisioning
+
     def __init__(
         self, sites: dict[str, SiteConfig], links: list[LinkConfig], timing: Timing, pilot_prefix: str = "p"
     ) -> None:
         self.state = State(sites, links, timing)
         self._checkpoints = Checkpoints(self.state)
         self._ledger = Ledger(self.state, self._checkpoints)
-        self._placement = Placement(self.state)
-        self._provisioning = Provisioning(self.state, pilot_prefix)
+        self.placement = self.placement_type(self.state)
+        self.provisioning = self.provisioning_type(self.state, pilot_prefix)
         self._placed_s = self._provisioned_s = self._ticked_s = -math.inf
         self._provisioning_is_stale = False
         self._next_departure_s = math.inf
@@ -46,10 +50,10 @@ class Scheduler:
         if state.now_s >= self._placement_due_s:
             self._place()
         self._checkpoints.plan()
-        self._placement.launch()
+        self.placement.launch()
         if state.now_s >= self._provisioning_due_s:
             self._provisioned_s, self._provisioning_is_stale = state.now_s, False
-            self._provisioning.provision()
+            self.provisioning.provision()
         instructions, state.instructions = state.instructions, []
         return instructions
 
@@ -62,11 +66,11 @@ class Scheduler:
         self._next_departure_s = moves.plan_deadlines(state)
         moves.leave_closed_sites(state)
         state.changed = False
-        self._placement.place()
+        self.placement.place()
         self.improve()
         for site in state.sites.values():
             if site.reachable:
-                self._provisioning.release_retired(site)
+                self.provisioning.release_retired(site)
         self._placed_s, self._provisioning_is_stale = state.now_s, True
 
     def improve(self) -> None:

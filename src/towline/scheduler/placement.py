@@ -70,7 +70,7 @@ class Placement:
             _, order, jobs, user = heapq.heappop(turns)
             if self._serve(user, jobs, passed_over):
                 heapq.heappush(turns, (user.slots, order, jobs, user))
-        self._span_leftovers(passed_over)
+        self.span_leftovers(passed_over)
 
     def _serve(self, user: User, jobs: Iterator[Job], passed_over: list[Job]) -> bool:
         """Places the user's first job that can be placed."""
@@ -80,7 +80,7 @@ class Placement:
             is_head = (user.name,) not in self._no_room
             if not (is_head or job.gang or job.slots <= free_slots) or job.claim or not self._is_ready(job):
                 continue
-            if self._take_free(job) or (is_head and self._make_room(job)):
+            if self._take_free(job) or (is_head and self.make_room(job)):
                 return True
             passed_over.append(job)
             if is_head:
@@ -116,7 +116,7 @@ class Placement:
         self._state.claim(job, Claim(gang, [], "no site can hold it" if len(gang.sites) > 1 else "slots were free"))
         return True
 
-    def _make_room(self, job: Job) -> bool:
+    def make_room(self, job: Job) -> bool:
         state = self._state
         if state.now_s - job.waiting_since_s < 2 * costs.usual_move_s(job):
             return False  # pilots may be on their way
@@ -148,7 +148,7 @@ class Placement:
             state.depart(other, other.displaced_why, optional=not at_once)
         return True
 
-    def _span_leftovers(self, jobs: list[Job]) -> None:
+    def span_leftovers(self, jobs: list[Job]) -> None:
         """Slots that no job can use at one site go to jobs that finish sooner across sites than by waiting."""
         state = self._state
         tried = set()

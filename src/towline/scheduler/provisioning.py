@@ -132,7 +132,7 @@ class Provisioning:
             large = max(size, min(config.max_nodes_per_pilot, short // REQUESTS_PER_GANG) // gang_nodes * gang_nodes)
         while excess < 0 and allowed > 0:
             nodes = self._next_size(site, large, short, room, max(wanted, short), -excess)
-            self._request(site, nodes)
+            self.request(site, nodes)
             excess += min(nodes, size)
             allowed -= 1
 
@@ -171,7 +171,7 @@ class Provisioning:
         tiles = [size] * (wanted // size) + [wanted % size] * bool(wanted % size)
         return tiles[site.requests_made % len(tiles)] if tiles else size
 
-    def _request(self, site: Site, nodes: int) -> None:
+    def request(self, site: Site, nodes: int) -> Pilot:
         state = self._state
         wall_s = site.config.wall_limit_s
         if wall_s is not None:  # pilots that start together then end over as long as their copies take
@@ -182,6 +182,7 @@ class Provisioning:
         state.pilots[pilot.id] = site.queued[pilot.id] = pilot
         site.requests_made += 1
         state.instructions.append(RequestPilot(site=site.name, pilot=pilot.id, nodes=nodes, wall_s=wall_s))
+        return pilot
 
 
 def _usual_gang_nodes(need: Need) -> int:

@@ -1,0 +1,172 @@
+"""What users do without Towline, as policies to compare with.
+
+Both are given every advantage: a checkpoint counts at one site, is as cheap as Towline's, and is planned as well.
+Neither can run a member that no single site holds.
+"""
+
+import math
+
+from towline.scheduler import Scheduler, costs, events
+from towline.scheduler.instructions import Instruction, RefuseJob, RequestPilot
+from towline.scheduler.jobs import Claim, Gang, Job
+from towline.scheduler.placement import Placement
+from towline.scheduler.provisioning import Provisioning
+from towline.scheduler.sites import Pilot, Site
+from towline.scheduler.state import State
+
+
+class _OneSite(Scheduler):
+    """A job stays at the site where it first runs, and is never moved by choice."""
+
+    def tell(self, now_s: float, event: events.Event) -> None:
+        super().tell(now_s, event)
+        self.state.copies = 1
+        if isinstance(event, events.JobSubmitted) and (job := self.state.jobs.get(event.job)):
+            job.per_node = {site: n for site, n in job.per_node.items() if site.node_limit * n >= event.ranks}
+            if not job.per_node:
+                self.state.instructions.append(RefuseJob(job=job.id, reason="no site can hold it"))
+                super().tell(now_s, events.JobEnded(job=job.id))
+            elif job.checkpoint_sites:
+                _pin(job, job.checkpoint_sites[0])
+
+    def decide(self, now_s: float) -> list[Instruction]:
+        instructions = super().decide(now_s)
+        if instructions:
+            for job in self.state.placed:
+                if job.gang and job.gang.sites and not job.spec.sites:
+                    _pin(job, job.gang.main_site)
+        return instructions
+
+    def improve(self) -> None:
+        pass
+
+
+def _pin(job: Job, site: Site) -> None:
+    job.per_node, job.spec.sites = {site: job.per_node[site]}, [site.name]
+
+
+class _StayingPlacement(Placement):
+    def make_room(self, job: Job) -> bool:
+        return False
+
+    def span_leftovers(self, jobs: list[Job]) -> None:
+        pass
+
+
+class NoMigration(_OneSite):
+    """Towline's own pool of pilots, requested ahead. A job that loses a pilot waits for another at the same site."""
+
+    placement_type = _StayingPlacement
+
+
+class _OwnPilots(Placement):
+    """Each job has batch jobs of its own, and queues for new ones when it has lost them."""
+
+    def __init__(self, state: State) -> None:
+        super().__init__(state)
+        self.owned: dict[Job, list[Pilot]] = {}
+
+    def place(self) -> None:
+        state = self._state
+        for job, pilots in self.owned.items():
+            if job in job.user.seekers and not job.gang and self.is_whole(job, pilots):
+                nodes = [node for pilot in pilots for node in pilot.nodes]
+                per_node = job.per_node[pilots[0].site]
+                if len(nodes) * per_node >= job.spec.ranks:
+                    parts = [(node, min(per_node, job.spec.ranks - i * per_node)) for i, node in enumerate(nodes)]
+                    state.claim(job, Claim(Gang(parts), [], "its batch job started"))
+
+    def is_whole(self, job: Job, pilots: list[Pilot]) -> bool:
+        return bool(pilots) and all(p.id in p.site.running and not p.retiring and not p.gangs for p in pilots)
+
+
+class _Resubmitting(Provisioning):
+    owned: dict[Job, list[Pilot]]
+
+    def provision(self) -> None:
+        state = self._state
+        for job in state.placed:
+            if job.gang and job not in self.owned:
+                self.owned[job] = list(job.gang.pilots)
+        for job in list(self.owned):
+            self.owned[job] = [pilot for pilot in self.owned[job] if self._is_of_use(job, pilot)]
+            if job.ended and not job.gang:
+                del self.owned[job]
+        kept = {pilot for pilots in self.owned.values() for pilot in pilots}
+        for pilot in [pilot for pilot in state.pilots.values() if pilot not in kept and not pilot.gangs]:
+            state.release(pilot, "its job is done with it")
+        booked = dict.fromkeys(state.sites.values(), 0.0)
+        for job in state.jobs.values():
+            if job.spec.sites:
+                site = next(iter(job.per_node))
+                booked[site] += _nodes(job, site) * _stay_s(job, site, state.now_s)
+        partial = dict.fromkeys(state.sites.values(), 0)
+        for job, pilots in self.owned.items():
+            if pilots and _nodes(job, pilots[0].site) > pilots[0].site.config.max_nodes_per_pilot:
+                partial[pilots[0].site] += _nodes(job, pilots[0].site)
+        for job in state.jobs.values():
+            if not job.spec.sites:
+                _pin(job, self._soonest_site(job, booked))
+            if not job.gang and not job.ended:
+                self._resubmit(job, next(iter(job.per_node)), partial)
+
+    def _is_of_use(self, job: Job, pilot: Pilot) -> bool:
+        state = self._state
+        too_short = pilot.deadline_s - state.now_s < costs.least_life_s(job, pilot.site, state.timing)
+        return pilot.id in state.pilots and not job.ended and not (pilot.retiring or too_short)
+
+    def _soonest_site(self, job: Job, booked: dict[Site, float]) -> Site:
+        now_s = self._state.now_s
+
+        def ends_s(site: Site) -> float:
+            stay_s = _stay_s(job, site, now_s)
+            rounds = (booked[site] + _nodes(job, site) * stay_s) / site.node_limit / stay_s
+            return stay_s + job.left_s(now_s) * (math.ceil(rounds - 1e-9) - 1)
+
+        site = min(job.per_node, key=ends_s)
+        booked[site] += _nodes(job, site) * _stay_s(job, site, now_s)
+        return site
+
+    def _resubmit(self, job: Job, site: Site, partial: dict[Site, int]) -> None:
+        state, config = self._state, site.config
+        pilots = self.owned.setdefault(job, [])
+        missing = _nodes(job, site) - sum(pilot.node_count for pilot in pilots)
+        requests = math.ceil(missing / config.max_nodes_per_pilot)
+        if not site.open or state.now_s < site.retry_at_s:
+            return
+        if len(site.queued) + len(site.running) + requests > config.max_pilots:
+            return
+        if not pilots and requests > 1:  # gangs of several pilots must not hold parts that add up to a deadlock
+            if partial[site] + missing > site.node_limit:
+                return
+            partial[site] += missing
+        while missing:
+            nodes = min(missing, config.max_nodes_per_pilot)
+            pilots.append(self.request(site, nodes))
+            order = state.instructions[-1]
+            assert isinstance(order, RequestPilot)
+            order.wall_s = config.wall_limit_s
+            missing -= nodes
+
+
+def _nodes(job: Job, site: Site) -> int:
+    return math.ceil(job.spec.ranks / job.per_node[site])
+
+
+def _stay_s(job: Job, site: Site, now_s: float) -> float:
+    """Run time and queue waits together."""
+    left_s = min(max(job.left_s(now_s), 1.0), job.spec.time_s or 1.0)
+    links = math.ceil(left_s / min(site.life_s, 1e12)) + left_s * site.losses.per_s
+    return left_s + links * (site.config.queue_wait_s or 0.0)
+
+
+class Chained(_OneSite):
+    """Chains of ordinary batch jobs, with the members split among the sites beforehand."""
+
+    placement_type = _OwnPilots
+    provisioning_type = _Resubmitting
+
+    def tell(self, now_s: float, event: events.Event) -> None:
+        assert isinstance(self.placement, _OwnPilots) and isinstance(self.provisioning, _Resubmitting)
+        self.provisioning.owned = self.placement.owned
+        super().tell(now_s, event)

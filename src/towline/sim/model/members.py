@@ -1,0 +1,91 @@
+"""The truth about each member, which the policy never sees."""
+
+from dataclasses import dataclass, field
+
+from towline.protocol.jobs import JobState
+from towline.protocol.timeline import RunSpan
+from towline.scheduler.events import Share
+from towline.sim.model.clock import Timer
+from towline.sim.model.flows import Flow
+from towline.sim.model.queues import Pilot
+from towline.sim.trace import Member
+
+
+@dataclass(eq=False, slots=True)
+class Cut:
+    number: int
+    progress_s: float
+    taken_s: float
+    parts: dict[str, float]  # the share of it that was written at each site
+    whole_at: list[str] = field(default_factory=list)
+    flows: list[Flow] = field(default_factory=list)
+    copy_to: list[str] = field(default_factory=list)
+    believed_progress_s: float = 0.0
+
+
+@dataclass(slots=True)
+class Interruption:
+    """From the last step of one incarnation to the first of the next."""
+
+    cause: str
+    at_s: float
+    redone_s: float = 0.0
+    on_pilots_s: float = 0.0  # parked, or starting again
+    gap_s: float = 0.0
+
+
+@dataclass(eq=False, slots=True)
+class Run:
+    """One incarnation."""
+
+    shares: list[Share]
+    pilots: list[Pilot]
+    sites: dict[str, int]  # ranks at each
+    nodes: dict[str, int]
+    span: RunSpan
+    progress_s: float
+    progress_at_s: float
+    started_s: float | None = None
+    speed: float = 0.0
+    last_step_s: float = 0.0
+    over: bool = False  # its ranks will never compute again
+    stopping: bool = False
+    pausing: bool = False
+    parked: bool = False
+    stalled: bool = False
+    cutting: Cut | None = None
+    flows: list[Flow] = field(default_factory=list)  # of its restore, or of the cut that it is storing
+    messages: Flow | None = None
+    finish: Timer = field(default_factory=Timer)
+
+
+@dataclass(eq=False, slots=True)
+class Job:
+    member: Member
+    state: JobState = "queued"
+    known: bool = False  # to the coordinator
+    blocked: str | None = None
+    exited: bool = False
+    first_start_s: float | None = None
+    ended_s: float | None = None
+    run: Run | None = None
+    spans: list[RunSpan] = field(default_factory=list)
+    cuts_taken: int = 0
+    held: Cut | None = None
+    copying: list[Cut] = field(default_factory=list)
+    checkpoints: list[Cut] = field(default_factory=list)  # the newest two
+    reached_s: float = 0.0  # the progress at which its last incarnation ended
+    interruptions: list[Interruption] = field(default_factory=list)
+
+    @property
+    def id(self) -> str:
+        return self.member.id
+
+    @property
+    def state_bytes(self) -> float:
+        return self.member.ranks * self.member.state_bytes_per_rank
+
+    def bytes_missing_at(self, site: str) -> float:
+        """Only what has changed travels to a site that holds an earlier cut whole."""
+        cuts = [*self.checkpoints, *self.copying, *filter(None, [self.held])]
+        return self.state_bytes * (self.member.dirty_fraction if any(site in cut.whole_at for cut in cuts) else 1.0)

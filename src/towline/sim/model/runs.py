@@ -1,0 +1,291 @@
+"""Incarnations: launch and restore, progress, cuts, and how each comes to its end."""
+
+import itertools
+import math
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+
+from towline.protocol.base import Incarnation
+from towline.protocol.jobs import JobState
+from towline.protocol.orders import Profile
+from towline.protocol.timeline import RunSpan
+from towline.scheduler import events
+from towline.scheduler.instructions import CutJob, PlaceJob
+from towline.sim.model.flows import Flow, Pipe
+from towline.sim.model.members import Cut, Interruption, Job, Run
+from towline.sim.model.queues import Queues
+from towline.sim.model.stores import Stores
+from towline.sim.model.world import World
+
+
+class Runs:
+    def __init__(self, world: World, queues: Queues, stores: Stores, on_end: Callable[[], None]) -> None:
+        self._world, self._clock, self._costs = world, world.clock, world.costs
+        self._queues, self._stores, self._on_end = queues, stores, on_end
+        self.unleased: set[str] = set()  # sites whose ranks stand still for want of a lease
+
+    def _report(self, job: Job, run: Run, event: events.Event) -> None:
+        self._world.send(list(run.sites), lambda: self._world.tell(event) if job.run is run else None)
+
+    def place(self, job: Job, order: PlaceJob) -> None:
+        """Checks the policy as the coordinator would: one incarnation, every rank once, no slot twice."""
+        assert job.run is None, f"{job.id} was placed twice"
+        assert sorted(rank for share in order.shares for rank in share.ranks) == list(range(job.member.ranks))
+        now_s = self._clock.now_s
+        sites, nodes, on_pilot = Counter[str](), Counter[str](), Counter[str]()
+        for share in order.shares:
+            pilot = self._queues.pilots[share.pilot]
+            pilot.free_slots[share.node] -= len(share.ranks)
+            assert pilot.free_slots[share.node] >= 0, f"node {share.node} of {pilot.id} is oversubscribed"
+            sites[pilot.site.name] += len(share.ranks)
+            nodes[pilot.site.name] += 1
+            on_pilot[pilot.id] += len(share.ranks)
+        self._stores.drop_uncommitted(job)
+        job.spans.append(RunSpan(job=job.id, epoch=len(job.spans) + 1, pilots=dict(on_pilot), start_s=now_s))
+        pilots = [self._queues.pilots[each] for each in on_pilot]
+        progress_s = job.checkpoints[-1].progress_s if job.checkpoints else 0.0
+        run = job.run = Run(order.shares, pilots, dict(sites), dict(nodes), job.spans[-1], progress_s, now_s)
+        for pilot in pilots:
+            pilot.on_change[run] = partial(self.update, job)
+        self._world.send(list(run.sites), partial(self._restore, job, run))
+
+    def _restore(self, job: Job, run: Run) -> None:
+        world = self._world
+        self.update(job)
+        if run.over:
+            return
+        for name, ranks in run.sites.items() if job.checkpoints else ():
+            holders = [site for site in job.checkpoints[-1].whole_at if world.connected(site, name)]
+            if not holders:
+                self._clock.after(world.timing.lease_s, self._break, job, run, "its checkpoint could not be read")
+                return
+            source = name if name in holders else max(holders, key=lambda site: world.wan[site, name].bytes_s)
+            pipes = [world.storage[source], *(world.route(source, name) if source != name else [])]
+            size_bytes = ranks * job.member.state_bytes_per_rank
+            self._move_bytes(run, name, pipes, size_bytes, partial(self._restored, job, run))
+        if not run.flows:
+            self._restored(job, run)
+
+    def _move_bytes(self, run: Run, site: str, pipes: list[Pipe], size_bytes: float, then: Callable[[], None]) -> None:
+        """`then` is called when the run's last flow is done."""
+
+        def done() -> None:
+            if flow in run.flows:
+                run.flows.remove(flow)
+                if not run.flows:
+                    then()
+
+        most_bytes_s = run.nodes[site] * self._world.sites[site].node_bytes_s
+        flow = Flow(dict.fromkeys(pipes, 1.0), size_bytes, most_bytes_s, done)
+        run.flows.append(self._world.flows.add(flow))
+
+    def _restored(self, job: Job, run: Run) -> None:
+        fullest = max(len(share.ranks) for share in run.shares)
+        self._clock.after(self._costs.launch_s + fullest * self._costs.launch_s_per_node_rank, self._start, job, run)
+
+    def _start(self, job: Job, run: Run) -> None:
+        if run.over:
+            return
+        now_s = run.started_s = run.last_step_s = self._clock.now_s
+        if job.first_start_s is None:
+            job.first_start_s = now_s
+        if job.interruptions:
+            last = job.interruptions[-1]
+            last.redone_s, last.gap_s = job.reached_s - run.progress_s, now_s - last.at_s
+            last.on_pilots_s += now_s - run.span.start_s
+        self._report(job, run, events.JobStarted(job=job.id, launch_s=now_s - run.span.start_s))
+        self._clock.after(self._costs.profile_after_s, self._report, job, run, self.profile(job))
+        self.update(job)
+
+    def profile(self, job: Job) -> events.JobProfiled:
+        member = job.member
+        steps_per_s = 1000 / member.step_ms
+        profile = Profile(
+            incarnation=Incarnation(job.id, len(job.spans)),
+            exchanges_per_s=member.exchanges_per_step * steps_per_s,
+            sent_bytes_s=member.ranks * member.sent_bytes_per_rank_step * steps_per_s,
+            state_bytes=round(job.state_bytes),
+        )
+        return events.JobProfiled(job=job.id, profile=profile)
+
+    def update(self, job: Job) -> None:
+        """Counts the progress made, and works out how fast the job goes from here."""
+        run, now_s = job.run, self._clock.now_s
+        if run is None or run.over:
+            return
+        if run.speed:
+            run.progress_s += run.speed * (now_s - run.progress_at_s)
+            run.last_step_s = now_s
+        run.progress_at_s, run.speed = now_s, 0.0
+        run.finish.cancel()
+        if dead := next((pilot for pilot in run.pilots if pilot.end), None):
+            self._halt(job, run, f"pilot {dead.end}")
+            return
+        self._note_stall(job, run)
+        can_step = run.started_s is not None and not (run.stalled or run.pausing or run.parked)
+        can_step = can_step and self.unleased.isdisjoint(run.sites)
+        if len(run.sites) == 1:
+            run.speed = float(can_step)
+        elif can_step:
+            run.speed = self._spanning_speed(job, run)
+        else:
+            self._stop_messages(run)
+        if run.speed:
+            end_s = min(job.member.run_s, job.member.fails_after_run_s or math.inf)
+            run.finish = self._clock.after((end_s - run.progress_s) / run.speed, self._exit, job, run)
+
+    def _note_stall(self, job: Job, run: Run) -> None:
+        world = self._world
+        stalled = any(pilot.frozen for pilot in run.pilots) or not all(
+            world.connected(one, other) for one, other in itertools.combinations(run.sites, 2)
+        )
+        if stalled != run.stalled:
+            run.stalled = stalled
+            self._report(job, run, events.JobStalled(job=job.id, stalled=stalled))
+            if stalled:
+                self._clock.after(world.timing.patience_s, lambda: run.stalled and self._break(job, run, "stalled"))
+
+    def _spanning_speed(self, job: Job, run: Run) -> float:
+        world, member = self._world, job.member
+        pairs = list(itertools.permutations(run.sites, 2))
+        rtt_ms = max(world.links[pair].rtt_ms + world.links[pair].jitter_ms / 2 for pair in pairs)
+        speed = member.step_ms / (member.step_ms + member.exchanges_per_step * rtt_ms / 2)
+        bytes_s = self._costs.crossing_share * member.ranks * member.sent_bytes_per_rank_step * 1000 / member.step_ms
+        if not bytes_s:
+            return speed
+        if run.messages is None:
+            weights = {pair: run.sites[pair[0]] * run.sites[pair[1]] for pair in pairs}
+            pipes: dict[Pipe, float] = {}
+            for pair, weight in weights.items():
+                for pipe in world.route(*pair):
+                    pipes[pipe] = pipes.get(pipe, 0.0) + weight / sum(weights.values())
+            run.messages = world.flows.add(Flow(pipes, math.inf, bytes_s * speed, on_rate=partial(self.update, job)))
+        return run.messages.bytes_s / bytes_s
+
+    def _stop_messages(self, run: Run) -> None:
+        if run.messages:
+            self._world.flows.remove(run.messages)
+            run.messages = None
+
+    def cut(self, job: Job, run: Run, order: CutJob) -> None:
+        if run.over:
+            return
+        assert run.started_s is not None, f"{job.id} was cut before it had started"
+        if run.cutting or run.stalled or not all(self._world.writable(site) for site in run.sites):
+            self._report(job, run, events.CutFailed(job=job.id))
+            return
+        run.pausing, run.parked = True, order.stay_parked
+        self.update(job)
+        job.cuts_taken += 1
+        parts = {site: ranks / job.member.ranks for site, ranks in run.sites.items()}
+        cut = run.cutting = Cut(job.cuts_taken, run.progress_s, self._clock.now_s, parts, copy_to=order.copy_to)
+        node_bytes = max(len(share.ranks) for share in run.shares) * job.member.state_bytes_per_rank
+        pause_s = self._costs.pause_s + node_bytes / self._costs.freeze_bytes_s
+        self._clock.after(pause_s, self._store, job, run, cut, pause_s)
+
+    def _store(self, job: Job, run: Run, cut: Cut, pause_s: float) -> None:
+        run.pausing = False
+        self.update(job)
+        if run.over:
+            return
+
+        def then() -> None:
+            self._clock.after(self._costs.store_s, self._stored, job, run, cut, pause_s)
+
+        for site, part in cut.parts.items():
+            self._move_bytes(run, site, [self._world.storage[site]], job.bytes_missing_at(site) * part, then)
+
+    def _stored(self, job: Job, run: Run, cut: Cut, pause_s: float) -> None:
+        if run.over:
+            return
+        run.cutting = None
+        if not all(self._world.writable(site) for site in run.sites):
+            self.unpark(job, run)
+            self._report(job, run, events.CutFailed(job=job.id))
+            return
+        cut.whole_at = list(cut.parts) if len(cut.parts) == 1 else []
+        store_s = self._clock.now_s - cut.taken_s - pause_s
+
+        def heard() -> None:
+            if job.run is run and job.ended_s is None:
+                self._world.tell(stored_event(job, cut, pause_s, store_s))
+                self._stores.keep(job, cut)
+
+        self._world.send(list(run.sites), heard)
+
+    def unpark(self, job: Job, run: Run) -> None:
+        run.parked = False
+        self.update(job)
+
+    def _halt(self, job: Job, run: Run, cause: str) -> None:
+        run.over, run.speed = True, 0.0
+        run.finish.cancel()
+        run.span.end_s, run.span.end = self._clock.now_s, cause
+        self._stop_messages(run)
+        for flow in run.flows:
+            self._world.flows.remove(flow)
+        run.flows = []
+        if run.started_s is not None and not job.exited:
+            job.reached_s = run.progress_s
+            job.interruptions.append(Interruption(cause, run.last_step_s, 0.0, self._clock.now_s - run.last_step_s))
+
+    def _break(self, job: Job, run: Run, cause: str) -> None:
+        def heard() -> None:
+            if job.run is run and not run.stopping:
+                self._world.tell(events.JobStopping(job=job.id))
+                self.stop(job, cause)
+
+        self._world.send([], heard)
+
+    def stop(self, job: Job, why: str) -> None:
+        run = job.run
+        if run is None or run.stopping:
+            return
+        run.stopping = True
+        self.update(job)
+        if not run.over:
+            self._halt(job, run, why)
+        # Ranks that nobody has seen die hold their slots until their lease has run out.
+        is_certain = self._world.in_touch(list(run.sites)) and not any(p.end or p.frozen for p in run.pilots)
+        wait_s = self._costs.stop_s if is_certain else self._world.timing.lease_s
+        self._clock.after(wait_s, self._world.send, [], partial(self._vacate, job, run))
+
+    def _vacate(self, job: Job, run: Run) -> None:
+        job.run = None
+        for share in run.shares:
+            self._queues.pilots[share.pilot].free_slots[share.node] += len(share.ranks)
+        for pilot in run.pilots:
+            del pilot.on_change[run]
+        self._world.tell(events.JobVacated(job=job.id))
+
+    def _exit(self, job: Job, run: Run) -> None:
+        self.update(job)
+        if run.over:
+            return
+        job.exited = True
+        self._halt(job, run, "exited")
+        fails = (job.member.fails_after_run_s or math.inf) <= job.member.run_s
+
+        def heard() -> None:
+            if job.run is run and not run.stopping:
+                self.end(job, "failed" if fails else "completed")
+            else:
+                job.exited = False  # the exit of an epoch that was given up does not count
+
+        self._clock.after(self._costs.finish_s, self._world.send, list(run.sites), heard)
+
+    def end(self, job: Job, state: JobState) -> None:
+        if job.ended_s is None:
+            job.state, job.ended_s, job.exited = state, self._clock.now_s, True
+            self._stores.drop_uncommitted(job)
+            self._world.tell(events.JobEnded(job=job.id))
+            self.stop(job, state)
+            self._on_end()
+
+
+def stored_event(job: Job, cut: Cut, pause_s: float = 0.0, store_s: float = 0.0) -> events.CutStored:
+    size_bytes = round(job.state_bytes)
+    return events.CutStored(
+        job=job.id, cut=cut.number, sites=list(cut.parts), size_bytes=size_bytes, pause_s=pause_s, store_s=store_s
+    )

@@ -1,0 +1,164 @@
+"""Runs a policy against a trace on a simulated clock. `towline` is the scheduler that the coordinator runs."""
+
+from dataclasses import dataclass
+from functools import partial
+from typing import Literal
+
+import msgspec
+
+from towline.protocol.deployment import SiteConfig, StoreConfig
+from towline.protocol.providers import LocalConfig
+from towline.protocol.timeline import JobSpan, LinkTraffic, Timeline
+from towline.scheduler import Scheduler
+from towline.sim.baselines import Chained, NoMigration
+from towline.sim.model.costs import Costs
+from towline.sim.model.driver import Driver
+from towline.sim.model.members import Job
+from towline.sim.model.world import World
+from towline.sim.trace import Trace
+
+PolicyName = Literal["towline", "chained", "no-migration"]
+POLICIES: dict[PolicyName, type[Scheduler]] = {"towline": Scheduler, "chained": Chained, "no-migration": NoMigration}
+TRAFFIC_SAMPLES = 400  # between so many and twice as many, whatever the makespan
+
+
+class Summary(msgspec.Struct):
+    makespan_s: float
+    mean_completion_s: float
+    goodput: float
+    completed: int
+    failed: int
+    cancelled: int
+    unfinished: int
+    pool_slot_hours: float
+    wan_bytes: int
+    pilot_requests: int
+
+
+@dataclass
+class Outcome:
+    summary: Summary
+    members: list[Job]
+    timeline: Timeline | None
+    most_queued: dict[str, int]  # requests at once, by site
+    decision_times_s: list[float]  # CPU time of each call to the policy
+
+    @property
+    def ended_wrongly(self) -> list[str]:
+        """Members that did not end as the trace says they must. With any, the run does not count."""
+        return [job.id for job in self.members if job.state not in _right_ends(job)]
+
+
+def _right_ends(job: Job) -> set[str]:
+    member = job.member
+    natural = (
+        "failed"
+        if member.unplaceable or (member.fails_after_run_s or 2 * member.run_s) <= member.run_s
+        else "completed"
+    )
+    return {natural} if member.cancel_s is None else {natural, "cancelled"}
+
+
+def site_configs(trace: Trace) -> dict[str, SiteConfig]:
+    stores = [StoreConfig(address="simulated", path="simulated")]
+    return {s.name: msgspec.structs.replace(s.config(), provider=LocalConfig(), stores=stores) for s in trace.sites}
+
+
+def simulate(
+    trace: Trace,
+    seed: int | None = None,
+    policy: PolicyName = "towline",
+    timeline: bool = False,
+    costs: Costs | None = None,
+    sites: dict[str, SiteConfig] | None = None,
+) -> Outcome:
+    """`sites` replaces what the policy is told of the sites, to try a budget, say, or a wrong first guess."""
+    copies = min(2, len(trace.sites)) if policy == "towline" else 1
+    world = World(trace, trace.seed if seed is None else seed, costs or Costs(), copies)
+    links = [link.config() for link in trace.links]
+    driver = Driver(world, partial(POLICIES[policy], sites or site_configs(trace), links, world.timing))
+    traffic = _Traffic(world) if timeline else None
+    world.clock.run(trace.horizon_s, lambda: not driver.unfinished)
+    world.flows.settle()
+    return Outcome(
+        summary=_summary(world, driver),
+        members=list(driver.jobs.values()),
+        timeline=_timeline(world, driver, traffic.links(), policy) if traffic else None,
+        most_queued=driver.queues.most_queued,
+        decision_times_s=driver.decision_times_s,
+    )
+
+
+def _summary(world: World, driver: Driver) -> Summary:
+    jobs = driver.jobs.values()
+    completed = [job for job in jobs if job.state == "completed"]
+    granted_slot_s = driver.queues.granted_slot_s(list(world.sites))
+    useful_slot_s = sum(job.member.run_s * job.member.ranks for job in completed)
+    pools = [name for name, site in world.sites.items() if site.kind == "on_demand"]
+    completion_s = sum((job.ended_s or 0.0) - job.member.submit_s for job in completed)
+    return Summary(
+        makespan_s=round(world.clock.now_s, 1),
+        mean_completion_s=round(completion_s / max(len(completed), 1), 1),
+        goodput=round(useful_slot_s / granted_slot_s, 4) if granted_slot_s else 0.0,
+        completed=len(completed),
+        failed=sum(job.state == "failed" for job in jobs),
+        cancelled=sum(job.state == "cancelled" for job in jobs),
+        unfinished=driver.unfinished,
+        pool_slot_hours=round(driver.queues.granted_slot_s(pools) / 3600, 2),
+        wan_bytes=round(sum(pipe.carried_bytes for pipe in world.wan.values())),
+        pilot_requests=sum(driver.queues.requests.values()),
+    )
+
+
+class _Traffic:
+    """Samples each link's byte count, and drops every other sample when there are too many."""
+
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._interval_s = world.timing.lease_s / 4
+        self._samples: list[tuple[float, list[float]]] = []
+        self._sample()
+
+    def _sample(self) -> None:
+        world = self._world
+        world.flows.settle()
+        self._samples.append((world.clock.now_s, [pipe.carried_bytes for pipe in world.wan.values()]))
+        if len(self._samples) > 2 * TRAFFIC_SAMPLES:
+            self._samples, self._interval_s = self._samples[::2], 2 * self._interval_s
+        world.clock.after(self._interval_s, self._sample)
+
+    def links(self) -> list[LinkTraffic]:
+        steps = list(zip(self._samples, self._samples[1:], strict=False))
+        return [
+            LinkTraffic(
+                source=source,
+                target=target,
+                capacity_bytes_s=self._world.links[source, target].bytes_s,
+                samples=[(t1, round((b1[index] - b0[index]) / (t1 - t0))) for (t0, b0), (t1, b1) in steps],
+            )
+            for index, (source, target) in enumerate(self._world.wan)
+        ]
+
+
+def _timeline(world: World, driver: Driver, links: list[LinkTraffic], policy: str) -> Timeline:
+    jobs = [job for job in driver.jobs.values() if job.known]
+    return Timeline(
+        title=f"{world.trace.name}, simulated ({policy}, seed {world.seed})",
+        now_s=world.clock.now_s,
+        sites={name: site.node_limit * site.slots_per_node for name, site in world.sites.items()},
+        pilots=driver.queues.spans,
+        jobs=[
+            JobSpan(
+                id=job.id,
+                name=job.id,
+                user=job.member.user,
+                ranks=job.member.ranks,
+                state="running" if job.run and job.ended_s is None else job.state,
+                submitted_s=job.member.submit_s,
+                ended_s=job.ended_s,
+            )
+            for job in jobs
+        ],
+        runs=[span for job in jobs for span in job.spans],
+        links=links,
+    )
