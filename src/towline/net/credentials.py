@@ -40,7 +40,7 @@ def issue_all(home: Home, admin: str = "admin") -> None:
         create_authority(home)
     for identity in (*daemon_identities(home.deployment), Identity("admin", admin)):
         if not home.credential(identity).exists():
-            issue(home, identity, _etcd_hosts(home.deployment, identity))
+            issue(home, identity, _hosts(home.deployment, identity))
 
 
 def create_authority(home: Home) -> None:
@@ -88,12 +88,12 @@ def issue(home: Home, identity: Identity, hosts: Iterable[str] = ()) -> Path:
     return home.credential(identity)
 
 
-def _etcd_hosts(deployment: Deployment, identity: Identity) -> list[str]:
-    """etcd checks host names, so a coordinator's certificate names those of its member."""
+def _hosts(deployment: Deployment, identity: Identity) -> list[str]:
+    """etcd and browsers check host names, so a coordinator's certificate has those that they use."""
     if identity.role != "coordinator":
         return []
     config = deployment.coordinators[int(identity.name)]
-    addresses = filter(None, (config.etcd_peer, config.etcd_client))
+    addresses = (each for each in (config.etcd_peer, config.etcd_client, config.web) if each and "unix:" not in each)
     return sorted({"127.0.0.1", *(address.rpartition(":")[0].strip("[]") for address in addresses)})
 
 

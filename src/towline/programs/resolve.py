@@ -51,9 +51,11 @@ class Resolver:
 
     def add_mentioned(self, texts: Sequence[str]) -> None:
         """Takes in the input directory's binaries and scripts that these arguments or script lines name."""
-        for word in sorted({word for text in texts for word in re.findall(r"[\w.+/-]{1,255}", text)}):
-            path = self._directory / word.lstrip("/")  # "$PWD/model" leaves "/model"
-            if path.resolve() in self.code or not os.path.isfile(path):
+        words = {word for text in texts for word in re.findall(r"[\w.+/-]{1,255}", text)}
+        words |= {word.partition("/")[2] for word in words}  # as in $PWD/model
+        for word in sorted(words):
+            path = self._directory / word.lstrip("/")
+            if not os.path.isfile(path) or path.resolve() in self.code:
                 continue
             if os.access(path, os.X_OK) and is_elf(path):
                 self._add_binary(path, travels=True)

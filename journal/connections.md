@@ -1,0 +1,43 @@
+# One handshake for every connection, and gateways that only splice
+
+## The problem
+
+Compute nodes have no route off their site, some sites accept no inbound connection, every connection must be
+authenticated, and a gateway has to carry gigabytes a second in Python. Control calls, chunks and MPI messages all cross the
+same gateways, and three separate mechanisms would have meant three sets of security bugs.
+
+## Options
+
+| Option | Evidence | Verdict |
+|---|---|---|
+| TLS on each hop, gateways route frames | The feasibility study measured 0.4 to 1 GB/s for TLS in a Python gateway | Too slow, and gateways would see plain text |
+| TLS from end to end over spliced sockets | Gateways are cheap, but `ssl` copies through 16 KiB records in the proxies; the same study's figure applies to the ends | Fine for control, too slow for chunks and halos |
+| Our own key exchange (X25519 and signatures), then AES-GCM | AES-GCM alone ran at 11.8 GB/s a core | Fast, but a home-made handshake is what a centre's security team would reject first |
+| **TLS only to authenticate and to pass two fresh keys, then AES-GCM frames on the bare socket** | The speed of the third with the handshake of the first | Chosen |
+
+The handshake runs over `ssl.MemoryBIO`, with a length before each flight, so neither end reads past it and the socket can be
+handed to `splice` or to another thread afterwards. It costs two round trips. A dial between sites has four handshakes, two of
+which cross the WAN: about five round trips with TCP's own. Connections are long-lived, so this was not tuned.
+
+## Things that fell out of it
+
+- **No open relay.** The last gateway shakes hands with the target before it splices, and then tells the target to expect a
+  second handshake. A port that is not a member's gets a ClientHello and nothing else.
+- **Outbound-only sites** use the same trick in reverse: their gateways dial spare connections, on which the other side later
+  starts a handshake. Two closed sites meet through a third.
+- **A cut link** needs no routing protocol: the first gateway races the target site's gateways and then other sites', half a
+  second apart, and tries last for 5 s whichever lost.
+- **Clients** are members too, so the command line needs no HTTP API and reaches an outbound-only site's coordinator.
+- **P-256, not Ed25519,** because the same certificates serve etcd, whose gRPC client does not offer Ed25519 by default.
+
+## Pumps: a thread for each direction, or epoll
+
+The study's fastest relay (5 GB/s) used two blocking threads and two pipes for each connection. At full scale a gateway has
+thousands of mostly idle connections, and an ordinary account may hold only 64 pipes of 1 MiB (`pipe-user-pages-soft`); beyond
+that the kernel hands out 8 KiB ones. So a few epoll threads borrow a pipe only while bytes are on their way. The figures are
+in `docs/performance/gateway.md`.
+
+## Silence is counted in ticks
+
+A channel closes after four timer ticks with no bytes, not after a length of time. Measured by the clock, a process that thaws
+from SIGSTOP would blame every peer at once, although their heartbeats are waiting in its sockets.
