@@ -40,7 +40,8 @@ struct mailbox {
     OWN_LINE _Atomic uint64_t sleeps;  /* whoever clears it rings the rank's bell */
     _Atomic uint64_t notices;          /* counts sockets sent to the bell, and spills written */
     _Atomic uint64_t router_wants_room;
-    OWN_LINE uint64_t phase, exchanges, waited_ns;
+    OWN_LINE uint64_t phase;
+    uint64_t exchanges, waited_ns;
     struct ring {
         OWN_LINE _Atomic uint64_t reserved;
         OWN_LINE _Atomic uint64_t consumed;

@@ -1,0 +1,49 @@
+import msgspec
+import pytest
+
+from tests.support.mesh import Mesh, spec_of
+
+TWO_NODES = [("a", [0, 1]), ("b", [2])]
+
+
+async def test_several_executables_share_one_world(tmp_path, programs):
+    first, second = (spec_of(ranks, programs / "cases", "appnum") for ranks in (1, 2))
+    spec = msgspec.structs.replace(first, programs=first.programs + second.programs)
+    async with Mesh(tmp_path, spec, TWO_NODES) as mesh:
+        assert await mesh.finish() == ["0 of 3\n", "1 of 3\n", "1 of 3\n"]
+        assert mesh.fabrics[0].rank_exited(0) is None
+
+
+async def test_sessions_without_mpi_init(tmp_path, programs):
+    async with Mesh(tmp_path, spec_of(3, programs / "cases", "sessions"), TWO_NODES) as mesh:
+        assert await mesh.finish() == ["3\n3\n"] * 3
+        assert mesh.fabrics[0].rank_exited(0) is None
+
+
+@pytest.mark.parametrize("code", [0, 7])
+async def test_abort_names_the_rank_and_the_code(tmp_path, programs, code):
+    async with Mesh(tmp_path, spec_of(3, programs / "cases", "abort", code), TWO_NODES) as mesh:
+        assert await mesh.status(1) == code
+        fabric = mesh.fabrics[0]
+        assert fabric.rank_exited(1) == f"called MPI_Abort with code {code}"
+        assert await fabric.aborted == (1, code)
+        assert not fabric.may_cut([each.standing() for each in mesh.fabrics])
+
+
+async def test_an_exit_without_finalize_is_noticed_behind_a_script(tmp_path, programs):
+    async with Mesh(tmp_path, spec_of(3, "sh", "-c", f"{programs}/cases vanish; true"), TWO_NODES) as mesh:
+        assert await mesh.status(1) == 0
+        assert "without calling MPI_Finalize" in mesh.fabrics[0].rank_exited(1)
+
+
+@pytest.mark.parametrize(
+    ("script", "cause"),
+    [
+        ("{0}/cases spawn", "MPI_Comm_spawn is not supported"),
+        ("{0}/cases appnum && {0}/cases appnum", "only one MPI program"),
+    ],
+)
+async def test_what_cannot_run_is_refused_with_its_cause(tmp_path, programs, script, cause):
+    async with Mesh(tmp_path, spec_of(3, "sh", "-c", script.format(programs)), TWO_NODES) as mesh:
+        assert await mesh.status(0) != 0
+        assert cause in mesh.printed(0, "err")

@@ -1,0 +1,265 @@
+"""One incarnation's fabrics and real ranks in the test's own process, joined by links that the test can damage."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import secrets
+import shutil
+import socket
+import tempfile
+from collections import defaultdict
+from pathlib import Path
+
+from towline.host.clock import now_s
+from towline.net.link import Link
+from towline.pilot.environment import build_environment, program_of
+from towline.pilot.fabric import Fabric
+from towline.pilot.image import Processes
+from towline.pilot.page import NodePage
+from towline.pilot.parts import CannotCut, NodeContext, Stdio
+from towline.protocol.base import Endpoint, Incarnation
+from towline.protocol.identity import Identity
+from towline.protocol.jobs import JobSpec, Program
+from towline.protocol.orders import Assignment, Launch
+
+PATIENCE_S = 60
+
+
+def spec_of(ranks, *argv, env=None):
+    program = Program(ranks=ranks, argv=list(map(str, argv)), executable=str(argv[0]), source="site")
+    return JobSpec(programs=[program], inputs="", env=env or {})
+
+
+async def until(condition):
+    async with asyncio.timeout(PATIENCE_S):
+        while not condition():
+            await asyncio.sleep(0.005)
+
+
+def _connected_pair():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        ends = socket.create_connection(server.getsockname()), server.accept()[0]
+    for end in ends:
+        end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        end.setblocking(False)
+    return ends
+
+
+class Relay:
+    """Stands in for the gateways on one connection between sites."""
+
+    def __init__(self, via, near, far):
+        self.via = via
+        self.flowing = asyncio.Event()
+        self.flowing.set()
+        self.damage_next = False
+        self.sample = bytearray()
+        self.task = asyncio.create_task(self._run(near, far))
+
+    async def _run(self, near, far):
+        with near, far, contextlib.suppress(ExceptionGroup):
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._copy(near, far))
+                group.create_task(self._copy(far, near))
+
+    async def _copy(self, source, sink):
+        loop = asyncio.get_running_loop()
+        while data := bytearray(await loop.sock_recv(source, 1 << 18)):
+            await self.flowing.wait()
+            if self.damage_next:
+                self.damage_next = False
+                data[len(data) // 2] ^= 1
+            self.sample += data[: max(0, (1 << 20) - len(self.sample))]
+            await loop.sock_sendall(sink, data)
+            await asyncio.sleep(0)
+        raise ConnectionResetError
+
+
+class _Peers:
+    def __init__(self, mesh, node):
+        self._mesh, self._node = mesh, node
+
+    def listen(self, purpose, accept):
+        self._mesh.listeners[self._node, purpose] = accept
+
+    async def dial(self, node, purpose, via=None):
+        mesh = self._mesh
+        await asyncio.sleep(0)
+        if (node, purpose) not in mesh.listeners or mesh.refusing:
+            raise ConnectionRefusedError
+        ours, theirs = _connected_pair()
+        if mesh.sites[node] != mesh.sites[self._node]:
+            onward, far_end = _connected_pair()
+            mesh.relays.append(Relay(via, theirs, onward))
+            theirs = far_end
+        mesh.dialled[purpose].append(ours)
+        keys, peer = (secrets.token_bytes(32), secrets.token_bytes(32)), Identity("proxy", "node")
+        mesh.tasks.append(asyncio.create_task(mesh.listeners[node, purpose](self._node, Link(theirs, peer, *keys))))
+        return Link(ours, peer, *keys[::-1], silence_s=mesh.silence_s)
+
+
+class Mesh:
+    """`layout` gives each node's site and ranks, as in [("a", [0, 1]), ("b", [2])]. Output goes to files in `path`."""
+
+    _epochs = itertools.count(1)
+
+    def __init__(self, path, spec, layout, store=None, saved=None, own_cores=False):
+        self.path, self.spec, self.layout, self.store, self.saved = path, spec, layout, store, saved
+        self.own_cores = own_cores
+        self.sites = [site for site, _ in layout]
+        self.listeners, self.relays, self.tasks, self.troubles = {}, [], [], []
+        self.dialled = defaultdict(list)
+        self.refusing = False
+        self.silence_s = 10.0
+        self.contexts, self.fabrics, self.crews = [], [], []
+
+    async def __aenter__(self):
+        self._memory = Path(tempfile.mkdtemp(dir="/dev/shm"))
+        try:
+            await self._start()
+        except BaseException:
+            await self.__aexit__()
+            raise
+        return self
+
+    async def _start(self):
+        epoch = next(self._epochs)
+        self._output = self.path / f"epoch-{epoch}"
+        self._output.mkdir()
+        (work := self.path / "work").mkdir(exist_ok=True)
+        nodes = [Assignment(pilot="p", node=0, endpoint=Endpoint(site, ""), ranks=ranks) for site, ranks in self.layout]
+        launch = Launch(incarnation=Incarnation("1", epoch), user="ada", spec=self.spec, nodes=nodes, input_sites=[])
+        for index, node in enumerate(nodes):
+            run_dir, data_dir = self._memory / str(index), self._output / str(index)
+            run_dir.mkdir(), data_dir.mkdir()
+            page = NodePage(run_dir)
+            page.lease_until(now_s() + 3600)
+            context = NodeContext(
+                launch=launch,
+                node=index,
+                home=None,
+                run_dir=run_dir,
+                data_dir=data_dir,
+                cache_dir=self.path,
+                cores=node.ranks if self.own_cores else [],
+                page=page,
+                peers=_Peers(self, index),
+                reader=self.store,
+                fail=self.troubles.append,
+                break_off=self.troubles.append,
+            )
+            self.contexts.append(context)
+            self.fabrics.append(Fabric(context))
+            self.crews.append(Processes(context, {"job": work}))
+            await self.fabrics[-1].start(self.saved and self.saved[0])
+        for node, fabric, crew in zip(nodes, self.fabrics, self.crews, strict=True):
+            with contextlib.ExitStack() as stack:
+                stdio = {rank: self._stdio(stack, rank) for rank in node.ranks}
+                if self.saved:
+                    await crew.load(self.saved[1], stdio)
+                for rank in node.ranks if not self.saved else ():
+                    setups = [crew.rank_setup(rank), fabric.rank_setup(rank)]
+                    env = build_environment(self.spec, work, None, setups, os.environ)
+                    argv = program_of(self.spec, rank).argv
+                    await crew.spawn(rank, Path(shutil.which(argv[0])), argv, env, work, stdio[rank])
+        for crew in self.crews if self.saved else ():
+            crew.release()
+
+    def _stdio(self, stack, rank):
+        fds = [os.open(os.devnull, os.O_RDONLY)]
+        for name in ("out", "err"):
+            reading, writing = os.pipe()
+            fds.append(writing)
+            file = self._output / f"{rank}.{name}"
+            file.touch()
+            self.tasks.append(asyncio.create_task(_keep(reading, file)))
+        for fd in fds:
+            stack.callback(os.close, fd)
+        return Stdio(*fds)
+
+    async def __aexit__(self, *_):
+        self.troubles = list(self.troubles)  # nodes notice each other's end, which is no trouble
+        for part in (*self.crews, *self.fabrics):
+            await part.close()
+        tasks = self.tasks + [relay.task for relay in self.relays]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        shutil.rmtree(self._memory)
+
+    def printed(self, rank, stream="out"):
+        return (self._output / f"{rank}.{stream}").read_text()
+
+    def node_of(self, rank):
+        return next(index for index, (_, ranks) in enumerate(self.layout) if rank in ranks)
+
+    async def status(self, rank):
+        status = await asyncio.wait_for(self.crews[self.node_of(rank)].wait(rank), PATIENCE_S)
+        await asyncio.sleep(0.02)  # its last output is still in a pipe
+        return status
+
+    def _check_health(self):
+        errors = "".join(self.printed(rank, "err") for rank in range(self.spec.ranks))
+        assert not errors and not self.troubles, (errors, self.troubles)
+
+    async def rounds(self, count):
+        """Waits until rank 0 has printed `count` more dots."""
+        goal = self.printed(0).count(".") + count
+        await until(lambda: self._check_health() or self.printed(0).count(".") >= goal)
+
+    async def finish(self):
+        """Every rank's output, once all have ended well."""
+        if "STOP" in self.spec.env:
+            Path(self.spec.env["STOP"]).touch()
+        statuses = asyncio.gather(*map(self.status, range(self.spec.ranks)))
+        try:
+            await until(lambda: self._check_health() or statuses.done())
+        finally:
+            statuses.cancel()
+        assert statuses.result() == [0] * self.spec.ranks
+        return [self.printed(rank) for rank in range(self.spec.ranks)]
+
+    async def cut(self, give_up=False):
+        """Returns what a later Mesh takes as `saved`. Like a proxy, it tries again while a rank is not ready."""
+        while True:
+            try:
+                return await self._cut_once(give_up)
+            except CannotCut as refusal:
+                assert not refusal.lasting, refusal
+                self._check_health()
+                await asyncio.sleep(0.01)
+
+    async def _cut_once(self, give_up):
+        frozen = []
+        try:
+            try:
+                for outcome in await asyncio.gather(*(crew.park() for crew in self.crews), return_exceptions=True):
+                    if outcome:
+                        raise outcome
+                await asyncio.gather(*(fabric.settle() for fabric in self.fabrics))
+                if give_up:
+                    return None
+                for fabric in self.fabrics:
+                    frozen.append(await fabric.freeze())
+                for crew in self.crews:
+                    frozen.append(await crew.freeze(stay_parked=False))
+            finally:
+                for fabric, crew in zip(self.fabrics, self.crews, strict=True):
+                    fabric.thaw()
+                    crew.release()
+            digests = [await each.store(self.store) for each in frozen]
+            return digests[: len(self.fabrics)], digests[len(self.fabrics) :]
+        finally:
+            for each in frozen:
+                each.discard()
+
+
+async def _keep(fd, path):
+    reader = asyncio.StreamReader()
+    transport, _ = await asyncio.get_running_loop().connect_read_pipe(
+        lambda: asyncio.StreamReaderProtocol(reader), os.fdopen(fd, "rb", 0)
+    )
+    with contextlib.closing(transport), path.open("ab", 0) as file:
+        while data := await reader.read(1 << 16):
+            file.write(data)
