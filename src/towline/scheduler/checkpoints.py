@@ -264,7 +264,8 @@ class Checkpoints:
 
     def failed(self, job: Job, event: events.CutFailed) -> None:
         state = self._state
-        if event.cut is not None and self._settle(job, event.cut, older_too=False):
+        if event.cut is not None:
+            self._settle(job, event.cut, older_too=False)
             if job.phase != "running":
                 job.progress_s = job.stored_s
             return

@@ -47,7 +47,7 @@ def move_s(job: Job, sites: dict[Site, int]) -> float:
 
 def usual_move_s(job: Job) -> float:
     site = job.checkpoint_sites[0] if job.checkpoint_sites else next(iter(job.per_node))
-    return move_s(job, job.gang.sites if job.gang else {site: job.spec.ranks})
+    return move_s(job, job.gang.sites if job.gang and job.gang.sites else {site: job.spec.ranks})
 
 
 def margin_s(job: Job, sites: dict[Site, int], timing: Timing) -> float:
@@ -67,7 +67,7 @@ def least_life_s(job: Job, site: Site, timing: Timing) -> float:
 def link_loads(job: Job, sites: dict[Site, int]) -> dict[Link, float]:
     """The bytes a second that a spanning job would send over each link if nothing slowed it."""
     traits = job.traits
-    if len(sites) == 1 or traits is None:
+    if len(sites) < 2 or traits is None:
         return {}
     crossing_bytes_s = GUESSED_CROSSING_SHARE * traits.sent_bytes_s
     if traits.cross_site_bytes_s:
@@ -79,7 +79,7 @@ def link_loads(job: Job, sites: dict[Site, int]) -> dict[Link, float]:
 
 def slowdown(job: Job, sites: dict[Site, int]) -> float:
     """Step time across these sites over step time at one: latency, or the links' spare bandwidth if that is worse."""
-    if len(sites) == 1:
+    if len(sites) < 2:
         return 1.0
     exchanges_per_s = traits.exchanges_per_s if (traits := job.traits) else GUESSED_EXCHANGES_PER_S
     rtt_s = max(one.links[other].rtt_s for one, other in itertools.combinations(sites, 2))

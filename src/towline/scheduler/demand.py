@@ -86,10 +86,7 @@ class Demand:
         ranks = job.spec.ranks
         room = {site: self._room(job, site) for site in self._sites}
         fitting = [site for site in room if room[site] >= ranks]
-        if fitting:
-            home = {min(fitting, key=lambda site: self._delay_s(job, site)): ranks}
-        else:
-            home = self._split(job, room)
+        home = {min(fitting, key=lambda site: self._delay_s(job, site)): ranks} if fitting else self._split(job, room)
         if not home:
             self._homeless.add(shape)
             for site in job.per_node:

@@ -8,7 +8,7 @@ from typing import Literal
 
 from towline.protocol.orders import Profile
 from towline.scheduler.events import JobSubmitted
-from towline.scheduler.sites import Link, Node, Pilot, Site
+from towline.scheduler.sites import Link, Node, Site
 
 Phase = Literal["waiting", "starting", "running", "stopping"]
 
@@ -28,7 +28,7 @@ class Gang:
 
     @property
     def deadline_s(self) -> float:
-        return min(pilot.deadline_s for pilot in self.pilots)
+        return min((pilot.deadline_s for pilot in self.pilots), default=math.inf)
 
     @property
     def main_site(self) -> Site:

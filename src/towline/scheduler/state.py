@@ -44,6 +44,8 @@ class State:
             return
         self.now_s = now_s
         for site in self.sites.values():
+            if elapsed_s == math.inf:
+                site.silent_since_s = now_s
             if site.running:
                 site.used_slot_s += elapsed_s * site.running_slots
                 site.losses.expose(elapsed_s * len(site.running))
