@@ -158,8 +158,8 @@ class Supervisor:
     def _machine_to_visit(self, site: str, name: str) -> Machine:
         if site not in self._queues:
             raise Refusal(f"there is no site {site!r}; the sites are {', '.join(self._queues)}")
-        if name in self._daemons:
-            return self._daemons[name].machine
+        if name in self._machines.by_name:
+            return self._machines.by_name[name]
         if (site, name) not in self._visited:
             if name == "login":
                 address = self._machines.wan.addresses[site].login

@@ -45,7 +45,7 @@ class Look(Message):
 
 
 class Enter(Message):
-    """For a way to run commands on a machine: a site's `login`, a spare `node` of it, or a daemon's by its name."""
+    """For a way to run commands on a machine: a site's `login`, a spare `node` of it, or any by its name."""
 
     site: str
     machine: str = "login"

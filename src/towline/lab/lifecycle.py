@@ -74,7 +74,7 @@ def down(home: Path) -> bool:
     """Ends every process of the lab, and with them its namespaces and mounts. Returns whether it was running."""
     lab, was_running = Lab(home), False
     if not lab.files.lock.exists():
-        raise Refusal(f"{lab.home} is not the home of a lab")
+        return False
     while _is_claimed(lab.files):
         was_running = True
         with contextlib.suppress(Refusal, ProcessLookupError):  # it is just starting, or just ending

@@ -83,12 +83,13 @@ class Machines:
             MEMORY_PATH / f"towline-{os.getuid()}" / "cores": Path(plan.core_locks),
         }
         self._children: dict[int, tuple[subprocess.Popen[bytes], OnExit | None]] = {}
+        self.by_name: dict[str, Machine] = {}
         self._serials = itertools.count()
         self.files.hosts.write_text("127.0.0.1 localhost\n")
         asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._reap)
 
     def add(self, site: str, name: str, address: str, bytes_s: float | None = None) -> Machine:
-        machine = Machine(site, name, self.wan.attach(site, address))
+        machine = self.by_name[name] = Machine(site, name, self.wan.attach(site, address))
         if bytes_s:
             machine.port.limit(bytes_s)
         with self.files.hosts.open("a") as hosts:
