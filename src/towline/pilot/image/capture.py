@@ -105,7 +105,10 @@ def _capture_process(
         raise Unsupported("is using AMX or other registers that images do not hold. Turn them off in its libraries")
     status = procfs.table(pid, "status")
     pending = int(status[b"ShdPnd"], 16) & ~_IGNORED_SIGNALS
-    own_pending = report.pending & ~_IGNORED_SIGNALS & ~pending
+    own_pending = 0
+    if report.pending & ~_IGNORED_SIGNALS:  # a hint, which saves looking at every thread
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            own_pending |= int(procfs.table(pid, f"task/{thread}/status")[b"SigPnd"], 16) & ~_IGNORED_SIGNALS
     if own_pending and found.threads > 1:
         raise Unsupported("has a thread that leaves a blocked signal pending. Let the thread take the signal")
     if os.stat(f"/proc/{pid}/cwd").st_nlink == 0:

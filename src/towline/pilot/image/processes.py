@@ -40,6 +40,11 @@ class _Rank:
     stdio: list[Identity]
     cpu_flags: list[str]
     pids: PidTable = field(default_factory=PidTable)
+    finishing: asyncio.Task[int] = field(init=False)
+
+    @property
+    def live(self) -> bool:
+        return not self.ending.done() or (self.ending.result() == 0 and not self.finishing.done())
 
 
 def _fds(stdio: Stdio) -> list[int]:
@@ -86,7 +91,7 @@ class Processes:
         path, env = self._stable.of_executable(executable, cwd), self._stable.of_environment(env)
         pid, ending = await self._keeper.spawn(path, argv, env, cwd, _fds(stdio))
         flags = baseline.flags_in_use(self._context.launch.cpu_flags)
-        self._ranks[rank] = _Rank(pid, ending, _identities(stdio), flags)
+        self._adopt(rank, _Rank(pid, ending, _identities(stdio), flags))
 
     async def load(self, saved: Sequence[Digest], stdio: Mapping[int, Stdio]) -> None:
         images = await read_images(self._context.reader, saved, stdio.keys())
@@ -99,18 +104,24 @@ class Processes:
                 entry.pid, entry.ending, entry.pids = await restoration.restore(rank, image, _fds(stdio[rank]))
             if image.exit_status is not None:
                 ended.set_result(image.exit_status)
-                entry.pid, entry.ending = 0, ended
-            self._ranks[rank] = entry
+                entry.pid, entry.ending = 0, ended  # what was restored are its orphans
+            self._adopt(rank, entry)
 
         try:
             await all_of(*(load_rank(rank, image) for rank, image in images.items()))
         finally:
             self._parked = Parked({p.pid: p for puppets in restoration.puppets for p in puppets.values()})
 
+    def _adopt(self, rank: int, entry: _Rank) -> None:
+        self._ranks[rank] = entry
+        entry.finishing = asyncio.create_task(self._finish(entry))
+
     async def wait(self, rank: int) -> int:
+        return await asyncio.shield(self._ranks[rank].finishing)
+
+    async def _finish(self, entry: _Rank) -> int:
         """As under mpiexec, a rank that succeeds has ended only once nothing that it left behind can still print."""
-        entry = self._ranks[rank]
-        status = await asyncio.shield(entry.ending)
+        status = await entry.ending
         while status == 0 and self._is_held_open(entry.stdio[1:]):
             await asyncio.sleep(_LINGER_POLL_S)
         return status
@@ -127,12 +138,12 @@ class Processes:
         return False
 
     def pids(self) -> Mapping[int, int]:
-        return {rank: entry.pid for rank, entry in self._ranks.items() if not entry.ending.done()}
+        return {rank: entry.pid for rank, entry in self._ranks.items() if entry.live}
 
     async def park(self) -> None:
         def accounted_for(parked: Parked) -> bool:
             self._keeper.catch_up()
-            return all(pid in parked.puppets for pid in self.pids().values())
+            return all(entry.ending.done() or entry.pid in parked.puppets for entry in self._ranks.values())
 
         try:
             self._parked = await park_all(self._context.run_dir, self._keeper.pid, accounted_for)
@@ -230,6 +241,7 @@ class Processes:
     async def close(self) -> None:
         self._watching.cancel()
         await self._keeper.close()
+        await all_of(*(entry.finishing for entry in self._ranks.values()))
         self._frozen = None
         self.release()
         self._drop_kept_buffers()

@@ -1,0 +1,146 @@
+"""Starting and ending ranks, and shielding them from the queue."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+QUEUE_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2)
+WAIT = "until [ -e go ]; do sleep 0.02; done"
+
+
+def processes_of(job):
+    keeper = psutil.Process(job.processes.pids()[0]).parent()
+    return [keeper, *keeper.children(recursive=True)]
+
+
+def signal_everything(job):
+    for process in processes_of(job):
+        for number in QUEUE_SIGNALS:
+            try:
+                process.send_signal(number)
+            except psutil.NoSuchProcess:
+                break
+
+
+CATCHER = """
+import os, signal, subprocess, threading, time
+seen = []
+for number in (signal.SIGTERM, signal.SIGUSR1):
+    signal.signal(number, lambda number, frame: seen.append(signal.Signals(number).name))
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])
+print("ready", flush=True)
+while not os.path.exists("go"):
+    time.sleep(0.01)
+print(seen, signal.sigpending())
+signal.raise_signal(signal.SIGTERM)
+os.kill(os.getpid(), signal.SIGUSR1)
+subprocess.run(["kill", "-TERM", str(os.getpid())])
+signal.pthread_kill(threading.get_ident(), signal.SIGUSR2)
+child = subprocess.Popen(["sleep", "100"])
+child.terminate()
+print(seen, signal.sigwait([signal.SIGUSR2]).name, child.wait())
+"""
+
+
+async def test_outside_signals_never_arrive_but_the_programs_own_do(job):
+    await job.start(sys.executable, "-c", CATCHER)
+    signal_everything(job)
+    await job.until_printed("ready")
+    signal_everything(job)
+    await job.processes.park()
+    signal_everything(job)
+    job.processes.release()
+    await job.move()
+    signal_everything(job)
+    job.go_on()
+    assert await job.output() == "ready\n[] set()\n['SIGTERM', 'SIGUSR1', 'SIGTERM'] SIGUSR2 -15\n"
+
+
+async def test_short_lived_children_are_shielded_from_their_first_instruction(job):
+    await job.start("sh", "-ec", "echo ready; until [ -e go ]; do /bin/true; done")
+    await job.until_printed("ready")
+    for _ in range(50):
+        signal_everything(job)
+    job.go_on()
+    assert await job.output() == "ready\n"
+
+
+@pytest.mark.parametrize(("script", "status"), [("exit 3", 3), ("kill $$", -15), ("kill -SEGV $$", -11)])
+async def test_exit_status(job, script, status):
+    await job.start("sh", "-c", f"ulimit -c 0; {WAIT}; {script}")
+    await job.move()
+    job.go_on()
+    await job.output(status=status)
+
+
+async def test_missing_interpreter_is_an_error_of_spawn(job):
+    (job.inputs / "run").write_text("#!/no/such/shell\n")
+    (job.inputs / "run").chmod(0o755)
+    with pytest.raises(FileNotFoundError):
+        await job.start("run")
+
+
+async def test_nothing_is_inherited(job, monkeypatch):
+    monkeypatch.setenv("SECRET", "hunter2")
+    with open(__file__) as stray:
+        os.set_inheritable(stray.fileno(), True)
+        await job.start("sh", "-c", "ls /proc/$$/fd; env")
+        output = await job.output()
+    assert [int(line) for line in output.split() if line.isdigit()] == [0, 1, 1023, 2]
+    assert "hunter2" not in output
+
+
+async def test_close_kills_what_has_left_the_session(job):
+    await job.start("sh", "-c", "(setsid sleep 100 &); sleep 100 & echo ready; wait")
+    await job.until_printed("ready")
+    everyone = processes_of(job)
+    assert len(everyone) >= 4
+    await job.close()
+    assert not any(process.is_running() for process in everyone)
+
+
+PROXY = """
+import asyncio, pathlib, sys
+from tests.image.node import Job
+async def main():
+    job = Job(pathlib.Path(sys.argv[1]))
+    await job.start("sh", "-c", "(setsid sleep 100 &); sleep 100 & echo ready; wait")
+    await job.until_printed("ready")
+    await job.processes.park()
+    print(job.run_dir, flush=True)
+    await asyncio.sleep(100)
+asyncio.run(main())
+"""
+
+
+def test_ranks_die_with_a_killed_proxy(tmp_path, pytestconfig):
+    with subprocess.Popen([sys.executable, "-c", PROXY, tmp_path], stdout=-1, cwd=pytestconfig.rootpath) as proxy:
+        run_dir = proxy.stdout.readline().strip()
+        keeper, *ranks = psutil.Process(proxy.pid).children(recursive=True)
+        proxy.kill()
+    subprocess.run(["rm", "-r", run_dir], check=True)
+    assert len(ranks) == 3
+    assert psutil.wait_procs(ranks, timeout=30)[1] == []
+
+
+async def test_a_killed_keeper_breaks_the_incarnation_off(job):
+    await job.start("sleep", "100")
+    processes_of(job)[0].kill()
+    await job.output(status=-9)
+    assert job.broken
+
+
+async def test_a_rank_ends_only_when_what_it_left_behind_has_printed(job):
+    await job.start("sh", "-c", f"({WAIT}; echo late) & sleep 100 >/dev/null 2>&1 & echo early")
+    await job.until_printed("early")
+    await asyncio.sleep(0.1)
+    await job.move()
+    await job.move()
+    assert 0 in job.processes.pids()
+    job.go_on()
+    assert await job.output() == "early\nlate\n"

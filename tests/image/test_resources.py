@@ -1,0 +1,193 @@
+"""What a process may hold at a cut comes back whole; anything else is refused with its cause."""
+
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+from tests.image.node import build
+from towline.pilot.image import refusals
+from towline.pilot.image.records import CannotRestore
+from towline.pilot.parts import CannotCut
+
+PREAMBLE = "import ctypes, fcntl, mmap, os, select, signal, socket, subprocess, sys, tempfile, threading, time\n"
+PAUSE = "\nprint('ready', flush=True)\nwhile not os.path.exists('go'): time.sleep(0.005)\n"
+
+
+async def start_python(job, before, after=""):
+    code = PREAMBLE + textwrap.dedent(before) + PAUSE + textwrap.dedent(after)
+    await job.start(sys.executable, "-c", code)
+    await job.until_printed("ready")
+
+
+SURVIVORS = {
+    "dups share an offset": (
+        "a = os.open('f', os.O_RDWR | os.O_CREAT); b = os.dup(a); c = os.open('f', os.O_RDONLY); os.write(a, b'12')",
+        "os.write(b, b'34'); os.write(a, b'5'); assert os.read(c, 9) == b'12345' and not os.get_inheritable(a)",
+    ),
+    "dups of stdout": (
+        "a = os.dup(1); b = os.open('/dev/stdout', os.O_WRONLY); os.close(0)",
+        "assert os.path.sameopenfile(a, 1) and os.path.sameopenfile(b, 1) and os.open('go', 0) == 0",
+    ),
+    "high descriptors": (
+        "import resource; resource.setrlimit(7, (1500, resource.getrlimit(7)[1])); r, w = os.pipe(); os.dup2(w, 1400)",
+        "os.write(1400, b'x'); assert os.read(r, 1) == b'x' and resource.getrlimit(7)[0] == 1500",
+    ),
+    "a pipe with data and no writer": (
+        "r, w = os.pipe(); os.write(w, b'x' * 60000); os.close(w)",
+        "assert os.read(r, 99999) == b'x' * 60000 and os.read(r, 1) == b''",
+    ),
+    "a long write to a pipe": (
+        """
+        r, w = os.pipe(); written = []
+        writer = threading.Thread(target=lambda: written.append(os.write(w, bytes(300000)))); writer.start()""",
+        "assert len(open(r, 'rb').read(300000)) == 300000; writer.join(); assert written == [300000]",
+    ),
+    "an unlinked file": (
+        "f = tempfile.TemporaryFile(); f.write(b'kept' * 2000000); f.seek(4)",
+        "assert f.read() == b'kept' * 1999999",
+    ),
+    "eventfd and epoll": (
+        "e = os.eventfd(3); p = select.epoll(); p.register(e, select.EPOLLIN)",
+        "assert p.poll(5) == [(e, select.EPOLLIN)] and os.eventfd_read(e) == 3",
+    ),
+    "locks": (
+        """
+        a, b = open('a', 'w'), open('b', 'w'); fcntl.flock(a, fcntl.LOCK_EX); fcntl.lockf(b, fcntl.LOCK_EX, 5, 10)
+        def free(call): return not subprocess.run([sys.executable, '-c', 'from fcntl import *;' + call], stderr=-3).returncode""",
+        """
+        assert not free("flock(open('a'), LOCK_SH | LOCK_NB)") and not free("lockf(open('b'), LOCK_SH | LOCK_NB, 1, 14)")
+        assert free("lockf(open('b'), LOCK_SH | LOCK_NB, 1, 15)")""",
+    ),
+    "mapped files": (
+        """
+        open('f', 'wb').write(b'x' * 8192); f = open('f', 'r+b')
+        private, shared = mmap.mmap(f.fileno(), 0, mmap.MAP_PRIVATE), mmap.mmap(f.fileno(), 0)
+        private[:4096] = bytes(4096)""",
+        "shared[5000] = 1; assert private[0] == 0 and open('f', 'rb').read()[5000] == 1",
+    ),
+    "a mapping of a deleted file, past its end": (
+        """
+        f = tempfile.TemporaryFile(); f.write(b'x' * 16384); f.flush()
+        m = mmap.mmap(f.fileno(), 0, mmap.MAP_PRIVATE); f.truncate(4096)""",
+        "assert m[:4096] == b'x' * 4096",
+    ),
+    "a listed directory": (
+        "os.mkdir('d'); os.chdir('d'); [open(n, 'w') for n in 'abc']; i = os.scandir(); first = next(i).name",
+        "assert sorted([first, *(e.name for e in i)]) == ['a', 'b', 'c', ] and os.getcwd().endswith('/work/d')",
+    ),
+    "files of /proc": ("f = open('/proc/self/statm')", "assert int(f.read().split()[0]) > 1000"),
+    "children": (
+        """
+        zombie = subprocess.Popen(['sh', '-c', 'kill $$']); os.waitid(os.P_PID, zombie.pid, os.WEXITED | os.WNOWAIT)
+        cat = subprocess.Popen(['cat'], stdin=-1, stdout=-1, start_new_session=True); cat.stdin.write(b'hi')""",
+        "assert os.getsid(cat.pid) == cat.pid and cat.communicate()[0] == b'hi' and zombie.wait() == -15",
+    ),
+    "system and popen": (
+        """
+        libc = ctypes.CDLL(None); libc.popen.restype = ctypes.c_void_p; statuses = []
+        stream = ctypes.c_void_p(libc.popen(b'until [ -e go ]; do sleep 0.01; done; echo A; exit 2', b'r'))
+        caller = threading.Thread(target=lambda: statuses.append(os.system('until [ -e go ]; do sleep 0.01; done; exit 3')))
+        caller.start()""",
+        "caller.join(); assert (libc.fgetc(stream), libc.pclose(stream), statuses) == (65, 2 << 8, [3 << 8])",
+    ),
+    "timers": (
+        """
+        signal.setitimer(signal.ITIMER_REAL, 1000); libc = ctypes.CDLL(None); t = ctypes.c_void_p(); s = (ctypes.c_long * 4)(0, 0, 500)
+        for _ in range(3): libc.timer_create(1, None, ctypes.byref(t))
+        libc.timer_settime(t, 0, s, None)""",
+        "assert 900 < signal.getitimer(0)[0] < 1000 and libc.timer_gettime(t, s) == 0 and 400 < s[2] < 500",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", SURVIVORS)
+async def test_survives(job, case):
+    await start_python(job, *SURVIVORS[case])
+    await job.move()
+    await job.move(stay_parked=True)
+    job.go_on("d/go" if case == "a listed directory" else "go")
+    assert (await job.output()) == "ready\n"
+
+
+REFUSED = {
+    "holds a socket": "s = socket.socket(socket.AF_UNIX)",
+    "inotify": "ctypes.CDLL(None).inotify_init()",
+    "named pipe": "os.mkfifo('../p'); os.open('../p', os.O_RDWR)",
+    "open for writing, outside": "f = open('../outside', 'w')",
+    "share memory": "m = mmap.mmap(-1, 4096)\nif not os.fork(): signal.pause()",
+    "shares memory through": "f = open('../m', 'w+b'); f.truncate(4096); m = mmap.mmap(f.fileno(), 0)",
+    "half-way through listing": "os.mkdir('d'); [open(f'd/{n:0200}', 'w') for n in range(400)]; next(i := os.scandir('d'))",
+    "blocked signal pending": """
+        signal.pthread_sigmask(0, [signal.SIGPROF]); signal.raise_signal(signal.SIGPROF)
+        threading.Thread(target=signal.pause, daemon=True).start()""",
+    "does not load Towline's library": "p = subprocess.Popen(['sleep', '100'], env={}, stdout=-3, stderr=-3)",
+}
+
+
+@pytest.mark.parametrize("cause", REFUSED)
+async def test_is_refused_and_runs_on(job, cause):
+    await start_python(job, REFUSED[cause], "os.close(1); os.kill(0, signal.SIGKILL)")
+    with pytest.raises(CannotCut, match=f"{cause}.*--checkpoint files") as refusal:
+        await job.cut()
+    assert not refusal.value.lasting
+    job.go_on()
+    await job.output(status=-9)
+
+
+async def test_an_obstacle_that_stays_becomes_lasting(job, monkeypatch):
+    monkeypatch.setattr(refusals, "_LASTING_AFTER_S", 0)
+    await start_python(job, REFUSED["holds a socket"])
+    verdicts = []
+    for _ in range(3):
+        with pytest.raises(CannotCut) as refusal:
+            await job.cut()
+        verdicts.append(refusal.value.lasting)
+    assert verdicts == [False, False, True]
+
+
+async def test_outside_inputs_and_libraries_travel_with_the_image(job, tmp_path):
+    (tmp_path / "input").write_text("as it was")
+    library = build("answer.c", tmp_path, "-shared", "-fPIC", "-DANSWER=1")
+    await start_python(
+        job,
+        f"f = open('{tmp_path}/input'); library = ctypes.CDLL('{library}')",
+        "print(f.read(), library.answer())",
+    )
+    checkpoint = await job.cut()
+    await job.close()
+    (tmp_path / "input").write_text("different")
+    build("answer.c", tmp_path, "-shared", "-fPIC", "-DANSWER=2")
+    await job.restore(checkpoint)
+    await job.move()
+    job.go_on()
+    assert await job.output() == "ready\nas it was 1\n"
+
+
+async def test_a_changed_input_that_is_too_large_to_travel_refuses_the_restore(job, tmp_path):
+    subprocess.run(["truncate", "-s", "2G", tmp_path / "large"], check=True)
+    await start_python(job, f"f = open('{tmp_path}/large')")
+    checkpoint = await job.cut()
+    await job.restore(checkpoint)
+    with open(tmp_path / "large", "r+b") as file:
+        file.write(b"x")
+    with pytest.raises(CannotRestore, match="large, which is missing or different here"):
+        await job.restore(checkpoint)
+
+
+async def test_the_bundle_can_be_loaded_and_run_from_after_a_move(job):
+    (job.bundle_source / "lib").mkdir()
+    build("answer.c", job.bundle_source / "lib", "-shared", "-fPIC", "-DANSWER=42")
+    (job.bundle_source / "second").write_text("#!/bin/sh\necho second\n")
+    (job.bundle_source / "first").write_text(
+        f"#!{sys.executable}\n{PREAMBLE}{PAUSE}print(ctypes.CDLL('answer').answer(), flush=True)\n"
+        "subprocess.run(os.path.dirname(sys.argv[0]) + '/second')"
+    )
+    for name in ("first", "second"):
+        (job.bundle_source / name).chmod(0o755)
+    await job.start("first")
+    await job.until_printed("ready")
+    await job.move()
+    job.go_on()
+    assert await job.output() == "ready\n42\nsecond\n"
