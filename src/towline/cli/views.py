@@ -46,8 +46,8 @@ def span(seconds: float) -> str:
 
 
 def size(count_bytes: float) -> str:
-    power = min(4, (len(str(int(count_bytes))) - 1) // 3)
-    return f"{count_bytes / 1000**power:.{1 if power else 0}f} {('B', 'kB', 'MB', 'GB', 'TB')[power]}"
+    power = min(5, (len(str(int(count_bytes))) - 1) // 3)
+    return f"{count_bytes / 1000**power:.{1 if power else 0}f} {('B', 'kB', 'MB', 'GB', 'TB', 'PB')[power]}"
 
 
 def table(headers: Sequence[str], rows: Sequence[Sequence[object]]) -> Table:

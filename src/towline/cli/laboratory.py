@@ -1,4 +1,4 @@
-"""Commands that try Towline without real sites: the lab and the simulator."""
+"""`towline lab`."""
 
 import os
 from pathlib import Path
