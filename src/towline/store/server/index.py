@@ -92,8 +92,10 @@ class Index:
 
     def _failure(self, error: sqlite3.Error) -> StoreError:
         self.broken |= _is_damage(error)
-        full = getattr(error, "sqlite_errorcode", 0) == sqlite3.SQLITE_FULL
-        return StoreError(f"{self._path}: {error}", "full" if full else "unreachable")
+        # SQLite reports a file system's quota as a failed write.
+        if getattr(error, "sqlite_errorcode", 0) in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE):
+            return StoreError(f"its disk is full, or takes no writes ({error})", "full")
+        return StoreError(f"{self._path}: {error}")
 
     def query(self, sql: str, values: Sequence[object] = ()) -> list[Any]:
         """Blocks."""

@@ -61,7 +61,9 @@ def _as_store_error() -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        raise StoreError(str(error), "full" if error.errno in (errno.ENOSPC, errno.EDQUOT) else "unreachable") from None
+        if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
+            raise StoreError(f"its disk is full ({error.strerror})", "full") from None
+        raise StoreError(str(error)) from None
 
 
 class Shelf:

@@ -1,0 +1,182 @@
+"""The calls that Towline makes to its own etcd member, and what it keeps there.
+
+`head` holds a Position, which every write compares and advances. The records are under `r/`, and the parts of a
+large write under `s/`.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Any, NamedTuple, TypeVar
+
+import grpc
+import msgspec
+from aetcd.rpc import rpc_pb2 as pb
+from aetcd.rpc import rpc_pb2_grpc as stubs
+
+from towline.coordinator.control.api import Changes
+from towline.protocol.base import Refusal
+
+ETCD_LAYOUT_VERSION = 1
+CALL_LIMIT_S = 1.0
+_HEAD, _BARRIER, _RECORDS, _RECORDS_END = b"head", b"barrier", b"r/", b"r0"
+_STAGED, _STAGED_END = b"s/", b"s0"
+_PAGE_RECORDS = 1000
+_PAGE_LIMIT_S = 30.0
+_RETRY_EVERY_S = 0.05
+_CHANNEL_OPTIONS = {
+    "grpc.max_receive_message_length": -1,
+    "grpc.default_authority": "localhost",
+    "grpc.enable_http_proxy": 0,
+    "grpc.use_local_subchannel_pool": 1,
+    "grpc.initial_reconnect_backoff_ms": 100,
+    "grpc.max_reconnect_backoff_ms": 100,
+}
+
+T = TypeVar("T")
+
+
+class EtcdError(Exception):
+    """A call failed. If it was a write, it may have taken effect, or may still."""
+
+
+class Position(msgspec.Struct, frozen=True, order=True):
+    term: int = 0
+    commits: int = 0  # in this term
+    token: str = ""  # random for each campaign, so that a candidate knows its own write
+    staged: int = 0  # parts of the newest write that may not have been applied yet
+
+
+class Health(NamedTuple):
+    has_leader: bool = False
+    is_leader: bool = False
+
+
+def _encode_head(position: Position) -> bytes:
+    return msgspec.json.encode((ETCD_LAYOUT_VERSION, position))
+
+
+def _decode_head(value: bytes) -> Position:
+    version, position = msgspec.json.decode(value, type=tuple[int, msgspec.Raw])
+    if version != ETCD_LAYOUT_VERSION:
+        raise Refusal(f"the control store has version {version}; this Towline reads {ETCD_LAYOUT_VERSION}")
+    return msgspec.json.decode(position, type=Position)
+
+
+def _if_head_is(position: Position | None) -> Any:
+    request = pb.TxnRequest()
+    if position is None:
+        request.compare.add(key=_HEAD, target=pb.Compare.VERSION, version=0)
+    else:
+        request.compare.add(key=_HEAD, target=pb.Compare.VALUE, value=_encode_head(position))
+    return request
+
+
+class Etcd:
+    def __init__(self, socket_path: str, is_alive: Callable[[], bool]) -> None:
+        self._is_alive, self._closed = is_alive, False
+        self._channel = grpc.aio.insecure_channel(f"unix:{socket_path}", options=list(_CHANNEL_OPTIONS.items()))
+        self._kv: Any = stubs.KVStub(self._channel)
+        self._cluster: Any = stubs.ClusterStub(self._channel)
+        self._maintenance: Any = stubs.MaintenanceStub(self._channel)
+
+    @property
+    def is_alive(self) -> bool:
+        return not self._closed and self._is_alive()
+
+    async def close(self) -> None:
+        self._closed = True
+        await self._channel.close()
+
+    async def _call(self, method: Any, request: object, limit_s: float = CALL_LIMIT_S) -> Any:
+        if not self.is_alive:
+            raise EtcdError("etcd has stopped")
+        try:
+            return await method(request, timeout=limit_s)
+        except grpc.aio.AioRpcError as error:
+            raise EtcdError(error.details()) from None
+        except asyncio.CancelledError:
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise
+            raise EtcdError("etcd has stopped") from None  # closing the channel cancels its calls
+
+    async def retry(self, attempt: Callable[[], Awaitable[T]], limit_s: float) -> T:
+        """A request that meets a change of etcd's leader is dropped without a word."""
+        loop = asyncio.get_running_loop()
+        give_up_at_s = loop.time() + limit_s
+        while True:
+            try:
+                return await attempt()
+            except EtcdError:
+                if not self.is_alive or loop.time() > give_up_at_s:
+                    raise
+            await asyncio.sleep(_RETRY_EVERY_S)
+
+    async def health(self) -> Health:
+        status = await self._call(self._maintenance.Status, pb.StatusRequest())
+        return Health(status.leader != 0, status.leader == status.header.member_id)
+
+    async def head(self) -> Position | None:
+        """As a quorum has it at some instant after the call."""
+        found = (await self._call(self._kv.Range, pb.RangeRequest(key=_HEAD))).kvs
+        return _decode_head(found[0].value) if found else None
+
+    async def advance(self, old: Position | None, new: Position | None, changes: Changes, limit_s: float) -> bool:
+        """Applies `changes` if the head is `old`. True if the head is then `new`, so the call may be repeated."""
+        request = _if_head_is(old)
+        if old and new and old.staged > new.staged:
+            request.success.add(request_delete_range=pb.DeleteRangeRequest(key=_STAGED, range_end=_STAGED_END))
+        if new is not None:
+            request.success.add(request_put=pb.PutRequest(key=_HEAD, value=_encode_head(new)))
+        for key, value in changes.items():
+            if value is None:
+                request.success.add().request_delete_range.key = _RECORDS + key.encode()
+            else:
+                put = request.success.add().request_put
+                put.key, put.value = _RECORDS + key.encode(), value
+        request.failure.add().request_range.key = _HEAD
+        answer = await self._call(self._kv.Txn, request, limit_s)
+        return answer.succeeded or any(_decode_head(kv.value) == new for kv in answer.responses[0].response_range.kvs)
+
+    async def stage(self, head: Position | None, number: int, part: Changes, limit_s: float) -> bool:
+        request = _if_head_is(head)
+        request.success.add(
+            request_put=pb.PutRequest(key=b"%s%d" % (_STAGED, number), value=msgspec.msgpack.encode(part))
+        )
+        return bool((await self._call(self._kv.Txn, request, limit_s)).succeeded)
+
+    async def staged(self, number: int) -> Changes | None:
+        found = (await self._call(self._kv.Range, pb.RangeRequest(key=b"%s%d" % (_STAGED, number)), _PAGE_LIMIT_S)).kvs
+        return msgspec.msgpack.decode(found[0].value, type=dict[str, bytes | None]) if found else None
+
+    async def barrier(self, limit_s: float = CALL_LIMIT_S) -> bool:
+        """Afterwards a quorum has it on disk that every earlier write was committed.
+
+        A member's log alone does not say which of its last entries count. It learns that with the next entry.
+        """
+        await self._call(self._kv.Put, pb.PutRequest(key=_BARRIER), limit_s)
+        return True
+
+    async def records(self) -> dict[str, bytes]:
+        records: dict[str, bytes] = {}
+        request = pb.RangeRequest(key=_RECORDS, range_end=_RECORDS_END, limit=_PAGE_RECORDS)
+        while True:
+            page = await self._call(self._kv.Range, request, _PAGE_LIMIT_S)
+            records.update((kv.key.removeprefix(_RECORDS).decode(), kv.value) for kv in page.kvs)
+            if not page.more:
+                return records
+            request.key, request.serializable = page.kvs[-1].key + b"\0", True
+            request.revision = request.revision or page.header.revision
+
+    async def members(self) -> list[Any]:
+        return list((await self._call(self._cluster.MemberList, pb.MemberListRequest())).members)
+
+    async def remove_member(self, member_id: int) -> None:
+        await self._call(self._cluster.MemberRemove, pb.MemberRemoveRequest(ID=member_id), 5 * CALL_LIMIT_S)
+
+    async def add_learner(self, url: str) -> int:
+        request = pb.MemberAddRequest(peerURLs=[url], isLearner=True)
+        return int((await self._call(self._cluster.MemberAdd, request, 5 * CALL_LIMIT_S)).member.ID)
+
+    async def promote(self, member_id: int) -> None:
+        """Fails until the learner has caught up."""
+        await self._call(self._cluster.MemberPromote, pb.MemberPromoteRequest(ID=member_id), 5 * CALL_LIMIT_S)

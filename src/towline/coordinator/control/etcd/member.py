@@ -1,0 +1,167 @@
+"""Keeps this replica's etcd member running, and decides when it may vote.
+
+A member that comes back with an empty or older disk has forgotten writes that it acknowledged. With a lagging member
+it would form a quorum that loses them. No disk can show that it is the newest, so a member that has stopped never
+votes again, and the replica starts a new one in one of two ways:
+
+- It joins a live quorum as a learner, and is promoted once it has caught up.
+- If every replica is present and none has a member running, the one with the newest records founds a new cluster
+  from them. Every acknowledged write was on a majority of the disks, so this survives the loss of any minority.
+"""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from towline.coordinator.control.etcd.admission import CATCH_UP_LIMIT_S, Admission, majority, member_name, peer_url
+from towline.coordinator.control.etcd.client import Etcd, EtcdError, Health, Position
+from towline.coordinator.control.etcd.peers import POLL_EVERY_S, Admit, Peer, Promote, Standing
+from towline.coordinator.control.etcd.process import Peering, running_etcd
+from towline.coordinator.control.etcd.salvage import MEMBER, ReplicaDisk, Salvage
+from towline.coordinator.control.etcd.writes import split
+from towline.host.clock import now_s
+from towline.net.network import Network
+from towline.protocol.base import Refusal
+
+_START_LIMIT_S = 20.0
+_STUCK_S = 30.0
+_COMPLAIN_EVERY_S = 10.0
+
+log = logging.getLogger(__name__)
+
+
+def choose_founder(standings: Mapping[int, Standing | None]) -> int | None:
+    """Who may start the cluster cold, if anyone."""
+    present = {index: s for index, s in standings.items() if s and s.state == "waiting"}
+    if len(present) < len(standings):
+        return None
+    unreadable = sum(not standing.readable for standing in present.values())
+    empty = sum(standing.readable and standing.position == Position() for standing in present.values())
+    if unreadable and unreadable + empty > (len(standings) - 1) // 2:
+        return None  # what cannot be read may hold the only copy of a write
+    return max(present, key=lambda index: (present[index].position, -index))
+
+
+class Member:
+    def __init__(self, network: Network, index: int, directory: Path) -> None:
+        self._network, self._index = network, index
+        self._deployment = network.deployment
+        self._disk = ReplicaDisk(directory)
+        self.peers = [Peer(network, other) for other in range(len(self._deployment.coordinators)) if other != index]
+        self.standing = Standing()
+        self.etcd: Etcd | None = None  # while it votes
+        self.admission: Admission | None = None
+
+    async def run(self) -> None:
+        while True:
+            try:
+                async with contextlib.AsyncExitStack() as stack:
+                    etcd = await self._enter(stack)
+                    await asyncio.to_thread(self._disk.forget_earlier)
+                    log.info("the etcd member votes")
+                    log.warning("the etcd member stops: %s", await self._vote(etcd))
+            except (OSError, EtcdError) as error:
+                log.warning("the etcd member could not start: %s (see %s/etcd.log)", error, self._disk.directory)
+                await asyncio.sleep(1.0)
+
+    async def _enter(self, stack: contextlib.AsyncExitStack) -> Etcd:
+        salvage, readable = await self._disk.retire_member()
+        complain_at_s = now_s() + _COMPLAIN_EVERY_S
+        while True:
+            if self.standing.state != "waiting":
+                wait_id = secrets.token_hex(8)
+                self.standing = Standing(state="waiting", wait_id=wait_id, position=salvage.position, readable=readable)
+            await asyncio.sleep(POLL_EVERY_S)
+            seen = {peer.index: peer.standing for peer in self.peers}
+            if leader := next((peer for peer in self.peers if peer.standing and peer.standing.leads_etcd), None):
+                if etcd := await self._join(stack, leader):
+                    return etcd
+            elif choose_founder(seen | {self._index: self.standing}) == self._index:
+                self.standing = Standing(state="founding")
+                # If the others have waited throughout, there was an instant at which no member ran.
+                again = await asyncio.gather(*(peer.ask() for peer in self.peers))
+                if [s and s.wait_id for s in again] == [s and s.wait_id for s in seen.values()]:
+                    return await self._found(stack, salvage)
+            elif now_s() > complain_at_s:
+                complain_at_s = now_s() + _COMPLAIN_EVERY_S
+                states = {index: s and (s.state if s.readable else "unreadable") for index, s in seen.items()}
+                log.warning("waiting for a quorum, or for every replica so as to start cold", extra={"others": states})
+                if not readable:  # the cause may have passed, as with a full disk
+                    self.standing = Standing()
+                    salvage, readable = await self._disk.retire_member()
+
+    async def _start(self, stack: contextlib.AsyncExitStack, members: Mapping[str, str], token: str | None) -> Etcd:
+        home = self._network.home
+        credential = home.credential(self._network.identity)
+        peering = Peering(member_name(self._index), members, credential, home.authority, token)
+        etcd = await stack.enter_async_context(running_etcd(self._disk.directory, MEMBER, peering))
+        await etcd.retry(etcd.health, CATCH_UP_LIMIT_S)
+        return etcd
+
+    async def _join(self, stack: contextlib.AsyncExitStack, leader: Peer) -> Etcd | None:
+        self.standing = Standing()
+        with contextlib.closing(await leader.connect()) as channel:
+            try:
+                members = await channel.call(Admit(), dict[str, str])
+            except Refusal as refusal:
+                log.debug("not admitted: %s", refusal)
+                return None
+            starting = asyncio.ensure_future(self._start(stack, members, None))
+            try:
+                either: list[asyncio.Future[Any]] = [starting, channel.closed]
+                await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                starting.cancel()
+            if not channel.is_open:
+                await asyncio.gather(starting, return_exceptions=True)
+                raise EtcdError("the leader went away")
+            etcd = starting.result()
+            await asyncio.to_thread(self._disk.mark_voter)
+            try:
+                await channel.call(Promote())
+            except Refusal as refusal:
+                raise EtcdError(str(refusal)) from None
+        await etcd.retry(etcd.barrier, _START_LIMIT_S)
+        return etcd
+
+    async def _found(self, stack: contextlib.AsyncExitStack, salvage: Salvage) -> Etcd:
+        log.info("starting the cluster cold", extra={"term": salvage.position.term, "records": len(salvage.records)})
+        members = {member_name(self._index): peer_url(self._deployment, self._index)}
+        etcd = await self._start(stack, members, secrets.token_hex(8))
+        await etcd.retry(etcd.barrier, _START_LIMIT_S)
+        for batch in split(salvage.records):
+            await etcd.advance(None, None, batch, _START_LIMIT_S)
+        await etcd.advance(None, salvage.position, {}, _START_LIMIT_S)  # last, so that half a seed has no position
+        await etcd.barrier(_START_LIMIT_S)
+        await asyncio.to_thread(self._disk.mark_voter)
+        return etcd
+
+    async def _vote(self, etcd: Etcd) -> str:
+        """Returns why the member must stop."""
+        self.etcd, self.admission = etcd, Admission(etcd, self._deployment)
+        led_at_s = now_s()
+        try:
+            while etcd.is_alive:
+                health = Health()
+                with contextlib.suppress(EtcdError):
+                    health = await etcd.health()
+                self.standing = Standing(state="voting", leads_etcd=health.is_leader)
+                others = [peer.standing for peer in self.peers if peer.standing]
+                if health.has_leader:
+                    led_at_s = now_s()
+                elif len(others) == len(self.peers):
+                    if 1 + sum(other.state != "waiting" for other in others) < majority(self._deployment):
+                        return "the others wait for a cold start"
+                    if now_s() - led_at_s > _STUCK_S:
+                        return "every replica is present, yet it finds no leader"
+                if not self._disk.is_voter:
+                    return "its data has been removed"
+                await asyncio.sleep(POLL_EVERY_S)
+            return f"etcd has exited (see {self._disk.directory}/etcd.log)"
+        finally:
+            self.etcd = self.admission = None
+            self.standing = Standing()

@@ -1,0 +1,81 @@
+"""What replicas tell each other about their members, over direct connections to `etcd_client`."""
+
+import asyncio
+import contextlib
+from typing import Literal
+
+from towline.coordinator.control.etcd.client import Position
+from towline.host.clock import now_s
+from towline.net.channel import Channel
+from towline.net.handshake import Request
+from towline.net.network import Network
+from towline.protocol.base import Message, Record, Refusal
+from towline.protocol.identity import Identity
+
+POLL_EVERY_S = 0.1
+ANSWER_LIMIT_S = 1.5
+
+
+class Standing(Record):
+    """`waiting`: no member runs, and the disk is read. `founding`: about to start cold. `joining`: all else."""
+
+    state: Literal["joining", "waiting", "founding", "voting"] = "joining"
+    wait_id: str = ""  # new for each time that it waits
+    position: Position = Position()  # while waiting: of the newest records on its disk
+    readable: bool = True  # while waiting: whether that is all that its disk holds
+    leads_etcd: bool = False
+    leads: bool = False  # it holds a term
+    hears_leader: bool = False  # another replica has just told it that it holds a term
+
+
+class GetStanding(Message):
+    """-> Standing"""
+
+
+class Admit(Message):
+    """To etcd's leader. -> dict[str, str]: the members' peer URLs by name, with the caller as a fresh learner.
+
+    No other replica is admitted until the connection ends.
+    """
+
+
+class Promote(Message):
+    """After Admit, on the same connection. -> None, once the caller's member has caught up and votes."""
+
+
+class Peer:
+    def __init__(self, network: Network, index: int) -> None:
+        self.index = index
+        self._network, self._config = network, network.deployment.coordinators[index]
+        self._channel: Channel | None = None
+        self._standing: Standing | None = None
+        self._heard_at_s = 0.0
+
+    @property
+    def standing(self) -> Standing | None:
+        """None while it is out of reach."""
+        return self._standing if now_s() - self._heard_at_s < ANSWER_LIMIT_S else None
+
+    async def connect(self) -> Channel:
+        async with asyncio.timeout(2 * ANSWER_LIMIT_S):
+            link = await self._network.open(str(self._config.etcd_client), Request())
+        if link.peer != Identity("coordinator", str(self.index), self._config.site):
+            link.close()
+            raise ConnectionError(f"{self._config.etcd_client} turned out to be {link.peer}")
+        return Channel(link)
+
+    async def ask(self) -> Standing | None:
+        """A fresh answer, if there is a connection."""
+        if self._channel:
+            with contextlib.suppress(OSError, Refusal):
+                return await self._channel.call(GetStanding(), Standing, ANSWER_LIMIT_S)
+        return None
+
+    async def watch(self) -> None:
+        while True:
+            with contextlib.suppress(OSError), contextlib.closing(await self.connect()) as self._channel:
+                while standing := await self.ask():
+                    self._standing, self._heard_at_s = standing, now_s()
+                    await asyncio.sleep(POLL_EVERY_S)
+            self._standing = None
+            await asyncio.sleep(2 * POLL_EVERY_S)

@@ -1,0 +1,115 @@
+"""What a replica keeps on its disk while its member does not vote.
+
+A member's data is never used as a member's again, because nothing shows that the disk is the newest. Its records are
+read out into `salvage`, which is kept until a new member has caught up, in case the cluster must start cold.
+
+    member/      etcd's data
+    member/voter exists once that member may have voted
+    salvage      the newest records that this disk has held
+    unread/      an earlier voter's data that has not been read out yet, or could not be
+"""
+
+import asyncio
+import logging
+import shutil
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+
+from towline.coordinator.control.etcd.client import EtcdError, Position
+from towline.coordinator.control.etcd.process import running_etcd
+from towline.coordinator.control.etcd.writes import settled_head
+from towline.host.disk import replace_file, sync_directory
+from towline.protocol.base import Refusal
+
+SALVAGE_VERSION = 1
+MEMBER = "member"
+_UNREAD = "unread"
+_READ_LIMIT_S = 60.0
+
+log = logging.getLogger(__name__)
+
+
+class Salvage(msgspec.Struct):
+    position: Position = Position()
+    records: dict[str, bytes] = {}
+
+
+class ReplicaDisk:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self._member, self._unread, self._salvage = (directory / name for name in (MEMBER, _UNREAD, "salvage"))
+        self._voter = self._member / "voter"
+
+    @property
+    def is_voter(self) -> bool:
+        return self._voter.exists()
+
+    def mark_voter(self) -> None:
+        replace_file(self._voter, b"")
+        sync_directory(self.directory)
+
+    def forget_earlier(self) -> None:
+        """Once the member has caught up."""
+        self._salvage.unlink(missing_ok=True)
+        self._discard(self._unread)
+
+    def _discard(self, path: Path) -> None:
+        """A crash must not leave half of it under its own name."""
+        rubbish = self.directory / "rubbish"
+        shutil.rmtree(rubbish, ignore_errors=True)
+        if path.exists():
+            path.rename(rubbish)
+            sync_directory(self.directory)
+            shutil.rmtree(rubbish)
+
+    def _load(self) -> Salvage:
+        if not self._salvage.exists():
+            return Salvage()
+        version, checksum, body = msgspec.msgpack.decode(self._salvage.read_bytes(), type=tuple[int, bytes, bytes])
+        if version != SALVAGE_VERSION:
+            raise Refusal(f"{self._salvage} has version {version}; this Towline reads {SALVAGE_VERSION}")
+        if blake3(body).digest() != checksum:
+            raise msgspec.DecodeError("its checksum is wrong")
+        return msgspec.msgpack.decode(body, type=Salvage)
+
+    def _save(self, salvage: Salvage) -> None:
+        body = msgspec.msgpack.encode(salvage)
+        replace_file(self._salvage, msgspec.msgpack.encode((SALVAGE_VERSION, blake3(body).digest(), body)))
+
+    async def _read_unread(self) -> Salvage:
+        if not any(self._unread.glob("member/wal/*.wal")):  # etcd would take it for a new member's
+            raise EtcdError("its log is missing")
+        async with running_etcd(self.directory, _UNREAD, None) as etcd:
+            position = await etcd.retry(lambda: settled_head(etcd), _READ_LIMIT_S)
+            return Salvage(position or Position(), await etcd.records())
+
+    async def retire_member(self) -> tuple[Salvage, bool]:
+        """Clears the way for a new member. Returns the newest records, and whether all on the disk could be read."""
+        self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        sync_directory(self.directory.parent)
+        if self.is_voter:
+            await self._read_out()
+            await asyncio.to_thread(self._discard, self._unread)
+            self._member.rename(self._unread)
+            sync_directory(self.directory)
+        await asyncio.to_thread(self._discard, self._member)
+        return await self._read_out()
+
+    async def _read_out(self) -> tuple[Salvage, bool]:
+        newest, whole = Salvage(), True
+        try:
+            newest = await asyncio.to_thread(self._load)
+        except (OSError, msgspec.DecodeError, UnicodeError) as error:
+            log.error("cannot read %s: %s", self._salvage, error)
+            whole = False
+        if self._unread.exists():
+            try:
+                if (found := await self._read_unread()).position > newest.position:
+                    await asyncio.to_thread(self._save, newest := found)
+                await asyncio.to_thread(self._discard, self._unread)
+            except (OSError, EtcdError) as error:
+                log.error("cannot read %s: %s", self._unread, error)
+                whole = False
+        return newest, whole

@@ -1,0 +1,138 @@
+"""Elects the leading coordinator.
+
+Safety rests on etcd alone: a term begins with a compare-and-swap of the head. Who tries, and when, rests on what the
+replicas tell each other, so a busy disk causes no election, and a leader whose process has died is missed at once.
+"""
+
+import asyncio
+import contextlib
+import fcntl
+import logging
+import os
+import secrets
+
+from msgspec.structs import replace
+
+from towline.coordinator.control.api import ControlStore
+from towline.coordinator.control.etcd.admission import majority
+from towline.coordinator.control.etcd.client import Etcd, EtcdError, Position
+from towline.coordinator.control.etcd.member import Member
+from towline.coordinator.control.etcd.peers import POLL_EVERY_S, Admit, GetStanding, Promote
+from towline.coordinator.control.etcd.process import find_etcd
+from towline.coordinator.control.etcd.term import EtcdTerm
+from towline.coordinator.control.etcd.writes import settled_head, write
+from towline.host.clock import now_s
+from towline.host.home import Home
+from towline.net.channel import Channel
+from towline.net.link import Link
+from towline.net.network import Network
+from towline.protocol.base import Refusal
+from towline.protocol.identity import Identity
+
+_GIVE_WAY_S = 0.5  # to the replica beside etcd's leader, whose commits take one round trip fewer
+_APPLICANT_SILENCE_S = 3.0
+
+log = logging.getLogger(__name__)
+
+
+class EtcdStore:
+    def __init__(self, network: Network, index: int) -> None:
+        self._network, self._index = network, index
+        self._config = network.deployment.coordinators[index]
+        self._directory = network.home.resolve(self._config.path) / "etcd"
+        self._member = Member(network, index, self._directory)
+        self._term: EtcdTerm | None = None
+        self._claiming = False
+        self._tasks: list[asyncio.Task[None]] = []
+        self._stack = contextlib.ExitStack()
+
+    async def start(self) -> None:
+        self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        lock = os.open(self._directory / "lock", os.O_RDWR | os.O_CREAT, 0o600)
+        self._stack.callback(os.close, lock)
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise Refusal(f"another coordinator is using {self._directory}") from None
+        self._stack.enter_context(await self._network.listen(str(self._config.etcd_client), self._serve))
+        runs = (self._member.run(), *(peer.watch() for peer in self._member.peers))
+        self._tasks = [asyncio.create_task(run) for run in runs]
+
+    async def close(self) -> None:
+        if self._term:
+            await self._term.resign()
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        self._stack.close()
+
+    async def _serve(self, link: Link) -> None:
+        if link.peer.role != "coordinator" or link.peer.name not in [str(peer.index) for peer in self._member.peers]:
+            return link.close()
+        await Channel(link, GetStanding | Admit | Promote, self._answer, silence_s=_APPLICANT_SILENCE_S).wait_closed()
+
+    def _answer(self, channel: Channel, request: GetStanding | Admit | Promote) -> object:
+        if isinstance(request, GetStanding):
+            leads = self._claiming or bool(self._term and self._term.holds)
+            hears_leader = any(peer.standing and peer.standing.leads for peer in self._member.peers)
+            return replace(self._member.standing, leads=leads, hears_leader=hears_leader)
+        return self._change_members(channel, request)
+
+    async def _change_members(self, channel: Channel, request: Admit | Promote) -> object:
+        if not (admission := self._member.admission):
+            raise Refusal("its member does not vote")
+        try:
+            return await (admission.admit(channel) if isinstance(request, Admit) else admission.promote(channel))
+        except EtcdError as error:
+            raise Refusal(str(error)) from None
+
+    def _someone_leads(self) -> bool:
+        """Hearsay counts, or two replicas that cannot reach each other would take the term from each other for ever."""
+        return any(peer.standing and (peer.standing.leads or peer.standing.hears_leader) for peer in self._member.peers)
+
+    async def campaign(self, above: int = 0) -> EtcdTerm:
+        if self._term:
+            await self._term.resign()
+        vacant_since_s = now_s()
+        while True:
+            await asyncio.sleep(POLL_EVERY_S / 2)
+            for task in self._tasks:
+                if task.done():
+                    task.result()
+            if self._someone_leads() or not (etcd := self._member.etcd):
+                vacant_since_s = now_s()
+            elif self._member.standing.leads_etcd or now_s() - vacant_since_s > _GIVE_WAY_S * (2 + self._index / 2):
+                with contextlib.suppress(EtcdError):
+                    if position := await self._claim(etcd, above):
+                        self._term = EtcdTerm(etcd, position)
+                        return self._term
+                    vacant_since_s = now_s()
+
+    async def _claim(self, etcd: Etcd, above: int) -> Position | None:
+        old = await settled_head(etcd)
+        voters = [member for member in await etcd.members() if not member.isLearner]
+        if len(voters) < majority(self._network.deployment):
+            return None  # just after a cold start, when a write would be on one disk only
+        # Asked after the head was read: whoever wrote that head has been saying since before that it leads.
+        if any(s and s.leads for s in await asyncio.gather(*(p.ask() for p in self._member.peers if p.standing))):
+            return None
+        new = Position(max(old.term if old else 0, above) + 1, 0, secrets.token_hex(8))
+        self._claiming = True
+        try:
+            return new if await write(etcd, old, new, {}) else None
+        finally:
+            self._claiming = False
+
+
+async def open_etcd(home: Home, index: int) -> ControlStore:
+    coordinators = home.deployment.coordinators
+    if len(coordinators) < 3 or not all(config.etcd_peer and config.etcd_client for config in coordinators):
+        raise Refusal(f"{home.file}: replicas need at least three coordinators, each with etcd_peer and etcd_client")
+    find_etcd()
+    store = EtcdStore(Network(home, Identity("coordinator", str(index), coordinators[index].site)), index)
+    try:
+        await store.start()
+    except BaseException:
+        await store.close()
+        raise
+    return store

@@ -1,0 +1,54 @@
+"""A replica that does as it is told: one JSON request a line on stdin, one answer a line on stdout."""
+
+import asyncio
+import json
+import sys
+from pathlib import Path
+
+import uvloop
+
+from towline.coordinator.control.api import Deposed
+from towline.coordinator.control.etcd import open_etcd
+from towline.host.home import Home
+from towline.host.log import log_to_stderr
+
+
+async def main():
+    log_to_stderr()
+    store, term = await open_etcd(Home(Path(sys.argv[1])), int(sys.argv[2])), None
+
+    async def lead():
+        nonlocal term
+        while True:
+            term = await store.campaign()
+            await term.ended()
+
+    async def answer(verb, changes=None, count=0, size=0):
+        if verb == "votes":
+            return store._member.standing.state == "voting"
+        if term is None:
+            raise Deposed("never led")
+        if verb == "commit":
+            await term.commit({key: value and value.encode() for key, value in changes.items()})
+        elif verb == "fill":
+            await term.commit({f"bulk/{number}": b"x" * size for number in range(count)})
+        elif verb == "load":
+            return {
+                key: value.decode() if len(value) < 100 else len(value) for key, value in (await term.load()).items()
+            }
+        else:
+            await term.confirm()
+        return term.number
+
+    leading = asyncio.create_task(lead())
+    while line := await asyncio.to_thread(sys.stdin.readline):
+        assert not leading.done(), leading.exception()
+        try:
+            print(json.dumps(await answer(**json.loads(line))), flush=True)
+        except Deposed:
+            print("null", flush=True)
+    leading.cancel()
+    await store.close()
+
+
+uvloop.run(main())

@@ -1,0 +1,184 @@
+import asyncio
+import itertools
+import random
+import shutil
+import ssl
+
+import pytest
+
+from tests.coordinator.etcd.cluster import Cluster
+from towline.coordinator.control.api import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
+from towline.coordinator.control.etcd.client import Position
+from towline.coordinator.control.etcd.member import choose_founder
+from towline.coordinator.control.etcd.peers import Standing
+from towline.net.sockets import split_address
+from towline.protocol.identity import Identity
+
+pytestmark = pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not installed")
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    cluster = Cluster(tmp_path / "home")
+    try:
+        await cluster.start(0, 1, 2)
+        await cluster.settled()
+        yield cluster
+    finally:
+        await cluster.close()
+    assert all("Traceback" not in log.read_text() for log in cluster.home.path.glob("*.log"))
+    for log in list(tmp_path.rglob("wal")):  # etcd sets aside 128 MB for each
+        shutil.rmtree(log)
+
+
+async def test_a_new_leader_has_every_write_even_of_the_largest_commit(cluster):
+    first = await cluster.insist("commit", changes={"kept": "1", "gone": "2"})
+    await cluster.insist("commit", changes={"gone": None})
+    size = MAX_COMMIT_BYTES // MAX_COMMIT_KEYS - 16
+    await cluster.insist("fill", count=MAX_COMMIT_KEYS, size=size)
+    expected = {"kept": "1"} | {f"bulk/{number}": size for number in range(MAX_COMMIT_KEYS)}
+    await cluster.kill(old := await cluster.leader())
+    assert await cluster.insist("confirm") > first
+    assert await cluster.insist("load") == expected
+    await cluster.start(old)
+    await cluster.settled()
+    await cluster.kill(0, 1, 2)
+    await cluster.start(0, 1, 2)
+    assert await cluster.insist("load") == expected
+
+
+@pytest.mark.parametrize("cold", [False, True])
+async def test_a_large_commit_that_is_broken_off_is_all_or_nothing(cluster, cold):
+    for size, delay_s in [(500, 0.2), (501, 0.6), (502, 1.0)]:
+        leader = await cluster.settled()
+        commit = asyncio.create_task(cluster.ask(leader, "fill", count=40_000, size=size))
+        await asyncio.sleep(delay_s)
+        await cluster.kill(*(victims := range(3) if cold else [leader]))
+        acknowledged = await commit
+        await cluster.start(*victims)
+        records = await cluster.insist("load")
+        assert (len(records), len(set(records.values()))) in [(0, 0), (40_000, 1)]
+        assert not acknowledged or records["bulk/0"] == size
+
+
+@pytest.mark.parametrize("with_etcd", [True, False])
+async def test_a_leader_that_thaws_commits_nothing_in_its_old_term(cluster, with_etcd):
+    old = await cluster.leader()
+    cluster.pause(old, with_etcd)
+    late = asyncio.create_task(cluster.ask(old, "commit", changes={"key": "old"}))
+    await cluster.insist("commit", changes={"key": "new"})
+    cluster.resume(old)
+    assert await late is None
+    assert await cluster.insist("load") == {"key": "new"}
+
+
+@pytest.mark.parametrize("disk", ["empty", "older", "damaged"])
+async def test_a_forgetful_member_and_a_lagging_one_make_no_quorum(cluster, disk, tmp_path):
+    """Plain etcd elects a leader here, and loses all ten writes."""
+    leader = await cluster.leader()
+    forgetful, lagging = {0, 1, 2} - {leader}
+    older = cluster.copy_disk(forgetful, tmp_path / "older")
+    cluster.pause(lagging)
+    written = {f"write/{number}": "acknowledged" for number in range(10)}
+    await cluster.insist("fill", count=20, size=1 << 20)  # more than the frozen member's sockets take
+    for key, value in written.items():
+        await cluster.insist("commit", changes={key: value})
+    await cluster.kill(leader, forgetful)
+    cluster.replace_disk(forgetful, None if disk == "empty" else older)
+    for file in cluster.disk(forgetful).rglob("*.wal") if disk == "damaged" else ():
+        file.write_bytes(b"rubbish" * 1000)
+    cluster.resume(lagging)
+    await cluster.start(forgetful)
+    for _ in range(25):
+        assert [await cluster.ask(index, "confirm") for index in (forgetful, lagging)] == [None, None]
+        await asyncio.sleep(0.2)
+    await cluster.start(leader)
+    assert (await cluster.insist("load")).items() >= written.items()
+
+
+async def test_a_cold_start_without_the_leaders_disk_keeps_its_last_write(cluster):
+    for number in range(2):
+        leader = await cluster.settled()
+        term = await cluster.insist("commit", changes={str(number): "last"})
+        await cluster.kill(0, 1, 2)
+        cluster.replace_disk(leader)
+        await cluster.start(0, 1, 2)
+        assert (await cluster.insist("load"))[str(number)] == "last"
+        assert await cluster.insist("confirm") > term
+
+
+async def test_only_a_coordinators_certificate_reaches_etcd(cluster):
+    async def answer(identity):
+        context = ssl.create_default_context(cafile=cluster.home.authority)
+        context.load_cert_chain(cluster.home.credential(identity))
+        address = split_address(cluster.home.deployment.coordinators[0].etcd_peer)
+        try:
+            reader, writer = await asyncio.open_connection(*address, ssl=context)
+            writer.write(b"GET /members HTTP/1.0\r\n\r\n")
+            return await reader.read()
+        except OSError:
+            return b""
+
+    assert b"peerURLs" in await answer(Identity("coordinator", "1", "b"))
+    assert await answer(Identity("proxy", "node", "a")) == b""
+    assert await answer(Identity("admin", "admin")) == b""
+
+
+def test_a_cold_start_needs_everyone_and_enough_readable_disks():
+    def waiting(term, readable=True):
+        return Standing(state="waiting", position=Position(term), readable=readable)
+
+    def founder(*standings):
+        return choose_founder(dict(enumerate(standings)))
+
+    assert founder(waiting(0), waiting(0), waiting(0)) == 0
+    assert founder(waiting(0), waiting(3), waiting(4)) == 2
+    assert founder(waiting(0, False), waiting(3), waiting(3)) == 1
+    assert founder(waiting(0, False), waiting(0), waiting(3)) is None
+    assert founder(waiting(0, False), waiting(0, False), waiting(3)) is None
+    assert founder(None, waiting(3), waiting(3)) is None
+    assert founder(Standing(state="voting"), waiting(3), waiting(3)) is None
+
+
+async def churn(cluster, seed, faults, tmp_path):
+    """Random faults under constant writes. A second disk is lost only after the cluster has healed."""
+    rng, acknowledged, terms = random.Random(seed), {}, []
+
+    async def keep_writing(index):
+        for number in itertools.count():
+            key = f"{index}/{number}"
+            if term := await cluster.ask(index, "commit", changes={key: "yes"}):
+                acknowledged[key] = "yes"
+                terms.append((term, index))
+            await asyncio.sleep(0.002 if term else 0.05)
+
+    writers = [asyncio.create_task(keep_writing(index)) for index in range(3)]
+    for step in range(faults):
+        await cluster.settled()
+        forgetful = rng.randrange(3)
+        older = cluster.copy_disk(forgetful, tmp_path / f"older-{step}")
+        for _ in range(3):
+            await asyncio.sleep(rng.uniform(0, 2))
+            victims = rng.sample(range(3), rng.choice([1, 1, 2, 3]))
+            if rng.random() < 0.25:
+                cluster.pause(victims[0])
+                await asyncio.sleep(rng.uniform(0, 3))
+                cluster.resume(victims[0])
+                continue
+            await cluster.kill(*victims)
+            if forgetful in victims:
+                cluster.replace_disk(forgetful, rng.choice([None, older]))
+            await cluster.start(*victims)
+        before = dict(acknowledged)
+        assert (await cluster.insist("load")).items() >= before.items()
+        shutil.rmtree(older)
+    await cluster.kill(0, 1, 2)
+    for writer in writers:
+        writer.cancel()
+    assert len(set(terms)) == len(dict(terms)), "two replicas committed in one term"
+    assert all("cannot read" not in log.read_text() for log in cluster.home.path.glob("*.log"))
+    return len(acknowledged)
+
+
+async def test_no_acknowledged_write_is_lost_under_random_faults(cluster, tmp_path):
+    assert await churn(cluster, 1, 4, tmp_path) > 0
