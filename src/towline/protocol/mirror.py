@@ -1,0 +1,45 @@
+"""A lone coordinator's copy of its records on a store server. To the server the records are opaque."""
+
+from towline.protocol.base import Message, Record
+
+
+class MirrorMark(Record):
+    term: int = 0
+    revision: int = 0
+
+
+class ReadMirror(Message):
+    """-> MirrorPage, with the records whose keys follow `after`. With None, only the mark."""
+
+    after: str | None = None
+
+
+class MirrorPage(Record):
+    mark: MirrorMark
+    records: dict[str, bytes] = {}  # in the order of their keys; empty at the end
+
+
+class UpdateMirror(Message):
+    """-> bool. Applies all that has changed since revision `base`. False: the mirror lacks that, and needs a refill."""
+
+    mark: MirrorMark
+    base: int
+    changes: dict[str, bytes | None]
+
+
+class RefillMirror(Message):
+    """-> None. Page `index` of all records. The last page replaces the old ones, in one step.
+
+    Refused as `behind` if the mirror holds a later revision than the one that this term began with.
+    """
+
+    mark: MirrorMark
+    first_revision: int
+    index: int
+    last: bool
+    records: dict[str, bytes]
+
+
+MirrorRequest = ReadMirror | UpdateMirror | RefillMirror
+
+MIRROR_PAGE_BYTES = 8 << 20
