@@ -12,10 +12,13 @@ from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
 
 
-async def open_control_store(home: Home, index: int) -> ControlStore:
+async def open_control_store(network: Network, index: int) -> ControlStore:
+    home = network.home
     replicas = home.deployment.coordinators
     if len(replicas) > 1:
-        raise Refusal("several coordinators need etcd: set etcd_peer and etcd_client on each")
+        from towline.coordinator.control.etcd import open_etcd  # grpc is slow to import
+
+        return await open_etcd(home, index)
     return SqliteStore(home.resolve(replicas[index].path))
 
 
@@ -25,7 +28,7 @@ async def serve(home: Home, site: str, index: int) -> None:
         raise Refusal(f"{home.file} has no coordinator {index} at {site}")
     network = Network(home, Identity("coordinator", str(index), site))
     async with contextlib.AsyncExitStack() as stack:
-        control = await open_control_store(home, index)
+        control = await open_control_store(network, index)
         stack.push_async_callback(control.close)
         replica = Replica(network, control)
         stack.callback((await network.listen(replicas[index].address, replica.on_link)).close)

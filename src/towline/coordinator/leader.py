@@ -32,6 +32,7 @@ class Leader:
     def __init__(self, network: Network, term: Term, state: Coordinator) -> None:
         self.term = term
         self.agents: dict[str, Channel] = {}  # the one connection of each site
+        self.next_term_above = 0
         self._state = state
         self._revision = state.ledger.meta.revision  # as committed
         self._stores = StoreErrands(StoreAdmin(network, term.number, lambda: self._revision), self)
@@ -160,6 +161,9 @@ class Leader:
                         future.set_exception(answer)
                     else:
                         future.set_result(answer)
+            case do.Resign(above):
+                self.next_term_above = above
+                self.give_up(Deposed("a loss was accepted, and terms up to it are skipped"))
             case do.Log(kind, text, job, epoch):
                 EVENTS.labels(kind).inc()
                 log.info("%s", text, extra={"kind": kind, "job": job, "epoch": epoch} if job else {"kind": kind})

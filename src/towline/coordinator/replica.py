@@ -35,6 +35,7 @@ class Replica:
         self._network = network
         self._control = control
         self._leader: Leader | None = None
+        self._next_term_above = 0
 
     async def campaign_forever(self) -> None:
         while True:
@@ -77,7 +78,7 @@ class Replica:
         return exposition(None)
 
     async def _lead(self) -> None:
-        term = await self._control.campaign()
+        term = await self._control.campaign(self._next_term_above)
         try:
             began_s = now_s()
             records = await term.load()
@@ -87,6 +88,7 @@ class Replica:
             self._leader = Leader(self._network, term, state)
             await self._leader.run()
         finally:
+            self._next_term_above = self._leader.next_term_above if self._leader else 0
             self._leader = None
             await term.resign()
 
@@ -99,7 +101,10 @@ class Replica:
         """Not a coroutine, so that an agent's messages take effect in order."""
         leader, agent = self._leading(), channel.peer
         if isinstance(message, SiteHello):
-            welcome = leader.apply(lambda state: state.hello(agent, message))
+            try:
+                welcome = leader.apply(lambda state: state.hello(agent, message))
+            except Refusal as refusal:
+                return _once_committed(leader, refusal)
             # A standby that takes over counts on its predecessor getting no further lease.
             previous, leader.agents[agent.site] = leader.agents.get(agent.site), channel
             if previous not in (None, channel):
@@ -122,6 +127,8 @@ class Replica:
 
 async def _once_committed(leader: Leader, answer: object) -> object:
     await leader.committed()
+    if isinstance(answer, Refusal):
+        raise answer
     return answer
 
 
@@ -129,9 +136,8 @@ async def _ask(leader: Leader, who: Identity, request: api.Request) -> Any:
     await leader.wait_for_room()
     try:
         answer = (leader.read if isinstance(request, _READS) else leader.apply)(lambda state: state.ask(who, request))
-    except Refusal:
-        await leader.committed()
-        raise
+    except Refusal as refusal:
+        answer = refusal
     if isinstance(answer, Deferred):
         return await leader.submitted(answer.ticket)
     return await _once_committed(leader, answer)

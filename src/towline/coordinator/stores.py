@@ -69,6 +69,8 @@ class StoreErrands:
                 result = await errand()
             except StoreError as error:
                 result = error
+            except Refusal as refusal:  # the state would not say what to keep
+                result = StoreError(str(refusal))
             except Exception as error:
                 return self._driver.give_up(error)
             with contextlib.suppress(Refusal):  # the term is over

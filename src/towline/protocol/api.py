@@ -97,6 +97,10 @@ class Drain(Message):
     draining: bool
 
 
+class AcceptLoss(Message):
+    """-> None. Admins only. Lets a coordinator that refuses everything as `behind` go on with the records it has."""
+
+
 class GetSites(Message):
     """-> list[SiteStatus]"""
 
@@ -125,6 +129,7 @@ Request = (
     | Remove
     | Pin
     | Drain
+    | AcceptLoss
     | GetSites
     | GetPilots
     | GetTimeline

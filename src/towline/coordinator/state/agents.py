@@ -83,6 +83,7 @@ class Agents:
         for site in self.sites:
             self._judge(site)
         if self._context.now_s > self._inherited_until_s:
+            self._context.ledger.meta.outlast_leases = False
             self._context.ledger.meta.lease_s = self._context.timing.lease_s
 
     def _judge(self, site: str) -> None:

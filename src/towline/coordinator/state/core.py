@@ -11,7 +11,8 @@ from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.desk import Desk
-from towline.coordinator.state.instructions import Batch
+from towline.coordinator.state.history import History
+from towline.coordinator.state.instructions import AnswerSubmission, Batch, Log, Resign
 from towline.coordinator.state.ledger import Ledger
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.pilots import Pilots
@@ -20,7 +21,7 @@ from towline.coordinator.state.submissions import Submissions
 from towline.coordinator.state.traffic import Traffic
 from towline.coordinator.state.upkeep import Upkeep
 from towline.coordinator.state.views import Views
-from towline.protocol.api import Request
+from towline.protocol.api import AcceptLoss, Request
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
 from towline.protocol.identity import Identity
@@ -48,6 +49,7 @@ class Coordinator:
         scheduler = scheduler or Scheduler(deployment.sites, deployment.links, deployment.timing, f"t{term}-")
         self.ledger = Ledger(records)
         self.context = context = Context(deployment, term, self.ledger, scheduler, now_s, unix_s)
+        self._history = History(context)
         self._agents = agents = Agents(context)
         self._custody = custody = Custody(context)
         self._traffic = Traffic(context)
@@ -72,12 +74,18 @@ class Coordinator:
         return self
 
     def ask(self, who: Identity, request: Request) -> object:
+        if isinstance(request, AcceptLoss) and who.role == "admin":
+            self._history.accept_loss()
+            return None
+        self._history.require_current()
         return self.desk.answer(who, request)
 
     def hello(self, agent: Identity, hello: SiteHello) -> Welcome:
         site = agent.site
         if agent.role != "agent" or site not in self._agents.sites:
             raise Refusal(f"{agent} is not an agent of this deployment", "denied")
+        self._history.check_agent(site, hello)
+        self._history.require_current()
         self._agents.connected(site)
         self._pilots.greet(site, hello.pilots)
         self._lifecycle.runs.greet(site, hello.incarnations)
@@ -87,11 +95,13 @@ class Coordinator:
         return Welcome(term=self.context.term)
 
     def renew(self, agent: Identity) -> SiteLease:
+        self._history.require_current()
         self._agents.grant(agent.site, agent.name)
         incarnations = self._lifecycle.runs.leased_at(agent.site)
         return SiteLease(term=self.context.term, lease_s=self.context.timing.lease_s, incarnations=incarnations)
 
     def news(self, agent: Identity, news: SiteNews) -> None:
+        self._history.require_current()
         self._agents.heard(agent.site)
         self._agents.set_problem(agent.site, news.problem)
         for pilot in news.pilots:
@@ -102,26 +112,41 @@ class Coordinator:
         self._agents.disconnected(site)
 
     def copied(self, ticket: int, error: StoreError | None) -> None:
+        self._history.check_store(error)
         self._custody.copied(ticket, error)
 
     def probed(self, site: str, result: Usage | StoreError) -> None:
+        self._history.check_store(result)
         self._upkeep.probed(site, result)
 
     def keep(self, site: str) -> Keep:
+        self._history.require_current()
         return self._retention.keep(site)
 
     def collected(self, site: str, result: Collected | StoreError) -> None:
+        self._history.check_store(result)
         self._upkeep.collected(site, result)
 
     @property
     def wake_at_s(self) -> float:
         context = self.context
+        if self._history.is_halted:
+            return context.now_s + MAX_TICK_S
         tick_at_s = context.now_s if self._unfinished else self._ticked_s + self._tick_s
         plan_at_s = context.now_s if context.scheduler_has_news else context.scheduler.wake_at_s
-        return tick_at_s if plan_at_s is None else min(tick_at_s, max(plan_at_s, self._plan_from_s))
+        if plan_at_s is None or self.ledger.meta.outlast_leases:
+            return tick_at_s
+        return min(tick_at_s, max(plan_at_s, self._plan_from_s))
 
     def seal(self) -> Batch:
         context = self.context
+        if self._history.is_halted:
+            self._submissions.refuse_all(Refusal("the coordinator has halted", "not_leader"))
+            batch = context.seal()
+            batch.instructions = [each for each in batch.instructions if isinstance(each, Log | AnswerSubmission)]
+            if self.ledger.meta.behind is None:
+                batch.instructions.append(Resign(above=self.ledger.meta.skipped_terms))
+            return batch
         if context.now_s >= self._ticked_s + self._tick_s:
             self._tick()
         self._upkeep.settle()
@@ -129,7 +154,7 @@ class Coordinator:
         self._lifecycle.settle()
         wake_at_s = context.scheduler.wake_at_s
         due = context.scheduler_has_news or (wake_at_s is not None and wake_at_s <= context.now_s)
-        if due and context.now_s >= self._plan_from_s:
+        if due and context.now_s >= self._plan_from_s and not self.ledger.meta.outlast_leases:
             context.scheduler_has_news = False
             for plan in context.scheduler.decide(context.now_s):
                 self._follow(plan)

@@ -71,6 +71,8 @@ class Desk:
                 self.retention.pin(self._find_one(who, request.id), request.root, request.for_s)
             case api.Drain():
                 self._drain(who, request)
+            case api.AcceptLoss():
+                raise Refusal("only an admin may accept a loss", "denied")
             case api.GetSites():
                 return self.views.sites()
             case api.GetPilots():

@@ -57,6 +57,13 @@ class AnswerSubmission:
 
 
 @dataclass(slots=True)
+class Resign:
+    """End the term, and campaign for one with a number above this."""
+
+    above: int
+
+
+@dataclass(slots=True)
 class Log:
     kind: str
     text: str
@@ -64,7 +71,7 @@ class Log:
     epoch: int | None = None
 
 
-Instruction = SendOrders | MakeDurable | CallOff | ProbeStorage | Collect | AnswerSubmission | Log
+Instruction = SendOrders | MakeDurable | CallOff | ProbeStorage | Collect | AnswerSubmission | Resign | Log
 
 
 @dataclass(slots=True)

@@ -17,6 +17,10 @@ class Meta(Record):
     revision: int = 0  # counts commits
     next_job: int = 1
     lease_s: float = 0.0  # the longest that a lease granted so far may last
+    behind: str | None = None  # the evidence that these records are older than what a site has seen
+    skipped_terms: int = 0  # after an accepted loss, terms and epochs up to these numbers are never used
+    skipped_epochs: int = 0
+    outlast_leases: bool = False  # epochs that were lost may hold leases, at any site
 
 
 class Run(Record, omit_defaults=True):

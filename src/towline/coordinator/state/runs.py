@@ -59,6 +59,8 @@ class Runs:
             context.tell(events.JobFound(job=job.id, shares=shares, started=run.started_at is not None, age_s=age_s))
         if run.phase == "stopping":
             self._fence(active)
+        elif job.epoch <= context.ledger.meta.skipped_epochs:
+            self.stop(job, "the coordinator lost its newest records")
         elif run.stay_parked:  # the move that it was parked for is not this scheduler's
             self.unpark(job)
 
@@ -77,7 +79,8 @@ class Runs:
         if job.run is None:
             job.cpu_flags = order.cpu_flags
         resume = job.kept[-1] if job.kept else None
-        run = job.run = Run(incarnation=Incarnation(job.id, job.epoch + 1), nodes=nodes, placed_at=context.unix_s)
+        epoch = max(job.epoch, context.ledger.meta.skipped_epochs) + 1
+        run = job.run = Run(incarnation=Incarnation(job.id, epoch), nodes=nodes, placed_at=context.unix_s)
         run.resume = resume.root if resume else None
         status = IncarnationStatus(epoch=job.epoch, sites=run.sites, resumed_from=resume.number if resume else None)
         job.incarnations = [*job.incarnations[1 - MAX_HISTORY :], status]

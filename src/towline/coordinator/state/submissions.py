@@ -76,6 +76,10 @@ class Submissions:
             self._changed[name] = None
         return self._pending[name].ticket
 
+    def refuse_all(self, refusal: Refusal) -> None:
+        for name in list(self._pending):
+            self._answer(name, refusal)
+
     def remove(self, job: Job) -> None:
         ledger = self._context.ledger
         ledger.jobs.drop(job.id)
