@@ -1,46 +1,172 @@
-"""The working directory as a part of an incarnation on one node."""
+"""The working directory as a part of an incarnation on one node. docs/files.md says how it works."""
 
+import asyncio
+import logging
+import os
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
+from towline.host.native import NATIVE_DIR
+from towline.pilot.files.board import OUTSIDE, Board
+from towline.pilot.files.changes import Change, Claimed, Dropped, Linked, Recalled, Released, Renamed, Wrote
+from towline.pilot.files.claims import Claims
+from towline.pilot.files.content import Content
+from towline.pilot.files.cut import Cuts
+from towline.pilot.files.exchange import Exchange
+from towline.pilot.files.layout import TooManyFiles, lay_out, remove_tree
+from towline.pilot.files.markers import Markers
+from towline.pilot.files.model import is_library
+from towline.pilot.files.replica import Replica, Unseen
+from towline.pilot.files.requests import Requests
+from towline.pilot.files.snapshot import SHOWN_ROOT, get_listing
+from towline.pilot.files.tasks import Tasks
+from towline.pilot.files.token_holder import TokenHolder
+from towline.pilot.files.unlinked import Unlinked
 from towline.pilot.parts import Frozen, NodeContext, RankSetup
 from towline.protocol.base import Digest
 
+log = logging.getLogger(__name__)
+
+_BRING_ALL_BELOW_BYTES = 16 << 20
+
 
 class Workspace:
+    """Implements `Part`. `roots` and `cwd` are real paths on this node; processes are shown the same ones everywhere."""
+
     def __init__(self, context: NodeContext) -> None:
-        self.roots: Mapping[str, Path] = {name: context.data_dir / "files" / name for name in ("work", "scratch")}
-        self.cwd = self.roots["work"]
+        self._context = context
+        root = context.data_dir.resolve() / "files"
+        root.mkdir(parents=True)
+        self.roots: Mapping[str, Path] = {"job": root}
+        self.cwd = root / "work"
+        alone = len(context.launch.nodes) == 1
+        board = Board(context.run_dir / "files.board", root, context.launch.incarnation.epoch, alone=alone)
+        for name in ("board", "socket"):
+            (root / f".{name}").symlink_to(context.run_dir.resolve() / f"files.{name}")
+
+        tasks = self._tasks = Tasks(self._on_error)
+        replica = self._replica = Replica(root, board)
+        exchange = self._exchange = Exchange(context, replica, tasks)
+        token = TokenHolder(replica, exchange, tasks)
+        self._claims = Claims(replica, exchange)
+        self._content = Content(context, replica, tasks)
+        self._cuts = Cuts(replica, leads=context.node == 0, on_unseen=self._on_error)
+        self._unlinked = Unlinked(replica, exchange, self._on_forgotten)
+        self._markers = Markers(replica)
+        self._requests = Requests(
+            context, replica, exchange, token, self._claims, self._content, self._cuts, self._markers, tasks
+        )
+        exchange.on_note, exchange.on_change, exchange.after_batch = token.on_note, self._on_change, self._after_batch
+        replica.preserve = self._cuts.preserve
+        if not alone:
+            replica.on_written = self._claims.on_written
+        self._laying_out: asyncio.Future[None] | None = None
+        self._closed = False
 
     async def start(self, saved: Sequence[Digest] | None) -> None:
         """`saved` is a tree, then the parts that it was merged from. With the tree alone, scratch starts empty."""
-        raise NotImplementedError
+        spec, replica = self._context.launch.spec, self._replica
+        listing = await get_listing(saved or [spec.inputs], self._context.reader)
+        self._laying_out = asyncio.get_running_loop().run_in_executor(None, lay_out, replica, listing)
+        try:
+            await asyncio.shield(self._laying_out)
+        except TooManyFiles as error:
+            self._context.fail(str(error))
+            raise
+        self._content.start()
+        self._exchange.start()
+        self._requests.listen(self._context.run_dir / "files.socket")
+        self._tasks.spawn(self._unlinked.run())
+
+        wanted = list(replica.missing)
+        if sum(replica.model.inodes[file_id].size for file_id in wanted) > _BRING_ALL_BELOW_BYTES:
+            wanted = [file_id for file_id in wanted if is_library(replica.model.path(file_id))]
+        await self._content.bring_all(wanted)
+        for program in spec.programs:
+            if program.source == "input":
+                await self.materialize(self.cwd / program.executable)
 
     def rank_setup(self, rank: int) -> RankSetup:
-        raise NotImplementedError
+        scratch = f"{SHOWN_ROOT}/scratch"
+        env = {
+            "TOWLINE_FILES": str(self._replica.root),
+            "PWD": f"{SHOWN_ROOT}/work",
+            "TMPDIR": scratch,
+            "TOWLINE_SCRATCH": scratch,
+        }
+        return RankSetup(env=env, preload=[NATIVE_DIR / "libtowline-files.so"])
 
     async def materialize(self, path: Path) -> None:
-        """Brings a file's content to this node, for a reader that is not a rank: an executable, or stdin."""
-        raise NotImplementedError
+        """Brings a file's content to this node, for a reader that is not one of the job's processes."""
+        await self._requests.bring_whole(bytes(path))
+
+    def locate(self, device: int, inode: int) -> Path | None:
+        """A path that one of the job's files has now, though the name by which it was opened may be gone."""
+        entry = self._replica.board.find(device, inode)
+        if entry is None or entry.flags & OUTSIDE:
+            return None
+        self._exchange.flush()
+        return self._replica.root / os.fsdecode(self._replica.model.path(entry.id))
 
     async def written(self, pattern: str) -> str:
-        """Waits until a process on any node has written and closed a file that matches the glob; returns its path."""
-        raise NotImplementedError
+        """Waits until a process on this node closes a file that it wrote, or renames one, that matches the glob.
+
+        Returns its path. That process is held until the next `settle`.
+        """
+        return await self._markers.written(pattern)
 
     def standing(self) -> str:
-        raise NotImplementedError
+        return ""
 
     def may_cut(self, standings: Sequence[str]) -> bool:
-        raise NotImplementedError
+        return True
 
     async def settle(self) -> None:
-        raise NotImplementedError
+        self._markers.on_parked()
+        await self._unlinked.begin_cut()
+        await self._exchange.settle()
 
     async def freeze(self) -> Frozen:
-        raise NotImplementedError
+        return self._cuts.freeze(self._unlinked.unwanted())
 
     def thaw(self) -> None:
-        raise NotImplementedError
+        self._unlinked.end_cut()
 
     async def close(self) -> None:
-        raise NotImplementedError
+        if self._closed:
+            return
+        self._closed = True
+        self._requests.close()
+        await self._tasks.close()
+        self._exchange.close()
+        self._content.close()
+        if self._laying_out:
+            await asyncio.wait([self._laying_out])
+        self._replica.close()
+        (self._context.run_dir / "files.board").unlink(missing_ok=True)
+        await asyncio.to_thread(remove_tree, str(self._replica.root))
+
+    async def _on_change(self, change: Change, origin: int) -> None:
+        if isinstance(change, Dropped):
+            self._unlinked.on_dropped(change.id)
+        elif isinstance(change, Claimed | Recalled | Released):
+            await self._claims.on_change(change, origin)
+
+    async def _after_batch(self, changes: list[Change], origin: int) -> None:
+        replica = self._replica
+        for file_id in {change.id: None for change in changes if isinstance(change, Wrote | Renamed | Linked)}:
+            if file_id in replica.missing:
+                self._content.note_written(file_id, origin)
+                if any(is_library(name) for _, name in replica.model.inodes[file_id].links):
+                    await self._content.try_to_bring(file_id)
+
+    def _on_forgotten(self, file_id: int) -> None:
+        self._claims.forget(file_id)
+        self._content.forget(file_id)
+
+    def _on_error(self, error: BaseException) -> None:
+        if isinstance(error, Unseen):
+            self._context.fail(str(error))
+        elif not self._closed:
+            log.error("the working directory failed", exc_info=error)
+            self._context.break_off(f"the working directory failed: {error!r}")

@@ -1,0 +1,161 @@
+/* The loop of attempts, and what handlers share: locks, the log and requests to the proxy. */
+#include "call.h"
+#include <signal.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <time.h>
+
+enum { RING_ABOVE_BYTES = 32 << 10, WAIT_ABOVE_BYTES = 512 << 10, YIELDS = 200, LONGEST_WAIT_NS = 20000000 };
+
+struct board *board;
+
+static void sleep_ns(long duration_ns) { SYS(nanosleep, &((struct timespec){0, duration_ns})); }
+
+static void acquire(struct lock *lock) {
+    for (int tries = 1; lock->wanted || !board_try_lock(lock, tries % YIELDS == 0); tries++)
+        tries < YIELDS ? (void)SYS(sched_yield) : sleep_ns(50000);
+}
+
+void hold(struct call *call, struct lock *lock) {
+    if (lock == call->held[0]) return;
+    if (!call->masked++) /* a handler that used a file would wait for its own thread */
+        SYS(rt_sigprocmask, SIG_BLOCK, &(uint64_t){-1}, &call->signal_mask, sizeof call->signal_mask);
+    acquire(lock);
+    call->held[call->held[0] != 0] = lock;
+}
+
+static void release(struct call *call) {
+    for (int i = 0; i < 2; i++)
+        if (call->held[i]) call->held[i]->owner = 0;
+    call->held[0] = call->held[1] = 0;
+    if (call->masked) SYS(rt_sigprocmask, SIG_SETMASK, &call->signal_mask, 0, sizeof call->signal_mask);
+    call->masked = 0;
+}
+
+/* A socket of its own for each request: the answer finds the right thread, and no descriptor is left for an image. */
+static int64_t send_to_proxy(const struct request *request, const char *text, long text_bytes) {
+    struct sockaddr_un proxy = {AF_UNIX, ROOT_PATH "/.socket"};
+    int64_t thread = SYS(gettid), answer = 0;
+    struct iovec parts[] = {{(void *)request, sizeof *request}, {&thread, sizeof thread}, {(void *)text, text_bytes}};
+    struct msghdr message = {&proxy, sizeof proxy, parts, 3};
+    long fd = SYS(socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC), result;
+    if (fd < 0) return fd;
+    if (request->kind != RING) SYS(bind, fd, &proxy, sizeof proxy.sun_family); /* to a name that the kernel picks */
+    while ((result = SYS(sendmsg, fd, &message, 0)) == -EINTR) continue;
+    if (result >= 0 && request->kind != RING) {
+        SYS(connect, fd, &proxy, sizeof proxy);
+        while ((result = SYS(read, fd, &answer, sizeof answer)) == -EINTR) continue;
+    }
+    SYS(close, fd);
+    return result < 0 ? -EIO : answer;
+}
+
+static long real_path(int at, const char *path, char *out) {
+    char link[32] = "/proc/self/fd/";
+    long fd = *path ? SYS(openat, at, path, O_PATH | O_CLOEXEC) : at;
+    if (fd < 0) return fd;
+    put_number(link + strlen(link), fd, 10);
+    long length = SYS(readlink, link, out, PATH_MAX);
+    if (*path) SYS(close, fd);
+    return length;
+}
+
+/* Sends the real path of what exists of `path`, then a zero byte, then the path as it was given. */
+__attribute__((noinline)) static int64_t send_with_path(struct call *call) {
+    char text[2 * PATH_MAX + 2];
+    long given = strnlen(call->path, PATH_MAX);
+    long length = call->request.kind == WRITE_OUTSIDE && call->request.detail ? -1 : real_path(call->path_at, call->path, text);
+    if (length < 0) {
+        long end = given;
+        while (end > 1 && call->path[end - 1] == '/') end--;
+        while (end && call->path[end - 1] != '/') end--;
+        strcpy(mempcpy(text, call->path, end), ".");
+        if ((length = real_path(call->path_at, text, text)) < 0) return length;
+    }
+    text[length] = 0;
+    memcpy(text + length + 1, call->path, given);
+    return send_to_proxy(&call->request, text, length + 1 + given);
+}
+
+long run(struct call *call, long (*handler)(struct call *)) {
+    for (long wait_ns = 200000;;) {
+        shim_enter();
+        long result = handler(call);
+        release(call);
+        if (call->ring && send_to_proxy(&(struct request){RING}, 0, 0)) board->bell = BELL_ALWAYS;
+        call->ring = 0;
+        if (result == ASK) call->answer = call->path ? send_with_path(call) : send_to_proxy(&call->request, 0, 0);
+        shim_leave();
+        if (result == WAIT) sleep_ns(wait_ns = wait_ns < LONGEST_WAIT_NS ? 2 * wait_ns : wait_ns);
+        else if (result != ASK && result != AGAIN) return result;
+    }
+}
+
+long perform(struct call *call) {
+    long *a = call->arg;
+    return raw_syscall(call->number, a[0], a[1], a[2], a[3], a[4], a[5]);
+}
+
+long consent(struct call *call, struct request request, int64_t current) {
+    int64_t answer = memcmp(&request, &call->request, sizeof request) ? 0 : call->answer;
+    if (answer > 0 && answer == current) return 0;
+    call->request = request, call->answer = 0, call->path = 0;
+    return answer < 0 ? answer : ASK;
+}
+
+long need(struct call *call, struct request request) { return consent(call, request, 0); }
+
+long consent_for_path(struct call *call, struct request request, int at, const char *path) {
+    long verdict = consent(call, request, board->epoch);
+    call->path_at = at, call->path = path;
+    return verdict;
+}
+
+long prepare_change(struct call *call) {
+    if (call->masked) return 0;
+    if (board->log_head - board->log_tail > WAIT_ABOVE_BYTES) return need(call, (struct request){DRAIN});
+    shim_await_lease();
+    return 0;
+}
+
+long hold_token(struct call *call, uint64_t token) {
+    hold(call, &board->names);
+    if (board->token < token) return need(call, (struct request){TOKEN, .detail = token});
+    board->token_uses++;
+    return 0;
+}
+
+static uint64_t put_in_log(uint64_t at, const void *data, size_t bytes) {
+    size_t room = LOG_BYTES - at % LOG_BYTES, first = bytes < room ? bytes : room;
+    memcpy(board->log + at % LOG_BYTES, data, first);
+    memcpy(board->log, (const char *)data + first, bytes - first);
+    return at + bytes;
+}
+
+void record(struct call *call, struct entry *entry, struct record what, const char *first, const char *second) {
+    what.first_bytes = strcspn(first, "/"), what.second_bytes = strcspn(second, what.kind == RENAMED ? "/" : "");
+    what.id = entry->id, what.slot = entry - board->entries, what.mtime_ns = entry->mtime_ns;
+    acquire(&board->log_lock);
+    uint64_t at = put_in_log(board->log_head, &what, sizeof what);
+    board->log_head = put_in_log(put_in_log(at, first, what.first_bytes), second, what.second_bytes);
+    board->log_lock.owner = 0;
+    int fenced = !board->alone && !(what.kind >= WROTE && what.kind <= RESIZED && entry->flags & QUIET);
+    if (fenced && shim_page()) shim_page()->files_changed++;
+    int urgent = fenced || at - board->log_tail > RING_ABOVE_BYTES;
+    if (board->bell >= (urgent ? BELL_IF_URGENT : BELL_ALWAYS)) call->ring |= atomic_exchange(&board->bell, BELL_OFF);
+}
+
+struct entry *entry_of(const struct stat *status) {
+    struct entry *entry = board_find(board, status->st_dev, status->st_ino);
+    return entry && !(entry->flags & OUTSIDE) ? entry : 0;
+}
+
+struct entry *entry_of_fd(int fd, struct stat *status) {
+    if (SYS(fstat, fd, status)) status->st_mode = 0;
+    return S_ISREG(status->st_mode) ? entry_of(status) : 0;
+}
+
+void note_status(struct entry *entry, const struct stat *status) {
+    entry->size = status->st_size;
+    entry->mtime_ns = status->st_mtim.tv_sec * 1000000000L + status->st_mtim.tv_nsec;
+}

@@ -1,0 +1,80 @@
+/* One system call of the program, on its way through this library.
+ *
+ * A process keeps no state about its descriptors: each call looks its file up on the board by inode. So fork, vfork,
+ * exec, dup and a restore need no care. A handler makes one attempt, during which the thread is not parked, and returns
+ * the call's result or one of the verdicts below. Locks are released after each attempt. */
+#ifndef TOWLINE_CALL_H
+#define TOWLINE_CALL_H
+#include "board.h"
+#include "image/syscall.h"
+#include "shim.h"
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <string.h>
+#include <sys/stat.h>
+
+/* The job's directory is open as this descriptor in every process, which gives it one path on every node. */
+#define ROOT_FD 800
+#define ROOT_PATH "/dev/fd/800"
+
+enum {
+    PASS = -5000, /* not about the job's files: make the call as it is */
+    ASK,          /* put `request` to the proxy, then try again */
+    AGAIN,
+    WAIT /* sleep a little, then try again */
+};
+
+/* Mirrored in pilot/files/requests.py. */
+enum { RING, DRAIN, TOKEN, RECALL, FETCH, PRESERVE, LOCK, CLOSING, EXECUTE, WRITE_OUTSIDE, UNSEEN, UNSUPPORTED };
+enum { LOCK_EXCLUSIVE = 1, LOCK_WHOLE_FILE = 2 };
+enum { SHARED_MAPPING, SPECIAL_FILE };
+struct request {
+    int64_t kind;
+    uint64_t id;
+    int64_t from, to, detail;
+};
+
+struct call {
+    long number, arg[6];
+    struct request request;
+    int64_t answer;   /* to `request`: 0 for none yet, minus an errno, or the value that it is good for */
+    int path_at;      /* the request also names this path, if there is one; "" stands for the descriptor itself */
+    const char *path;
+    struct lock *held[2];
+    uint64_t signal_mask, done_id; /* done_id: the call was made on this file, and only the proxy is waited for */
+    int masked, ring, raced;
+};
+
+extern struct board *board;
+
+/* call.c */
+long run(struct call *call, long (*handler)(struct call *));
+long perform(struct call *call);
+void hold(struct call *call, struct lock *lock);
+long need(struct call *call, struct request request);
+/* 0 if the proxy has agreed to just this while `current` had its present value; else ASK, or the proxy's error. */
+long consent(struct call *call, struct request request, int64_t current);
+long consent_for_path(struct call *call, struct request request, int at, const char *path);
+/* 0 once a change may be made under the lock that is taken next: there is a lease, and room in the log. */
+long prepare_change(struct call *call);
+long hold_token(struct call *call, uint64_t token);
+void record(struct call *call, struct entry *entry, struct record what, const char *first, const char *second);
+/* The job's entry for a file, or null. */
+struct entry *entry_of(const struct stat *status);
+struct entry *entry_of_fd(int fd, struct stat *status);
+void note_status(struct entry *entry, const struct stat *status);
+
+/* data.c */
+long change_by_path(struct call *call, int kind, int at, const char *path, int flags, int64_t size);
+long on_read(struct call *), on_write(struct call *), on_resize(struct call *), on_touch(struct call *);
+long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *), on_close(struct call *);
+/* names.c */
+long on_open(struct call *), on_make(struct call *), on_link(struct call *), on_unlink(struct call *);
+long on_rename(struct call *), on_execute(struct call *);
+/* locks.c */
+long on_lock(struct call *);
+/* view.c */
+long on_stat(struct call *), on_readlink(struct call *), on_getcwd(struct call *);
+
+#endif

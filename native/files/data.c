@@ -1,0 +1,177 @@
+/* Calls that read or change a file's content, size, mode or times. */
+#include "call.h"
+#include <linux/falloc.h>
+#include <sys/mman.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+static int64_t end_of(int64_t from, uint64_t bytes) { return bytes > (uint64_t)(INT64_MAX - from) ? INT64_MAX : from + (int64_t)bytes; }
+
+static int is_vectored(long number) {
+    return number != SYS_read && number != SYS_write && number != SYS_pread64 && number != SYS_pwrite64;
+}
+
+static uint64_t bytes_of(struct call *call) {
+    if (!is_vectored(call->number)) return call->arg[2];
+    uint64_t bytes = 0;
+    for (int i = 0; i < (int)call->arg[2] && i < IOV_MAX; i++) bytes += ((struct iovec *)call->arg[1])[i].iov_len;
+    return bytes;
+}
+
+static int is_positioned(struct call *call) {
+    long number = call->number;
+    return number != SYS_read && number != SYS_write && number != SYS_readv && number != SYS_writev && call->arg[3] >= 0;
+}
+
+static int64_t offset_of(struct call *call) {
+    return is_positioned(call) ? call->arg[3] : SYS(lseek, call->arg[0], 0, SEEK_CUR);
+}
+
+static long make_present(struct call *call, struct entry *entry, int64_t from, int64_t to) {
+    if (entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
+    if (!(entry->flags & STALE) || from < 0) return 0;
+    uint64_t present = entry->present;
+    if (from >= (int64_t)(present >> 32) * BLOCK_BYTES && to < (int64_t)(uint32_t)present * BLOCK_BYTES) return 0;
+    return consent(call, (struct request){FETCH, entry->id, from, to}, entry->version);
+}
+
+/* Readers do not lock each other out. One that another node's change overtook may have read a placeholder's zeros,
+ * so it reads again, under the lock. */
+long on_read(struct call *call) {
+    struct stat status;
+    struct entry *entry = entry_of_fd(call->arg[0], &status);
+    if (!entry) return PASS;
+    if (call->raced) hold(call, &entry->lock);
+    int64_t version = entry->version, from = entry->flags & STALE ? offset_of(call) : 0;
+    long result = make_present(call, entry, from, end_of(from, bytes_of(call))) ?: perform(call);
+    if (result <= 0 || version == entry->version) return result;
+    if (!is_positioned(call)) SYS(lseek, call->arg[0], -result, SEEK_CUR);
+    call->raced = 1;
+    return AGAIN;
+}
+
+long on_seek(struct call *call) {
+    struct stat status;
+    struct entry *entry = entry_of_fd(call->arg[0], &status);
+    if (!entry) return PASS;
+    hold(call, &entry->lock); /* what is not here yet must not be taken for a hole */
+    return make_present(call, entry, (int)call->arg[2] == SEEK_END ? -1 : 0, INT64_MAX) ?: perform(call);
+}
+
+long on_map(struct call *call) {
+    struct stat status;
+    struct entry *entry = entry_of_fd(call->arg[4], &status);
+    int writes = call->arg[3] & MAP_SHARED && call->arg[2] & PROT_WRITE;
+    if (!entry && writes && S_ISREG(status.st_mode) && status.st_nlink)
+        return consent_for_path(call, (struct request){WRITE_OUTSIDE}, call->arg[4], "") ?: PASS;
+    if (!entry) return PASS;
+    if (writes) return need(call, (struct request){UNSUPPORTED, entry->id, .detail = SHARED_MAPPING});
+    hold(call, &entry->lock);
+    return make_present(call, entry, call->arg[5], INT64_MAX) ?: perform(call);
+}
+
+static int is_as_noted(struct entry *entry, const struct stat *status) {
+    struct entry now;
+    note_status(&now, status);
+    return now.size == entry->size && now.mtime_ns == entry->mtime_ns;
+}
+
+/* Makes the call, which changes the file at (at, path, flags), and logs it. `status` may predate the file's lock.
+ * For a write the range is the call's own. Else `size` is the size that the file gets, or with WROTE at least gets. */
+static long change(struct call *call, struct entry *entry, struct stat *status, int kind, int at, const char *path,
+                   int flags, int64_t size) {
+    hold(call, &entry->lock);
+    if (entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
+    if (S_ISREG(status->st_mode) && !is_as_noted(entry, status) && !SYS(newfstatat, at, path, status, flags) &&
+        !is_as_noted(entry, status))
+        return need(call, (struct request){UNSEEN, entry->id});
+    if (kind == APPENDED && !board->alone && !(entry->flags & SOLE) && call->held[0] != &board->names) return AGAIN;
+
+    int64_t from = size >= 0 ? size : kind == APPENDED ? entry->size : kind == WROTE ? offset_of(call) : 0;
+    int64_t to = kind == RESIZED ? INT64_MAX : size >= 0 || kind == TOUCHED ? from : end_of(from, bytes_of(call));
+    int64_t cut = board->cut;
+    if (cut && from < to && !(entry->safe_cut == cut && from >= entry->safe_from && to <= entry->safe_to)) {
+        long verdict = consent(call, (struct request){PRESERVE, entry->id, from, to}, cut);
+        if (verdict) return verdict;
+    }
+    long result = perform(call);
+    if (result < 0) return result;
+    *path ? SYS(newfstatat, at, path, status, flags) : SYS(fstat, at, status);
+    note_status(entry, status);
+    if (kind == TOUCHED) from = status->st_mode & 07777;
+    if (size >= 0 || kind == TOUCHED) record(call, entry, (struct record){kind, .a = from, .b = from}, "", "");
+    else if (result) record(call, entry, (struct record){kind, .a = from, .b = from + result}, "", "");
+    return result;
+}
+
+static long change_by_fd(struct call *call, int kind, int64_t size) {
+    struct stat status;
+    int fd = call->arg[0];
+    struct entry *entry = entry_of_fd(fd, &status);
+    if (!entry && kind == TOUCHED && S_ISDIR(status.st_mode)) return change_by_path(call, kind, fd, ".", 0, -1);
+    if (!entry) {
+        if (!S_ISREG(status.st_mode) || !status.st_nlink || board_find(board, status.st_dev, status.st_ino)) return PASS;
+        return consent_for_path(call, (struct request){WRITE_OUTSIDE}, fd, "") ?: PASS;
+    }
+    long verdict = prepare_change(call);
+    if (!verdict && kind == WROTE && size < 0 &&
+        (SYS(fcntl, fd, F_GETFL) & O_APPEND || (call->number == SYS_pwritev2 && call->arg[5] & RWF_APPEND))) {
+        kind = APPENDED;
+        if (!board->alone && !(entry->flags & SOLE)) verdict = hold_token(call, EXCLUSIVE_TOKEN);
+    }
+    return verdict ?: change(call, entry, &status, kind, fd, "", AT_EMPTY_PATH, size);
+}
+
+long change_by_path(struct call *call, int kind, int at, const char *path, int flags, int64_t size) {
+    struct stat status;
+    long verdict = prepare_change(call);
+    if (verdict) return verdict;
+    hold(call, &board->names); /* so that the path keeps its meaning */
+    if ((verdict = SYS(newfstatat, at, path, &status, flags))) return verdict;
+    struct entry *entry = entry_of(&status);
+    if (entry) return change(call, entry, &status, kind, at, path, flags, size);
+    if (!S_ISREG(status.st_mode) || kind == TOUCHED) return PASS;
+    return consent_for_path(call, (struct request){WRITE_OUTSIDE}, at, path) ?: PASS;
+}
+
+long on_write(struct call *call) { return change_by_fd(call, WROTE, -1); }
+
+long on_resize(struct call *call) {
+    long *a = call->arg;
+    struct stat status;
+    if (call->number != SYS_fallocate && a[1] < 0) return -EINVAL;
+    if (call->number == SYS_truncate) return change_by_path(call, RESIZED, AT_FDCWD, (char *)a[0], 0, a[1]);
+    if (call->number == SYS_ftruncate) return change_by_fd(call, RESIZED, a[1]);
+    if (a[2] < 0 || a[3] <= 0) return -EINVAL;
+    if ((int)a[1] && entry_of_fd(a[0], &status)) return (int)a[1] == FALLOC_FL_KEEP_SIZE ? 0 : -EOPNOTSUPP;
+    return change_by_fd(call, WROTE, end_of(a[2], a[3]));
+}
+
+long on_touch(struct call *call) {
+    long *a = call->arg, number = call->number;
+    if (number == SYS_chmod || number == SYS_utime || number == SYS_utimes)
+        return change_by_path(call, TOUCHED, AT_FDCWD, (char *)a[0], 0, -1);
+    if (number == SYS_fchmod || !a[1]) return change_by_fd(call, TOUCHED, -1);
+    return change_by_path(call, TOUCHED, a[0], (char *)a[1], number == SYS_utimensat ? (int)a[3] : 0, -1);
+}
+
+/* Calls that move data or set modes behind the log's back. They are optional, and their users fall back on others. */
+long on_bypass(struct call *call) {
+    long *a = call->arg, number = call->number;
+    struct stat status;
+    if (number == SYS_setxattr || number == SYS_lsetxattr || number == SYS_fsetxattr) {
+        long error = number == SYS_fsetxattr ? SYS(fstat, a[0], &status) : SYS(stat, a[0], &status);
+        return !error && entry_of(&status) ? -EOPNOTSUPP : PASS;
+    }
+    if (!entry_of_fd(a[0], &status) && !entry_of_fd(number == SYS_sendfile ? a[1] : a[2], &status)) return PASS;
+    return number == SYS_ioctl ? -EOPNOTSUPP : number == SYS_copy_file_range ? -EXDEV : -EINVAL;
+}
+
+/* Only while the proxy waits for a file to be written. */
+long on_close(struct call *call) {
+    struct stat status;
+    int fd = call->arg[call->number != SYS_close];
+    struct entry *entry = entry_of_fd(fd, &status);
+    if (!entry || (SYS(fcntl, fd, F_GETFL) & O_ACCMODE) == O_RDONLY) return PASS;
+    return consent(call, (struct request){CLOSING, entry->id}, board->epoch) == ASK ? ASK : PASS;
+}

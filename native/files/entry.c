@@ -1,0 +1,194 @@
+/* Redirects glibc's own file functions here. Interposing symbols would miss stdio, which calls them directly. */
+#include "call.h"
+#include <dlfcn.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
+#include <pthread.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/single_threaded.h>
+#include <unistd.h>
+
+/* A function stands for the system call of its number, with the same arguments, unless it has one of these. */
+enum { SYSCALL = 1000, GETCWD, FUTIMENS, FUTIMES, LUTIMES, FCHMODAT, POSIX_FALLOCATE, PREADV2, PWRITEV2 };
+enum { CANCELS = 1 << 16, VERSIONED = 1 << 17 }; /* a cancellation point; one whose first argument is to be dropped */
+
+#define SAME(name) {#name, SYS_##name}
+#define WAITS(name) {#name, SYS_##name | CANCELS}
+static const struct { const char *name; int32_t code; } functions[] = {
+    WAITS(open), WAITS(openat), WAITS(creat), WAITS(read), WAITS(write), WAITS(pread64), WAITS(pwrite64), WAITS(readv),
+    WAITS(writev), WAITS(preadv), WAITS(pwritev), WAITS(fcntl), WAITS(splice), {"preadv2", PREADV2}, {"pwritev2", PWRITEV2},
+    {"__open64_nocancel", SYS_open}, {"__read_nocancel", SYS_read}, {"__write_nocancel", SYS_write},
+    {"__pread64_nocancel", SYS_pread64}, {"__close_nocancel", SYS_close}, SAME(close), SAME(close_range), SAME(dup2),
+    SAME(dup3), SAME(lseek), SAME(mmap), SAME(flock), SAME(ioctl), SAME(sendfile), SAME(copy_file_range), SAME(truncate),
+    SAME(ftruncate), SAME(fallocate), {"posix_fallocate", POSIX_FALLOCATE}, {"posix_fallocate64", POSIX_FALLOCATE},
+    SAME(chmod), SAME(fchmod), {"fchmodat", FCHMODAT}, SAME(utime), SAME(utimes), SAME(utimensat), SAME(futimesat),
+    {"futimens", FUTIMENS}, {"futimes", FUTIMES}, {"lutimes", LUTIMES}, SAME(setxattr), SAME(lsetxattr), SAME(fsetxattr),
+    SAME(mkdir), SAME(mkdirat), SAME(mknodat), SAME(symlink), SAME(symlinkat), SAME(link), SAME(linkat), SAME(unlink),
+    SAME(unlinkat), SAME(rmdir), SAME(rename), SAME(renameat), SAME(renameat2), SAME(stat), SAME(lstat), SAME(fstat),
+    {"fstatat", SYS_newfstatat}, SAME(statx), {"__xstat", SYS_stat | VERSIONED}, {"__lxstat", SYS_lstat | VERSIONED},
+    {"__fxstat", SYS_fstat | VERSIONED}, {"__fxstatat", SYS_newfstatat | VERSIONED}, SAME(readlink), SAME(readlinkat),
+    {"getcwd", GETCWD}, SAME(execve), SAME(execveat), {"syscall", SYSCALL},
+};
+
+#define BECOMES(to, ...) (memcpy(a, (long[6]){__VA_ARGS__}, sizeof call->arg), call->number = SYS_##to)
+
+static void to_at_form(struct call *call) {
+    long *a = call->arg;
+    switch (call->number) {
+    case SYS_open: BECOMES(openat, AT_FDCWD, a[0], a[1], a[2]); break;
+    case SYS_creat: BECOMES(openat, AT_FDCWD, a[0], O_CREAT | O_WRONLY | O_TRUNC, a[1]); break;
+    case SYS_mkdir: BECOMES(mkdirat, AT_FDCWD, a[0], a[1]); break;
+    case SYS_mknod: BECOMES(mknodat, AT_FDCWD, a[0], a[1], a[2]); break;
+    case SYS_symlink: BECOMES(symlinkat, a[0], AT_FDCWD, a[1]); break;
+    case SYS_link: BECOMES(linkat, AT_FDCWD, a[0], AT_FDCWD, a[1]); break;
+    case SYS_unlink: BECOMES(unlinkat, AT_FDCWD, a[0]); break;
+    case SYS_rmdir: BECOMES(unlinkat, AT_FDCWD, a[0], AT_REMOVEDIR); break;
+    case SYS_rename: BECOMES(renameat2, AT_FDCWD, a[0], AT_FDCWD, a[1]); break;
+    case SYS_renameat: BECOMES(renameat2, a[0], a[1], a[2], a[3]); break;
+    case SYS_stat: BECOMES(newfstatat, AT_FDCWD, a[0], a[1]); break;
+    case SYS_lstat: BECOMES(newfstatat, AT_FDCWD, a[0], a[1], AT_SYMLINK_NOFOLLOW); break;
+    case SYS_fstat: BECOMES(newfstatat, (int)a[0] < 0 ? -1 : a[0], (long)"", a[1], AT_EMPTY_PATH); break;
+    case SYS_readlink: BECOMES(readlinkat, AT_FDCWD, a[0], a[1], a[2]); break;
+    case FUTIMENS: BECOMES(utimensat, a[0], 0, a[1]); break;
+    case FUTIMES: BECOMES(futimesat, a[0], 0, a[1]); break;
+    case PREADV2: BECOMES(preadv2, a[0], a[1], a[2], a[3], 0, (int)a[4]); break;
+    case PWRITEV2: BECOMES(pwritev2, a[0], a[1], a[2], a[3], 0, (int)a[4]); break;
+    }
+}
+
+static long close_around_root(struct call *call) {
+    unsigned first = call->arg[0], last = call->arg[1];
+    if (first > ROOT_FD || last < ROOT_FD) return PASS;
+    long result = first < ROOT_FD ? SYS(close_range, first, ROOT_FD - 1, call->arg[2]) : 0;
+    return result || last == ROOT_FD ? result : SYS(close_range, ROOT_FD + 1, last, call->arg[2]);
+}
+
+static long dispatch(struct call *call) {
+    to_at_form(call);
+    int first = call->arg[0], second = call->arg[1], third = call->arg[2];
+    switch (call->number) {
+    case SYS_read: case SYS_pread64: case SYS_readv: case SYS_preadv: case SYS_preadv2: return run(call, on_read);
+    case SYS_write: case SYS_pwrite64: case SYS_writev: case SYS_pwritev: case SYS_pwritev2: return run(call, on_write);
+    case SYS_openat: return third & (O_CREAT | O_TRUNC | (O_TMPFILE & ~O_DIRECTORY)) && !(third & O_PATH) ? run(call, on_open) : PASS;
+    case SYS_truncate: case SYS_ftruncate: case SYS_fallocate: return run(call, on_resize);
+    case SYS_chmod: case SYS_fchmod: case SYS_fchmodat:
+    case SYS_utime: case SYS_utimes: case SYS_utimensat: case SYS_futimesat: return run(call, on_touch);
+    case SYS_mkdirat: case SYS_symlinkat: case SYS_mknodat: return run(call, on_make);
+    case SYS_linkat: return run(call, on_link);
+    case SYS_unlinkat: return run(call, on_unlink);
+    case SYS_renameat2: return run(call, on_rename);
+    case SYS_newfstatat: case SYS_statx: return run(call, on_stat);
+    case SYS_readlinkat: return run(call, on_readlink);
+    case SYS_getcwd: return run(call, on_getcwd);
+    case SYS_execve: case SYS_execveat: return run(call, on_execute);
+    case SYS_lseek: return third >= SEEK_END ? run(call, on_seek) : PASS;
+    case SYS_mmap: return call->arg[3] & MAP_ANONYMOUS ? PASS : run(call, on_map);
+    case SYS_flock: return run(call, on_lock);
+    case SYS_fcntl:
+        if (second == F_SETFD && first == ROOT_FD) return 0;
+        return (second >= F_GETLK && second <= F_SETLKW) || (second >= F_OFD_GETLK && second <= F_OFD_SETLKW) ? run(call, on_lock) : PASS;
+    case SYS_ioctl:
+        return second == (int)FICLONE || second == (int)FICLONERANGE || second == (int)FS_IOC_FIEMAP ? run(call, on_bypass) : PASS;
+    case SYS_sendfile: case SYS_copy_file_range: case SYS_splice:
+    case SYS_setxattr: case SYS_lsetxattr: case SYS_fsetxattr: return run(call, on_bypass);
+    case SYS_io_setup: case SYS_io_uring_setup: case SYS_openat2: return -ENOSYS;
+    case SYS_close: return first == ROOT_FD ? 0 : board->watching ? run(call, on_close) : PASS;
+    case SYS_dup2: case SYS_dup3: return second == ROOT_FD ? -EBUSY : board->watching ? run(call, on_close) : PASS;
+    case SYS_close_range: return close_around_root(call);
+    default: return PASS;
+    }
+}
+
+static long make_call(struct call *call, int cancels) {
+    long result = dispatch(call);
+    if (result != PASS) return result;
+    if (!cancels || __libc_single_threaded) return perform(call);
+    int old;
+    pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &old);
+    result = perform(call);
+    pthread_setcanceltype(old, 0);
+    return result;
+}
+
+static long with_errno(long result) { return result < 0 && result > -4096 ? errno = -result, -1 : result; }
+
+static char *get_cwd(char *out, size_t room) {
+    char path[PATH_MAX];
+    if (out && !room) return errno = EINVAL, NULL;
+    long bytes = with_errno(dispatch(&(struct call){SYS_getcwd, {(long)path, room && room < PATH_MAX ? room : PATH_MAX}}));
+    if (bytes < 0 || !(out = out ?: malloc(room ?: (size_t)bytes))) return NULL;
+    return memcpy(out, path, bytes);
+}
+
+__attribute__((used)) static long from_libc(long a, long b, long c, long d, long e, long f, long code, long caller, long g) {
+    struct call call = {code & (CANCELS - 1), {a, b, c, d, e, f}};
+    struct stat status;
+    struct timeval *times = (void *)b;
+    if (code & VERSIONED) call = (struct call){call.number, {b, c, d, e}};
+    switch (code) {
+    case SYSCALL: call = (struct call){a, {b, c, d, e, f, g}}; break;
+    case GETCWD: return (long)get_cwd((char *)a, b);
+    case POSIX_FALLOCATE: return -make_call(&(struct call){SYS_fallocate, {a, 0, b, c}}, 0);
+    case LUTIMES:
+        return utimensat(AT_FDCWD, (char *)a, !times ? NULL : (struct timespec[]){
+            {times[0].tv_sec, 1000 * times[0].tv_usec}, {times[1].tv_sec, 1000 * times[1].tv_usec}}, AT_SYMLINK_NOFOLLOW);
+    case FCHMODAT:
+        if ((int)d && !SYS(newfstatat, a, b, &status, d) && S_ISLNK(status.st_mode)) return with_errno(-EOPNOTSUPP);
+        call.number = SYS_fchmodat;
+    }
+    return with_errno(make_call(&call, code & CANCELS));
+}
+
+/* A patched function jumps here with its code in %rax, which becomes the seventh argument. */
+extern const char patched_entry[] __attribute__((visibility("hidden")));
+__asm__(".text\npatched_entry:\n.cfi_startproc\npush %rax\n.cfi_adjust_cfa_offset 8\ncall from_libc\n"
+        "pop %rcx\n.cfi_adjust_cfa_offset -8\nret\n.cfi_endproc");
+
+static void give_up(const char *reason) {
+    SYS(write, STDERR_FILENO, reason, strlen(reason));
+    SYS(exit_group, 126);
+}
+
+static void patch_libc(void) {
+    enum { COUNT = sizeof functions / sizeof *functions, PAGE = 4096 };
+    struct __attribute__((packed)) patch { uint8_t move_to_eax; int32_t code; uint8_t jump; int32_t distance; } *at[COUNT];
+    void *libc = dlopen("libc.so.6", RTLD_LAZY | RTLD_NOLOAD);
+    uintptr_t low = UINTPTR_MAX, high = 0;
+    for (int i = 0; i < COUNT; i++) {
+        const char *name = functions[i].name;
+        if (!(at[i] = dlsym(libc, name) ?: dlvsym(libc, name, "GLIBC_2.2.5") ?: dlvsym(libc, name, "GLIBC_2.4"))) continue;
+        if ((uintptr_t)at[i] < low) low = (uintptr_t)at[i] & -PAGE;
+        if ((uintptr_t)(at[i] + 1) > high) high = (uintptr_t)(at[i] + 1);
+    }
+    dlerror();
+    if (labs((long)low - (long)patched_entry) > INT32_MAX / 2 || SYS(mprotect, low, high - low, PROT_READ | PROT_WRITE | PROT_EXEC))
+        give_up("towline: this system does not let a process patch its C library, so files cannot be followed\n");
+    for (int i = 0; i < COUNT; i++)
+        if (at[i]) *at[i] = (struct patch){0xb8, functions[i].code, 0xe9, patched_entry - (char *)(at[i] + 1)};
+    SYS(mprotect, low, high - low, PROT_READ | PROT_EXEC);
+}
+
+static void map_board(void) {
+    long fd = SYS(openat, ROOT_FD, ".board", O_RDWR | O_CLOEXEC);
+    long at = SYS(mmap, board, sizeof *board, PROT_READ | PROT_WRITE, MAP_SHARED | (board ? MAP_FIXED : 0), fd, 0);
+    SYS(close, fd);
+    if (at < 0) give_up("towline: this process has lost the job's directory, which was open as " ROOT_PATH "\n");
+    board = (void *)at;
+}
+
+/* Runs before libc's own initializer, so `environ` is not set yet. */
+__attribute__((constructor)) static void start(int count, char **arguments, char **env) {
+    static const char key[] = "TOWLINE_FILES=";
+    while (*env && strncmp(*env, key, strlen(key))) env++;
+    if (SYS(faccessat, ROOT_FD, ".board", F_OK)) { /* a child inherits it, and its environment may predate a move */
+        if (!*env) return;
+        long fd = SYS(open, *env + strlen(key), O_RDONLY | O_DIRECTORY);
+        SYS(dup2, fd, ROOT_FD);
+        SYS(close, fd);
+    }
+    map_board();
+    shim_exclude(board, sizeof *board);
+    shim_on_restore(map_board);
+    patch_libc();
+}

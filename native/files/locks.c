@@ -1,0 +1,47 @@
+/* fcntl and flock locks. They are the kernel's own, so they end as usual; the proxy first asks the other nodes. */
+#include "call.h"
+#include <sys/file.h>
+#include <unistd.h>
+
+/* 0 if no other node has a conflicting lock, and none can take one before this attempt ends. */
+static long free_elsewhere(struct call *call, struct request request) {
+    if (board->alone) return 0;
+    hold(call, &board->names);
+    long verdict = consent(call, request, board->token == EXCLUSIVE_TOKEN ? board->tenure : 0);
+    if (verdict != ASK) board->token_uses++;
+    return verdict;
+}
+
+static long lock_whole_file(struct call *call, struct entry *entry) {
+    int how = call->arg[1];
+    if (how & LOCK_UN) return perform(call);
+    struct request request = {LOCK, entry->id, 0, INT64_MAX, LOCK_WHOLE_FILE | (how & LOCK_EX ? LOCK_EXCLUSIVE : 0)};
+    long result = free_elsewhere(call, request) ?: SYS(flock, call->arg[0], how | LOCK_NB);
+    return result == -EAGAIN && !(how & LOCK_NB) ? WAIT : result;
+}
+
+long on_lock(struct call *call) {
+    struct stat status;
+    int fd = call->arg[0], command = call->arg[1];
+    if (SYS(fstat, fd, &status)) return PASS;
+    struct entry *entry = entry_of(&status);
+    if (!entry) return PASS;
+    if (call->number == SYS_flock) return lock_whole_file(call, entry);
+
+    struct flock *lock = (void *)call->arg[2], asked = *lock;
+    if (asked.l_type == F_UNLCK) return perform(call);
+    if (asked.l_whence == SEEK_END && entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
+    int64_t base = asked.l_whence == SEEK_END ? status.st_size : asked.l_whence == SEEK_CUR ? SYS(lseek, fd, 0, SEEK_CUR) : 0;
+    int64_t from = base + asked.l_start + (asked.l_len < 0 ? asked.l_len : 0), to = INT64_MAX;
+    if (asked.l_len && __builtin_add_overflow(from, asked.l_len < 0 ? -asked.l_len : asked.l_len, &to)) to = INT64_MAX;
+    if (from < 0) return -EINVAL;
+    long result = free_elsewhere(call, (struct request){LOCK, entry->id, from, to, asked.l_type == F_WRLCK});
+    if (command == F_GETLK || command == F_OFD_GETLK) {
+        if (result != -EAGAIN) return result ?: perform(call);
+        lock->l_type = F_WRLCK, lock->l_pid = -1;
+        return 0;
+    }
+    int waits = command == F_SETLKW || command == F_OFD_SETLKW;
+    result = result ?: SYS(fcntl, fd, command == F_SETLK || command == F_SETLKW ? F_SETLK : F_OFD_SETLK, lock);
+    return waits && (result == -EAGAIN || result == -EACCES) ? WAIT : result;
+}

@@ -1,0 +1,205 @@
+/* Calls that add, move or remove names. Each arrives here in its *at form. */
+#include "call.h"
+#include <stdio.h>
+#include <unistd.h>
+
+enum { MAX_SYMLINKS = 40 };
+#define UNLINKED_DIR "unlinked"
+
+struct place {
+    int at;
+    const char *path, *name; /* the name may end in slashes */
+    struct entry *parent;    /* null outside the job's directory */
+    struct entry *entry;     /* null for nothing, and for a socket */
+    struct stat status;      /* st_mode is 0 if nothing is there */
+};
+
+/* Takes the lock on names, and looks at a path without following its last component. */
+__attribute__((noinline)) static long locate(struct call *call, int at, const char *path, struct place *place) {
+    char parent[PATH_MAX + 1];
+    long error = prepare_change(call);
+    if (error) return error;
+    hold(call, &board->names);
+    *place = (struct place){at, path};
+    if ((error = SYS(newfstatat, at, path, &place->status, AT_SYMLINK_NOFOLLOW)) && (error != -ENOENT || !*path)) return error;
+    if (!error) place->entry = entry_of(&place->status);
+    const char *name = path + strlen(path);
+    while (name > path + 1 && name[-1] == '/') name--;
+    while (name > path && name[-1] != '/') name--;
+    strcpy(mempcpy(parent, path, name - path), ".");
+    struct stat status;
+    if ((error = SYS(newfstatat, at, parent, &status, 0))) return error;
+    place->name = name, place->parent = entry_of(&status);
+    if (!place->parent) return SYS(faccessat, at, parent, W_OK) ? PASS : 0; /* the call fails by itself */
+    if (!place->entry && place->status.st_mode && !S_ISSOCK(place->status.st_mode) && *name != '.')
+        return consent_for_path(call, (struct request){UNSEEN}, at, path) ?: AGAIN;
+    return 0;
+}
+
+static long outside(struct call *call, struct place *place) {
+    return consent_for_path(call, (struct request){WRITE_OUTSIDE, .detail = 1}, place->at, place->path) ?: PASS;
+}
+
+static uint64_t mix(uint64_t hash, uint64_t word) { /* the finalizer of SplitMix64 */
+    hash += word + 0x9e3779b97f4a7c15;
+    hash = (hash ^ hash >> 30) * 0xbf58476d1ce4e5b9;
+    hash = (hash ^ hash >> 27) * 0x94d049bb133111eb;
+    return hash ^ hash >> 31;
+}
+
+static uint64_t fresh_id(void) { return mix(0, board->next_id++) >> 1; }
+
+/* While the token is shared no name is removed, and all nodes that create one name must arrive at one file. */
+static uint64_t id_for(struct place *place) {
+    if (board->token == EXCLUSIVE_TOKEN) return fresh_id();
+    uint64_t hash = mix(mix(0, board->tenure), place->parent->id);
+    for (const char *c = place->name; *c; c++) hash = mix(hash, *c);
+    return hash >> 1;
+}
+
+/* Makes the call, which puts a new file, directory or symbolic link at `place`. */
+static long create(struct call *call, struct place *place, uint64_t id, const char *target) {
+    if (board->files >= MAX_FILES) return -ENOSPC;
+    long result = perform(call);
+    if (result < 0) return result;
+    struct stat *status = &place->status;
+    if (call->number == SYS_openat) SYS(fstat, result, status);
+    else SYS(newfstatat, place->at, place->path, status, AT_SYMLINK_NOFOLLOW);
+    struct entry *entry = board_add(board, status->st_dev, status->st_ino, id, 0);
+    note_status(entry, status);
+    record(call, entry, (struct record){CREATED, .a = place->parent->id, .b = status->st_mode}, place->name, target);
+    entry->inode = status->st_ino; /* no record about it may come before that one */
+    return result;
+}
+
+static char *unlinked_path(char *out, uint64_t id) {
+    *put_number(stpcpy(out, UNLINKED_DIR "/"), id, 16) = 0;
+    return out;
+}
+
+/* O_TMPFILE, wherever it was asked for. */
+static long open_nameless(struct call *call) {
+    char path[32];
+    struct place place;
+    uint64_t id = fresh_id();
+    long verdict = locate(call, ROOT_FD, unlinked_path(path, id), &place);
+    if (verdict) return verdict;
+    struct call named = {SYS_openat, {ROOT_FD, (long)path, (call->arg[2] & ~O_TMPFILE) | O_CREAT, call->arg[3]}};
+    verdict = create(&named, &place, id, "");
+    call->ring = named.ring;
+    return verdict;
+}
+
+static long open_at(struct call *call, const char *path, int depth);
+
+/* Creating through a dangling link creates its target. */
+__attribute__((noinline)) static long open_target(struct call *call, struct place *link, int depth) {
+    static char paths[2][2 * PATH_MAX]; /* guarded by the lock on names; a request may name one after this returns */
+    char *path = paths[depth % 2], *target = mempcpy(path, link->path, link->name - link->path);
+    long length = SYS(readlinkat, link->at, link->path, target, PATH_MAX - 1);
+    if (length < 0 || depth > MAX_SYMLINKS) return length < 0 ? length : -ELOOP;
+    target[length] = 0;
+    return open_at(call, *target == '/' ? target : path, depth + 1);
+}
+
+static long open_at(struct call *call, const char *path, int depth) {
+    int at = call->arg[0], flags = call->arg[2], exclusive = flags & O_CREAT && flags & O_EXCL;
+    struct place place;
+    long verdict = locate(call, at, path, &place);
+    if (verdict && verdict != PASS) return verdict;
+    if (!place.status.st_mode) {
+        if (verdict || !(flags & O_CREAT)) return verdict ?: -ENOENT;
+        if (!place.parent) return outside(call, &place);
+        return hold_token(call, exclusive ? EXCLUSIVE_TOKEN : SHARED_TOKEN) ?: create(call, &place, id_for(&place), "");
+    }
+    if (exclusive) return -EEXIST;
+    board->token_uses++; /* if this call asked for the token, it has no more need of it */
+    struct stat status = place.status;
+    if (S_ISLNK(status.st_mode) && !(flags & O_NOFOLLOW) && (verdict = SYS(newfstatat, at, path, &status, 0)))
+        return verdict == -ENOENT ? open_target(call, &place, depth) : verdict;
+    if (!S_ISREG(status.st_mode)) return PASS;
+    if (flags & O_TRUNC) return change_by_path(call, RESIZED, at, path, 0, 0);
+    return entry_of(&status) ? perform(call) : PASS;
+}
+
+long on_open(struct call *call) {
+    return (call->arg[2] & O_TMPFILE) == O_TMPFILE ? open_nameless(call) : open_at(call, (char *)call->arg[1], 0);
+}
+
+/* mkdirat, symlinkat and mknodat */
+long on_make(struct call *call) {
+    int symlink = call->number == SYS_symlinkat;
+    struct place place;
+    long verdict = locate(call, call->arg[symlink], (char *)call->arg[symlink + 1], &place);
+    if (verdict || place.status.st_mode) return verdict ?: -EEXIST;
+    if (!place.parent) return outside(call, &place);
+    if (call->number == SYS_mknodat && call->arg[2] & S_IFMT && !S_ISREG(call->arg[2]))
+        return need(call, (struct request){UNSUPPORTED, place.parent->id, .detail = SPECIAL_FILE});
+    return hold_token(call, EXCLUSIVE_TOKEN) ?: create(call, &place, fresh_id(), symlink ? (char *)call->arg[0] : "");
+}
+
+long on_link(struct call *call) {
+    long *a = call->arg;
+    struct place new;
+    struct stat status;
+    int flags = (a[4] & AT_EMPTY_PATH) | (a[4] & AT_SYMLINK_FOLLOW ? 0 : AT_SYMLINK_NOFOLLOW);
+    long result = locate(call, a[2], (char *)a[3], &new);
+    if (result == PASS || result == ASK) return result;
+    if ((result = SYS(newfstatat, a[0], a[1], &status, flags) ?: result)) return result;
+    if (new.status.st_mode) return -EEXIST;
+    struct entry *entry = entry_of(&status);
+    if (!entry || !new.parent) return entry || new.parent ? -EXDEV : outside(call, &new);
+    if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: perform(call))) return result;
+    record(call, entry, (struct record){LINKED, .a = new.parent->id}, new.name, "");
+    return 0;
+}
+
+/* Makes the call, which removes the name at `place`. A file that loses its last name gets one in UNLINKED_DIR, as it
+ * may be open here or elsewhere, or needed by a cut. */
+static long displace(struct call *call, struct place *place) {
+    char kept[32];
+    int keep = place->entry && !S_ISDIR(place->status.st_mode) && place->status.st_nlink == 1;
+    long result = keep ? SYS(linkat, place->at, place->path, ROOT_FD, unlinked_path(kept, place->entry->id), 0) : 0;
+    if (!result && (result = perform(call)) && keep) SYS(unlinkat, ROOT_FD, kept, 0);
+    if (!result && place->entry && S_ISDIR(place->status.st_mode)) board_remove(board, place->entry);
+    return result;
+}
+
+long on_unlink(struct call *call) {
+    struct place place;
+    long result = locate(call, call->arg[0], (char *)call->arg[1], &place);
+    if (result || !place.status.st_mode) return result ?: -ENOENT;
+    if (!place.parent) return outside(call, &place);
+    if (!place.entry) return perform(call);
+    if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: displace(call, &place))) return result;
+    record(call, place.entry, (struct record){REMOVED, .a = place.parent->id}, place.name, "");
+    return 0;
+}
+
+long on_rename(struct call *call) {
+    long *a = call->arg;
+    struct place old, new;
+    if (call->done_id) return consent(call, (struct request){CLOSING, call->done_id}, board->epoch) == ASK ? ASK : 0;
+    long result = locate(call, a[0], (char *)a[1], &old) ?: locate(call, a[2], (char *)a[3], &new);
+    if (result || !old.status.st_mode) return result ?: -ENOENT;
+    if (!old.parent && !new.parent) return outside(call, &new);
+    if (!old.parent || !new.parent || !old.entry) return -EXDEV;
+    if ((int)a[4] & ~RENAME_NOREPLACE) return -EINVAL;
+    if (old.entry == new.entry) return perform(call);
+    if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: displace(call, &new))) return result;
+    record(call, old.entry, (struct record){RENAMED, .a = old.parent->id, .b = new.parent->id}, old.name, new.name);
+    if (!board->watching) return 0;
+    call->done_id = old.entry->id;
+    return AGAIN;
+}
+
+/* The kernel reads a program by itself, and one that will not load this library reads everything by itself. */
+long on_execute(struct call *call) {
+    int relative = call->number == SYS_execveat, at = relative ? call->arg[0] : AT_FDCWD, preloaded = 0;
+    const char *path = (char *)call->arg[relative];
+    struct stat status;
+    if (SYS(newfstatat, at, path, &status, AT_EMPTY_PATH)) return PASS;
+    for (char **env = (char **)call->arg[relative + 2]; env && *env; env++)
+        preloaded |= !strncmp(*env, "LD_PRELOAD=", 11) && strstr(*env, "libtowline-files.so");
+    return consent_for_path(call, (struct request){EXECUTE, .detail = preloaded}, at, path) ?: PASS;
+}

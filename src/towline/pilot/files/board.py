@@ -1,0 +1,177 @@
+"""The proxy's side of the memory that it shares with a job's processes. Mirrors native/files/board.h."""
+
+import asyncio
+import ctypes
+import enum
+import functools
+import mmap
+import os
+import secrets
+import struct
+from collections.abc import Iterator
+from ctypes import c_char, c_int16, c_int32, c_int64, c_uint64, c_void_p
+from pathlib import Path
+from typing import Final
+
+from towline.host.native import NATIVE_DIR
+
+SLOTS, MAX_FILES, LOG_BYTES, BLOCK_BYTES = 1 << 20, 750_000, 8 << 20, 1 << 16
+STALE, FOREIGN, QUIET, SOLE, OUTSIDE = 1, 2, 4, 8, 16
+CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED = range(8)
+
+_LOG_AT: Final = 8192
+_ENTRIES_AT: Final = _LOG_AT + LOG_BYTES
+_RECORD = struct.Struct("HHIQqqqQ")
+_SPINS = 50
+
+# kind, id, a, b, mtime_ns, slot, first string, second string
+Record = tuple[int, int, int, int, int, int, bytes, bytes]
+
+
+class Token(enum.IntEnum):
+    """All nodes may hold SHARED at once, and create plain files. Any other change of names needs EXCLUSIVE."""
+
+    NONE = 0
+    SHARED = 1
+    EXCLUSIVE = 2
+
+
+class Bell(enum.IntEnum):
+    OFF = 0
+    IF_URGENT = 1
+    ALWAYS = 2
+
+
+@functools.cache
+def _library() -> ctypes.PyDLL:
+    library = ctypes.PyDLL(str(NATIVE_DIR / "libtowline-board.so"))
+    library.board_find.argtypes = [c_void_p, c_uint64, c_uint64]
+    library.board_add.argtypes = [c_void_p, c_uint64, c_uint64, c_uint64, c_uint64]
+    library.board_find.restype = library.board_add.restype = c_void_p
+    return library
+
+
+class Lock(ctypes.Structure):
+    """`async with` takes it without blocking the event loop. It is not reentrant."""
+
+    _fields_ = (("owner", c_int32), ("wanted", c_int16), ("torn", c_int16))
+
+    async def __aenter__(self) -> None:
+        try_lock, address = _library().board_try_lock, ctypes.byref(self)
+        if try_lock(address, 0):
+            return
+        self.wanted += 1
+        try:
+            for _ in range(_SPINS):
+                await asyncio.sleep(0)
+                if try_lock(address, 0):
+                    return
+            while not try_lock(address, 1):
+                await asyncio.sleep(0.001)
+        finally:
+            self.wanted -= 1
+
+    async def __aexit__(self, *_: object) -> None:
+        self.owner = 0
+
+
+class Entry(ctypes.Structure):
+    """Only the proxy changes `flags`, `version` and `present`. The fields after those are guarded by `lock`."""
+
+    _fields_ = (
+        *((name, c_uint64) for name in ("inode", "device", "id")),
+        ("lock", Lock),
+        ("flags", c_uint64),
+        ("version", c_int64),
+        ("present", c_uint64),
+        *((name, c_int64) for name in ("size", "mtime_ns", "safe_cut", "safe_from", "safe_to")),
+        ("_padding", c_char * 32),
+    )
+
+    def note(self, status: os.stat_result) -> None:
+        self.size, self.mtime_ns = status.st_size, status.st_mtime_ns
+
+    def is_as_noted(self, status: os.stat_result) -> bool:
+        return bool(self.size == status.st_size and self.mtime_ns == status.st_mtime_ns)
+
+    def show_present(self, start: int, end: int) -> None:
+        first, last = -(-start // BLOCK_BYTES), min(end // BLOCK_BYTES, 2**32 - 1)
+        self.present = first << 32 | last if first < last else 0
+
+
+class _Header(ctypes.Structure):
+    _fields_ = (
+        ("names", Lock),
+        ("log_lock", Lock),
+        *((name, c_uint64) for name in ("log_head", "log_tail", "bell", "token", "token_uses")),
+        *((name, c_int64) for name in ("tenure", "cut", "epoch")),
+        *((name, c_uint64) for name in ("next_id", "files", "probes", "alone", "watching")),
+        ("root", c_char * 4096),
+    )
+
+
+class Board:
+    def __init__(self, path: Path, root: Path, epoch: int, *, alone: bool) -> None:
+        fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
+        try:
+            os.ftruncate(fd, _ENTRIES_AT + SLOTS * ctypes.sizeof(Entry))
+            self._memory = mmap.mmap(fd, 0)
+        finally:
+            os.close(fd)
+        self.header = _Header.from_buffer(self._memory)
+        self.names: Lock = self.header.names
+        self._entries = (Entry * SLOTS).from_buffer(self._memory, _ENTRIES_AT)
+        self._address = ctypes.addressof(self.header)
+        self._stamp = self.header.epoch = first_stamp(epoch)
+        self.header.root, self.header.alone, self.header.next_id = bytes(root), alone, secrets.randbits(63)
+        self.header.token = Token.EXCLUSIVE if alone else Token.SHARED
+        self.header.tenure, self.header.bell = self._stamp, Bell.ALWAYS
+
+    def stamp(self) -> int:
+        """A number that no process of the job has seen on this board, or on one of an earlier epoch."""
+        self._stamp += 1
+        return self._stamp
+
+    def entry(self, slot: int) -> Entry:
+        entry: Entry = self._entries[slot]
+        return entry
+
+    def _slot_at(self, address: int) -> int:
+        return (address - self._address - _ENTRIES_AT) // ctypes.sizeof(Entry)
+
+    def find(self, device: int, inode: int) -> Entry | None:
+        address = _library().board_find(self._address, device, inode)
+        return self.entry(self._slot_at(address)) if address else None
+
+    def add(self, status: os.stat_result, file_id: int, flags: int = 0) -> int:
+        """Needs the lock on names. Returns the slot."""
+        slot = self._slot_at(_library().board_add(self._address, status.st_dev, status.st_ino, file_id, flags))
+        entry = self.entry(slot)
+        entry.note(status)
+        entry.version, entry.inode = self.stamp(), status.st_ino
+        return slot
+
+    def remove(self, slot: int) -> None:
+        """Needs the lock on names."""
+        _library().board_remove(ctypes.byref(self.header), ctypes.byref(self.entry(slot)))
+
+    @property
+    def has_records(self) -> bool:
+        return bool(self.header.log_head != self.header.log_tail)
+
+    def take_records(self) -> Iterator[Record]:
+        head, tail = self.header.log_head, self.header.log_tail
+        start = _LOG_AT + tail % LOG_BYTES
+        log = self._memory[start : min(start + head - tail, _ENTRIES_AT)]
+        log += self._memory[_LOG_AT : _LOG_AT + head - tail - len(log)]
+        self.header.log_tail, at = head, 0
+        while at < len(log):
+            kind, first_bytes, second_bytes, file_id, a, b, mtime_ns, slot = _RECORD.unpack_from(log, at)
+            first = at + _RECORD.size
+            second = first + first_bytes
+            at = second + second_bytes
+            yield kind, file_id, a, b, mtime_ns, slot, log[first:second], log[second:at]
+
+
+def first_stamp(epoch: int) -> int:
+    return (epoch + 1) << 40

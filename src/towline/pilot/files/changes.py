@@ -1,0 +1,74 @@
+"""What one node tells all the others about the files. A file is named by an id that lasts as long as it does."""
+
+import msgspec
+
+
+class _Change(msgspec.Struct, array_like=True, tag=True, gc=False):
+    id: int
+
+
+class Created(_Change):
+    parent: int
+    name: bytes
+    mode: int  # with the file's type
+    mtime_ns: int
+    target: bytes = b""  # of a symbolic link
+
+
+class Linked(_Change):
+    parent: int
+    name: bytes
+
+
+class Removed(_Change):
+    parent: int
+    name: bytes
+
+
+class Renamed(_Change):
+    parent: int
+    name: bytes
+    new_parent: int
+    new_name: bytes
+
+
+class Wrote(_Change):
+    """The sender holds these bytes. An empty range only makes the file at least `end` long."""
+
+    start: int
+    end: int
+    mtime_ns: int
+
+
+class Resized(_Change):
+    size: int
+    mtime_ns: int
+
+
+class Touched(_Change):
+    permissions: int
+    mtime_ns: int
+
+
+class Claimed(_Change):
+    """The sender may now write to the file without saying so, until it has Released."""
+
+
+class Recalled(_Change):
+    """The sender needs the file: whoever has claimed it must release, and nobody may claim it again."""
+
+
+class Released(_Change):
+    """Ends all of the sender's claims. `id` is the file that was recalled."""
+
+
+class Dropped(_Change):
+    """No process on the sender has this unlinked file open."""
+
+
+NameChange = Created | Linked | Removed | Renamed
+ContentChange = Wrote | Resized | Touched
+Change = NameChange | ContentChange | Claimed | Recalled | Released | Dropped
+
+encode_changes = msgspec.msgpack.Encoder().encode
+decode_changes = msgspec.msgpack.Decoder(list[Change]).decode

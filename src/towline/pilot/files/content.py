@@ -1,0 +1,273 @@
+"""Brings content to this node when it is read: from the node that wrote it, or from the store."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+from collections import defaultdict
+from collections.abc import Iterable
+
+from towline.net.channel import Channel
+from towline.net.link import Link
+from towline.pilot.files.disk import read_at, write_at
+from towline.pilot.files.model import AtNode, InChunk, Source
+from towline.pilot.files.replica import UNASKED, Replica
+from towline.pilot.files.spans import END, Spans
+from towline.pilot.files.tasks import Signal, Tasks
+from towline.pilot.files.wire import dial
+from towline.pilot.parts import NodeContext
+from towline.protocol.base import Digest, Message, Refusal
+from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
+
+_PURPOSE = "file-content"
+_LOAD_BYTES, _LOAD_PIECES = MAX_CHUNK_BYTES, 1024
+_LOADS_AT_ONCE = 12
+_SMALL_BYTES, _SMALL_FILES = 64 << 10, 128  # reading one small file brings this many others from the same node
+_LEAST_AHEAD_BYTES, _MOST_AHEAD_BYTES = 1 << 20, 64 << 20
+_RETRY_S = 0.005
+
+Piece = tuple[int, int, int]  # a file's id, and a range of it
+
+
+class Read(Message):
+    """-> for each piece its bytes, or None if they are no longer the ones that this node wrote."""
+
+    pieces: list[Piece]
+
+
+class Content:
+    def __init__(self, context: NodeContext, replica: Replica, tasks: Tasks) -> None:
+        self._context, self._replica, self._tasks = context, replica, tasks
+        self._numbers = itertools.count(UNASKED + 1)
+        self._room = asyncio.Semaphore(_LOADS_AT_ONCE)
+        self._room_to_serve = asyncio.Semaphore(_LOADS_AT_ONCE)
+        self._arrived = Signal()
+        self._channels: dict[int, Channel] = {}
+        self._dialling: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._served: set[Channel] = set()
+        self._small_at_node: dict[int, dict[int, None]] = defaultdict(dict)
+        self._small_in_chunk: dict[Digest, list[int]] = defaultdict(list)
+
+    def start(self) -> None:
+        for file_id in self._replica.missing:
+            if (inode := self._replica.model.inodes[file_id]).size < _LOAD_BYTES:
+                for _, _, source in inode.sources.within():
+                    assert isinstance(source, InChunk)
+                    self._small_in_chunk[source.chunk].append(file_id)
+        self._context.peers.listen(_PURPOSE, self._accept)
+
+    def close(self) -> None:
+        for channel in (*self._channels.values(), *self._served):
+            channel.close()
+
+    def note_written(self, file_id: int, node: int) -> None:
+        if file_id in self._replica.missing and self._replica.model.inodes[file_id].size <= _SMALL_BYTES:
+            self._small_at_node[node][file_id] = None
+
+    def forget(self, file_id: int) -> None:
+        for files in self._small_at_node.values():
+            files.pop(file_id, None)
+        self._arrived.notify()
+
+    async def bring(self, file_id: int, start: int = 0, end: int = END) -> None:
+        """Returns once none of the range is missing."""
+        while (missing := self._replica.missing.get(file_id)) and (spans := missing.within(start, end)):
+            if any(fetch == UNASKED for _, _, fetch in spans):
+                # The longer the run that has been read up to here, the more is likely to follow.
+                run_bytes = start - missing.gap_at(start - 1)[0] if start else 0
+                ahead = min(max(2 * run_bytes, _LEAST_AHEAD_BYTES), _MOST_AHEAD_BYTES)
+                self._request([(file_id, start, min(end + ahead, END))])
+            await self._arrived.wait()
+
+    async def try_to_bring(self, file_id: int) -> None:
+        """One round of fetches. What its writer has replaced meanwhile stays missing."""
+        self._request([(file_id, 0, END)])
+        await self._arrived.until(
+            lambda: all(fetch == UNASKED for _, _, fetch in self._replica.missing.get(file_id, Spans()).within())
+        )
+
+    async def bring_all(self, file_ids: Iterable[int]) -> None:
+        file_ids = list(file_ids)
+        self._request((file_id, 0, END) for file_id in file_ids)
+        for file_id in file_ids:
+            await self.bring(file_id)
+
+    def _unasked(self, file_id: int, start: int = 0, end: int = END) -> list[tuple[Piece, Source | None]]:
+        """What is missing of a range and not yet on its way, with its source. None stands for zeros."""
+        found: list[tuple[Piece, Source | None]] = []
+        if missing := self._replica.missing.get(file_id):
+            sources = self._replica.model.inodes[file_id].sources
+            for at, stop, fetch in missing.within(start, end):
+                if fetch == UNASKED:
+                    for low, high, source in sources.within(at, stop):
+                        found += [((file_id, at, low), None)] if at < low else []
+                        found.append(((file_id, low, high), source))
+                        at = high
+                    found += [((file_id, at, stop), None)] if at < stop else []
+        return found
+
+    def _request(self, ranges: Iterable[Piece]) -> None:
+        by_holder: dict[Digest | int | None, dict[Piece, int]] = defaultdict(dict)  # piece -> its chunk's origin
+        for file_id, start, end in ranges:
+            for piece, source in self._unasked(file_id, start, end):
+                by_holder[_holder(source)][piece] = source.origin if isinstance(source, InChunk) else 0
+        for holder, pieces in by_holder.items():
+            if isinstance(holder, str):  # the whole chunk comes anyway
+                wider = [
+                    (file_id, max(origin, 0), origin + MAX_CHUNK_BYTES) for (file_id, _, _), origin in pieces.items()
+                ]
+                wider += [(file_id, 0, END) for file_id in self._small_in_chunk.pop(holder, ())]
+                loads = [self._held_by(holder, wider)]
+            else:
+                neighbours = self._held_by(holder, self._small_neighbours(holder, pieces))
+                loads = _split([*pieces, *(piece for piece in neighbours if piece not in pieces)])
+            for load in loads:
+                number = next(self._numbers)
+                for file_id, start, end in load:
+                    self._replica.missing[file_id].set(start, end, number)
+                self._tasks.spawn(self._load(number, holder, load))
+
+    def _held_by(self, holder: Digest | int | None, ranges: Iterable[Piece]) -> dict[Piece, int]:
+        return {
+            piece: source.origin if isinstance(source, InChunk) else 0
+            for wanted in dict.fromkeys(ranges)
+            for piece, source in self._unasked(*wanted)
+            if _holder(source) == holder
+        }
+
+    def _small_neighbours(self, node: int | None, pieces: Iterable[Piece]) -> list[Piece]:
+        """The small files that a node wrote after the one that is read now, and then those before it."""
+        small = self._small_at_node[node] if node is not None else {}
+        first = next((file_id for file_id, _, _ in pieces if file_id in small), None)
+        if first is None:
+            return []
+        order = list(small)
+        at = order.index(first)
+        chosen = (order[at : at + _SMALL_FILES] + order[: min(at, _SMALL_FILES)])[:_SMALL_FILES]
+        for file_id in chosen:
+            del small[file_id]
+        return [(file_id, 0, _SMALL_BYTES) for file_id in chosen]
+
+    async def _load(self, number: int, holder: Digest | int | None, load: dict[Piece, int]) -> None:
+        async with self._room:
+            answers: list[Data | None]
+            if holder is None:
+                answers = [bytes(end - start) for _, start, end in load]
+            elif isinstance(holder, int):
+                answers = await self._read_from(holder, list(load))
+            else:
+                chunk = memoryview(await self._get(holder))
+                answers = [chunk[start - origin : end - origin] for (_, start, end), origin in load.items()]
+                if any(len(data or b"") != end - start for data, (_, start, end) in zip(answers, load, strict=True)):
+                    raise StoreError(f"invalid tree: an extent runs past the end of chunk {holder}", "invalid")
+            for count, (piece, data) in enumerate(zip(load, answers, strict=True)):
+                if data is not None:
+                    await self._fill(number, piece, memoryview(data))
+                if count % 32 == 0:
+                    self._arrived.notify()
+                    await asyncio.sleep(0)
+        if None in answers:  # a change that supersedes them is on its way
+            await asyncio.sleep(_RETRY_S)
+            for piece in load:
+                for start, end in self._still_awaited(number, piece):
+                    self._replica.missing[piece[0]].set(start, end, UNASKED)
+        self._arrived.notify()
+
+    def _still_awaited(self, number: int, piece: Piece) -> list[tuple[int, int]]:
+        """A write, here or elsewhere, takes a range away from the fetch that is under way for it."""
+        missing = self._replica.missing.get(piece[0])
+        return [(start, end) for start, end, fetch in missing.within(*piece[1:]) if fetch == number] if missing else []
+
+    async def _fill(self, number: int, piece: Piece, data: memoryview) -> None:
+        replica, (file_id, origin, _) = self._replica, piece
+        if not self._still_awaited(number, piece):
+            return
+        with replica.pinned(file_id):
+            inode, fd = replica.model.inodes[file_id], await replica.open(file_id, os.O_RDWR)
+            try:
+                async with replica.entry(file_id).lock:
+                    replica.drain()
+                    replica.verify(inode, fd)
+                    ranges = self._still_awaited(number, piece)
+                    for start, end in ranges:
+                        await replica.preserve(file_id, start, end, fd)
+                        await write_at(fd, data[start - origin : end - origin], start)
+                    replica.restore_times(inode, fd)
+                    os.close(fd)  # before the file may be executed
+                    fd = -1
+                    for start, end in ranges:
+                        replica.mark_present(file_id, start, end)
+            finally:
+                if fd >= 0:
+                    os.close(fd)
+
+    async def _get(self, chunk: Digest) -> Data:
+        while True:
+            try:
+                return await self._context.reader.get(chunk)
+            except StoreError as error:
+                if error.code != "unreachable":
+                    raise
+            await asyncio.sleep(0.5)
+
+    async def _read_from(self, node: int, pieces: list[Piece]) -> list[Data | None]:
+        while True:
+            async with self._dialling[node]:
+                if node not in self._channels or not self._channels[node].is_open:
+                    self._channels[node] = Channel(await dial(self._context.peers, node, _PURPOSE))
+            with contextlib.suppress(OSError):
+                return list(await self._channels[node].call(Read(pieces=pieces), list[memoryview | None]))
+            await asyncio.sleep(_RETRY_S)
+
+    async def _accept(self, _: int, link: Link) -> None:
+        self._served.add(channel := Channel(link, Read, self._serve))
+        try:
+            await channel.wait_closed()
+        finally:
+            self._served.discard(channel)
+
+    async def _serve(self, _: Channel, request: Read) -> list[bytearray | None]:
+        if sum(abs(end - start) for _, start, end in request.pieces) > _LOAD_BYTES:
+            raise Refusal("a read of file content is too large", "too_large")
+        async with self._room_to_serve:
+            return [await self._read_own(*piece) for piece in request.pieces]
+
+    async def _read_own(self, file_id: int, start: int, end: int) -> bytearray | None:
+        replica = self._replica
+        if not replica.is_file(file_id):
+            return None
+        data = bytearray(end - start)
+        with replica.pinned(file_id):
+            fd = await replica.open(file_id, os.O_RDONLY)
+            try:
+                async with replica.entry(file_id).lock:
+                    replica.drain()
+                    spans = replica.model.inodes[file_id].sources.within(start, end)
+                    if sum(high - low for low, high, source in spans if _is_own(source)) != len(data):
+                        return None
+                    await read_at(fd, memoryview(data), start)
+            finally:
+                os.close(fd)
+        return data
+
+
+def _is_own(source: Source) -> bool:
+    return not isinstance(source, AtNode) and (not isinstance(source, InChunk) or source.written_here)
+
+
+def _holder(source: Source | None) -> Digest | int | None:
+    return source.chunk if isinstance(source, InChunk) else source.node if isinstance(source, AtNode) else None
+
+
+def _split(pieces: Iterable[Piece]) -> list[dict[Piece, int]]:
+    loads: list[dict[Piece, int]] = []
+    room_bytes = 0
+    for file_id, start, end in pieces:
+        while start < end:
+            if not room_bytes or len(loads[-1]) == _LOAD_PIECES:
+                loads.append({})
+                room_bytes = _LOAD_BYTES
+            stop = min(end, start + room_bytes)
+            loads[-1][file_id, start, stop] = 0
+            room_bytes, start = room_bytes - (stop - start), stop
+    return loads

@@ -1,0 +1,217 @@
+"""The files as they were at a cut, while the processes run on.
+
+Freezing copies nothing. Until the cut is stored, a process asks before it overwrites what the cut still needs from this
+node's disk, and those bytes are first set aside.
+"""
+
+import asyncio
+import os
+import stat
+import tempfile
+from collections.abc import Callable
+from typing import IO
+
+import msgspec
+from blake3 import blake3
+
+from towline.pilot.files.audit import audit
+from towline.pilot.files.disk import read_at, write_at
+from towline.pilot.files.model import TOPS, UNLINKED, AtNode, Fresh, InChunk, Inode
+from towline.pilot.files.replica import Replica, Unseen
+from towline.pilot.files.snapshot import PART_VERSION, Part
+from towline.pilot.files.spans import END, Spans
+from towline.pilot.parts import CannotCut
+from towline.protocol.base import Digest
+from towline.store.api import MAX_CHUNK_BYTES, Writer
+from towline.store.tree import Directory, Entry, Extent, File, HardLink, Symlink
+
+_SET_ASIDE_BYTES = 1 << 20  # at least, so that a run of small writes asks once
+_FILES_PER_TURN = 256
+
+
+class Cuts:
+    """All cuts that are frozen and not yet stored."""
+
+    def __init__(self, replica: Replica, *, leads: bool, on_unseen: Callable[[Unseen], None]) -> None:
+        self.replica, self.leads, self.on_unseen = replica, leads, on_unseen
+        self.frozen: list[FrozenFiles] = []
+
+    def freeze(self, unwanted: set[int]) -> "FrozenFiles":
+        replica = self.replica
+        replica.drain()
+        self.frozen.append(FrozenFiles(self, unwanted))
+        replica.fresh = Fresh(replica.fresh.cuts + 1)
+        replica.board.header.cut = replica.board.stamp()
+        return self.frozen[-1]
+
+    async def preserve(self, file_id: int, start: int, end: int, fd: int | None = None) -> None:
+        """`fd` is the file, open for reading. A caller that holds a lock must give it."""
+        for frozen in self.frozen[:]:
+            await frozen.set_aside(file_id, start, end, fd)
+
+    def safe_range(self, file_id: int, offset: int) -> tuple[int, int]:
+        gaps = [frozen.in_place(file_id).gap_at(offset) for frozen in self.frozen]
+        return max((gap[0] for gap in gaps), default=0), min((gap[1] for gap in gaps), default=END)
+
+
+class FrozenFiles:
+    def __init__(self, cuts: Cuts, unwanted: set[int]) -> None:
+        self._cuts, self._replica, self._unwanted = cuts, cuts.replica, unwanted
+        self._view, self._number = self._replica.model.view(), self._replica.fresh.cuts
+        self._in_place: dict[int, Spans[None]] = {}  # what is still needed from a file itself
+        self._aside: dict[int, Spans[int]] = {}  # what to add to an offset in a file, to get that in the spool
+        self._spool: IO[bytes] | None = None
+        self._spool_bytes = 0
+        self._reading = asyncio.Lock()
+
+    def in_place(self, file_id: int) -> Spans[None]:
+        if file_id not in self._in_place:
+            needed = self._in_place[file_id] = Spans()
+            inode = self._view.get(file_id)
+            for start, end, source in inode.sources.within() if inode else ():
+                if isinstance(source, Fresh):
+                    needed.set(start, end, None)
+        return self._in_place[file_id]
+
+    async def set_aside(self, file_id: int, start: int, end: int, fd: int | None) -> None:
+        needed = self.in_place(file_id)
+        if not needed.within(start, end):
+            return
+        own_fd = await self._replica.open(file_id, os.O_RDONLY) if fd is None else os.dup(fd)
+        end = min(-(-end // _SET_ASIDE_BYTES) * _SET_ASIDE_BYTES, END)
+        try:
+            while needed.within(start, end) and self in self._cuts.frozen:
+                async with self._reading:
+                    for low, high, _ in needed.within(start, end)[:1]:
+                        await self._copy_to_spool(file_id, own_fd, low, min(high, low + MAX_CHUNK_BYTES))
+        finally:
+            os.close(own_fd)
+
+    async def _copy_to_spool(self, file_id: int, fd: int, start: int, end: int) -> None:
+        data = memoryview(bytearray(end - start))
+        self._spool = spool = self._spool or tempfile.TemporaryFile(dir=self._replica.root)  # noqa: SIM115
+        await read_at(fd, data, start)
+        await write_at(spool.fileno(), data, self._spool_bytes)
+        self._aside.setdefault(file_id, Spans()).set(start, end, self._spool_bytes - start)
+        self._spool_bytes += end - start
+        self._in_place[file_id].clear(start, end)
+
+    async def _read(self, file_id: int, start: int, into: memoryview) -> None:
+        end, needed = start + len(into), self.in_place(file_id)
+        fd = await self._replica.open(file_id, os.O_RDONLY)
+        try:
+            async with self._reading:
+                for low, high, _ in needed.within(start, end):
+                    await read_at(fd, into[low - start : high - start], low)
+                needed.clear(start, end)
+                for low, high, shift in self._aside.get(file_id, Spans()).within(start, end):
+                    assert self._spool
+                    await read_at(self._spool.fileno(), into[low - start : high - start], low + shift)
+        except EOFError:
+            raise Unseen(self._replica.model.path(file_id), "truncated") from None
+        finally:
+            os.close(fd)
+
+    async def store(self, writer: Writer) -> Digest:
+        try:
+            part, fresh = await self._list()
+            stored = await self._put(fresh, writer)
+            self._stop_guarding()
+            await audit(self._replica)
+        except Unseen as error:
+            self._cuts.on_unseen(error)
+            raise CannotCut(str(error), lasting=True) from None
+        for file_id, extent in stored:
+            part.extents.setdefault(file_id, []).append(extent)
+        chunks = {extent.chunk: None for extents in part.extents.values() for extent in extents}
+        manifest = await writer.put_manifest(msgspec.msgpack.encode(part), chunks)
+        if stored:
+            await writer.sync()  # only then may a later cut name these chunks without putting them
+            await self._remember(stored)
+        return manifest
+
+    async def _list(self) -> tuple[Part, list[tuple[int, int, int]]]:
+        """The part with the extents that are in the store already, and the ranges that are not."""
+        part, fresh, fingerprint = Part(PART_VERSION, b"", 0, {}), [], blake3()
+        first_paths: dict[int, bytes] = {}
+        for count, (path, inode) in enumerate(self._view.walk()):
+            if inode.id in self._unwanted and path.startswith(TOPS[UNLINKED]):
+                continue
+            first_path = first_paths.setdefault(inode.id, path)
+            data_bytes = 0
+            for start, end, source in inode.sources.within() if first_path is path else ():
+                data_bytes += end - start
+                if isinstance(source, Fresh):
+                    fresh.append((inode.id, start, end))
+                    self.in_place(inode.id)
+                elif not isinstance(source, AtNode) and (source.written_here or self._cuts.leads):
+                    extent = Extent(start, end - start, source.chunk, start - source.origin)
+                    part.extents.setdefault(inode.id, []).append(extent)
+            part.data_bytes += data_bytes
+            fingerprint.update(b"%d %d %d %b\0" % (inode.id, inode.size, data_bytes, path))
+            if self._cuts.leads:
+                part.ids.append(inode.id)
+                part.entries.append(_entry(path, first_path, inode))
+            if count % _FILES_PER_TURN == 0:
+                await asyncio.sleep(0)
+        part.fingerprint = fingerprint.digest()
+        return part, fresh
+
+    async def _put(self, ranges: list[tuple[int, int, int]], writer: Writer) -> list[tuple[int, Extent]]:
+        """Small ranges share a chunk. A large one starts its own, so that equal files give equal chunks."""
+        stored: list[tuple[int, Extent]] = []
+        packed: list[tuple[int, int, int, int]] = []
+        buffer, used = memoryview(bytearray(MAX_CHUNK_BYTES if ranges else 0)), 0
+
+        async def put_chunk() -> None:
+            chunk = await writer.put(buffer[:used])
+            stored.extend((file_id, Extent(start, length, chunk, at)) for file_id, start, length, at in packed)
+            packed.clear()
+
+        for count, (file_id, first, end) in enumerate(ranges):
+            for start in range(first, end, MAX_CHUNK_BYTES):
+                length = min(end - start, MAX_CHUNK_BYTES)
+                if used + length > MAX_CHUNK_BYTES:
+                    await put_chunk()
+                    used = 0
+                await self._read(file_id, start, buffer[used : used + length])
+                packed.append((file_id, start, length, used))
+                used += length
+            if count % _FILES_PER_TURN == 0:
+                await asyncio.sleep(0)
+        if packed:
+            await put_chunk()
+        return stored
+
+    async def _remember(self, stored: list[tuple[int, Extent]]) -> None:
+        """What has not been written again since need not be read for the next cut."""
+        model = self._replica.model
+        for count, (file_id, extent) in enumerate(stored):
+            if file_id in model.inodes:
+                sources = model.to_change(file_id).sources
+                for start, end, source in sources.within(extent.offset, extent.offset + extent.length):
+                    if isinstance(source, Fresh) and source.cuts <= self._number:
+                        sources.set(start, end, InChunk(extent.chunk, extent.offset - extent.chunk_offset, True))
+            if count % _FILES_PER_TURN == 0:
+                await asyncio.sleep(0)
+
+    def _stop_guarding(self) -> None:
+        if self in self._cuts.frozen:
+            self._cuts.frozen.remove(self)
+            self._replica.model.views.remove(self._view)
+            if not self._cuts.frozen:
+                self._replica.board.header.cut = 0
+
+    def discard(self) -> None:
+        self._stop_guarding()
+        self._spool = None  # closed once no copy into it is under way
+
+
+def _entry(path: bytes, first_path: bytes, inode: Inode) -> Entry:
+    if stat.S_ISDIR(inode.mode):
+        return Directory(path, stat.S_IMODE(inode.mode), inode.mtime_ns)
+    if stat.S_ISLNK(inode.mode):
+        return Symlink(path, inode.target, inode.mtime_ns)
+    if first_path != path:
+        return HardLink(path, first_path)
+    return File(path, stat.S_IMODE(inode.mode), inode.mtime_ns, inode.size)

@@ -1,0 +1,164 @@
+"""Keeps this node's replica in step with the others, and moves the fence that holds messages back until it is."""
+
+import asyncio
+import itertools
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterable
+
+from towline.net.link import Link
+from towline.pilot.files.board import Bell
+from towline.pilot.files.changes import Change, ContentChange, NameChange, decode_changes, encode_changes
+from towline.pilot.files.hub import Applied, Batch, Hub, Note, Settled
+from towline.pilot.files.replica import Replica
+from towline.pilot.files.tasks import Signal, Tasks
+from towline.pilot.files.wire import Wire, dial
+from towline.pilot.parts import NodeContext
+
+_PURPOSE = "files"
+_BATCH_CHANGES = 1000
+_MAX_UNSETTLED_BATCHES = 64
+_CHANGES_PER_TURN = 32  # of the lock on names, and of the event loop
+_URGENT_PACE_S, _ALONE_PACE_S, _QUIET_PACE_S = 0.001, 0.02, 1.0
+
+
+class Exchange:
+    """`on_note` and `on_change` get what is not about names or content, in the hub's order."""
+
+    on_note: Callable[[Note], Awaitable[None]]
+    on_change: Callable[[Change, int], Awaitable[None]]
+    after_batch: Callable[[list[Change], int], Awaitable[None]]  # before the batch counts as applied
+
+    def __init__(self, context: NodeContext, replica: Replica, tasks: Tasks) -> None:
+        self._context, self._replica, self._tasks = context, replica, tasks
+        self.node, self.nodes = context.node, len(context.launch.nodes)
+        self._inbox: asyncio.Queue[Note] = asyncio.Queue()  # bounded by every node's _MAX_UNSETTLED_BATCHES
+        self._rung = asyncio.Event()
+        self._unconfirmed: deque[list[Change]] = deque()
+        self._fences: deque[int] = deque()  # for each unsettled batch, the fence once it has settled
+        self._sent = self._applied = 0
+        self._progress = Signal()
+        self._wires: dict[int, Wire] = {}
+        self._hub: Hub | None = None
+
+    def start(self) -> None:
+        self._tasks.spawn(self._watch_log())
+        if self.nodes == 1:
+            return
+        self._tasks.spawn(self._read_inbox())
+        if self.node:
+            self._wires[0] = Wire(self._inbox.put_nowait)
+            self._tasks.spawn(self._stay_connected())
+            return
+        hub = self._hub = Hub(self.nodes, self._context.launch.incarnation.epoch, self._send_from_hub)
+        for node in range(1, self.nodes):
+            self._wires[node] = Wire(lambda note, node=node: hub.receive(node, note))  # type: ignore[misc]
+        self._context.peers.listen(_PURPOSE, self._accept)
+
+    def close(self) -> None:
+        for wire in self._wires.values():
+            wire.close()
+
+    async def _accept(self, node: int, link: Link) -> None:
+        await self._wires[node].carry(link)
+
+    async def _stay_connected(self) -> None:
+        while True:
+            await self._wires[0].carry(await dial(self._context.peers, 0, _PURPOSE))
+            await asyncio.sleep(0.02)
+
+    def _send_from_hub(self, node: int, note: Note) -> None:
+        self._wires[node].send(note) if node else self._inbox.put_nowait(note)
+
+    def send(self, note: Note) -> None:
+        self._hub.receive(0, note) if self._hub else self._wires[0].send(note)
+
+    # Outwards.
+
+    def ring(self) -> None:
+        self._rung.set()
+
+    async def _watch_log(self) -> None:
+        """Sleeps until a process rings. While changes keep coming, only those that hold messages back may ring."""
+        header, loop = self._replica.board.header, asyncio.get_running_loop()
+        while True:
+            await self._rung.wait()
+            self._rung.clear()
+            await self.wait_for_room()
+            header.bell = Bell.IF_URGENT
+            if self.flush():
+                timer = loop.call_later(_ALONE_PACE_S if self.nodes == 1 else _QUIET_PACE_S, self.ring)
+                await asyncio.sleep(_URGENT_PACE_S)
+                await self._rung.wait()
+                timer.cancel()
+            else:
+                header.bell = Bell.ALWAYS
+                await asyncio.sleep(0)  # a system call, after which a process either sees the bell or has logged
+                self.flush()
+
+    async def wait_for_room(self) -> None:
+        await self._progress.until(lambda: len(self._fences) < _MAX_UNSETTLED_BATCHES)
+
+    def flush(self, *more: Change) -> bool:
+        """Sends all that has been logged so far, then `more`. Returns whether there was anything."""
+        fence = self._context.page.files_changed  # read first: a process counts a change after it has logged it
+        self._replica.drain()
+        changes, self._replica.outbox = [*self._replica.outbox, *more], []
+        if self.nodes == 1:
+            return bool(changes)
+        for at in range(0, len(changes), _BATCH_CHANGES):
+            self._unconfirmed.append(batch := changes[at : at + _BATCH_CHANGES])
+            self._fences.append(0)
+            self._sent += 1
+            self.send(Batch(self.node, encode_changes(batch)))
+        if self._fences:
+            self._fences[-1] = fence
+        else:
+            self._context.page.files_settled = fence
+        return bool(changes)
+
+    async def settle(self) -> None:
+        """Returns once every node has applied all that this one has done so far."""
+        self.flush()
+        sent = self._sent
+        await self._progress.until(lambda: self._sent - len(self._fences) >= sent)
+
+    # Inwards.
+
+    async def _read_inbox(self) -> None:
+        owes_word = False
+        while True:
+            if owes_word and (self._inbox.empty() or self._applied % 16 == 0):
+                self.send(Applied(self._applied))
+                owes_word = False
+            note = await self._inbox.get()
+            if isinstance(note, Settled):
+                if fence := self._fences.popleft():
+                    self._context.page.files_settled = fence
+                self._progress.notify()
+            elif not isinstance(note, Batch):
+                await self.on_note(note)
+            elif note.origin == self.node:
+                self._replica.confirm(self._unconfirmed.popleft())
+                self._applied += 1
+            else:
+                changes = decode_changes(note.changes)
+                await self._apply(changes, note.origin)
+                await self.after_batch(changes, note.origin)
+                self._applied += 1
+                owes_word = True
+                if self._replica.outbox:  # drained on the way
+                    self.ring()
+
+    async def _apply(self, changes: Iterable[Change], origin: int) -> None:
+        replica, rest = self._replica, iter(changes)
+        while turn := list(itertools.islice(rest, _CHANGES_PER_TURN)):
+            async with replica.board.names:
+                replica.drain()
+                for change in turn:
+                    if isinstance(change, NameChange):
+                        replica.apply_names(change)
+                    elif isinstance(change, ContentChange):
+                        await replica.apply_content(change, origin)
+                    else:
+                        await self.on_change(change, origin)
+            await asyncio.sleep(0)

@@ -1,0 +1,60 @@
+"""Builds a node's replica at the start of an incarnation: every name and size, and none of the content."""
+
+import os
+import stat
+
+from towline.pilot.files.board import MAX_FILES
+from towline.pilot.files.changes import Created, Linked
+from towline.pilot.files.model import InChunk
+from towline.pilot.files.replica import Replica
+from towline.pilot.files.snapshot import Listing
+from towline.store.tree import File, HardLink, Symlink
+
+
+class TooManyFiles(Exception):
+    pass
+
+
+def lay_out(replica: Replica, listing: Listing) -> None:
+    if len(listing) > MAX_FILES:
+        raise TooManyFiles(f"the working directory has {len(listing):,} files, and the limit is {MAX_FILES:,}")
+    model, ids = replica.model, {}
+    directories = []
+    for file_id, entry in listing:
+        parent, _, name = entry.path.rpartition(b"/")
+        ids[entry.path] = file_id
+        if isinstance(entry, HardLink):
+            model.change_names(Linked(ids[entry.target], ids[parent], name))
+            replica.link(entry.target, entry.path)
+            continue
+        if isinstance(entry, Symlink):
+            if file_id in model.inodes:  # a tree has no hard links to symbolic links
+                model.change_names(Linked(file_id, ids[parent], name))
+                replica.link(model.path(file_id), entry.path)
+                continue
+            model.change_names(Created(file_id, ids[parent], name, stat.S_IFLNK | 0o777, entry.mtime_ns, entry.target))
+        elif isinstance(entry, File):
+            model.change_names(Created(file_id, ids[parent], name, stat.S_IFREG | entry.mode, entry.mtime_ns))
+            inode = model.inodes[file_id]
+            inode.size = entry.size_bytes
+            for extent in entry.extents:
+                source = InChunk(extent.chunk, extent.offset - extent.chunk_offset)
+                inode.sources.set(extent.offset, extent.offset + extent.length, source)
+        else:
+            directories.append((file_id, entry))
+            if parent:
+                model.change_names(Created(file_id, ids[parent], name, stat.S_IFDIR | 0o700, 0))
+        replica.place(model.inodes[file_id], entry.path)
+    for file_id, directory in reversed(directories):  # last, as one may be read-only
+        inode = model.inodes[file_id]
+        inode.mode, inode.mtime_ns = stat.S_IFDIR | directory.mode, directory.mtime_ns
+        replica.set_attributes(inode, directory.path)
+
+
+def remove_tree(path: str) -> None:
+    """Whatever modes the program gave its directories."""
+    os.chmod(path, 0o700)
+    with os.scandir(path) as entries:
+        for entry in list(entries):
+            remove_tree(entry.path) if entry.is_dir(follow_symlinks=False) else os.unlink(entry.path)
+    os.rmdir(path)

@@ -1,0 +1,204 @@
+"""Answers the job's processes when the board does not let them go on. Mirrors `struct request` in native/files/call.h.
+
+An answer is 0 for "ask again", minus an errno, or the stamp for which it holds. A process cannot be parked while it
+waits, so it is answered soon in any case, while the work goes on for its next request to join.
+"""
+
+import asyncio
+import contextlib
+import enum
+import errno
+import os
+import socket
+import struct
+from dataclasses import dataclass
+from pathlib import Path
+
+from towline.pilot.files.audit import check_file
+from towline.pilot.files.board import MAX_FILES, OUTSIDE, Token
+from towline.pilot.files.claims import Claims
+from towline.pilot.files.content import Content
+from towline.pilot.files.cut import Cuts
+from towline.pilot.files.exchange import Exchange
+from towline.pilot.files.markers import Markers
+from towline.pilot.files.outside import WRITABLE_VARIABLE, OutsidePolicy, Verdict, refusal
+from towline.pilot.files.replica import Replica, Unseen, readable
+from towline.pilot.files.tasks import Tasks
+from towline.pilot.files.token_holder import TokenHolder
+from towline.pilot.files.unobserved import reads_by_itself
+from towline.pilot.parts import NodeContext
+
+_REQUEST = struct.Struct("qQqqqq")
+_ANSWER = struct.Struct("q")
+_MAX_REQUEST_BYTES = 16 << 10
+_LONGEST_WAIT_S = 0.02
+_MOST_TO_REMEMBER = MAX_FILES // 2
+_ASK_AGAIN = 0
+_LOCK_EXCLUSIVE, _LOCK_WHOLE_FILE = 1, 2
+
+Kind = enum.IntEnum(
+    "Kind", "RING DRAIN TOKEN RECALL FETCH PRESERVE LOCK CLOSING EXECUTE WRITE_OUTSIDE UNSEEN UNSUPPORTED", start=0
+)
+_UNSUPPORTED = (
+    (
+        errno.ENODEV,
+        "the program mapped {} for writing with MAP_SHARED, which Towline cannot follow. Use read and write.",
+    ),
+    (errno.EPERM, "the program made a named pipe or a device in {}, which can neither move nor span nodes."),
+)
+
+
+@dataclass
+class Requests:
+    context: NodeContext
+    replica: Replica
+    exchange: Exchange
+    token: TokenHolder
+    claims: Claims
+    content: Content
+    cuts: Cuts
+    markers: Markers
+    tasks: Tasks
+
+    def __post_init__(self) -> None:
+        writable = self.context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":")
+        self._outside = OutsidePolicy([str(self.context.run_dir), *writable])
+        self._header = self.replica.board.header
+        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._under_way: dict[bytes, asyncio.Task[int]] = {}  # at most one for each thread of the job
+        self._waiting: dict[bytes, tuple[bytes, asyncio.TimerHandle]] = {}
+
+    def listen(self, path: Path) -> None:
+        directory = os.open(path.parent, os.O_PATH)  # the path may be too long for a socket's address
+        try:
+            self._socket.bind(f"/proc/self/fd/{directory}/{path.name}")
+        finally:
+            os.close(directory)
+        asyncio.get_running_loop().add_reader(self._socket.fileno(), self._receive)
+
+    def close(self) -> None:
+        if self._socket.fileno() >= 0:
+            asyncio.get_running_loop().remove_reader(self._socket.fileno())
+            self._socket.close()
+
+    def _receive(self) -> None:
+        try:
+            request, sender = self._socket.recvfrom(_MAX_REQUEST_BYTES)
+        except BlockingIOError:
+            return
+        if not sender or len(request) < _REQUEST.size:
+            return self.exchange.ring()
+        if request not in self._under_way:
+            self._under_way[request] = task = self.tasks.spawn(self._decide(request))
+            task.add_done_callback(lambda _: self._finish(request))
+        timer = asyncio.get_running_loop().call_later(_LONGEST_WAIT_S, self._answer, request, _ASK_AGAIN)
+        self._waiting[request] = sender, timer
+
+    def _finish(self, request: bytes) -> None:
+        task = self._under_way.pop(request)
+        self._answer(request, -errno.EIO if task.cancelled() or task.exception() else task.result())
+
+    def _answer(self, request: bytes, answer: int) -> None:
+        if waiting := self._waiting.pop(request, None):
+            waiting[1].cancel()
+            with contextlib.suppress(OSError):  # it has died
+                self._socket.sendto(_ANSWER.pack(answer), waiting[0])
+
+    async def _decide(self, request: bytes) -> int:
+        kind, file_id, start, end, detail, _ = _REQUEST.unpack_from(request)
+        real_path, _, given_path = request[_REQUEST.size :].partition(b"\0")
+        self.exchange.flush()
+        if file_id and file_id not in self.replica.slots:
+            return _ASK_AGAIN
+        match Kind(kind):
+            case Kind.DRAIN:
+                await self.exchange.wait_for_room()
+            case Kind.TOKEN:
+                await self.token.acquire(Token(detail))
+            case Kind.RECALL:
+                await self.claims.recall(file_id)
+            case Kind.FETCH:
+                return await self._fetch(file_id, start, end)
+            case Kind.PRESERVE:
+                return await self._preserve(file_id, start, end)
+            case Kind.LOCK:
+                exclusive, whole_file = bool(detail & _LOCK_EXCLUSIVE), bool(detail & _LOCK_WHOLE_FILE)
+                tenure = await self.token.may_lock(file_id, start, end, exclusive=exclusive, whole_file=whole_file)
+                return tenure or -errno.EAGAIN
+            case Kind.CLOSING:
+                await self.markers.on_closing(file_id)
+                return int(self._header.epoch)
+            case Kind.EXECUTE:
+                await self.prepare_to_execute(real_path, preloaded=bool(detail))
+                return int(self._header.epoch)
+            case Kind.WRITE_OUTSIDE:
+                return await self._write_outside(_join(real_path, given_path) if detail else real_path, bool(detail))
+            case Kind.UNSEEN if file_id:
+                await check_file(self.replica, file_id)
+            case Kind.UNSEEN:
+                raise Unseen(given_path, "created")
+            case Kind.UNSUPPORTED:
+                code, text = _UNSUPPORTED[detail]
+                self.context.fail(text.format(readable(self.replica.model.path(file_id))))
+                return -code
+        return _ASK_AGAIN
+
+    async def _fetch(self, file_id: int, start: int, end: int) -> int:
+        with self.replica.pinned(file_id):
+            await self.content.bring(file_id, start, end)
+            self.replica.unread.discard(file_id)
+            entry = self.replica.entry(file_id)
+            if missing := self.replica.missing.get(file_id):
+                entry.show_present(*missing.gap_at(start))
+            return int(entry.version)
+
+    async def _preserve(self, file_id: int, start: int, end: int) -> int:
+        cut: int = self._header.cut
+        with self.replica.pinned(file_id):
+            await self.cuts.preserve(file_id, start, end)
+            entry = self.replica.entry(file_id)
+            async with entry.lock:
+                entry.safe_cut = self._header.cut
+                entry.safe_from, entry.safe_to = self.cuts.safe_range(file_id, start)
+        return cut
+
+    async def bring_whole(self, path: bytes) -> None:
+        """For a reader that does not ask. Does nothing for a file that is not the job's."""
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            status = os.stat(path)
+            entry = self.replica.board.find(status.st_dev, status.st_ino)
+            if entry and not entry.flags & OUTSIDE:
+                await self.claims.recall(file_id := entry.id)
+                await self.content.bring(file_id)
+
+    async def prepare_to_execute(self, path: bytes, *, preloaded: bool) -> None:
+        await self.bring_whole(path)
+        if self.replica.missing and (not preloaded or reads_by_itself(path)):
+            for file_id in list(self.replica.model.inodes):
+                await self.claims.recall(file_id)
+            await self.content.bring_all(self.replica.missing)
+
+    async def _write_outside(self, path: bytes, is_name: bool) -> int:
+        board, root = self.replica.board, bytes(self.replica.root) + b"/"
+        if path.startswith(root) and not is_name:
+            async with board.names:  # it may have been in the making
+                status = os.stat(path) if os.path.exists(path) else None
+                if status and not board.find(status.st_dev, status.st_ino):
+                    raise Unseen(path.removeprefix(root), "created")
+            return _ASK_AGAIN
+        verdict = Verdict.FAIL if path.startswith(root) else self._outside.judge(path)
+        if verdict is Verdict.FAIL:
+            self.context.fail(refusal(readable(b"../" + path.removeprefix(root) if path.startswith(root) else path)))
+        if verdict is not Verdict.ALLOW:
+            return -errno.EROFS
+        if not is_name:
+            async with board.names:
+                with contextlib.suppress(OSError):
+                    status = os.stat(path)
+                    if not board.find(status.st_dev, status.st_ino) and self._header.files < _MOST_TO_REMEMBER:
+                        board.add(status, 0, OUTSIDE)  # so that the next write need not ask
+        return int(self._header.epoch)
+
+
+def _join(real_parent: bytes, given_path: bytes) -> bytes:
+    return os.path.join(real_parent, os.path.basename(given_path.rstrip(b"/")))

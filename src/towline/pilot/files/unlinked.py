@@ -1,0 +1,94 @@
+"""Frees the space of an unlinked file, once no node has it open and no cut needs it."""
+
+import asyncio
+import fcntl
+import os
+from collections import Counter
+from collections.abc import Callable
+
+from towline.pilot.files.changes import Dropped
+from towline.pilot.files.exchange import Exchange
+from towline.pilot.files.model import UNLINKED
+from towline.pilot.files.replica import Replica
+
+_SWEEP_EVERY_S = 0.5
+_MOST_IN_A_PAUSE = 64
+
+
+class Unlinked:
+    def __init__(self, replica: Replica, exchange: Exchange, on_forgotten: Callable[[int], None]) -> None:
+        self._replica, self._exchange, self._on_forgotten = replica, exchange, on_forgotten
+        self._dropped_here: set[int] = set()
+        self._drops: Counter[int] = Counter()
+        self._restored: set[int] = set()  # not yet opened again by the processes that had them
+        self._cutting = False
+
+    def _files(self) -> set[int]:
+        return set(self._replica.model.inodes[UNLINKED].children.values())
+
+    def on_dropped(self, file_id: int) -> None:
+        self._drops[file_id] += 1
+
+    def unwanted(self) -> set[int]:
+        return {file_id for file_id, drops in self._drops.items() if drops == self._exchange.nodes}
+
+    async def run(self) -> None:
+        self._restored, earlier = self._files(), set()
+        while True:
+            await asyncio.sleep(_SWEEP_EVERY_S)
+            # One sweep late, as a process may have looked the name up just before it went, and be opening it still.
+            now = self._files()
+            await self._drop((earlier & now) - self._restored, lambda: self._cutting)
+            earlier = now
+            await self._forget()
+
+    async def begin_cut(self) -> None:
+        """With the processes parked, the largest files are looked at once more, so that the cut need not store them."""
+        self._cutting, self._restored = True, set()
+        self._replica.drain()
+        inodes = self._replica.model.inodes
+        largest = sorted(self._files() - self._dropped_here, key=lambda file_id: -inodes[file_id].size)
+        await self._drop(set(largest[:_MOST_IN_A_PAUSE]), lambda: False)
+
+    def end_cut(self) -> None:
+        self._cutting = False
+
+    async def _drop(self, files: set[int], interrupted: Callable[[], bool]) -> None:
+        for count, file_id in enumerate(files - self._dropped_here):
+            if count % 64 == 63:
+                await asyncio.sleep(0)
+            if not await self._is_open(file_id) and not interrupted() and file_id not in self._dropped_here:
+                self._dropped_here.add(file_id)
+                self.on_dropped(file_id)
+                self._replica.drain()
+                self._replica.outbox.append(Dropped(file_id))
+                self._exchange.ring()
+
+    async def _is_open(self, file_id: int) -> bool:
+        if not self._replica.is_file(file_id) or len(self._replica.model.inodes[file_id].links) > 1:
+            return False
+        fd = await self._replica.open(file_id, os.O_RDONLY)
+        try:
+            fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_WRLCK)  # granted only to a file's sole user
+            fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+        except OSError:
+            return True
+        finally:
+            os.close(fd)
+        return False
+
+    async def _forget(self) -> None:
+        replica = self._replica
+        for file_id in self.unwanted():
+            async with replica.board.names:
+                if self._cutting or replica.model.views:
+                    return
+                if file_id in replica.pins:
+                    continue
+                replica.drain()
+                replica.forget_unlinked(file_id)
+            del self._drops[file_id]
+            self._dropped_here.discard(file_id)
+            if file_id not in replica.model.inodes:
+                self._on_forgotten(file_id)
+            await asyncio.sleep(0)
