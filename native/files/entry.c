@@ -1,6 +1,6 @@
 /* Redirects glibc's own file functions here. Interposing symbols would miss stdio, which calls them directly. */
 #include "call.h"
-#include <dlfcn.h>
+#include <link.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <pthread.h>
@@ -150,18 +150,35 @@ static void give_up(const char *reason) {
     SYS(exit_group, 126);
 }
 
+/* dlsym would find an interposer first, and dlopen would initialize libc too early. */
+static void *find_in_libc(const char *name) {
+    struct link_map *libc = _r_debug.r_map;
+    while (libc->l_next && !strstr(libc->l_name, "/libc.so.6")) libc = libc->l_next;
+    const Elf64_Sym *symbols = 0;
+    const char *names = 0;
+    const uint32_t *table = 0;
+    for (Elf64_Dyn *tag = libc->l_ld; tag->d_tag; tag++) {
+        if (tag->d_tag == DT_SYMTAB) symbols = (void *)tag->d_un.d_ptr;
+        if (tag->d_tag == DT_STRTAB) names = (void *)tag->d_un.d_ptr;
+        if (tag->d_tag == DT_GNU_HASH) table = (void *)tag->d_un.d_ptr;
+    }
+    uint32_t hash = 5381;
+    for (const char *c = name; *c; c++) hash = hash * 33 + *c;
+    const uint32_t *buckets = table + 4 + 2 * table[2], *chain = buckets + table[0] - table[1];
+    for (uint32_t i = buckets[hash % table[0]]; i; i = chain[i] & 1 ? 0 : i + 1)
+        if (!strcmp(names + symbols[i].st_name, name)) return (void *)(libc->l_addr + symbols[i].st_value);
+    return 0;
+}
+
 static void patch_libc(void) {
     enum { COUNT = sizeof functions / sizeof *functions, PAGE = 4096 };
     struct __attribute__((packed)) patch { uint8_t move_to_eax; int32_t code; uint8_t jump; int32_t distance; } *at[COUNT];
-    void *libc = dlopen("libc.so.6", RTLD_LAZY | RTLD_NOLOAD);
     uintptr_t low = UINTPTR_MAX, high = 0;
     for (int i = 0; i < COUNT; i++) {
-        const char *name = functions[i].name;
-        if (!(at[i] = dlsym(libc, name) ?: dlvsym(libc, name, "GLIBC_2.2.5") ?: dlvsym(libc, name, "GLIBC_2.4"))) continue;
+        if (!(at[i] = find_in_libc(functions[i].name))) continue;
         if ((uintptr_t)at[i] < low) low = (uintptr_t)at[i] & -PAGE;
         if ((uintptr_t)(at[i] + 1) > high) high = (uintptr_t)(at[i] + 1);
     }
-    dlerror();
     if (labs((long)low - (long)patched_entry) > INT32_MAX / 2 || SYS(mprotect, low, high - low, PROT_READ | PROT_WRITE | PROT_EXEC))
         give_up("towline: this system does not let a process patch its C library, so files cannot be followed\n");
     for (int i = 0; i < COUNT; i++)

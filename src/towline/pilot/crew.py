@@ -49,7 +49,7 @@ class Crew:
         self.processes: Ranks = Processes(context, {**files.roots, **({"bundle": bundle} if bundle else {})})
         self._stdin = bundle / "stdin" if bundle else Path(os.devnull)  # what was piped to `towline run`, if anything
         if self._spec.stdin:
-            self._stdin = files.roots["work"] / self._spec.stdin
+            self._stdin = files.cwd / self._spec.stdin
         self._statuses: dict[int, asyncio.Future[int]] = {}
         self._closing: asyncio.Future[None] | None = None
         self._oom_kills = memory.oom_kills()
@@ -84,7 +84,7 @@ class Crew:
             self._adopt(ranks)
 
     async def _fetch(self, name: str) -> None:
-        path = self._files.roots["work"] / name
+        path = self._files.cwd / name
         await self._files.materialize(path)
         if not path.exists():
             raise CannotStart(f"{name} is not in the working directory")

@@ -23,7 +23,7 @@ async def check_success(check: SuccessCheck, nodes: Gang) -> Failure | None:
             return None
         return Failure(text=f"every rank exited with status 0, but {check.text!r} is not in the job's stdout")
     files = nodes.own.files
-    work = files.roots["work"]
+    work = files.cwd
     paths = [work / name for name in sorted(glob.glob(check.file, root_dir=work, recursive=True))]
     for path in filter(Path.is_file, paths):
         await files.materialize(path)

@@ -42,8 +42,8 @@ class Unseen(Exception):
 
     def __init__(self, path: bytes, deed: str) -> None:
         super().__init__(
-            f"{readable(path)} was {deed} without going through the C library, so Towline could not follow it. The usual causes"
-            " are a statically linked or Go program, a cleared LD_PRELOAD, and raw system calls."
+            f"{readable(path)} was {deed} without going through the C library, so Towline could not follow it."
+            " The usual causes are a statically linked or Go program, a cleared LD_PRELOAD, and raw system calls."
         )
 
 
@@ -177,7 +177,7 @@ class Replica:
                 for start, end, _ in inode.sources.within():
                     self.missing.setdefault(inode.id, Spans()).set(start, end, UNASKED)
                     self.unread.add(inode.id)
-                if inode.size or status.st_mode != inode.mode:
+                if inode.size or status.st_mode != inode.mode or abs(status.st_mtime_ns - inode.mtime_ns) > 10**9:
                     self._conform(inode, fd, status)
             finally:
                 os.close(fd)

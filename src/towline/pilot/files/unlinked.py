@@ -33,7 +33,7 @@ class Unlinked:
         return {file_id for file_id, drops in self._drops.items() if drops == self._exchange.nodes}
 
     async def run(self) -> None:
-        self._restored, earlier = self._files(), set()
+        self._restored = earlier = self._files()
         while True:
             await asyncio.sleep(_SWEEP_EVERY_S)
             # One sweep late, as a process may have looked the name up just before it went, and be opening it still.

@@ -31,7 +31,7 @@ _BRING_ALL_BELOW_BYTES = 16 << 20
 
 
 class Workspace:
-    """Implements `Part`. `roots` and `cwd` are real paths on this node; processes are shown the same ones everywhere."""
+    """Implements `Part`. `roots` and `cwd` are real paths on this node, which processes are not shown."""
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context

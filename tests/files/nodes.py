@@ -1,0 +1,218 @@
+"""Several nodes' working directories in this process, used by real processes. Nothing else of a proxy runs."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import pickle
+import socket
+import struct
+import sys
+from pathlib import Path
+
+from tests.support.memory_store import MemoryStore
+from towline.host.native import NATIVE_DIR
+from towline.net.link import Link
+from towline.pilot.files import Workspace, merge
+from towline.pilot.page import NodePage
+from towline.pilot.parts import NodeContext
+from towline.protocol.base import Endpoint, Incarnation
+from towline.protocol.identity import Identity
+from towline.protocol.jobs import JobSpec
+from towline.protocol.orders import Assignment, Launch
+from towline.store.tree import get_tree
+from towline.store.tree_in import TreeUploader
+from towline.store.tree_out import write_tree
+
+PUPPET = Path(__file__).with_name("puppet.py")
+
+
+class Puppet:
+    """Answers, like a message, count as received only once the node's fence lets them pass."""
+
+    def __init__(self, process, page=None):
+        self.process, self.page = process, page
+
+    @classmethod
+    async def start(cls, cwd, env=None, page=None):
+        pipe = asyncio.subprocess.PIPE
+        command = [sys.executable, "-S", "-B", PUPPET]
+        return cls(await asyncio.create_subprocess_exec(*command, cwd=cwd, env=env, stdin=pipe, stdout=pipe), page)
+
+    async def attempt(self, code, **variables):
+        """The value of an expression, or the exception that it raised."""
+        request = pickle.dumps((code, variables))
+        self.process.stdin.write(struct.pack("q", len(request)) + request)
+        (size,) = struct.unpack("q", await self.process.stdout.readexactly(8))
+        result = pickle.loads(await self.process.stdout.readexactly(size))
+        if self.page:
+            changed = self.page.files_changed
+            while self.page.files_settled < changed:
+                await asyncio.sleep(0.001)
+        return result
+
+    async def __call__(self, code, **variables):
+        if isinstance(result := await self.attempt(code, **variables), Exception):
+            raise result
+        return result
+
+    async def shell(self, script):
+        return await self("subprocess.check_output(['bash', '-ec', script], text=True)", script=script)
+
+    async def kill(self):
+        if self.process.returncode is None:
+            self.process.kill()
+        await self.process.wait()
+
+
+class Switch:
+    """Joins the nodes with socket pairs, through a relay that can delay and break them."""
+
+    def __init__(self, delay_s):
+        self.delay_s, self.listeners, self.tasks, self.relays = delay_s, {}, set(), set()
+
+    def peers(self, node):
+        switch = self
+
+        class Peers:
+            def listen(self, purpose, accept):
+                switch.listeners[node, purpose] = accept
+
+            async def dial(self, other, purpose, via=None):
+                return await switch.connect(node, other, purpose)
+
+        return Peers()
+
+    async def connect(self, node, other, purpose):
+        if (other, purpose) not in self.listeners:
+            raise ConnectionRefusedError
+        (near, near_relay), (far, far_relay) = socket.socketpair(), socket.socketpair()
+        for end in (near, near_relay, far, far_relay):
+            end.setblocking(False)
+        keys, peer = (os.urandom(32), os.urandom(32)), Identity("proxy", "node", "a")
+        self.relays.add(asyncio.create_task(self._relay(near_relay, far_relay)))
+        self.tasks.add(asyncio.create_task(self.listeners[other, purpose](node, Link(far, peer, *keys, 600))))
+        return Link(near, peer, *keys[::-1], 600)
+
+    async def _relay(self, one, other):
+        async def pump(reader, writer):
+            queue, loop = asyncio.Queue(), asyncio.get_running_loop()
+
+            async def deliver():
+                while (item := await queue.get())[1]:
+                    await asyncio.sleep(item[0] - loop.time())
+                    writer.write(item[1])
+                writer.close()
+
+            async with asyncio.TaskGroup() as group:
+                group.create_task(deliver())
+                with contextlib.suppress(OSError):
+                    while data := await reader.read(1 << 20):
+                        queue.put_nowait((loop.time() + self.delay_s, data))
+                queue.put_nowait((0, b""))
+
+        ends = [await asyncio.open_connection(sock=sock) for sock in (one, other)]
+        try:
+            await asyncio.gather(pump(ends[0][0], ends[1][1]), pump(ends[1][0], ends[0][1]))
+        finally:
+            for _, writer in ends:
+                writer.transport.abort()
+
+    def break_connections(self):
+        while self.relays:
+            self.tasks.add(relay := self.relays.pop())
+            relay.cancel()
+
+    async def close(self):
+        self.break_connections()
+        for task in self.tasks:
+            task.cancel()
+        await asyncio.gather(*self.tasks, return_exceptions=True)
+
+
+class Job:
+    """One job's incarnations, one after another."""
+
+    def __init__(self, path):
+        self.path, self.store = path, MemoryStore()
+        self.inputs = path / "inputs"
+        self.inputs.mkdir()
+        self.epoch, self.spaces, self.pages, self.puppets, self.switch = 0, [], [], [], None
+        self.failures, self.breaks = [], []
+        self._outputs = itertools.count()
+
+    async def start(self, nodes, saved=None, *, delay_s=0.0, env=None):
+        """Ends the running incarnation. Returns one process on each node."""
+        await self.stop()
+        self.epoch += 1
+        self.switch = Switch(delay_s)
+        spec = JobSpec(programs=[], inputs=await TreeUploader(self.store).put_directory(self.inputs), env=env or {})
+        places = [Assignment(pilot="p", node=n, endpoint=Endpoint("a", ""), ranks=[n]) for n in range(nodes)]
+        launch = Launch(incarnation=Incarnation("1", self.epoch), user="u", spec=spec, nodes=places, input_sites=[])
+        for node in range(nodes):
+            run_dir = self.path / f"e{self.epoch}n{node}"
+            (data_dir := self.path / f"e{self.epoch}n{node}-data").mkdir()
+            run_dir.mkdir()
+            self.pages.append(page := NodePage(run_dir))
+            page.lease_until(1e9)
+            peers, fail, break_off = self.switch.peers(node), self.failures.append, self.breaks.append
+            context = NodeContext(
+                launch, node, None, run_dir, data_dir, data_dir, [], page, peers, self.store, fail, break_off
+            )
+            self.spaces.append(Workspace(context))
+        await asyncio.gather(*(space.start(saved) for space in self.spaces))
+        return [await self.process(node) for node in range(nodes)]
+
+    def environment(self, node):
+        setup = self.spaces[node].rank_setup(node)
+        preload = ":".join(map(str, [NATIVE_DIR / "libtowline-image.so", *setup.preload]))
+        run_dir = str(self.path / f"e{self.epoch}n{node}")
+        return {"PATH": os.environ["PATH"], "LD_PRELOAD": preload, "TOWLINE_RUN_DIR": run_dir, **setup.env}
+
+    async def process(self, node):
+        self.puppets.append(await Puppet.start(self.spaces[node].cwd, self.environment(node), self.pages[node]))
+        return self.puppets[-1]
+
+    async def freeze(self):
+        """The processes must be idle."""
+        await asyncio.gather(*(space.settle() for space in self.spaces))
+        frozen = [await space.freeze() for space in self.spaces]
+        for space in self.spaces:
+            space.thaw()
+        return frozen
+
+    async def save(self, frozen):
+        try:
+            parts = await asyncio.gather(*(part.store(self.store) for part in frozen))
+        finally:
+            for part in frozen:
+                part.discard()
+        return [await merge(parts, self.store, self.store), *parts]
+
+    async def cut(self):
+        return await self.save(await self.freeze())
+
+    async def fetch(self, saved=None):
+        tree = (saved or await self.cut())[0]
+        (output := self.path / f"output{next(self._outputs)}").mkdir()
+        await write_tree(self.store, await get_tree(self.store, tree), output)
+        return output
+
+    async def stop(self):
+        for puppet in self.puppets:
+            await puppet.kill()
+        for space in self.spaces:
+            await space.close()
+        if self.switch:
+            await self.switch.close()
+        self.spaces, self.pages, self.puppets = [], [], []
+
+
+@contextlib.asynccontextmanager
+async def running_job(path):
+    job = Job(path)
+    try:
+        yield job
+    finally:
+        await job.stop()
+    assert job.breaks == []

@@ -1,0 +1,230 @@
+"""Processes on different nodes see one directory."""
+
+import asyncio
+import errno
+import os
+import random
+
+import pytest
+
+BIG = random.Random(1).randbytes(20 << 20)  # more than a node fetches unasked
+
+
+async def test_a_file_written_on_one_node_is_read_on_the_others(job):
+    (job.inputs / "given").write_text("input")
+    a, b, c = await job.start(3)
+    await b("Path('note').write_text('from b')")
+    assert await a("Path('note').read_text()") == await c("Path('note').read_text()") == "from b"
+    assert await c("sorted(os.listdir())") == ["given", "note"]
+    assert await c("Path('given').read_text()") == "input"
+    assert (await job.fetch() / "note").read_text() == "from b"
+
+
+async def test_paths_and_inode_numbers_are_the_same_everywhere_and_after_a_move(job):
+    look = "os.getcwd(), os.path.realpath('d/f'), os.stat('d/f')[1:3], os.environ['TMPDIR']"
+    a, b = await job.start(2)
+    await a.shell('mkdir d; echo hi > "$PWD/d/f"; ln -s "$PWD/d/f" d/link')
+    seen = await a(look)
+    assert seen == await b(look)
+    assert seen[1] == seen[0] + "/d/f"
+    assert await b.shell("cd -P d; pwd -P; realpath link; cat link") == f"{seen[0]}/d\n{seen[1]}\nhi\n"
+    saved = await job.cut()
+    (moved,) = await job.start(1, saved)
+    assert await moved(look) == seen
+    assert await moved("Path(path).read_text()", path=seen[1]) == "hi\n"
+    assert (await job.fetch(saved) / "d/link").read_text() == "hi\n"
+
+
+async def test_large_inputs_are_fetched_only_where_and_as_far_as_they_are_read(job):
+    (job.inputs / "big").write_bytes(BIG)
+    a, _, _ = await job.start(3)
+    assert job.store.got_bytes == 0
+    assert await a("os.pread(os.open('big', os.O_RDONLY), 10, 9 << 20)") == BIG[9 << 20 :][:10]
+    assert job.store.got_bytes <= 4 << 20
+    assert await a("Path('big').read_bytes()") == BIG
+    assert job.store.got_bytes == len(BIG)
+
+
+@pytest.mark.parametrize(
+    "copy",
+    [
+        "cp big copy",
+        "cp -a --sparse=always big copy",
+        "cat big > copy",
+        "dd if=big of=copy bs=7k status=none",
+        "gzip -1 -k big; mv big.gz copy.gz; gunzip copy.gz",
+        "tar -cSf t big; mkdir x; tar -xf t -C x; mv x/big copy",
+        "install -m 400 big copy",
+        "python3 -c \"import shutil; shutil.copy2('big', 'copy')\"",
+        "python3 -c \"import mmap; open('copy', 'wb').write(mmap.mmap(0, 0, prot=mmap.PROT_READ))\" < big",
+    ],
+)
+async def test_ordinary_tools_copy_a_file_that_is_not_here_yet(job, copy):
+    a, b = await job.start(2)
+    await a("Path('big').write_bytes(data)", data=BIG[: 3 << 20])
+    await b.shell(copy)
+    assert await a("Path('copy').read_bytes()") == (await job.fetch() / "copy").read_bytes() == BIG[: 3 << 20]
+
+
+async def test_modes_times_and_links_travel(job):
+    a, b = await job.start(2)
+    await a.shell("printf '#!/bin/sh\necho ran' > s; chmod 751 s; touch -d @1000 s; ln s hard; ln -s s soft")
+    assert await b.shell("stat -c '%a %Y %h' hard; ./soft; test s -ef hard") == "751 1000 2\nran\n"
+    output = await job.fetch()
+    assert (output / "s").stat().st_mode == 0o100751
+    assert (output / "s").samefile(output / "hard")
+    assert os.readlink(output / "soft") == "s"
+
+
+async def test_a_program_and_a_library_built_on_one_node_run_on_another(job):
+    (job.inputs / "lib.c").write_text("int answer(void) { return 42; }")
+    (job.inputs / "main.c").write_text("int answer(void); int main(void) { return answer(); }")
+    a, b = await job.start(2)
+    await a.shell("cc -shared -fPIC lib.c -o libanswer.so; cc main.c -L. -lanswer -o main")
+    assert await b.shell("LD_LIBRARY_PATH=$PWD ./main || echo $?") == "42\n"
+
+
+async def test_exactly_one_node_wins_each_race(job):
+    nodes = await job.start(3, delay_s=0.002)
+    await nodes[0]("[Path(f'{kind}{i}').touch() for kind in ('gone', 'moved') for i in range(20)]")
+    race = """
+def wins(act):
+    try:
+        act()
+        return 1
+    except (FileExistsError, FileNotFoundError):
+        return 0
+won = [wins(act) for i in range(20) for act in (
+    lambda: os.open(f'new{i}', os.O_CREAT | os.O_EXCL), lambda: os.mkdir(f'dir{i}'),
+    lambda: os.unlink(f'gone{i}'), lambda: os.rename(f'moved{i}', f'to{i}-{me}'))]
+"""
+    await asyncio.gather(*(node(race, me=me) for me, node in enumerate(nodes)))
+    assert list(map(sum, zip(*[await node("won") for node in nodes], strict=True))) == [1] * 80
+    listings = [await node("sorted(os.listdir())") for node in nodes]
+    assert listings[0] == listings[1] == listings[2] == sorted(os.listdir(await job.fetch()))
+
+
+async def test_nodes_that_create_one_file_at_once_write_their_ranges_of_the_same_file(job):
+    nodes = await job.start(3, delay_s=0.01)
+    write = """
+fd = os.open('shared', os.O_CREAT | os.O_RDWR)
+for record in range(me, 300, 3):
+    os.pwrite(fd, bytes([record % 251]) * 100, 100 * record)
+"""
+    await asyncio.gather(*(node(write, me=me) for me, node in enumerate(nodes)))
+    whole = b"".join(bytes([record % 251]) * 100 for record in range(300))
+    assert [await node("os.pread(fd, 99999, 0)") for node in nodes] == [whole] * 3
+    assert (await job.fetch() / "shared").read_bytes() == whole
+
+
+async def test_overlapping_writes_and_truncations_end_the_same_everywhere(job):
+    nodes = await job.start(3, delay_s=0.002)
+    scribble = """
+import random
+rng, fd = random.Random(me), os.open('f', os.O_CREAT | os.O_RDWR)
+for _ in range(200):
+    os.ftruncate(fd, rng.randrange(9000)) if rng.random() < 0.1 else os.pwrite(fd, rng.randbytes(500), rng.randrange(9000))
+    os.pread(fd, 100, rng.randrange(9000)) if rng.random() < 0.1 else time.sleep(0.0002)
+"""
+    await asyncio.gather(*(node(scribble, me=me) for me, node in enumerate(nodes)))
+    seen = {await node("Path('f').read_bytes()") for node in nodes}
+    assert seen == {(await job.fetch() / "f").read_bytes()}
+
+
+async def test_appends_from_all_nodes_lose_nothing_while_connections_break(job):
+    nodes = [*await job.start(3, delay_s=0.001), await job.process(0)]
+    append = """
+with open('log', 'ab', buffering=0) as log:
+    for line in range(200):
+        log.write(f'{me} {line}\\n'.encode())
+        time.sleep(0.001)
+"""
+    appending = asyncio.gather(*(node(append, me=me) for me, node in enumerate(nodes)))
+    while not appending.done():
+        job.switch.break_connections()
+        await asyncio.wait([appending], timeout=0.15)
+    await appending
+    lines = (await nodes[1]("Path('log').read_text()")).splitlines()
+    for me in range(4):
+        assert [line for line in lines if line.startswith(f"{me} ")] == [f"{me} {line}" for line in range(200)]
+    assert (await job.fetch() / "log").read_text().splitlines() == lines
+
+
+async def test_a_private_log_holds_no_message_back_yet_is_seen_at_once(job):
+    _, a, b = await job.start(3)
+    for _ in range(3):
+        await a.shell("echo early >> log")
+    changed = job.pages[1].files_changed
+    await a("log = open('log', 'a', buffering=1); [log.write('later\\n') for _ in range(50)]")
+    assert job.pages[1].files_changed == changed
+    assert await b("os.path.getsize('log')") == 53 * 6
+    await a("log.write('last\\n')")
+    assert await b("Path('log').read_text()") == "early\n" * 3 + "later\n" * 50 + "last\n"
+
+
+@pytest.mark.parametrize(
+    "lock",
+    ["fcntl.lockf(fd, fcntl.LOCK_EX)", "fcntl.flock(fd, fcntl.LOCK_EX)", "fcntl.fcntl(fd, fcntl.F_OFD_SETLKW, ofd)"],
+)
+async def test_a_counter_under_a_lock_loses_no_step(job, lock):
+    (job.inputs / "counter").write_text("0")
+    nodes = [*await job.start(3), await job.process(1)]
+    count = f"""
+ofd = struct.pack('hhqqi4x', fcntl.F_WRLCK, 0, 0, 0, 0)
+for _ in range(25):
+    fd = os.open('counter', os.O_RDWR)
+    {lock}
+    value = int(os.read(fd, 99))
+    time.sleep(0.001)
+    os.pwrite(fd, b'%d' % (value + 1), 0)
+    os.close(fd)
+"""
+    await asyncio.gather(*(node(count) for node in nodes))
+    assert await nodes[0]("Path('counter').read_text()") == "100"
+
+
+async def test_locks_conflict_by_range_and_kind_and_end_with_their_process(job):
+    (job.inputs / "f").write_text("")
+    a, b = await job.start(2)
+    for node in (a, b):
+        await node("fd = os.open('f', os.O_RDWR)")
+    await a("fcntl.lockf(fd, fcntl.LOCK_EX, 10, 0), fcntl.lockf(fd, fcntl.LOCK_SH, 10, 20)")
+    await b(
+        "fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB, 10, 10), fcntl.lockf(fd, fcntl.LOCK_SH | fcntl.LOCK_NB, 5, 20)"
+    )
+    assert (await b.attempt("fcntl.lockf(fd, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 9)")).errno == errno.EAGAIN
+    held = (
+        "struct.unpack('hhqqi4x', fcntl.fcntl(fd, fcntl.F_GETLK, struct.pack('hhqqi4x', fcntl.F_WRLCK, 0, 0, 1, 0)))[0]"
+    )
+    assert await b(f"{held} != fcntl.F_UNLCK")
+    await a.kill()
+    assert await b(f"{held} == fcntl.F_UNLCK")
+    await b("fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)")
+
+
+async def test_an_unlinked_file_lives_while_it_is_open_anywhere_and_then_frees_its_space(job):
+    a, b = await job.start(2)
+    await a("Path('f').write_text('kept')")
+    await b("fd = os.open('f', os.O_RDONLY)")
+    await a("os.unlink('f')")
+    await asyncio.sleep(1.6)
+    assert await b("os.listdir(), os.read(fd, 9), os.close(fd)") == ([], b"kept", None)
+    async with asyncio.timeout(30):
+        while any(os.listdir(space.cwd.with_name("unlinked")) for space in job.spaces):
+            await asyncio.sleep(0.1)
+
+
+async def test_nothing_changes_without_a_lease(job):
+    (job.inputs / "f").write_text("old")
+    nodes = [*await job.start(1), *[await job.process(0) for _ in range(5)]]
+    for node in nodes:
+        await node("fd = os.open('f', os.O_RDWR)")
+    job.pages[0].lease_until(0)
+    changes = ["os.write(fd, b'new')", "open('g', 'w').close()", "os.mkdir('d')", "os.link('f', 'h')"]
+    changes += ["os.ftruncate(fd, 3)", "os.chmod('f', 0o600)"]
+    changing = [asyncio.create_task(node(change)) for node, change in zip(nodes, changes, strict=True)]
+    assert not (await asyncio.wait(changing, timeout=0.5))[0]
+    assert {path.name: path.read_text() for path in job.spaces[0].cwd.iterdir()} == {"f": "old"}
+    job.pages[0].lease_until(1e9)
+    await asyncio.gather(*changing)
+    assert sorted(os.listdir(job.spaces[0].cwd)) == ["d", "f", "g", "h"]
