@@ -194,9 +194,11 @@ static void map_board(void) {
     board = (void *)at;
 }
 
-/* Runs before libc's own initializer, so `environ` is not set yet. */
-__attribute__((constructor)) static void start(int count, char **arguments, char **env) {
+/* Other libraries' constructors may already use files, so the image library, which starts first, calls this one early.
+ * `environ` is not set by then. */
+__attribute__((constructor)) EXPORT void files_start(int count, char **arguments, char **env) {
     static const char key[] = "TOWLINE_FILES=";
+    if (board) return;
     while (*env && strncmp(*env, key, strlen(key))) env++;
     if (SYS(faccessat, ROOT_FD, ".board", F_OK)) { /* a child inherits it, and its environment may predate a move */
         if (!*env) return;

@@ -1,8 +1,7 @@
 TARGETS += $(OUT)/libtowline-files.so $(OUT)/libtowline-board.so
 
-# initfirst: the constructors of the program's own libraries may already use files.
 $(OUT)/libtowline-files.so: $(wildcard files/*.c files/*.h) $(OUT)/libtowline-image.so
-	$(CC) $(CFLAGS) $(SHARED) -fvisibility=hidden -fasynchronous-unwind-tables -Wl,-z,initfirst -o $@ \
+	$(CC) $(CFLAGS) $(SHARED) -fvisibility=hidden -fasynchronous-unwind-tables -o $@ \
 		$(filter %.c,$^) -L$(OUT) -ltowline-image -Wl,-rpath,'$$ORIGIN'
 
 # The proxy takes the same locks and fills the same table, through ctypes.

@@ -46,7 +46,7 @@ class Crew:
         self._context, self._spec = context, context.launch.spec
         self._files, self._fabric, self._output, self._claim, self._bundle = files, fabric, output, claim, bundle
         self._mpi_ranks = context.launch.nodes[context.node].ranks
-        self.processes: Ranks = Processes(context, {**files.roots, **({"bundle": bundle} if bundle else {})})
+        self.processes: Ranks = Processes(context, {**files.roots, **({"bundle": bundle} if bundle else {})}, files)
         self._stdin = bundle / "stdin" if bundle else Path(os.devnull)  # what was piped to `towline run`, if anything
         if self._spec.stdin:
             self._stdin = files.cwd / self._spec.stdin
