@@ -240,11 +240,11 @@ static void start_reading(int peer) {
 
 bool socket_is_offered(int peer) { return routes[peer].socket && !routes[peer].writes_socket; }
 
-/* A mark from an earlier incarnation has another salt, and means nothing. */
-void socket_take(int peer, uint64_t salt) { routes[peer].writes_socket = salt == node->salt; }
+/* A mark from an earlier incarnation means nothing. */
+void socket_take(int peer, uint64_t epoch) { routes[peer].writes_socket = epoch == node->epoch; }
 
-void socket_follows(int peer, uint64_t salt) {
-    if (salt != node->salt) return;
+void socket_follows(int peer, uint64_t epoch) {
+    if (epoch != node->epoch) return;
     routes[peer].reads_socket = true;
     start_reading(peer);
 }
@@ -282,7 +282,7 @@ bool carriers_read(void) {
 void carriers_sleep(int64_t ns) {
     struct pollfd watched[1 + MAX_SOCKETS];
     int count = polled_count;
-    uint64_t salt = node->salt;
+    uint64_t epoch = node->epoch;
     memcpy(watched, polled, count * sizeof *watched);
     own->sleeps = 1;
     if (!next_record(FROM_NODE) && !next_record(FROM_ROUTER)) {
@@ -291,5 +291,5 @@ void carriers_sleep(int64_t ns) {
         shim_enter();
     }
     own->sleeps = 0;
-    if (salt == node->salt && watched[0].revents) hear_bell();
+    if (epoch == node->epoch && watched[0].revents) hear_bell();
 }

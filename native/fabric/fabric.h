@@ -30,8 +30,8 @@ size_t carrier_write(int peer, const struct iovec pieces[2]);
 bool carriers_read(void);
 /* A stream moves to a direct socket at a mark that its reader passes to `socket_follows`. */
 bool socket_is_offered(int peer);
-void socket_take(int peer, uint64_t salt);
-void socket_follows(int peer, uint64_t salt);
+void socket_take(int peer, uint64_t epoch);
+void socket_follows(int peer, uint64_t epoch);
 /* Cuts may happen meanwhile. */
 void carriers_sleep(int64_t ns);
 void tell_proxy(const char *what, long number);

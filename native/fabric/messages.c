@@ -85,7 +85,7 @@ static bool start_frame(int rank) {
     }
     if (!op || (op->fence && op->fence > shim_page()->files_settled)) return false;
     if (socket_is_offered(rank)) {
-        peer->out = (struct cursor){{.kind = SOCKET_FOLLOWS, .data = node->salt}};
+        peer->out = (struct cursor){{.kind = SOCKET_FOLLOWS, .data = node->epoch}};
         return true;
     }
     size_t length = op->kind == TAKE ? 0 : op->size;

@@ -18,6 +18,7 @@ struct limits {
 
 struct node {
     uint64_t salt; /* odd, and drawn anew for each incarnation */
+    uint64_t epoch;
     int64_t ranks, ring_bytes;
     int64_t first_mailbox_at, mailbox_bytes, rings_at; /* the last counts from the start of a mailbox */
     int64_t own_cores, spin_ns;

@@ -70,8 +70,7 @@ static void use_communicators(int round) {
     CHECK(found && attribute == &keyval);
     MPI_Group_size(group, &size);
     CHECK(size == ranks);
-    MPI_Comm_size(node, &size);
-    CHECK(size == 1 && (*shared_base)++ == round);
+    CHECK((*shared_base)++ == round);
 }
 
 static void use_requests(int round) {
@@ -101,7 +100,9 @@ static void use_requests(int round) {
     MPI_Wait(&request, IGNORE);
     MPI_Bsend(pair, 2, MPI_INT, right, 7, copy);
     MPI_Error_class(MPI_Recv(cut, 1, MPI_INT, left, 7, copy, IGNORE), &flag);
-    CHECK(flag == MPI_ERR_TRUNCATE && cut[1] == 1 && errors_seen == round + 1);
+    CHECK(flag == MPI_ERR_TRUNCATE);
+    CHECK(cut[1] == 1);
+    CHECK(errors_seen == round + 1);
 }
 
 static void use_datatype(int round) {

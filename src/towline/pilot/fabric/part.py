@@ -75,6 +75,7 @@ class Fabric:
         context, ranks = self._context, len(self._node_of)
         self._mailboxes = NodeFile.create(
             context.run_dir,
+            context.launch.incarnation.epoch,
             ranks,
             self._local,
             _ring_bytes(shutil.disk_usage(context.run_dir).free, len(self._local)),

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 NAME = "fabric.node"
 
-_HEADER = struct.Struct("<13Q")
+_HEADER = struct.Struct("<14Q")
 _RECORD = struct.Struct("<QII")  # stamp, peer, length
 _PEER_AND_LENGTH = struct.Struct("<II")
 _ALIGNMENT = 64
@@ -160,7 +160,7 @@ class NodeFile:
     def __init__(self, run_dir: Path) -> None:
         with open(run_dir / NAME, "r+b") as file:
             memory = memoryview(mmap.mmap(file.fileno(), 0))
-        salt, ranks, ring_bytes, first_at, mailbox_bytes, rings_at, *_ = _HEADER.unpack_from(memory)
+        salt, _, ranks, ring_bytes, first_at, mailbox_bytes, rings_at, *_ = _HEADER.unpack_from(memory)
         self._words = memory[:first_at].cast("q")
         self.mailboxes = {
             rank: Mailbox(memory[first_at + index * mailbox_bytes :], ranks, rings_at, ring_bytes, salt)
@@ -172,6 +172,7 @@ class NodeFile:
     def create(
         cls,
         run_dir: Path,
+        epoch: int,
         ranks: int,
         local: Sequence[int],
         ring_bytes: int,
@@ -186,7 +187,7 @@ class NodeFile:
         mailbox_bytes = rings_at + 3 * ring_bytes
         salt = secrets.randbits(64) | 1
         header = _HEADER.pack(
-            salt, ranks, ring_bytes, first_at, mailbox_bytes, rings_at, own_cores, int(spin_s * 1e9), *limits
+            salt, epoch, ranks, ring_bytes, first_at, mailbox_bytes, rings_at, own_cores, int(spin_s * 1e9), *limits
         )
         index_of = {rank: index for index, rank in enumerate(local)}
         table = struct.pack(f"<{ranks}q", *(index_of.get(rank, -1) for rank in range(ranks)))
