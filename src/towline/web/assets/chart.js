@@ -13,6 +13,13 @@ function colourOf(job) {
   return `hsl(${(hash * 137.508 + 140) % 360} 55% 55%)`;
 }
 
+// A pilot that was given back just ahead of its end is marked with the end that it escaped.
+function fateOf({start_s, end_s, end, warned_s, deadline_s}) {
+  if (end !== null && end !== "released") return [end, end_s];
+  const nearLimit = deadline_s !== null && deadline_s - (end_s ?? deadline_s) < (deadline_s - start_s) / 4;
+  return warned_s !== null ? ["preempted", end_s ?? warned_s] : ["expired", nearLimit ? deadline_s : null];
+}
+
 class Chart {
   constructor(canvas, {clock, onPoint, onPick}) {
     Object.assign(this, {canvas, clock, view: null, chosen: null, pointed: null});
@@ -92,7 +99,7 @@ class Chart {
     const names = ["ink", "faint", "rule", "pilot", "link", "expired", "preempted", "lost"];
     this.colours = Object.fromEntries(names.map(name => [name, style.getPropertyValue(`--${name}`)]));
     [this.from, this.to] = this.range();
-    this.pixelsPerSecond = (width - LEFT - 4) / (this.to - this.from);
+    this.pixelsPerSecond = (width - LEFT - (links.length ? 96 : 4)) / (this.to - this.from);
     this.drawLabels(pen, height, links);
     pen.beginPath();
     pen.rect(LEFT, AXIS, width, height);
@@ -139,10 +146,9 @@ class Chart {
     }
     pen.globalAlpha = focus === null ? 1 : 0.4;
     for (const pilot of pilots) {
-      const [, y, , height] = this.rectangle(pilot), {end, end_s, deadline_s} = pilot.span;
-      const colour = this.colours[end ?? "expired"], time = end_s ?? deadline_s;
-      pen.fillStyle = colour;
-      if (colour && time !== null) pen.fillRect(this.x(time) - 1, y, height > 4 ? 3 : 1.5, height);
+      const [, y, , height] = this.rectangle(pilot), [fate, time] = fateOf(pilot.span);
+      pen.fillStyle = this.colours[fate];
+      if (time !== null) pen.fillRect(this.x(time) - 1, y, height > 4 ? 3 : 1.5, height);
     }
     pen.globalAlpha = 1;
   }

@@ -1,0 +1,82 @@
+import json
+
+from tests.support.command import Command
+
+
+def submit(towline, *words):
+    return json.loads(towline("submit", "--json", *words).stdout)["jobs"]
+
+
+def states(towline):
+    return {job["id"]: job["state"] for job in json.loads(towline("status", "--json").stdout)}
+
+
+def test_an_array_from_submission_to_removal(towline, tmp_path):
+    towline.script("job.sh", 'echo "wind $1"; echo "$1" > wind; [ "$TOWLINE_MEMBER" != 2 ]')
+    (towline.cwd / "winds.csv").write_text("wind\n5\n10\n[bold]15\n")
+    (towline.cwd / "gyre.toml").write_text('command = "./job.sh {wind}"\nranks = 1\nparameters = "winds.csv"\n')
+    assert "./job.sh 10" in towline("submit", "--dry-run", "gyre.toml").stdout
+    assert submit(towline, "--key", "k", "gyre.toml") == submit(towline, "gyre.toml", "--key", "k") == ["1", "2", "3"]
+    assert "job 2 failed" in towline("wait", "1-3", status=1).stderr
+    towline("wait", "1", "last", "--timeout", "0s")
+    assert towline("logs", "3").stdout == towline("logs", "-f", "last").stdout == "wind [bold]15\n"
+    towline("fetch", "1,3", tmp_path / "out")
+    assert (tmp_path / "out/3/wind").read_text() == "[bold]15\n"
+    assert "completed" in towline("history", "1").stdout
+    assert "gyre" in towline("status", "--watch").stdout
+    assert "local" in towline("sites").stdout and "local" in towline("pilots", "--all").stdout
+    assert json.loads(towline("rerun", "--failed", "1-3", "--json").stdout) == {"jobs": ["4"]}
+    towline("wait", "4", status=1)
+    assert towline("logs", "4").stdout == "wind 10\n"
+    towline("remove", "1-2")
+    towline("remove", "--older-than", "1h")
+    towline("down")
+    assert states(towline) == {"3": "completed", "4": "failed"}
+    assert "1" in towline("logs", "1", status=1).stderr
+
+
+def test_waiting_draining_and_cancelling(towline):
+    towline("init")
+    towline("up")
+    assert "can never" in towline("submit", "-n", 100_000, "--", "true", status=1).stderr
+    towline("drain", "local")
+    assert len(submit(towline, "-n", 1, "--array", "1-300", "--name", "[red]gyre", "--", "sleep", "600")) == 300
+    towline("wait", "1", "--timeout", "1s", status=124)
+    assert "drain" in towline("why", "1").stdout
+    glance = towline("status").stdout
+    assert "[red]gyre" in glance and "300 queued" in glance and len(glance.splitlines()) < 20
+    towline("cancel", "1-300")
+    assert set(states(towline).values()) == {"cancelled"}
+
+
+def test_users_see_only_their_own_jobs(towline, tmp_path):
+    towline("init")
+    text = (towline.home / "deployment.toml").read_text().replace("unix:run/", f"unix:{towline.home}/run/")
+    (towline.home / "deployment.toml").write_text(text)
+    towline("up")
+    for name in ("ada", "bo"):
+        towline("add-user", name, tmp_path / name)
+    ada, bo = Command(tmp_path / "ada", towline.cwd), Command(tmp_path / "bo", towline.cwd)
+    assert sorted(path.name for path in (tmp_path / "ada/credentials").iterdir()) == ["authority.crt", "user-ada.pem"]
+    (job,) = submit(ada, "-n", 1, "--", "echo", "private")
+    ada("wait", job)
+    for words in (("logs", job), ("cancel", job), ("fetch", job, "out"), ("remove", job), ("drain", "local")):
+        assert bo(*words, status=1).stdout == ""
+    assert states(bo) == {}
+    assert states(ada) == states(towline) == {job: "completed"}
+
+
+def test_credentials_inside_the_input_directory_stay_behind(towline, tmp_path):
+    inside = Command(towline.cwd / "home", towline.cwd)
+    try:
+        (job,) = submit(inside, "-n", 1, "--", "ls", "-A")
+        inside("wait", job)
+        assert inside("logs", job).stdout == ""
+    finally:
+        inside("down")
+
+
+def test_completion_offers_commands(towline):
+    assert "_TOWLINE_COMPLETE" in towline("completion", "bash").stdout
+    offered = towline(_TOWLINE_COMPLETE="bash_complete", COMP_WORDS="towline s", COMP_CWORD="1").stdout
+    assert {"plain,submit", "plain,status", "plain,simulate"} <= set(offered.split())

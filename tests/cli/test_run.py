@@ -1,0 +1,91 @@
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import psutil
+import pytest
+
+from tests.support.command import TOWLINE
+from tests.support.lab import wait_until
+
+
+def test_run_changes_the_directory_as_mpiexec_would(towline, tmp_path):
+    (tmp_path / "scratch").mkdir()
+    (tmp_path / "scratch/kept").write_text("kept")
+    (towline.cwd / "results").symlink_to(tmp_path / "scratch")
+    (towline.cwd / "old").write_text("old\n")
+    (towline.cwd / "log").write_text("first\n")
+    towline.script("job.sh", 'mv old new; echo second >> log; echo "$TIDE" > results/tide; cat; echo warning >&2')
+    done = towline("run", "-n", 1, "./job.sh", input="typed\n", TIDE="high")
+    assert done.stdout == "typed\n"
+    assert "warning\n" in done.stderr
+    assert sorted(os.listdir(towline.cwd)) == ["job.sh", "log", "new", "results"]
+    assert (towline.cwd / "log").read_text() == "first\nsecond\n"
+    assert (towline.cwd / "results").is_symlink()
+    assert {path.name: path.read_text() for path in (tmp_path / "scratch").iterdir()} == {
+        "kept": "kept",
+        "tide": "high\n",
+    }
+    assert not towline.home.exists()
+
+
+def test_an_array_is_fetched_into_a_folder_for_each_member(towline, tmp_path):
+    towline.script("job.sh", 'echo "$1 $TOWLINE_MEMBER" > out')
+    towline("run", "-n", 1, "--array", "2-3", "--output", tmp_path / "out", "--", "./job.sh", "m{member}")
+    assert [(tmp_path / "out" / member / "out").read_text() for member in "23"] == ["m2 2\n", "m3 3\n"]
+    assert os.listdir(towline.cwd) == ["job.sh"]
+
+
+def test_a_failed_run_exits_1_and_still_brings_its_files(towline):
+    towline.script("job.sh", "echo partial > out; echo it blew up >&2; exit 7")
+    stderr = towline("run", "-n", 1, "./job.sh", status=1).stderr
+    assert "failed" in stderr and "7" in stderr and "it blew up" in stderr
+    assert (towline.cwd / "out").read_text() == "partial\n"
+
+
+@pytest.mark.parametrize("signum", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+def test_however_run_ends_it_leaves_nothing(towline, tmp_path, signum):
+    towline.script("job.sh", "echo started; exec sleep 600")
+    (tmp_path / "tmp").mkdir()
+    with subprocess.Popen(
+        [TOWLINE, "run", "-n", "2", "./job.sh"],
+        cwd=towline.cwd,
+        env={**towline.env, "TMPDIR": str(tmp_path / "tmp")},
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+    ) as run:
+        assert run.stdout.readline() == b"started\n"
+        family = psutil.Process(run.pid).children(recursive=True)
+        run.send_signal(signum)
+    assert run.returncode != 0
+
+    def alive(process):
+        try:
+            return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return False
+
+    wait_until(lambda: not any(map(alive, family)), what="its processes to end")
+    assert list(Path(tmp_path / "tmp").iterdir()) == []
+
+
+@pytest.mark.parametrize(
+    ("words", "status", "message"),
+    [
+        ("run -- true", 2, "number of ranks"),
+        ("run -n 0 -- true", 2, "not in the range"),
+        ("submit -n 1 --time 30 -- true", 2, "--time: '30' is not a duration"),
+        ("run -n 1 --array 1-2 -- true", 2, "--output"),
+        ("run -n 1 --input nowhere -- true", 1, "nowhere does not exist"),
+        ("run -n 1 -- ./absent", 1, "was not found"),
+        ("submit absent.toml", 1, "cannot read absent.toml"),
+        ("status", 1, "no deployment"),
+        ("stauts", 2, "Did you mean 'status'"),
+    ],
+)
+def test_mistakes_get_a_message_and_the_right_status(towline, words, status, message):
+    done = towline(*words.split(), status=status)
+    assert message in done.stderr
+    assert done.stdout == ""

@@ -1,0 +1,43 @@
+"""Runs the `towline` command as a user would."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+TOWLINE = Path(sys.executable).with_name("towline")
+
+
+class Command:
+    def __init__(self, home, cwd):
+        self.home, self.cwd = home, cwd
+        self.env = {**os.environ, "TOWLINE_HOME": str(home)}
+
+    def __call__(self, *words, status=0, input="", **env):
+        done = subprocess.run(
+            [TOWLINE, *map(str, words)],
+            cwd=self.cwd,
+            env={**self.env, **env},
+            input=input,
+            capture_output=True,
+            text=True,
+            timeout=200,
+        )
+        assert done.returncode == status, f"towline {words} gave {done.returncode}:\n{done.stderr}"
+        assert "Traceback" not in done.stderr
+        return done
+
+    def script(self, name, text):
+        (self.cwd / name).write_text(f"#!/bin/sh\n{text}\n")
+        (self.cwd / name).chmod(0o755)
+
+
+@pytest.fixture
+def towline(tmp_path):
+    """Its home starts empty, and its directory is `towline.cwd`."""
+    (tmp_path / "work").mkdir()
+    command = Command(tmp_path / "home", tmp_path / "work")
+    yield command
+    command("down")
