@@ -1,0 +1,122 @@
+"""Times the path between sites on loopback: sealed frames through two gateways, beside a direct connection.
+
+.venv/bin/python benchmarks/gateway.py [--streams 4] [--seconds 3]
+"""
+
+import argparse
+import asyncio
+import multiprocessing
+import os
+import socket
+import statistics
+import tempfile
+import time
+from pathlib import Path
+
+import psutil
+import uvloop
+
+from towline.embedded import describe_local
+from towline.host.home import Home
+from towline.host.services import services
+from towline.net.link import TAG_BYTES, Cipher
+from towline.net.network import Network
+from towline.protocol.base import Endpoint
+from towline.protocol.identity import Identity
+
+FRAME_BYTES = 128 << 10
+PINGS = 5000
+
+
+def free_address():
+    with socket.create_server(("127.0.0.1", 0)) as sock:
+        return f"127.0.0.1:{sock.getsockname()[1]}"
+
+
+def link_for(home, site, address, listening):
+    """A blocking link, from one end or the other."""
+
+    async def get():
+        network = Network(Home(home), Identity("proxy", "node", site))
+        if listening:
+            arrived = asyncio.Queue()
+            with await network.listen(address, arrived.put_nowait):
+                return await arrived.get()
+        while True:
+            try:
+                return await network.dial(Endpoint("far", address))
+            except OSError:
+                await asyncio.sleep(0.05)
+
+    link = uvloop.run(get())
+    link.sock.setblocking(True)
+    return link
+
+
+def receive(home, address):
+    link = link_for(home, "far", address, listening=True)
+    while (ping := link.sock.recv(8, socket.MSG_WAITALL)) == b"pingping":
+        link.sock.sendall(ping)
+    cipher, sealed, plain = Cipher(link.receive_key), bytearray(FRAME_BYTES + TAG_BYTES), bytearray(FRAME_BYTES)
+    while link.sock.recv_into(sealed, 0, socket.MSG_WAITALL):
+        cipher.open_into(sealed, plain)  # raises unless every byte is right
+    link.sock.sendall(b"ok")
+
+
+def send(home, site, address, seconds, turn, together, results):
+    link, trips_s = link_for(home, site, address, listening=False), []
+    together.wait()
+    with turn:
+        for _ in range(PINGS):
+            start_s = time.perf_counter()
+            link.sock.sendall(b"pingping")
+            link.sock.recv(8, socket.MSG_WAITALL)
+            trips_s.append(time.perf_counter() - start_s)
+    link.sock.sendall(b"bulkbulk")
+    cipher, sealed, plain = Cipher(link.send_key), bytearray(FRAME_BYTES + TAG_BYTES), os.urandom(FRAME_BYTES)
+    together.wait()
+    start_s, frames = time.perf_counter(), 0
+    while time.perf_counter() - start_s < seconds:
+        cipher.seal_into(plain, sealed)
+        link.sock.sendall(sealed)
+        frames += 1
+    link.sock.shutdown(socket.SHUT_WR)
+    assert link.sock.recv(2) == b"ok"
+    results.put((statistics.median(trips_s), frames * FRAME_BYTES / (time.perf_counter() - start_s)))
+
+
+def measure(home, site, streams, seconds):
+    results, turn, together = multiprocessing.Queue(), multiprocessing.Lock(), multiprocessing.Barrier(streams)
+    for address in [free_address() for _ in range(streams)]:
+        multiprocessing.Process(target=receive, args=(home, address), daemon=True).start()
+        arguments = (home, site, address, seconds, turn, together, results)
+        multiprocessing.Process(target=send, args=arguments, daemon=True).start()
+    trips_s, rates = zip(*(results.get(timeout=120) for _ in range(streams)), strict=True)
+    return statistics.median(trips_s), sum(rates)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--streams", type=int, default=4)
+    parser.add_argument("--seconds", type=float, default=3.0)
+    args = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        home = describe_local(Path(directory), ["near", "far"], gateways=1)
+        for site in home.deployment.sites.values():
+            site.gateways[0].address = site.gateways[0].public = free_address()
+        home.save(home.deployment)
+        gateways = [service.start(home) for service in services(home.deployment) if service.kind == "gateway"]
+        try:
+            for label, site in (("direct", "far"), ("through two gateways", "near")):
+                trip_s, bytes_s = measure(home.path, site, args.streams, args.seconds)
+                print(f"{label}: round trip {trip_s * 1e6:.0f} us, {bytes_s / 1e9:.2f} GB/s")
+            cpu_s = statistics.mean(sum(psutil.Process(gateway.pid).cpu_times()[:2]) for gateway in gateways)
+            print(f"each gateway used at most {cpu_s / args.seconds / (bytes_s / 1e9):.2f} cores per GB/s")
+        finally:
+            for gateway in gateways:
+                gateway.terminate()
+                gateway.wait()
+
+
+if __name__ == "__main__":
+    main()
