@@ -17,6 +17,7 @@ from towline.scheduler.state import State
 
 STORAGE_SHARE = 0.6  # of a site's storage bandwidth, for periodic cuts
 LINK_SHARE = 0.25  # of its links, for periodic copies
+DELAY_WEIGHT = 10  # a second by which a whole ensemble ends later, against one that a member loses
 SHORT_S = 1.0  # a backlog this short holds nothing up
 SMALL_CUTS_AT_ONCE = 16
 
@@ -26,7 +27,7 @@ class Checkpoints:
         self._state = state
         self._due: list[tuple[float, int, Job]] = []
         self._overdue: dict[Job, None] = {}
-        self._least_cut_interval_s: dict[Site, float] = {}
+        self._stretch: dict[Site, float] = {}
         self._least_copy_interval_s: dict[Site, float] = {}
 
     @property
@@ -38,7 +39,12 @@ class Checkpoints:
         """Works out how often each site can afford to store, and to copy, all of its jobs."""
         for site in self._state.sites.values():
             size_bytes = sum(job.state_bytes * job.gang.sites[site] / job.spec.ranks for job in site.jobs if job.gang)
-            self._least_cut_interval_s[site] = size_bytes / (STORAGE_SHARE * site.storage_bytes_s)
+            wanted_bytes_s = sum(
+                job.state_bytes * job.gang.sites[site] / job.spec.ranks / job.wanted_interval_s
+                for job in site.jobs
+                if job.gang
+            )
+            self._stretch[site] = max(wanted_bytes_s / (STORAGE_SHARE * site.storage_bytes_s), 1.0)
             self._least_copy_interval_s[site] = size_bytes / (LINK_SHARE * outflow_bytes_s(site))
 
     def set_pace(self, job: Job) -> None:
@@ -52,8 +58,8 @@ class Checkpoints:
         assert job.gang
         if job.spec.checkpoint_every_s is not None:
             return job.spec.checkpoint_every_s
-        least_s = max(self._least_cut_interval_s.get(site, 0.0) for site in job.gang.sites)
-        return max(costs.best_interval_s(job, job.gang), least_s)
+        job.wanted_interval_s = costs.careful_interval_s(job, job.gang, self._state.now_s)
+        return job.wanted_interval_s * max(self._stretch.get(site, 1.0) for site in job.gang.sites)
 
     def schedule(self, job: Job) -> None:
         if job.phase == "running" and job.cuttable:
@@ -116,7 +122,9 @@ class Checkpoints:
             assert job.gang
             site = job.gang.main_site
             takes_s = job.state_bytes * job.gang.sites[site] / job.spec.ranks / site.storage_bytes_s
-            at_stake = (job.done_s(now_s) - job.stored_s) * job.slots / (takes_s + costs.LATENCY_S)
+            unsaved_s = job.done_s(now_s) - job.stored_s
+            delay_s = max(unsaved_s - job.slack_s(now_s), 0.0)
+            at_stake = (unsaved_s + DELAY_WEIGHT * delay_s) * job.slots / (takes_s + costs.LATENCY_S)
             if now_s + costs.ideal_store_s(job, job.gang.sites) > job.gang.deadline_s:
                 given_up.append(job)
                 continue

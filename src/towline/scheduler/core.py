@@ -16,7 +16,8 @@ from towline.scheduler.state import State
 # A pass takes time in proportion to the jobs, so the gap between passes grows likewise, and their share of a core
 # stays the same. Cuts, copies and launches are not held up by it.
 PLACEMENT_GAP_S_PER_JOB = 0.0005
-PROVISIONING_GAP_S_PER_JOB = 0.005
+PROVISIONING_GAP_S_PER_JOB = 0.03
+FEW_JOBS = 20
 
 
 class Scheduler:
@@ -36,7 +37,6 @@ class Scheduler:
         self.provisioning = self.provisioning_type(self.state, pilot_prefix)
         self._placed_s = self._provisioned_s = self._ticked_s = -math.inf
         self._provisioning_is_stale = False
-        self._next_departure_s = math.inf
 
     def tell(self, now_s: float, event: Event) -> None:
         """Takes note of an event. It is cheap: tell a whole batch, then call `decide`."""
@@ -59,15 +59,18 @@ class Scheduler:
 
     def _place(self) -> None:
         state = self.state
-        if state.now_s >= self._ticked_s + state.tick_s:
+        is_tick = state.now_s >= self._ticked_s + state.tick_s
+        if is_tick:
             self._ticked_s = state.now_s
             queue.update_horizons(state)
             self._checkpoints.measure_load()
-        self._next_departure_s = moves.plan_deadlines(state)
+        if is_tick or state.now_s >= state.next_departure_s:
+            moves.plan_deadlines(state)
         moves.leave_closed_sites(state)
         state.changed = False
         self.placement.place()
-        self.improve()
+        if is_tick or len(state.jobs) <= FEW_JOBS:
+            self.improve()
         for site in state.sites.values():
             if site.reachable:
                 self.provisioning.release_retired(site)
@@ -75,21 +78,23 @@ class Scheduler:
 
     def improve(self) -> None:
         moves.improve(self.state)
+        moves.trade_places(self.state)
 
     @property
     def _placement_due_s(self) -> float:
         state = self.state
         if state.changed:
-            return self._placed_s + PLACEMENT_GAP_S_PER_JOB * max(len(state.jobs) - 20, 0)
+            return self._placed_s + PLACEMENT_GAP_S_PER_JOB * max(len(state.jobs) - FEW_JOBS, 0)
         if not state.jobs and not state.pilots:
             return math.inf
-        return min(self._ticked_s + state.tick_s, self._next_departure_s)
+        return min(self._ticked_s + state.tick_s, state.next_departure_s)
 
     @property
     def _provisioning_due_s(self) -> float:
         if not self._provisioning_is_stale:
             return math.inf
-        return self._provisioned_s + PROVISIONING_GAP_S_PER_JOB * max(len(self.state.jobs) - 20, 0)
+        gap_s = PROVISIONING_GAP_S_PER_JOB * max(len(self.state.jobs) - FEW_JOBS, 0)
+        return self._provisioned_s + min(gap_s, self.state.timing.lease_s / 2)
 
     @property
     def wake_at_s(self) -> float | None:

@@ -15,6 +15,8 @@ LATENCY_S = 0.25  # of a store or a copy, however small
 LONGEST_INTERVAL_S = 3600.0
 ON_DEMAND_WORTH = 0.9  # a paid slot must be this much better than a batch slot to be chosen
 UNWRITABLE_WORTH = 0.5
+WORST_LUCK = 2.0  # the unluckiest member of a large ensemble loses this many half-intervals more than the average
+SLACK_AT_RISK = 0.5
 
 
 def write_bytes_s(job: Job, site: Site, ranks: int) -> float:
@@ -46,8 +48,16 @@ def move_s(job: Job, sites: dict[Site, int]) -> float:
 
 
 def usual_move_s(job: Job) -> float:
-    site = job.checkpoint_sites[0] if job.checkpoint_sites else next(iter(job.per_node))
-    return move_s(job, job.gang.sites if job.gang and job.gang.sites else {site: job.spec.ranks})
+    if job.known_move_s is None:
+        site = job.checkpoint_sites[0] if job.checkpoint_sites else next(iter(job.per_node))
+        job.known_move_s = move_s(job, job.gang.sites if job.gang and job.gang.sites else {site: job.spec.ranks})
+    return job.known_move_s
+
+
+def usual_margin_s(job: Job, gang: Gang, timing: Timing) -> float:
+    if job.known_margin_s is None:
+        job.known_margin_s = margin_s(job, gang.sites, timing)
+    return job.known_margin_s
 
 
 def margin_s(job: Job, sites: dict[Site, int], timing: Timing) -> float:
@@ -99,6 +109,26 @@ def best_interval_s(job: Job, gang: Gang) -> float:
     return max(min(math.sqrt(2 * pause_s / surprises_s), LONGEST_INTERVAL_S), 3 * store_s(job, gang.sites))
 
 
+def careful_interval_s(job: Job, gang: Gang, now_s: float) -> float:
+    """An ensemble ends with its unluckiest member, and lost time is never made up.
+
+    So a member is cut as if the next loss among all its siblings were its own, unless it has the slack to bear one.
+    """
+    left_s, usual_s = job.left_s(now_s), best_interval_s(job, gang)
+    if left_s == math.inf:
+        return usual_s
+    surprises_s = sum(pilot.site.surprises.per_s for pilot in gang.pilots)
+    worst_s = min(len(job.user.jobs) * surprises_s, surprises_s + WORST_LUCK / max(left_s, 1.0))
+    careful_s = max(math.sqrt(2 * (job.pause_s or GUESSED_PAUSE_S) / worst_s), 3 * store_s(job, gang.sites))
+    return min(usual_s, max(careful_s, SLACK_AT_RISK * job.slack_s(now_s)))
+
+
+def risk(job: Job, gang: Gang) -> float:
+    """The share of its time that the job can expect to lose to preemptions and crashes on this gang."""
+    one_move_s, redone_s = usual_move_s(job), best_interval_s(job, gang) / 2
+    return sum(p.site.losses.per_s * one_move_s + p.site.surprises.per_s * redone_s for p in gang.pilots)
+
+
 def fetch_s(job: Job, sites: dict[Site, int]) -> float:
     """The extra time that a restore takes at sites which do not hold the checkpoint."""
     if job.gang:
@@ -120,8 +150,7 @@ def worth(job: Job, gang: Gang, now_s: float) -> float:
     life_s, left_s = gang.deadline_s - now_s, job.left_s(now_s)
     stay_s = max(min(life_s, left_s, 86400.0), one_move_s)
     overhead = (fetch_s(job, gang.sites) + (one_move_s if life_s < left_s else 0.0)) / stay_s
-    redone_s = best_interval_s(job, gang) / 2
-    overhead += sum(p.site.losses.per_s * one_move_s + p.site.surprises.per_s * redone_s for p in gang.pilots)
+    overhead += risk(job, gang)
     paid = sum(ranks for site, ranks in gang.sites.items() if site.on_demand) / job.spec.ranks
     value = (1 - paid * (1 - ON_DEMAND_WORTH)) / (slowdown(job, gang.sites) * (1 + overhead))
     return value if all(site.can_store(job.state_bytes) for site in gang.sites) else value * UNWRITABLE_WORTH

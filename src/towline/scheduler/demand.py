@@ -26,12 +26,7 @@ class Need:
 def expected_wait_s(state: State, site: Site) -> float:
     if state.now_s < site.retry_at_s or site.problem or site.refusals > 1:
         return math.inf
-    return 0.0 if has_ripe_request(state, site) else site.waits.typical_s
-
-
-def has_ripe_request(state: State, site: Site) -> bool:
-    """Whether a request has waited its turn, and is held only by our own node limit."""
-    return state.now_s - site.blocked_at_s < state.timing.patience_s
+    return 0.0 if state.has_ripe_request(site) else site.waits.typical_s
 
 
 class Demand:
@@ -45,6 +40,9 @@ class Demand:
         self._homeless: set[tuple[object, ...]] = set()
         self._measured: set[tuple[object, ...]] = set()
         self._second_homes: list[Job] = []
+        self._any_silent = any(site.jobs and not site.reachable for site in self.needs)
+        quickest_s = min((site.waits.long_s for site in self._sites), default=0.0)
+        self._soon_s = state.now_s + quickest_s + state.tick_s
 
         leaving = [job for job in {**state.placed, **state.claiming} if self._count_placed(job)]
         users = [queue.queue_of(user, state.now_s) for user in state.users.values() if user.seekers]
@@ -65,7 +63,7 @@ class Demand:
         self._add(job, gang.sites)
         if len(gang.sites) > 1 or gang.main_site.on_demand:
             self._second_homes.append(job)
-        return not job.claim and (job.leave_at_s < math.inf or not all(site.reachable for site in gang.sites))
+        return not job.claim and (job.leave_at_s < self._soon_s or (self._any_silent and is_stranded(self._state, job)))
 
     def _add(self, job: Job, sites: dict[Site, int]) -> None:
         for site, ranks in sites.items():
@@ -94,9 +92,9 @@ class Demand:
             return
         for site, site_ranks in home.items():
             need = self.needs[site]
-            need.least_life_s = min(need.least_life_s, costs.least_life_s(job, site, self._state.timing))
             if (shape, site) not in self._measured and not job.gang and not job.held:
                 self._measured.add((shape, site))
+                need.least_life_s = min(need.least_life_s, costs.least_life_s(job, site, self._state.timing))
                 missing = min(site_ranks, room[site]) - Room(self._state, job).ranks_at(site)
                 need.missing_slots = max(need.missing_slots, job.footprint(site, missing))
         self._add(job, home)
@@ -133,7 +131,7 @@ class Demand:
             return
         own = job.gang.main_site
         stays_s = job.leave_at_s - state.now_s
-        if has_ripe_request(state, own) or len(job.gang.sites) > 1:
+        if state.has_ripe_request(own) or len(job.gang.sites) > 1:
             return
         for site in self._sites:
             is_due = stays_s < min(site.waits.long_s + state.tick_s, job.left_s(state.now_s))

@@ -113,6 +113,7 @@ class Job:
     last_cut_s: float = 0.0
     last_copy_s: float = 0.0
     cut_due_s: float = math.inf
+    wanted_interval_s: float = math.inf
     no_cut_before_s: float = -math.inf
     failed_cuts: int = 0  # in a row
     cuttable: bool = True
@@ -122,6 +123,8 @@ class Job:
     pause_s: float | None = None
     store_s: float | None = None
     launch_s: float | None = None
+    known_move_s: float | None = None  # costs that every pass needs, kept until the job's next event
+    known_margin_s: float | None = None
 
     @property
     def id(self) -> str:
@@ -160,6 +163,11 @@ class Job:
             return math.inf
         left_s = estimate_s - self.done_s(now_s)
         return max(left_s, 0.0) if left_s > -0.02 * estimate_s else math.inf
+
+    def slack_s(self, now_s: float) -> float:
+        """How much time it can lose without delaying the end of its user's work."""
+        left_s = self.left_s(now_s)
+        return max(max(self.user.longest_s, self.user.horizon_s) - left_s, 0.0) if left_s < math.inf else math.inf
 
     def can_use(self, site: Site) -> bool:
         lacking = self.cpu_flags and site.cpu_flags and not self.cpu_flags <= site.cpu_flags

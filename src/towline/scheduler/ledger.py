@@ -32,6 +32,7 @@ class Ledger:
             self._submitted(event)
         elif job := state.jobs.get(event.job):
             self._enter_for_job(job, event)
+            job.known_move_s = job.known_margin_s = None
             state.refile(job)
 
     def _enter_for_site(self, site: Site, event: events.Event) -> None:
@@ -63,6 +64,9 @@ class Ledger:
                 job.stalled = event.stalled
                 self._checkpoints.set_pace(job)
             case events.JobProfiled():
+                if job.spec.ranks not in job.user.profiles:
+                    for sibling in job.user.jobs:
+                        sibling.known_move_s = sibling.known_margin_s = None
                 job.profile = job.user.profiles[job.spec.ranks] = event.profile
                 if job.gang and len(job.gang.sites) > 1:
                     state.load_links(job, job.gang)
@@ -136,7 +140,8 @@ class Ledger:
         job.last_cut_s = job.last_copy_s = state.now_s - age_s
         self._checkpoints.set_pace(job)
         self._checkpoints.schedule(job)
-        state.changed = True
+        job.leave_at_s = job.gang.deadline_s - costs.margin_s(job, job.gang.sites, state.timing)
+        state.next_departure_s = min(state.next_departure_s, job.leave_at_s)
 
     def _broke(self, job: Job) -> None:
         state = self._state

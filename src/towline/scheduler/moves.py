@@ -11,31 +11,29 @@ from towline.scheduler.sites import Pilot, Site
 from towline.scheduler.state import State
 
 SPARSE = 0.5  # a pilot with no more than this share in use is worth emptying
+TRADE_WITHIN = 1.5
 PAYBACK = 3  # a move by choice must win back this many times its cost
 
 
-def plan_deadlines(state: State) -> float:
-    """Sets when each job must leave, backwards from the last deadline at its site, so that copies never pile up.
-
-    Starts the departures that are due, and returns the time of the next one.
-    """
+def plan_deadlines(state: State) -> None:
+    """Sets when each job must leave, backwards from the last deadline at its site, so that copies never pile up."""
     deadlines_s = {job: job.gang.deadline_s for job in state.placed if job.phase == "running" and job.gang}
     free_until_s = dict.fromkeys(state.sites.values(), math.inf)
-    next_s = math.inf
+    outflows_bytes_s = {site: outflow_bytes_s(site) for site in state.sites.values()}
+    state.next_departure_s = math.inf
     for job in sorted(deadlines_s, key=deadlines_s.__getitem__, reverse=True):
         gang, deadline_s = job.gang, deadlines_s[job]
         if deadline_s == math.inf or job.departure or not job.cuttable or gang is None:
             continue
-        latest_s = job.leave_at_s = deadline_s - costs.margin_s(job, gang.sites, state.timing)
+        latest_s = job.leave_at_s = deadline_s - costs.usual_margin_s(job, gang, state.timing)
         for site, ranks in gang.sites.items():
-            copy_s = job.state_bytes * ranks / job.spec.ranks / outflow_bytes_s(site)
+            copy_s = job.state_bytes * ranks / job.spec.ranks / outflows_bytes_s[site]
             free_until_s[site] = min(free_until_s[site], latest_s) - copy_s
             job.leave_at_s = min(job.leave_at_s, max(free_until_s[site], latest_s - site.life_s / 4))
         if job.leave_at_s > state.now_s:
-            next_s = min(next_s, job.leave_at_s)
+            state.next_departure_s = min(state.next_departure_s, job.leave_at_s)
         else:
             _leave_for_deadline(state, job, gang)
-    return next_s
 
 
 def _leave_for_deadline(state: State, job: Job, gang: Gang) -> None:
@@ -99,7 +97,7 @@ def improve(state: State) -> None:
         if not busy.isdisjoint(gang.sites) or not queue.can_move(job, now_s):
             continue
         kind = (job.shape, *gang.sites) if len(gang.sites) == 1 and not _sparse_pilots(gang) else job
-        if kind not in tried and now_s - job.placed_s > PAYBACK * costs.move_s(job, gang.sites):
+        if kind not in tried and now_s - job.placed_s > PAYBACK * costs.usual_move_s(job):
             if _improve(state, job, gang):
                 busy = busy_sites(state)
             else:
@@ -108,11 +106,16 @@ def improve(state: State) -> None:
 
 def _improve(state: State, job: Job, gang: Gang) -> bool:
     now_s = state.now_s
-    cost_s = costs.move_s(job, gang.sites)
+    cost_s = costs.usual_move_s(job)
     left_s = job.left_s(now_s)
     if left_s < PAYBACK * cost_s:
         return False
-    expiring = [p for p in gang.pilots if p.deadline_s - now_s < min(left_s, _successor_lead_s(job, p))]
+    expiring = [
+        pilot
+        for pilot in gang.pilots
+        if pilot.deadline_s - now_s < min(left_s, _successor_lead_s(job, pilot))
+        and not state.has_ripe_request(pilot.site)
+    ]
     paid = [pilot for pilot in gang.pilots if pilot.site.on_demand]
     sparse = _sparse_pilots(gang)
     if not (expiring or paid or sparse or len(gang.sites) > 1):
@@ -135,6 +138,47 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
         return False
     state.depart(job, why, optional=True)
     state.claim(job, Claim(better, [], why))
+    return True
+
+
+def trade_places(state: State) -> None:
+    """Gives a user's members that are behind the safe slots of those that are ahead, so that bad luck is shared."""
+    now_s = state.now_s
+    busy = busy_sites(state)
+    for user in state.users.values():
+        peers: dict[tuple[object, ...], list[tuple[float, float, Job]]] = {}
+        for job in user.jobs if user.longest_s >= user.horizon_s else ():
+            if job.gang and job.speed == 1 and (slack_s := job.slack_s(now_s)) < math.inf:
+                peers.setdefault(job.shape, []).append((slack_s, costs.risk(job, job.gang), job))
+        for group in peers.values():
+            group.sort(key=lambda peer: peer[0])
+            for slack_s, risk, behind in group:
+                turn_s = queue.turn_s(behind)
+                if slack_s > TRADE_WITHIN * turn_s:
+                    break
+                least_gain = PAYBACK * costs.usual_move_s(behind) / max(behind.left_s(now_s), 1.0)
+                for other_slack_s, other_risk, ahead in reversed(group):
+                    if other_slack_s < slack_s + turn_s:
+                        break
+                    if other_risk < min(risk / 2, risk - least_gain) and _trade(state, behind, ahead, busy):
+                        busy = busy_sites(state)
+                        break
+
+
+def _trade(state: State, behind: Job, ahead: Job, busy: set[Site]) -> bool:
+    now_s = state.now_s
+    for job in (behind, ahead):
+        if not (job.gang and queue.can_move(job, now_s) and busy.isdisjoint(job.gang.sites)):
+            return False
+        if job.leave_at_s - now_s < 4 * queue.turn_s(job) or any(pilot.retiring for pilot in job.gang.pilots):
+            return False
+    assert behind.gang and ahead.gang
+    for job, other, gang, why in (
+        (behind, ahead, ahead.gang, f"it was behind, and took the safer slots of job {ahead.id}"),
+        (ahead, behind, behind.gang, f"it had time in hand, and gave its safer slots to job {behind.id}"),
+    ):
+        state.depart(job, why, optional=True)
+        state.claim(job, Claim(Gang(gang.parts), [other], why))
     return True
 
 

@@ -144,12 +144,14 @@ class Provisioning:
         for pilot in staying:
             if not pilot.gangs or pilot.deadline_s - state.now_s > lead_s + 0.4 * site.life_s:
                 continue
-            jobs = [job for gang, job in pilot.gangs.items() if gang is job.gang and job.counted_slots]
-            margin_s = max((costs.margin_s(job, {site: job.spec.ranks}, state.timing) for job in jobs), default=0.0)
-            ends_in_s = pilot.deadline_s - margin_s - state.now_s
-            if jobs and ends_in_s <= lead_s + min(state.tick_s, lead_s):
-                if need.backlog or any(job.left_s(state.now_s) > ends_in_s for job in jobs):
+            for gang, job in pilot.gangs.items():
+                if gang is not job.gang or not job.counted_slots:
+                    continue
+                ends_in_s = pilot.deadline_s - costs.usual_margin_s(job, gang, state.timing) - state.now_s
+                is_due = ends_in_s <= lead_s + min(state.tick_s, lead_s)
+                if is_due and (need.backlog or job.left_s(state.now_s) > ends_in_s):
                     expiring_slots += pilot.slots - pilot.free_slots
+                    break
         nodes = math.ceil(expiring_slots / site.config.slots_per_node) * max(1.0, site.waits.typical_s / site.life_s)
         if self._is_slow(site):
             nodes += wanted * site.losses.per_s * lead_s

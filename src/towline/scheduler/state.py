@@ -36,6 +36,7 @@ class State:
         self.cutting: dict[Job, None] = {}
         self.uncopied: dict[Job, None] = {}  # stopped, with a cut that must count before they restart
         self.instructions: list[Instruction] = []
+        self.next_departure_s = math.inf
         self.changed = False  # supply or demand, since the last placement pass
 
     def advance(self, now_s: float) -> None:
@@ -50,6 +51,10 @@ class State:
                 site.used_slot_s += elapsed_s * site.running_slots
                 site.losses.expose(elapsed_s * len(site.running))
                 site.surprises.expose(elapsed_s * site.job_pilots)
+
+    def has_ripe_request(self, site: Site) -> bool:
+        """Whether a request has waited its turn there, and is held only by our own node limit."""
+        return self.now_s - site.blocked_at_s < self.timing.patience_s
 
     def refile(self, job: Job) -> None:
         """Brings the indexes up to date with a job's phase, claim and departure."""
