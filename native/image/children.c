@@ -45,12 +45,12 @@ static int spawn(typeof(posix_spawn) *start, pid_t *pid, const char *path, const
 
 EXPORT int posix_spawn(pid_t *pid, const char *path, const posix_spawn_file_actions_t *actions,
                        const posix_spawnattr_t *attributes, char *const argv[], char *const env[]) {
-    return spawn(NEXT(posix_spawn), pid, path, actions, attributes, argv, env);
+    return spawn(NEXT_AT(posix_spawn, "GLIBC_2.15"), pid, path, actions, attributes, argv, env);
 }
 
 EXPORT int posix_spawnp(pid_t *pid, const char *name, const posix_spawn_file_actions_t *actions,
                         const posix_spawnattr_t *attributes, char *const argv[], char *const env[]) {
-    return spawn(NEXT(posix_spawnp), pid, name, actions, attributes, argv, env);
+    return spawn(NEXT_AT(posix_spawnp, "GLIBC_2.15"), pid, name, actions, attributes, argv, env);
 }
 
 static pid_t start_shell(const char *command, const posix_spawn_file_actions_t *actions, const sigset_t *mask) {

@@ -15,11 +15,14 @@
 #define TLS __thread __attribute__((tls_model("initial-exec")))
 #define BIT(signal) (1UL << ((signal) - 1))
 
-/* The definition that a wrapper hides. dlsym is not async-signal-safe, so find_hidden_functions looks them all up. */
-struct hidden_function { const char *name; void *address; };
-#define NEXT(name) ({ \
-    __attribute__((section("hidden_functions"), aligned(16))) static struct hidden_function next = {#name}; \
-    (typeof(name) *)(next.address ?: (next.address = dlsym(RTLD_NEXT, #name))); })
+/* The definition that a wrapper hides. dlsym is not async-signal-safe, so all are looked up at the start. Where libc
+ * has incompatible versions the right one is named, since dlsym found the oldest until glibc 2.36. */
+struct hidden_function { const char *name, *version; void *address, *padding; };
+void *find_hidden(struct hidden_function *function);
+#define NEXT_AT(name, version) ({ \
+    __attribute__((section("hidden_functions"))) static struct hidden_function next = {#name, version}; \
+    (typeof(name) *)(next.address ?: find_hidden(&next)); })
+#define NEXT(name) NEXT_AT(name, 0)
 
 /* Ignored by default, so it cannot kill a process that is inside exec or has no shim. */
 enum { SIG_PARK = SIGURG };

@@ -56,10 +56,10 @@ EXPORT int sigqueue(pid_t pid, int signal, union sigval value) {
 /* These also take thread ids, which are the host's. */
 static int host_task(int id) { return HOST(id) == NOBODY && !SYS(tgkill, SYS(getpid), id, 0) ? id : HOST(id); }
 EXPORT int sched_getaffinity(pid_t id, size_t size, cpu_set_t *set) {
-    return ATOMICALLY(NEXT(sched_getaffinity)(host_task(id), size, set));
+    return ATOMICALLY(NEXT_AT(sched_getaffinity, "GLIBC_2.3.4")(host_task(id), size, set));
 }
 EXPORT int sched_setaffinity(pid_t id, size_t size, const cpu_set_t *set) {
-    return ATOMICALLY(NEXT(sched_setaffinity)(host_task(id), size, set));
+    return ATOMICALLY(NEXT_AT(sched_setaffinity, "GLIBC_2.3.4")(host_task(id), size, set));
 }
 
 /* ---- waiting ---- */

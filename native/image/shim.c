@@ -10,6 +10,7 @@ enum { FIRST_HIDDEN_FD = 900, MAX_HOOKS = 8 };
 struct report report;
 TLS volatile int no_cut_depth, cut_deferred;
 volatile int restores;
+static char executable[4096];
 static struct node_page *page;
 static void (*hooks[MAX_HOOKS])(void);
 static _Atomic int hook_count;
@@ -123,16 +124,26 @@ static const char *variable(char **env, const char *prefix) {
     return 0;
 }
 
-static void find_hidden_functions(void) {
-    extern struct hidden_function __start_hidden_functions[], __stop_hidden_functions[];
-    for (struct hidden_function *f = __start_hidden_functions; f < __stop_hidden_functions; f++)
-        f->address = dlsym(RTLD_NEXT, f->name);
+extern struct hidden_function __start_hidden_functions[], __stop_hidden_functions[];
+
+void *find_hidden(struct hidden_function *f) {
+    return f->address = f->version ? dlvsym(RTLD_NEXT, f->name, f->version) : dlsym(RTLD_NEXT, f->name);
 }
+
+/* After a restore the kernel takes the restorer for the executable. */
+EXPORT ssize_t readlink(const char *path, char *target, size_t size) {
+    if (!*executable || strcmp(path, "/proc/self/exe")) return NEXT(readlink)(path, target, size);
+    size = strnlen(executable, size);
+    return memcpy(target, executable, size), size;
+}
+
+/* Only one library can be initialised first, and libtowline-files.so must see what other constructors do, too. */
+EXPORT void files_start(int argc, char **argv, char **env) __attribute__((weak));
 
 /* Runs before libc's own constructor, when getenv does not work yet. */
 __attribute__((constructor)) static void set_up(int argc, char **argv, char **env) {
     const char *dir = variable(env, "TOWLINE_RUN_DIR="), *number = variable(env, "TOWLINE_RANK=");
-    find_hidden_functions();
+    for (struct hidden_function *f = __start_hidden_functions; f < __stop_hidden_functions; f++) find_hidden(f);
     if (!dir) return;
     long fd = SYS(open, dir, O_RDONLY | O_DIRECTORY);
     if (fd < 0) return;
@@ -140,10 +151,12 @@ __attribute__((constructor)) static void set_up(int argc, char **argv, char **en
     report.rank = number ? atoi(number) : -1;
     map_page();
     if (!page) return;
+    SYS(readlink, "/proc/self/exe", executable, sizeof executable - 1);
     load_pids();
     set_up_clocks();
     set_up_resuming();
     set_up_signals();
     set_up_cpuid(variable(env, "TOWLINE_CPUID_MASK="));
     set_up_parking();
+    if (files_start) files_start(argc, argv, env);
 }

@@ -50,7 +50,9 @@ unsigned long block_signals(void) {
 
 void restore_signals(unsigned long mask) { SYS(rt_sigprocmask, SIG_SETMASK, &mask, 0, sizeof mask); }
 
-/* Every handler of the program runs below this one. */
+static void allow_parking(int how) { SYS(rt_sigprocmask, how, &(long){BIT(SIG_PARK)}, 0, sizeof(long)); }
+
+/* Every handler of the program runs below this one, which mends the signal's frame if a restore came in between. */
 static void deliver(int signal, siginfo_t *info, void *frame) {
     int seen = restores;
     struct xsave_layout layout = xsave_layout;
@@ -68,7 +70,9 @@ static void deliver(int signal, siginfo_t *info, void *frame) {
     outer_registers_used |= registers_used(frame);
     program_interruptions++;
     to_program_info(info);
+    allow_parking(SIG_UNBLOCK);
     handler(program_signal(signal), info, frame);
+    allow_parking(SIG_BLOCK);
     outer_registers_used = outer;
     if (seen != restores) no_cut_depth = 1, return_through(frame, layout);
 }
@@ -85,6 +89,7 @@ EXPORT int sigaction(int signal, const struct sigaction *wanted, struct sigactio
         action.sa_flags |= SA_SIGINFO;
         if (shared) action.sa_flags = (action.sa_flags | SA_NODEFER) & ~SA_RESETHAND;
         action.sa_mask = *HOST_SIGNALS(&action.sa_mask);
+        sigaddset(&action.sa_mask, SIG_PARK);
     }
     if (NEXT(sigaction)(host_signal(signal), wanted ? &action : 0, old)) return -1;
     if (old && old->sa_sigaction == deliver) *old = before;
@@ -100,6 +105,8 @@ EXPORT sighandler_t signal(int signal, sighandler_t handler) { return set_handle
 EXPORT sighandler_t __sysv_signal(int signal, sighandler_t handler) {
     return set_handler(signal, handler, SA_RESETHAND | SA_NODEFER);
 }
+EXPORT sighandler_t sysv_signal(int signal, sighandler_t handler) { return __sysv_signal(signal, handler); }
+EXPORT sighandler_t bsd_signal(int number, sighandler_t handler) { return signal(number, handler); }
 EXPORT int __libc_current_sigrtmax(void) { return shim_active() ? FIRST_STAND_IN - 1 : _NSIG - 1; }
 
 EXPORT int pthread_sigmask(int how, const sigset_t *set, sigset_t *old) {
@@ -142,10 +149,9 @@ EXPORT int signalfd(int fd, const sigset_t *set, int flags) {
 }
 
 EXPORT int timer_create(clockid_t clock, struct sigevent *event, timer_t *timer) {
-    if (!event || event->sigev_notify != SIGEV_SIGNAL) return NEXT(timer_create)(clock, event, timer);
-    struct sigevent copy = *event;
-    copy.sigev_signo = host_signal(event->sigev_signo);
-    return NEXT(timer_create)(clock, &copy, timer);
+    struct sigevent host = event ? *event : (struct sigevent){0};
+    host.sigev_signo = host_signal(host.sigev_signo);
+    return NEXT_AT(timer_create, "GLIBC_2.3.3")(clock, event ? &host : 0, timer);
 }
 
 void set_up_signals(void) {

@@ -81,12 +81,19 @@ EXPORT int pthread_cancel(pthread_t thread) {
 }
 
 EXPORT int pthread_setaffinity_np(pthread_t thread, size_t size, const cpu_set_t *set) {
-    return REDIRECT(thread, SYS(sched_setaffinity, tid, size, set), NEXT(pthread_setaffinity_np)(thread, size, set));
+    return REDIRECT(thread, SYS(sched_setaffinity, tid, size, set),
+                    NEXT_AT(pthread_setaffinity_np, "GLIBC_2.3.4")(thread, size, set));
 }
 
 EXPORT int pthread_getaffinity_np(pthread_t thread, size_t size, cpu_set_t *set) {
     memset(set, 0, size);
-    return REDIRECT(thread, SYS(sched_getaffinity, tid, size, set), NEXT(pthread_getaffinity_np)(thread, size, set));
+    return REDIRECT(thread, SYS(sched_getaffinity, tid, size, set),
+                    NEXT_AT(pthread_getaffinity_np, "GLIBC_2.3.4")(thread, size, set));
+}
+
+/* The kernel would look for such a mutex's owner by its cached id. A rank has no real-time priority to inherit. */
+EXPORT int pthread_mutexattr_setprotocol(pthread_mutexattr_t *attributes, int protocol) {
+    return NEXT(pthread_mutexattr_setprotocol)(attributes, protocol == PTHREAD_PRIO_INHERIT ? 0 : protocol);
 }
 
 /* libc asks for the thread's affinity on the way. A thread that asks about itself can lend libc its real id. */

@@ -1,10 +1,10 @@
 /* The blocking calls that the kernel does not restart after a signal. The program must not notice being parked. */
 #include "internal.h"
+#include <linux/futex.h>
 #include <poll.h>
 #include <semaphore.h>
 #include <sys/epoll.h>
 #include <sys/select.h>
-#include <sys/uio.h>
 
 EXPORT int clock_nanosleep(clockid_t clock, int flags, const struct timespec *time, struct timespec *left) {
     if (flags) return UNBROKEN(NEXT(clock_nanosleep)(clock, flags, host_deadline(clock, time), 0), result == EINTR);
@@ -92,11 +92,20 @@ EXPORT int pthread_cond_clockwait(pthread_cond_t *condition, pthread_mutex_t *mu
 
 EXPORT int pthread_cond_timedwait(pthread_cond_t *condition, pthread_mutex_t *mutex, const struct timespec *deadline) {
     clockid_t clock = condition->__data.__wrefs & 2 ? CLOCK_MONOTONIC : CLOCK_REALTIME;
-    return NEXT(pthread_cond_timedwait)(condition, mutex, host_deadline(clock, deadline));
+    return NEXT_AT(pthread_cond_timedwait, "GLIBC_2.3.2")(condition, mutex, host_deadline(clock, deadline));
 }
 
 EXPORT int pthread_mutex_clocklock(pthread_mutex_t *mutex, clockid_t clock, const struct timespec *deadline) {
     return NEXT(pthread_mutex_clocklock)(mutex, clock, host_deadline(clock, deadline));
+}
+
+/* C++ and Rust wait for their own locks this way. */
+long wrapped_syscall(long number, long a, long b, long c, long d, long e, long f) __asm__("syscall");
+EXPORT long wrapped_syscall(long number, long a, long b, long c, long d, long e, long f) {
+    if (number == SYS_clock_gettime) return clock_gettime(a, (void *)b);
+    if (number == SYS_futex && d && ((int)b & ~FUTEX_PRIVATE_FLAG) == FUTEX_WAIT_BITSET)
+        d = (long)host_deadline(CLOCK_MONOTONIC, (void *)d);
+    return NEXT(syscall)(number, a, b, c, d, e, f);
 }
 
 /* A signal cuts a long write to a pipe short, and programs that expect no signal do not write the rest. */

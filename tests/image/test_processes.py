@@ -121,7 +121,7 @@ asyncio.run(main())
 def test_ranks_die_with_a_killed_proxy(tmp_path, pytestconfig):
     with subprocess.Popen([sys.executable, "-c", PROXY, tmp_path], stdout=-1, cwd=pytestconfig.rootpath) as proxy:
         run_dir = proxy.stdout.readline().strip()
-        keeper, *ranks = psutil.Process(proxy.pid).children(recursive=True)
+        _keeper, *ranks = psutil.Process(proxy.pid).children(recursive=True)
         proxy.kill()
     subprocess.run(["rm", "-r", run_dir], check=True)
     assert len(ranks) == 3

@@ -55,9 +55,11 @@ SURVIVORS = {
     "locks": (
         """
         a, b = open('a', 'w'), open('b', 'w'); fcntl.flock(a, fcntl.LOCK_EX); fcntl.lockf(b, fcntl.LOCK_EX, 5, 10)
-        def free(call): return not subprocess.run([sys.executable, '-c', 'from fcntl import *;' + call], stderr=-3).returncode""",
+        def free(call):
+            return not subprocess.run([sys.executable, '-c', 'from fcntl import *;' + call], stderr=-3).returncode""",
         """
-        assert not free("flock(open('a'), LOCK_SH | LOCK_NB)") and not free("lockf(open('b'), LOCK_SH | LOCK_NB, 1, 14)")
+        assert not free("flock(open('a'), LOCK_SH | LOCK_NB)")
+        assert not free("lockf(open('b'), LOCK_SH | LOCK_NB, 1, 14)")
         assert free("lockf(open('b'), LOCK_SH | LOCK_NB, 1, 15)")""",
     ),
     "mapped files": (
@@ -77,6 +79,7 @@ SURVIVORS = {
         "os.mkdir('d'); os.chdir('d'); [open(n, 'w') for n in 'abc']; i = os.scandir(); first = next(i).name",
         "assert sorted([first, *(e.name for e in i)]) == ['a', 'b', 'c', ] and os.getcwd().endswith('/work/d')",
     ),
+    "the executable's name": ("name = os.readlink('/proc/self/exe')", "assert os.readlink('/proc/self/exe') == name"),
     "files of /proc": ("f = open('/proc/self/statm')", "assert int(f.read().split()[0]) > 1000"),
     "children": (
         """
@@ -88,13 +91,15 @@ SURVIVORS = {
         """
         libc = ctypes.CDLL(None); libc.popen.restype = ctypes.c_void_p; statuses = []
         stream = ctypes.c_void_p(libc.popen(b'until [ -e go ]; do sleep 0.01; done; echo A; exit 2', b'r'))
-        caller = threading.Thread(target=lambda: statuses.append(os.system('until [ -e go ]; do sleep 0.01; done; exit 3')))
+        command = 'until [ -e go ]; do sleep 0.01; done; exit 3'
+        caller = threading.Thread(target=lambda: statuses.append(os.system(command)))
         caller.start()""",
         "caller.join(); assert (libc.fgetc(stream), libc.pclose(stream), statuses) == (65, 2 << 8, [3 << 8])",
     ),
     "timers": (
         """
-        signal.setitimer(signal.ITIMER_REAL, 1000); libc = ctypes.CDLL(None); t = ctypes.c_void_p(); s = (ctypes.c_long * 4)(0, 0, 500)
+        signal.setitimer(signal.ITIMER_REAL, 1000)
+        libc = ctypes.CDLL(None); t = ctypes.c_void_p(); s = (ctypes.c_long * 4)(0, 0, 500)
         for _ in range(3): libc.timer_create(1, None, ctypes.byref(t))
         libc.timer_settime(t, 0, s, None)""",
         "assert 900 < signal.getitimer(0)[0] < 1000 and libc.timer_gettime(t, s) == 0 and 400 < s[2] < 500",
@@ -118,7 +123,7 @@ REFUSED = {
     "open for writing, outside": "f = open('../outside', 'w')",
     "share memory": "m = mmap.mmap(-1, 4096)\nif not os.fork(): signal.pause()",
     "shares memory through": "f = open('../m', 'w+b'); f.truncate(4096); m = mmap.mmap(f.fileno(), 0)",
-    "half-way through listing": "os.mkdir('d'); [open(f'd/{n:0200}', 'w') for n in range(400)]; next(i := os.scandir('d'))",
+    "half-way through listing": "[open(f'{n:0200}', 'w') for n in range(400)]; next(i := os.scandir())",
     "blocked signal pending": """
         signal.pthread_sigmask(0, [signal.SIGPROF]); signal.raise_signal(signal.SIGPROF)
         threading.Thread(target=signal.pause, daemon=True).start()""",
@@ -134,6 +139,13 @@ async def test_is_refused_and_runs_on(job, cause):
     assert not refusal.value.lasting
     job.go_on()
     await job.output(status=-9)
+
+
+async def test_a_handler_that_bypasses_the_shield_is_refused_for_good(job):
+    await start_python(job, "libc = ctypes.CDLL('libc.so.6'); libc.sigset(signal.SIGTERM, libc.getpid)")
+    with pytest.raises(CannotCut, match="the batch queue's would reach it") as refusal:
+        await job.cut()
+    assert refusal.value.lasting
 
 
 async def test_an_obstacle_that_stays_becomes_lasting(job, monkeypatch):

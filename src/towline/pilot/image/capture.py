@@ -22,6 +22,7 @@ from towline.pilot.parts import CannotCut
 
 _PORTABLE_REGISTERS = 0x2FF  # x87 to AVX-512, and the protection keys, which are left as the new host sets them
 _LIMITS = (resource.RLIMIT_STACK, resource.RLIMIT_NOFILE, resource.RLIMIT_CORE, resource.RLIMIT_FSIZE)
+_QUEUE_SIGNALS = sum(layout.signal_bit(number) for number in layout.SHIELDED if number != layout.PARK_SIGNAL)
 _IGNORED_SIGNALS = sum(map(layout.signal_bit, (*layout.SHIELDED, signal.SIGCONT, signal.SIGTSTP)))
 _TIMER = re.compile(rb"ID: (\d+)\nsignal: (\d+)/(\w+)\nnotify: (\w+)/(\w+)\.\d+\nClockID: (-?\d+)")
 _SIGEV_SIGNAL, _SIGEV_NONE = 0, 1
@@ -104,6 +105,12 @@ def _capture_process(
     if report.registers & ~_PORTABLE_REGISTERS:
         raise Unsupported("is using AMX or other registers that images do not hold. Turn them off in its libraries")
     status = procfs.table(pid, "status")
+    if int(status[b"SigCgt"], 16) & _QUEUE_SIGNALS:
+        raise Unsupported(
+            "catches signals without going through sigaction or signal, so the batch queue's would reach it."
+            " Use one of those",
+            lasting=True,
+        )
     pending = int(status[b"ShdPnd"], 16) & ~_IGNORED_SIGNALS
     own_pending = 0
     if report.pending & ~_IGNORED_SIGNALS:  # a hint, which saves looking at every thread

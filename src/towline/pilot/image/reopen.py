@@ -94,6 +94,8 @@ def _open(file: OpenFile, path: bytes, stdio: Sequence[int], pid: int) -> int:
     try:
         fd = os.open(path, file.flags & ~_ONLY_AT_FIRST_OPEN | create, 0o666)
     except PermissionError:  # a program may keep writing to a file that it has made read-only
+        if not (file.place and file.place.root):
+            raise
         mode = os.stat(path).st_mode
         os.chmod(path, mode | 0o600)
         try:

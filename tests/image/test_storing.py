@@ -1,0 +1,110 @@
+"""What an image holds, and how it is read back."""
+
+import asyncio
+import sys
+
+import msgspec
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from towline.pilot.image import processes
+from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, RankImage, decode
+from towline.pilot.parts import CannotCut
+
+MB = 1 << 20
+ARRAYS = """
+import hashlib, mmap, os, random, time
+def array(size): return mmap.mmap(-1, size << 20, mmap.MAP_PRIVATE)
+untouched, zeros, dense, sparse = array(4000), array(64), array(24), array(64)
+zeros.write(bytes(64 << 20))
+for _ in range(24): dense.write(random.randbytes(1 << 20))
+for at in range(7, 64 << 20, 77777): sparse[at] = 1
+def digest(): return [hashlib.sha1(memory).digest() for memory in (zeros, dense, sparse)]
+before = digest()
+print("ready", flush=True)
+while not os.path.exists("go"): time.sleep(0.005)
+print(digest() == before)
+"""
+COUNTER = "import time\nfor n in range(10**6): print(n, flush=True); time.sleep(0.002)"
+
+
+def stored_bytes(store):
+    return sum(map(len, store.chunks.values()))
+
+
+@pytest.mark.parametrize("stay_parked", [False, True])
+async def test_zero_unchanged_and_library_pages_are_not_stored_again(job, stay_parked):
+    await job.start(sys.executable, "-c", ARRAYS, ranks=2)
+    for rank in range(2):
+        await job.until_printed("ready", rank)
+    first = await job.cut(stay_parked)
+    node = decode(await job.store.get_manifest(first.manifest), NodeImages)
+    image = decode(await job.store.get_manifest(node.ranks[0]), RankImage)
+    assert 24 * MB < sum(length for pages in image.processes[0].state.pages for _, length in pages.runs) < 44 * MB
+    assert stored_bytes(job.store) < 2 * 44 * MB + sum(copy.size_bytes for copy in image.copies)
+    before, put_before = stored_bytes(job.store), job.store.put_bytes
+    second = await job.cut(stay_parked)
+    assert stored_bytes(job.store) - before < 2 * 16 * MB
+    assert job.store.put_bytes - put_before < 2 * 44 * MB
+    job.store.keep_only(second.manifest)
+    await job.restore(second)
+    job.go_on()
+    assert await job.output(1) == "ready\nTrue\n"
+
+
+async def test_ranks_stay_parked_until_stored_when_memory_is_short(job, monkeypatch):
+    monkeypatch.setattr(processes, "spare_bytes", lambda: MB)
+    await job.start(sys.executable, "-c", COUNTER)
+    await job.until_printed("3\n")
+    await job.processes.park()
+    frozen = await job.processes.freeze(stay_parked=False)
+    job.processes.release()
+    await asyncio.sleep(0.05)
+    printed = job.printed[0]
+    await asyncio.sleep(0.1)
+    assert job.printed[0] == printed
+    await frozen.store(job.store)
+    await job.until_printed(f"{printed.count(10) + 5}\n")
+
+
+async def test_a_cut_may_be_given_up_at_any_moment(job):
+    await job.start(sys.executable, "-c", ARRAYS)
+    await job.until_printed("ready")
+    for step in range(30):
+        cut = asyncio.create_task(job.cut(stay_parked=step % 2))
+        await asyncio.sleep(step * step / 8000)
+        cut.cancel()
+        await asyncio.gather(cut, return_exceptions=True)
+    await job.move()
+    job.go_on()
+    assert await job.output() == "ready\nTrue\n"
+
+
+async def test_a_rank_that_is_killed_while_parked_fails_the_cut(job):
+    await job.start("sleep", "100")
+    await job.processes.park()
+    await (await asyncio.create_subprocess_exec("kill", "-9", str(job.processes.pids()[0]))).wait()
+    await job.output(status=-9)
+    with pytest.raises(CannotCut):
+        await job.processes.freeze(stay_parked=False)
+
+
+def test_an_unknown_version_is_refused():
+    with pytest.raises(CannotRestore, match=f"version 99, and this Towline reads {IMAGE_VERSION}"):
+        decode(msgspec.msgpack.encode({"version": 99, "ranks": "laid out differently"}), NodeImages)
+
+
+VALID = msgspec.msgpack.encode(
+    RankImage(version=IMAGE_VERSION, cpu_flags=["avx"], restores=1, keeper_pid=2, exit_status=0, unnamed=[["ab"]])
+)
+
+
+@settings(derandomize=True, max_examples=300)
+@given(st.integers(0, len(VALID)), st.integers(0, 4), st.binary(max_size=6))
+def test_a_damaged_image_is_refused_or_well_formed(at, dropped, inserted):
+    try:
+        image = decode(VALID[:at] + inserted + VALID[at + dropped :], RankImage)
+    except CannotRestore:
+        return
+    assert decode(msgspec.msgpack.encode(image), RankImage) == image
