@@ -11,17 +11,23 @@ static const struct { unsigned leaf, subleaf, reg; } WORDS[MASKED_WORDS] = {
 static unsigned hidden_bits[MASKED_WORDS];
 int cpuid_masked;
 
-void allow_cpuid(int allowed) {
-    if (cpuid_masked) SYS(arch_prctl, ARCH_SET_CPUID, allowed);
+/* Faulting slows context switches, so it stays off on a processor that has nothing to hide. */
+void mask_cpuid(void) {
+    unsigned shown = 0, answer[4];
+    for (int i = 0; cpuid_masked && i < MASKED_WORDS; i++) {
+        __cpuid_count(WORDS[i].leaf, WORDS[i].subleaf, answer[0], answer[1], answer[2], answer[3]);
+        shown |= answer[WORDS[i].reg] & hidden_bits[i];
+    }
+    if (shown) SYS(arch_prctl, ARCH_SET_CPUID, 0);
 }
 
 int emulate_cpuid(const siginfo_t *info, ucontext_t *frame) {
     greg_t *r = frame->uc_mcontext.gregs;
     if (info->si_code != SI_KERNEL || *(unsigned short *)r[REG_RIP] != CPUID_OPCODE) return 0;
     unsigned leaf = r[REG_RAX], subleaf = r[REG_RCX], answer[4];
-    allow_cpuid(1);
+    SYS(arch_prctl, ARCH_SET_CPUID, 1);
     __cpuid_count(leaf, subleaf, answer[0], answer[1], answer[2], answer[3]);
-    allow_cpuid(0);
+    SYS(arch_prctl, ARCH_SET_CPUID, 0);
     for (int i = 0; i < MASKED_WORDS; i++)
         if (WORDS[i].leaf == leaf && (leaf != 7 || WORDS[i].subleaf == subleaf)) answer[WORDS[i].reg] &= ~hidden_bits[i];
     r[REG_RAX] = answer[0], r[REG_RBX] = answer[1], r[REG_RCX] = answer[2], r[REG_RDX] = answer[3];
@@ -36,5 +42,5 @@ void set_up_cpuid(const char *mask) {
     cpuid_masked = 1;
     sigaction(SIGSEGV, &(struct sigaction){.sa_handler = SIG_DFL}, 0);
     SYS(rt_sigprocmask, SIG_UNBLOCK, &(long){BIT(SIGSEGV)}, 0, sizeof(long));
-    allow_cpuid(0);
+    mask_cpuid();
 }

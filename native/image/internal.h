@@ -119,7 +119,7 @@ static inline long to_ns(const struct timespec *t) { return t->tv_sec * 10000000
 /* cpuid.c */
 extern int cpuid_masked;
 void set_up_cpuid(const char *mask);
-void allow_cpuid(int allowed);
+void mask_cpuid(void);
 int emulate_cpuid(const siginfo_t *info, ucontext_t *frame);
 
 #endif

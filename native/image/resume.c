@@ -111,7 +111,7 @@ __attribute__((optimize("no-stack-protector"))) static void resume(struct handov
     report.pending_signals = report.registers_used = 0;
     memset(report.hidden_fds, 0, sizeof report.hidden_fds);
     note_xsave_layout();
-    allow_cpuid(0);
+    mask_cpuid();
     resume_clocks(handover.vdso);
     map_page();
     load_pids();

@@ -151,7 +151,6 @@ __attribute__((constructor)) static void set_up(int argc, char **argv, char **en
     report.rank = number ? atoi(number) : -1;
     map_page();
     if (!page) return;
-    SYS(readlink, "/proc/self/exe", executable, sizeof executable - 1);
     load_pids();
     set_up_clocks();
     set_up_resuming();
@@ -159,4 +158,5 @@ __attribute__((constructor)) static void set_up(int argc, char **argv, char **en
     set_up_cpuid(variable(env, "TOWLINE_CPUID_MASK="));
     set_up_parking();
     if (files_start) files_start(argc, argv, env);
+    NEXT(readlink)("/proc/self/exe", executable, sizeof executable - 1);
 }
