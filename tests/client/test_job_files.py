@@ -53,6 +53,8 @@ def test_a_table_reads_the_same_however_it_was_saved(tmp_path, saved):
     [
         (b"Spring runs\na,b\n1,2\n", "line 1: .* must be the header"),
         (b"a;b\n1,5;2\n", "line 2: '1,5' has a decimal comma"),
+        (b'a\n"1,200.5"\n', "grouped digits"),
+        (b"a\n#DIV/0!\n", "spreadsheet's error"),
         (b"a,b\n1\n", "line 2: no value for 'b'"),
         (b"member,a\n1,x\n1,y\n", "line 3: the member '1'"),
         ("a,b\n1,2\n".encode("utf-16"), "not UTF-8"),
@@ -111,9 +113,12 @@ def test_a_mistake_in_a_job_file_is_named_with_its_line(tmp_path, line, message)
 
 def test_placeholders_leave_other_braces_alone_and_never_become_shell_code():
     values = {"member": "3", "label": "a; rm -r ."}
-    assert fill("awk '{print}' ${member} {member}", values, shell=True) == "awk '{print}' ${member} 3"
+    assert fill("awk '{{print}}' ${member} {member}", values, shell=True) == "awk '{print}' ${member} 3"
     assert fill("{label}", values) == "a; rm -r ."
     with pytest.raises(Refusal, match="TOWLINE_PARAMETER_LABEL"):
         fill("echo {label}", values, shell=True)
     with pytest.raises(Refusal, match=r"Did you mean \{member\}"):
         fill("{membr}", values)
+    with pytest.raises(Refusal, match="no column 'depth'"):
+        fill("{depth}", values)
+    assert fill("awk '{print}'", {"member": "3"}) == "awk '{print}'"

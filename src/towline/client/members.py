@@ -17,7 +17,7 @@ from towline.programs.resolve import Resolver
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec, SuccessCheck
 
-_PLACEHOLDER = re.compile(r"(?<!\$)\{([A-Za-z_]\w*)(?::0([1-9])d?)?\}")
+_PLACEHOLDER = re.compile(r"(?<!\$)\{([A-Za-z_]\w*)(?::0([1-9])d?)?\}|\{(\{\w+\})\}")
 _NOT_STORED = "0" * 64
 
 
@@ -29,15 +29,19 @@ class Member:
 
 
 def fill(text: str, values: Mapping[str, str], *, shell: bool = False) -> str:
-    """Replaces `{name}`, or `{name:03}` with leading zeros. Other braces, such as a shell's or awk's, are kept."""
+    """Replaces `{name}`, or `{name:03}` with leading zeros, and `{{word}}` by `{word}`. Other braces are kept."""
 
     def replace(found: re.Match[str]) -> str:
+        if found[3]:
+            return found[3]
         name = found[1].lower()
         if name not in values:
             if likely := difflib.get_close_matches(name, values, 1, cutoff=0.75):
                 raise Refusal(f"there is no parameter {found[0]}. Did you mean {{{likely[0]}}}?")
             if name == "member":
                 raise Refusal(f"{found[0]} needs an array: add --array, such as --array 1-10")
+            if set(values) - {"member"}:
+                raise Refusal(f"the table has no column {found[1]!r}. If the braces are meant, write {{{found[0]}}}")
             return found[0]
         value = values[name].zfill(int(found[2] or 0))
         if shell and shlex.quote(value) != value:

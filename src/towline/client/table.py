@@ -9,6 +9,13 @@ from towline.client.units import MAX_MEMBERS
 from towline.host.text import read_text
 from towline.protocol.base import Refusal
 
+# What spreadsheets write, and a program would take for another number or none.
+_MISREAD = {
+    r"[-+]?[\d.]+(,\d+)+(\.\d+)?([eE][-+]?\d+)?": "has a decimal comma or grouped digits. Write 1234.5, or 1, 2 for a list",
+    r"#(DIV/0!|N/A|NAME\?|NULL!|NUM!|REF!|VALUE!)": "is a spreadsheet's error",
+    r"(?=.*[^\x00-\x7f])[-+\u2212]?[\d\s.\uff0e]+": "is a number written with characters that are not ASCII",
+}
+
 
 def read_parameters(path: Path) -> dict[int, dict[str, str]]:
     """By member: the `member` column's number, or else the row's, counting from 1. Names are in lower case."""
@@ -25,7 +32,7 @@ def read_parameters(path: Path) -> dict[int, dict[str, str]]:
             if cells and not names:
                 names = _header(cells)
             elif cells:
-                values = _values(names, cells, delimiter)
+                values = _values(names, cells)
                 member = values.pop("member", str(len(members) + 1))
                 if not re.fullmatch(r"[0-9]{1,9}", member) or int(member) in members:
                     raise ValueError(f"the member {member!r} is not a whole number that no other row has")
@@ -51,7 +58,7 @@ def _header(cells: list[str]) -> list[str]:
     return names
 
 
-def _values(names: list[str], cells: list[str], delimiter: str) -> dict[str, str]:
+def _values(names: list[str], cells: list[str]) -> dict[str, str]:
     if len(cells) > len(names):
         raise ValueError(f"{len(cells)} values, but the first row, which must be the header, names {len(names)}")
     if [cell.lower() for cell in cells] == names:
@@ -60,6 +67,7 @@ def _values(names: list[str], cells: list[str], delimiter: str) -> dict[str, str
     for name in names:
         if not values.get(name):
             raise ValueError(f"no value for {name!r}")
-        if delimiter != "," and re.fullmatch(r"[-+]?[\d.]+,\d+([eE][-+]?\d+)?", values[name]):
-            raise ValueError(f"{values[name]!r} has a decimal comma, which a program would misread: use a point")
+        for pattern, problem in _MISREAD.items():
+            if re.fullmatch(pattern, values[name]):
+                raise ValueError(f"{values[name]!r} {problem}")
     return values
