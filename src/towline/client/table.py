@@ -11,7 +11,9 @@ from towline.protocol.base import Refusal
 
 # What spreadsheets write, and a program would take for another number or none.
 _MISREAD = {
-    r"[-+]?[\d.]+(,\d+)+(\.\d+)?([eE][-+]?\d+)?": "has a decimal comma or grouped digits. Write 1234.5, or 1, 2 for a list",
+    r"[-+]?[\d.]+(,\d+)+(\.\d+)?([eE][-+]?\d+)?": (
+        "has a decimal comma or grouped digits. Write 1234.5, or 1, 2 for a list"
+    ),
     r"#(DIV/0!|N/A|NAME\?|NULL!|NUM!|REF!|VALUE!)": "is a spreadsheet's error",
     r"(?=.*[^\x00-\x7f])[-+\u2212]?[\d\s.\uff0e]+": "is a number written with characters that are not ASCII",
 }
