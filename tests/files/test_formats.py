@@ -1,0 +1,58 @@
+"""MPI programs that use the usual I/O libraries, across sites and through restarts, against stock mpiexec."""
+
+import asyncio
+import subprocess
+from pathlib import Path
+
+import netCDF4
+import pytest
+
+from tests.support.rig import Rig
+from towline.protocol.orders import Exited, Started
+
+PROGRAMS = Path(__file__).with_name("programs")
+RANKS, STEPS, STEP_US = 4, 40, 50_000
+BUILDS = {
+    "mpi_io.c": ["mpicc.mpich"],
+    "direct.f90": ["mpifort.mpich"],
+    "netcdf4.c": ["mpicc.mpich", "-lnetcdf"],
+    "parallel_hdf5.c": ["mpicc.mpich", "-I/usr/include/hdf5/mpich", "-lhdf5_mpich"],
+}
+
+
+def content(path):
+    if path.suffix != ".nc":
+        return path.read_bytes()
+    with netCDF4.Dataset(path) as dataset:  # the file itself may hold times
+        return {name: variable[:].tolist() for name, variable in dataset.variables.items()}
+
+
+def contents(directory):
+    return {path.name: content(path) for path in directory.iterdir()}
+
+
+@pytest.mark.parametrize("source", BUILDS)
+async def test_results_equal_those_of_one_machine(tmp_path, source):
+    inputs, stock = tmp_path / "inputs", tmp_path / "stock"
+    inputs.mkdir()
+    compiler, *flags = BUILDS[source]
+    subprocess.run([compiler, PROGRAMS / source, "-o", inputs / "program", *flags], check=True)
+    subprocess.run(["cp", "-a", inputs, stock], check=True)
+    command = ["mpiexec.mpich", "-n", str(RANKS), "./program", str(STEPS), "0"]
+    expected = subprocess.check_output(command, cwd=stock, text=True, timeout=300)
+
+    async with Rig(tmp_path / "rig", ["a", "b", "c"]) as rig:
+        nodes = await rig.add_nodes("a", "b", "c")
+        spec = await rig.spec(RANKS, "./program", str(STEPS), str(STEP_US), inputs=inputs)
+        checkpoint = None
+        for placement in (nodes, nodes[:1], nodes[:0:-1]):
+            run = rig.launch(spec, placement, checkpoint)
+            await run.report(Started)
+            await asyncio.sleep(0.3)
+            checkpoint = await run.cut()
+            await asyncio.sleep(0.15)  # what is written now must be undone
+            await run.stop()
+        exited = await rig.launch(spec, nodes[::-1], checkpoint).report(Exited)
+        assert exited.failure is None
+        assert await rig.printed(exited) == expected
+        assert contents(await rig.fetch(exited)) == contents(stock)
