@@ -54,6 +54,17 @@ static void unsafe(int count) {
     }
 }
 
+/* Rank 0 makes no MPI call until $STOP exists, while the others send until they are blocked. */
+static void deaf(void) {
+    static int message[1000];
+    while (!me && access(getenv("STOP"), F_OK)) usleep(1000);
+    for (int i = 0; me && i < 2000; i++) message[999] = i, MPI_Send(message, 1000, MPI_INT, 0, 0, WORLD);
+    for (int i = 0; !me && i < 2000 * (ranks - 1); i++) {
+        MPI_Recv(message, 1000, MPI_INT, 1 + i / 2000, 0, WORLD, IGNORE);
+        CHECK(message[999] == i % 2000);
+    }
+}
+
 static void *converse(void *tag) {
     static __thread int out[20000], in[20000];
     for (int i = 0; i < 30; i++) {
@@ -118,6 +129,7 @@ int main(int argc, char **argv) {
     if (IS("flood")) flood(atoi(argv[2]), atoi(argv[3]));
     if (IS("overtake")) overtake();
     if (IS("unsafe")) unsafe(atoi(argv[2]));
+    if (IS("deaf")) deaf();
     if (IS("threads")) threads();
     if (IS("sums")) sums();
     if (IS("appnum")) MPI_Comm_get_attr(WORLD, MPI_APPNUM, &number, &found), printf("%d of %d\n", *number, ranks);

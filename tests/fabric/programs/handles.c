@@ -14,14 +14,18 @@ static MPI_Info info;
 static MPI_Session session;
 static MPI_Request persistent[2], persistent_sum, partitioned[2], late_receive;
 static MPI_Message claimed;
-static int keyval, errors_seen, *base, *shared_base, out, in, sum, parts_out[PARTITIONS], parts_in[PARTITIONS], late;
+static int keyval, truncations, *base, *shared_base, out, in, sum, parts_out[PARTITIONS], parts_in[PARTITIONS], late;
 
 static void keep_larger(void *a, void *b, int *count, MPI_Datatype *type) {
     for (int i = 0; i < *count; i++)
         if (((int *)a)[i] > ((int *)b)[i]) ((int *)b)[i] = ((int *)a)[i];
 }
 
-static void count_error(MPI_Comm *comm, int *code, ...) { errors_seen++; }
+static void count_error(MPI_Comm *comm, int *code, ...) {
+    int class;
+    MPI_Error_class(*code, &class);
+    truncations += class == MPI_ERR_TRUNCATE;
+}
 
 static void make_handles(void) {
     MPI_Errhandler handler;
@@ -99,10 +103,8 @@ static void use_requests(int round) {
     MPI_Recv(&flag, 1, MPI_INT, left, 6, copy, IGNORE);
     MPI_Wait(&request, IGNORE);
     MPI_Bsend(pair, 2, MPI_INT, right, 7, copy);
-    MPI_Error_class(MPI_Recv(cut, 1, MPI_INT, left, 7, copy, IGNORE), &flag);
-    CHECK(flag == MPI_ERR_TRUNCATE);
-    CHECK(cut[1] == 1);
-    CHECK(errors_seen == round + 1);
+    MPI_Recv(cut, 1, MPI_INT, left, 7, copy, IGNORE);
+    CHECK(cut[1] == 1 && truncations == round + 1);
 }
 
 static void use_datatype(int round) {

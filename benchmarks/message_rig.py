@@ -1,0 +1,113 @@
+"""What the message benchmarks share: one program, run under Towline and under stock MPICH on the same nodes."""
+
+import contextlib
+import json
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from towline.pilot.fabric.environment import library_dirs
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+from tests.support.lab import running_lab, site, trace
+
+BIN = Path(sys.executable).parent
+UNLIMITED_BYTES_S = 25e9
+
+# Stock MPICH is tried with each of these, and its best counts.
+SHARED_MEMORY = {"ucx": {"MPIR_CVAR_CH4_NETMOD": "ucx"}, "ofi": {"MPIR_CVAR_CH4_NETMOD": "ofi"}}
+TCP = {
+    "ucx": {"MPIR_CVAR_CH4_NETMOD": "ucx", "UCX_TLS": "tcp,self", "UCX_NET_DEVICES": "eth0"},
+    "ofi": {"MPIR_CVAR_CH4_NETMOD": "ofi", "FI_PROVIDER": "tcp", "FI_TCP_IFACE": "eth0"},
+}
+
+
+class Bench:
+    """`places` maps each node of the lab, as `Lab.mpiexec` names it, to its number of ranks. No lab: this machine."""
+
+    def __init__(self, directory, ranks, lab=None, places=None):
+        self.inputs, self.ranks, self.lab, self.places = directory / "inputs", ranks, lab, places
+        self.inputs.mkdir()
+        source = Path(__file__).parent / "programs" / "traffic.c"
+        subprocess.run(["mpicc.mpich", "-O2", "-o", self.inputs / "traffic", source], check=True)
+
+    def start_towline(self, *arguments, options=("--checkpoint-every", "1h")):
+        env = self.lab.env if self.lab else {key: value for key, value in os.environ.items() if key != "TOWLINE_HOME"}
+        return self._start([BIN / "towline", "run", "-n", self.ranks, *options, "--", "./traffic", *arguments], env)
+
+    def towline(self, *arguments):
+        return result_of(self.start_towline(*arguments))
+
+    def stock(self, *arguments):
+        """One result for each of its settings that works."""
+        results = {}
+        for name, settings in (TCP if self.lab else SHARED_MEMORY).items():
+            launcher = self.lab.mpiexec(self.places) if self.lab else [BIN / "mpiexec", "-n", self.ranks]
+            env = os.environ | settings | {"LD_LIBRARY_PATH": ":".join(map(str, library_dirs()))}
+            try:
+                results[name] = result_of(self._start([*launcher, self.inputs / "traffic", *arguments], env), 90)
+            except RuntimeError as error:
+                print(f"stock with {name}: {error}", file=sys.stderr)
+        return results
+
+    def _start(self, command, env):
+        pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        return subprocess.Popen(list(map(str, command)), cwd=self.inputs, env=env, text=True, **pipes)
+
+
+def result_of(process, limit_s=300):
+    try:
+        out, err = process.communicate(timeout=limit_s)
+    except subprocess.TimeoutExpired:
+        process.terminate()
+        out, err = process.communicate()
+    lines = [line for line in out.splitlines() if line.startswith("{")]
+    if process.returncode or not lines:
+        raise RuntimeError(f"status {process.returncode}: {err[-600:]}")
+    result = json.loads(lines[0])
+    if steps_ms := result.get("steps_ms"):
+        p99_ms = statistics.quantiles(steps_ms, n=100, method="inclusive")[98]
+        result |= {"step_ms": statistics.mean(steps_ms), "p99_ms": p99_ms, "max_ms": max(steps_ms)}
+    return result
+
+
+@contextlib.contextmanager
+def on_this_machine(ranks):
+    with tempfile.TemporaryDirectory() as directory:
+        yield Bench(Path(directory), ranks)
+
+
+@contextlib.contextmanager
+def in_the_lab(sites, nodes, ranks_per_node, rtt_ms=20.0, link_bytes_s=UNLIMITED_BYTES_S, **options):
+    """Each site has just `nodes` nodes, and the job needs them all."""
+    names = ["kestrel", "marlin", "osprey"][:sites]
+    shape = {"slots_per_node": ranks_per_node, "node_limit": nodes, "max_nodes_per_pilot": nodes, "wall_limit_s": 7200}
+    rates = {"uplink_bytes_s": UNLIMITED_BYTES_S, "node_bytes_s": UNLIMITED_BYTES_S}
+    layout = trace(*(site(name, **shape, **rates) for name in names), rtt_ms=rtt_ms, link_bytes_s=link_bytes_s)
+    if sites == 1:
+        places = {(names[0], f"node{index + 1}"): ranks_per_node for index in range(nodes)}
+    else:  # stock MPICH has no gateways, so it runs on the machines that have a route between sites
+        places = dict.fromkeys(names, nodes * ranks_per_node)
+    with tempfile.TemporaryDirectory() as directory, running_lab(Path(directory, "lab"), layout, **options) as lab:
+        yield Bench(Path(directory), sites * nodes * ranks_per_node, lab, places)
+
+
+def spread(values):
+    return f"{statistics.median(values):.4g} ({min(values):.4g} to {max(values):.4g})"
+
+
+def compare(title, bench, arguments, figures, repeats):
+    """Runs the two in turn, and prints each figure's median and range. The first figure picks stock's best settings."""
+    ours, theirs = [], {}
+    for _ in range(repeats):
+        ours.append(bench.towline(*arguments))
+        for name, result in bench.stock(*arguments).items():
+            theirs.setdefault(name, []).append(result)
+    best = min(theirs, key=lambda name: statistics.median(run[figures[0]] for run in theirs[name]))
+    for figure in figures:
+        towline, stock = ([run[figure] for run in runs] for runs in (ours, theirs[best]))
+        ratio = statistics.median(towline) / statistics.median(stock)
+        print(f"{title}, {figure}: towline {spread(towline)}, {best} {spread(stock)}, ratio {ratio:.3f}", flush=True)
