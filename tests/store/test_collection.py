@@ -1,5 +1,6 @@
 import asyncio
 import os
+import resource
 
 from tests.store.steps import CUT, SIZES, assert_readable, failure, keeping, write
 from tests.support.stores import Stores
@@ -99,3 +100,29 @@ async def test_users_write_only_uploads_and_only_coordinators_collect(stores):
         server = stores.closing(Fleet(network)).servers("a")[0]
         for request in (BeginCollection(leader=leader), Pull(digests=list(chunks), sources=["b"])):
             assert (await failure(server.call(request))).code == "denied"
+
+
+async def test_a_disk_that_takes_no_writes_is_full_and_still_serves(stores):
+    def limit_files(size_bytes):
+        for index in (0, 1):
+            pid = stores.processes["store", "a", index].pid
+            resource.prlimit(pid, resource.RLIMIT_FSIZE, (size_bytes, resource.RLIM_INFINITY))
+
+    client, admin = stores.client("a"), stores.admin()
+    root, chunks = await write(client, "a")
+    _, garbage = await write(client, "a")
+    limit_files(0)
+    for sizes in ([100], [1 << 20]):
+        assert (await failure(write(client, "a", sizes=sizes))).code == "full"
+    usage = await admin.usage("a")
+    assert usage.full and "disk is full" in usage.problem
+    await admin.make_durable(root, "b", ["a"])
+    await failure(admin.collect("a", keeping([Stored(root=root, sites=["a", "b"])])))
+    assert len(stores.blobs("a")) == len(stores.blobs("b"))  # it made room all the same
+    limit_files(resource.RLIM_INFINITY)
+    assert not (await admin.usage("a")).full
+    writer = client.writer("a", CUT)
+    for data in garbage.values():
+        await writer.put(data)
+    await writer.sync()
+    await assert_readable(client, chunks | garbage)

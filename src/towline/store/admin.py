@@ -88,7 +88,8 @@ class StoreAdmin:
         `keep` is called once the servers have begun to note what is used. It must give the state at that time or
         later: whatever it then misses was started too late to have touched anything unnoticed.
         """
-        tickets = await _ask_all(self._fleet.servers(site), lambda _: BeginCollection(leader=self._leader()), str)
+        servers = self._fleet.responsive(site) or self._fleet.servers(site)
+        tickets = await _ask_all(servers, lambda _: BeginCollection(leader=self._leader()), str)
         kept = await keep()
         by_index = {server.index: ticket for server, ticket in tickets.items()}
         request = MarkRoots(leader=self._leader(), tickets=by_index, roots=kept.roots)
@@ -110,7 +111,9 @@ class StoreAdmin:
 async def site_usage(fleet: Fleet, site: str, leader: Leader | None = None) -> Usage:
     """Sums the servers in reach. Anyone with a credential may ask."""
     servers = fleet.servers(site)
-    answers: dict[Server, Usage] = await _ask_all(servers, lambda _: GetUsage(leader=leader), Usage)
+    answers: dict[Server, Usage] = await _ask_all(
+        fleet.responsive(site) or servers, lambda _: GetUsage(leader=leader), Usage
+    )
     parts = answers.values()
     problems = [answers[server].problem if server in answers else f"{server} is out of reach" for server in servers]
     return Usage(

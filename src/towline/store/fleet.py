@@ -39,6 +39,7 @@ class Server:
         self._endpoint = Endpoint(site, network.deployment.sites[site].stores[index].address)
         self._idle: list[tuple[Wire, float]] = []
         self._probe_at_s: float | None = None
+        self._timed_out = False
 
     def __str__(self) -> str:
         return f"store {self.index} at {self.site}"
@@ -46,10 +47,14 @@ class Server:
     def is_suspect(self) -> bool:
         if self._probe_at_s is not None and now_s() > self._probe_at_s:
             self._probe_at_s = math.inf
-            self._background.start(self._probe())
+            self._background.start(self.probe())
         return self._probe_at_s is not None
 
-    async def _probe(self) -> None:
+    def is_silent(self) -> bool:
+        """Suspect, and slow to fail, so that it is not even worth trying."""
+        return self.is_suspect() and self._timed_out
+
+    async def probe(self) -> None:
         with contextlib.suppress(StoreError):
             await self.get([])
 
@@ -77,16 +82,17 @@ class Server:
         return answer
 
     async def _ask(self, request: Message, chunks: Sequence[Data] = ()) -> tuple[Header, Chunks]:
+        reusing = bool(self._idle)
         try:
             try:
                 header, found = await self._exchange(request, chunks)
             except OSError as error:
                 self.close()
-                if isinstance(error, TimeoutError) and self.site == self._network.identity.site:
+                if isinstance(error, TimeoutError) and (not reusing or self.site == self._network.identity.site):
                     raise
                 header, found = await self._exchange(request, chunks)  # it has restarted, or a gateway has gone
         except OSError as error:
-            self._probe_at_s = now_s() + _PROBE_EVERY_S
+            self._probe_at_s, self._timed_out = now_s() + _PROBE_EVERY_S, isinstance(error, TimeoutError)
             raise StoreError(f"{self} is out of reach: {error}") from None
         self._probe_at_s = None
         if header.error:
@@ -128,6 +134,21 @@ class Fleet:
         for servers in self._servers.values():
             for server in servers:
                 server.close()
+
+    def watch(self) -> None:
+        """For a long-lived process: finds silent servers before a request has to, and keeps a connection to each."""
+
+        async def watch(server: Server) -> None:
+            while True:
+                await asyncio.sleep(self.network.silence_s / 2)
+                await server.probe()
+
+        for servers in self._servers.values():
+            for server in servers:
+                self.background.start(watch(server))
+
+    def responsive(self, site: str) -> list[Server]:
+        return [server for server in self.servers(site) if not server.is_silent()]
 
     def servers(self, site: str) -> list[Server]:
         if site not in self._servers:

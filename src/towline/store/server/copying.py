@@ -48,8 +48,7 @@ class Puller:
                 return found[digest]
         with self._bringing([digest]):
             with contextlib.suppress(StoreError):  # it may be at another server here, or have just arrived
-                servers = [server for server in self._fleet.servers(self._site) if not server.is_suspect()]
-                located, _ = await self._fleet.locate([digest], servers)
+                located, _ = await self._fleet.locate([digest], self._fleet.responsive(self._site))
                 if located and digest in (found := await located[digest][0].get([digest])):
                     return found[digest]
             others = [site for site in self._fleet.search_order(sources) if site != self._site]

@@ -59,6 +59,7 @@ async def _serve_shelf(network: Network, config: StoreConfig) -> None:
             raise Refusal(f"{network.identity} cannot open its storage: {error}") from None
         fleet = Fleet(network)
         stack.push_async_callback(fleet.close)
+        fleet.watch()
         requests = Requests(fleet, shelf)
         stack.callback((await network.listen(config.address, requests.serve)).close)
         fleet.background.start(scrub(shelf, network.deployment.timing.lease_s, metered=bool(config.s3_url)))

@@ -29,7 +29,7 @@ from towline.protocol.store import (
     Sweep,
     Usage,
 )
-from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
+from towline.store.api import Data, StoreError
 from towline.store.fleet import IDLE_S, Fleet
 from towline.store.server.copying import Forwarder, Puller
 from towline.store.server.fence import Fence
@@ -149,7 +149,7 @@ class Requests:
                 if request.leader:
                     with contextlib.suppress(StoreError):
                         await self._fence.admit_leader(request.leader)
-                return self._usage()
+                return await self._usage()
             case _:
                 assert_never(request)
 
@@ -170,7 +170,7 @@ class Requests:
             raise StoreError("it has restarted or begun another collection")
         return collection
 
-    def _usage(self) -> Usage:
+    async def _usage(self) -> Usage:
         leader = self._fence.leader
         usage = Usage(
             stored_bytes=self._shelf.stored_bytes,
@@ -181,7 +181,7 @@ class Requests:
             highest_revision=leader.revision if leader else 0,
         )
         try:
-            self._shelf.require_room(MAX_CHUNK_BYTES)
+            await self._shelf.check_writable()
         except StoreError as error:
-            usage.full, usage.problem = True, f"{self._name}: {error}"
+            usage.full, usage.free_bytes, usage.problem = True, 0, f"{self._name}: {error}"
         return usage

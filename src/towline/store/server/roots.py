@@ -59,7 +59,7 @@ class Roots:
         self._fleet, self._site = fleet, site
 
     async def _sizes_here(self, digests: Sequence[Digest]) -> dict[Digest, int]:
-        servers = [server for server in self._fleet.servers(self._site) if not server.is_suspect()]
+        servers = self._fleet.responsive(self._site)
         sizes: dict[Digest, int] = {}
         for batch in batches(digests, MAX_DIGESTS):
             found, _ = await self._fleet.locate(batch, servers)

@@ -32,6 +32,7 @@ from towline.store.tasks import batches, for_each
 
 _DISK_THREADS = 24
 _ROWS_AT_ONCE = 256
+_INSERT_ATTEMPTS = 5
 _BLOB_NAME = re.compile(r"(?:.*/)?([0-9a-f]{64})\.[0-9a-f]+")
 _HOLD = "INSERT OR IGNORE INTO held VALUES (?, ?, ?, ?)"
 _OF_HOLD = "FROM held WHERE name = ? AND epoch = ? AND cut = ?"
@@ -78,7 +79,6 @@ class Shelf:
         self._dying: set[Digest] = set()
         self._arriving_bytes = 0
         self.stored_bytes: int = self.index.query("SELECT coalesce(sum(size), 0) FROM chunks")[0][0]
-        self.damaged_count = 0
 
     async def close(self) -> None:
         await self.index.close()
@@ -129,9 +129,10 @@ class Shelf:
         return self._whole_data(row) is not None
 
     async def _drop_damaged(self, rows: list[_Row]) -> None:
-        if rows and await self._delete(rows):
-            self.damaged_count += len(rows)
-            log.warning("dropped damaged or missing copies", extra={"count": len(rows), "first": rows[0].digest})
+        if rows:
+            log.warning("dropping damaged or missing copies", extra={"count": len(rows), "first": rows[0].digest})
+            with contextlib.suppress(StoreError):  # a full disk; they read as absent all the same
+                await self._delete(rows)
 
     async def read(self, digests: Sequence[Digest], *, cached: bool = True) -> dict[Digest, Data]:
         """Those that are here and whole, up to MAX_CHUNK_BYTES in all."""
@@ -186,6 +187,11 @@ class Shelf:
             limit = f"its quota of {self._quota_bytes:,} bytes is used up" if over_quota else "its disk is full"
             raise StoreError(limit, "full")
 
+    async def check_writable(self) -> None:
+        """Tries a write, because free space does not show a file system's quota."""
+        self.require_room(MAX_CHUNK_BYTES)
+        await self.index.change(lambda db: db.execute("REPLACE INTO facts VALUES ('probe', random())").rowcount)
+
     async def write(self, chunks: dict[Digest, Data], hold: Hold | None) -> None:
         """The caller has checked the hashes. A write goes on if its caller gives up, so that the counts stay right."""
         size = sum(map(len, chunks.values()))
@@ -203,22 +209,36 @@ class Shelf:
             rows.append(_Row(digest, len(chunks[digest]), name, stamp))
 
         try:
-            await for_each(large, write_blob, 8)
+            for outcome in await asyncio.gather(*map(write_blob, large), return_exceptions=True):
+                if outcome:
+                    raise outcome
             await self._insert(rows, hold)
+        except StoreError:
+            await self._delete_blobs(rows)
+            raise
         finally:
             self._arriving_bytes -= size
 
     async def _insert(self, rows: list[_Row], hold: Hold | None) -> None:
+        """Leaves in `rows` those that it has not dealt with."""
+
         def insert(db: sqlite3.Connection) -> list[_Row]:
             self._unsettled += [row.blob for row in rows if row.blob]
             if hold:
                 db.executemany(_HOLD, [(*astuple(hold), row.digest) for row in rows])
             return [row for row in rows if not db.execute(_INSERT, row).rowcount]
 
-        self._touch([row.digest for row in rows], hold)
-        duplicates = await self.index.change(insert)
-        self.stored_bytes += sum(row.size for row in rows) - sum(row.size for row in duplicates)
-        await self._delete_blobs(duplicates)
+        for _ in range(_INSERT_ATTEMPTS):
+            self._touch([row.digest for row in rows], hold)
+            duplicates = await self.index.change(insert)
+            self.stored_bytes += sum(row.size for row in rows) - sum(row.size for row in duplicates)
+            rows[:] = duplicates
+            whole = await self.sizes([row.digest for row in rows])  # a damaged copy must give way
+            await self._delete_blobs([row for row in rows if row.digest in whole])
+            rows[:] = [row for row in rows if row.digest not in whole]
+            if not rows:
+                return
+        raise StoreError("it cannot replace a damaged copy")
 
     async def adopt_strays(self) -> None:
         """Before any write: indexes the blobs that a crash, or the loss of the index, left unlisted."""
@@ -230,7 +250,8 @@ class Shelf:
             return [_Row(match[1], self._blobs.adopt(match[0]), match[0]) for match in matches if match]
 
         if rows := await self._off_loop(strays):
-            await self._insert(rows, None)
+            with contextlib.suppress(StoreError):  # a server with a full disk must still serve what it has indexed
+                await self._insert(rows, None)
 
     # Deleting
 

@@ -1,0 +1,157 @@
+"""Times the store in the lab: a cut until it is durable at two sites, its restore, and a tree of small files.
+
+.venv/bin/python benchmarks/store.py [--megabytes N] [--link-mb-s N] [--rtt-ms N] [--servers N] [--no-hints]
+"""
+
+import argparse
+import asyncio
+import os
+import random
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy
+import uvloop
+
+from towline.host.home import Home
+from towline.net.network import Network
+from towline.protocol.identity import Identity
+from towline.protocol.store import Hold
+from towline.store.admin import StoreAdmin
+from towline.store.api import MAX_CHUNK_BYTES
+from towline.store.client import StoreClient
+from towline.store.fleet import Fleet
+from towline.store.tasks import for_each
+from towline.store.tree import get_tree
+from towline.store.tree_in import TreeUploader
+from towline.store.tree_out import write_tree
+
+
+def p99_ms(samples):
+    return 1e3 * sorted(samples)[int(0.99 * len(samples))]
+
+
+def disk_bytes_s(directory, chunks):
+    """Both sites' stores share this disk, so each gets half."""
+
+    def write(number):
+        with open(directory / str(number), "wb") as file:
+            file.write(chunks[number])
+            file.flush()
+            os.fdatasync(file.fileno())
+
+    began = time.monotonic()
+    with ThreadPoolExecutor(16) as threads:
+        list(threads.map(write, range(len(chunks))))
+    return len(chunks) * MAX_CHUNK_BYTES / (time.monotonic() - began) / 2
+
+
+async def sample(samples, probe):
+    while True:
+        began = time.monotonic()
+        await probe()
+        samples.append(time.monotonic() - began)
+
+
+async def time_cut(args, client, admin, far_server):
+    state = memoryview(numpy.random.default_rng().bytes(args.megabytes << 20))
+    pieces = [state[at : at + MAX_CHUNK_BYTES] for at in range(0, len(state), MAX_CHUNK_BYTES)]
+    with tempfile.TemporaryDirectory() as directory:
+        disk = disk_bytes_s(Path(directory), pieces)
+    idle, busy, ticks = [], [], []
+    probe = asyncio.create_task(sample(idle, far_server.probe))
+    await asyncio.sleep(2)
+    probe.cancel()
+    await far_server.probe()
+    probes = [sample(busy, far_server.probe), sample(ticks, lambda: asyncio.sleep(0.001))]
+    probes = [asyncio.create_task(probe) for probe in probes]
+    began, cpu_s = time.monotonic(), time.process_time()
+    writer, chunks = client.writer("a", Hold("1", 1, 1), [] if args.no_hints else ["b"]), []
+
+    async def put(piece):
+        chunks.append(await writer.put(piece))
+
+    await for_each(pieces, put, 4)
+    root = await writer.put_manifest(b"", chunks)
+    await writer.sync()
+    local_s, cpu_s = time.monotonic() - began, time.process_time() - cpu_s
+    await asyncio.gather(*(admin.make_durable(root, site, ["a"]) for site in "ab"))
+    durable_s = time.monotonic() - began
+    for probe in probes:
+        probe.cancel()
+    floor_s = len(state) / min(args.link_mb_s * 1e6, disk)
+    print(f"disk {disk / 1e6:.0f} MB/s for each site, link {args.link_mb_s:.0f} MB/s")
+    print(f"own site {local_s:.2f} s ({len(state) / local_s / 1e6:.0f} MB/s, {cpu_s:.2f} s of the writer's CPU)")
+    print(
+        f"small message p99 {p99_ms(busy):.1f} ms, idle {p99_ms(idle[1:]):.1f}; 1 ms timer p99 {p99_ms(ticks):.1f} ms"
+    )
+    return chunks, f"two sites {durable_s:.2f} s, {durable_s / floor_s:.3f} x the floor"
+
+
+async def time_small_files(client, admin):
+    with tempfile.TemporaryDirectory() as name:
+        source, copy = Path(name, "in"), Path(name, "out")
+        for number in range(20_000):
+            (path := source / str(number % 100) / str(number)).parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(os.urandom(int(random.paretovariate(1.2) * 400) % 200_000))
+        began = time.monotonic()
+        writer = client.writer("a", Hold.of_upload("small"), ["b"])
+        tree = await TreeUploader(writer).put_directory(source)
+        await writer.sync()
+        await admin.make_durable(tree, "b", ["a"])
+        stored = time.monotonic()
+        await write_tree(client.reader(), await get_tree(client.reader(), tree), copy)
+        print(f"20,000 files: {stored - began:.2f} s to two sites, {time.monotonic() - stored:.2f} s to write out")
+        subprocess.run(["diff", "-rq", source, copy], check=True)
+
+
+async def measure(args):
+    home = Home(args.home)
+    client = StoreClient(Network(home, Identity("proxy", "node", args.at)))
+    if args.at == "c":
+        chunks, began = sys.stdin.read().split(), time.monotonic()
+        await for_each(chunks, client.reader(["a", "b"]).get, 16)
+        took_s = time.monotonic() - began
+        print(f"restore at a third site {took_s:.2f} s ({len(chunks) * MAX_CHUNK_BYTES / took_s / 1e6:.0f} MB/s)")
+    else:
+        admin = StoreAdmin(Network(home, Identity("coordinator", "0", "a")), 1, lambda: 0)
+        fleet = Fleet(Network(home, Identity("proxy", "node", "a")))
+        await time_small_files(client, admin)
+        chunks, result = await time_cut(args, client, admin, fleet.servers("b")[0])
+        (args.home / "chunks").write_text(" ".join(chunks))
+        print(result)
+        await asyncio.gather(admin.close(), fleet.close())
+    await client.close()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--megabytes", type=int, default=1024)
+    parser.add_argument("--link-mb-s", type=float, default=125)
+    parser.add_argument("--rtt-ms", type=float, default=20)
+    parser.add_argument("--servers", type=int, default=2)
+    parser.add_argument("--no-hints", action="store_true", help="start the copy only when the cut is written")
+    parser.add_argument("--home", type=Path, help=argparse.SUPPRESS)
+    parser.add_argument("--at", help=argparse.SUPPRESS)
+    args = parser.parse_args()
+    if args.at:
+        return uvloop.run(measure(args))
+    sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+    from tests.support.lab import running_lab, site, trace
+
+    bytes_s = args.link_mb_s * 1e6
+    sites = trace(*(site(name, uplink_bytes_s=4 * bytes_s) for name in "abc"), rtt_ms=args.rtt_ms, link_bytes_s=bytes_s)
+    with tempfile.TemporaryDirectory() as name:
+        home = Path(name, "lab")
+        with running_lab(home, sites, stores=args.servers, start=["gateway", "store"]) as lab:
+            command = [sys.executable, Path(__file__).resolve(), *sys.argv[1:], "--home", home, "--at"]
+            subprocess.run([*lab.prefix("a"), *command, "a"], check=True)
+            subprocess.run([*lab.prefix("c"), *command, "c"], input=(home / "chunks").read_bytes(), check=True)
+
+
+if __name__ == "__main__":
+    main()

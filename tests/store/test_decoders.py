@@ -1,0 +1,90 @@
+import asyncio
+import contextlib
+import os
+import random
+import socket
+
+import msgspec
+import pytest
+
+from towline.net.link import Link
+from towline.protocol.identity import Identity
+from towline.protocol.store import Claim, Hold, Request
+from towline.store.api import MAX_CHUNK_BYTES, StoreError, digest_of
+from towline.store.manifest import load_manifest, save_manifest
+from towline.store.wire import MAX_HEADER_BYTES, Wire, decode
+
+
+def mutated(rng, data):
+    data = bytearray(data)
+    for _ in range(rng.randint(1, 4)):
+        at = rng.randrange(len(data))
+        data[at : at + rng.randint(0, 2)] = rng.randbytes(rng.randint(0, 2))
+    return bytes(data)
+
+
+@contextlib.contextmanager
+def wires():
+    (one, other), keys, peer = socket.socketpair(), (os.urandom(32), os.urandom(32)), Identity("store", "0", "a")
+    with (
+        contextlib.closing(Wire(Link(one, peer, *keys))) as caller,
+        contextlib.closing(Wire(Link(other, peer, *reversed(keys)))) as server,
+    ):
+        yield caller, server
+
+
+async def test_a_mutated_manifest_loads_or_is_refused():
+    rng, chunks = random.Random(1), {}
+
+    async def put(data):
+        chunks[digest_of(data)] = bytes(data)
+        return digest_of(data)
+
+    async def get(digest):
+        if digest not in chunks:
+            raise StoreError("gone", "lost")
+        return chunks[digest]
+
+    good = await save_manifest(put, b"payload", ["ab" * 32, "cd" * 32, "ab" * 32], ["ef" * 32])
+    manifest = await load_manifest(get, good)
+    assert (manifest.payload, manifest.chunks, manifest.manifests) == (b"payload", ["ab" * 32, "cd" * 32], ["ef" * 32])
+    with pytest.raises(StoreError, match="version 2"):
+        await load_manifest(get, await put(msgspec.msgpack.encode({"version": 2})))
+    for _ in range(20_000):
+        with contextlib.suppress(StoreError):
+            manifest = await load_manifest(get, await put(mutated(rng, chunks[good])))
+            assert all(len(digest) == 64 for digest in manifest.chunks + manifest.manifests)
+
+
+async def test_a_mutated_request_is_read_or_refused():
+    rng = random.Random(1)
+    good = msgspec.msgpack.encode((1, Claim(digests=["ab" * 32], hold=Hold("1", 1, 1)), [0], None))
+    for _ in range(3000):
+        with wires() as (caller, server), contextlib.suppress(ConnectionError, StoreError):
+            caller._write(caller._seal(mutated(rng, good)))
+            caller.close()
+            header = await server.next_request(10)
+            assert sum(header.sizes) <= MAX_CHUNK_BYTES
+            assert isinstance(decode(header.body, Request), Request)
+
+
+@pytest.mark.parametrize(
+    ("body", "sizes"), [(bytes(MAX_HEADER_BYTES), []), (None, [MAX_CHUNK_BYTES, 1]), (None, [-1])], ids=range(3)
+)
+async def test_a_message_past_the_limits_ends_the_connection(body, sizes):
+    with wires() as (caller, server):
+        frame = caller._seal(msgspec.msgpack.encode((1, body, sizes, None)))
+        caller._write(frame[:10_000])
+        with pytest.raises(ConnectionError):
+            await server.next_request(10)
+
+
+async def test_chunks_of_any_sizes_arrive_whole():
+    rng = random.Random(1)
+    with wires() as (caller, server):
+        for _ in range(20):
+            sizes = rng.choices([0, 1, 4095, (1 << 20) - 1, 1 << 20], k=rng.randint(0, 4))
+            chunks = [rng.randbytes(size) for size in sizes]
+            call = asyncio.create_task(caller.call("echo", chunks))
+            await server.reply(None, list((await server.read_chunks(await server.next_request(10))).values()), 1e9)
+            assert (await call)[1] == {digest_of(chunk): chunk for chunk in chunks}

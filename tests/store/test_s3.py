@@ -1,0 +1,50 @@
+import shutil
+
+import boto3
+import pytest
+from moto.server import ThreadedMotoServer
+
+from tests.store.steps import assert_readable, keeping, write
+from tests.support.stores import Stores
+from towline.protocol.jobs import Stored
+
+
+@pytest.fixture
+def endpoint(monkeypatch, tmp_path):
+    settings = {"ACCESS_KEY_ID": "test", "SECRET_ACCESS_KEY": "test", "DEFAULT_REGION": "us-east-1"}
+    settings |= {"EC2_METADATA_DISABLED": "true", "CONFIG_FILE": str(tmp_path / "none")}
+    for key, value in settings.items():
+        monkeypatch.setenv(f"AWS_{key}", value)
+    monkeypatch.setenv("NO_PROXY", "127.0.0.1")
+    server = ThreadedMotoServer("127.0.0.1", 0, verbose=False)
+    server.start()
+    yield f"http://127.0.0.1:{server.get_host_and_port()[1]}"
+    server.stop()
+
+
+async def test_the_bucket_alone_holds_a_sites_data(endpoint, tmp_path):
+    bucket = boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="pool")
+    bucket.put_object(Key="towline/unrelated", Body=b"")
+    stores = Stores(tmp_path)
+    for config in stores.home.deployment.sites["b"].stores:
+        config.s3_url, config.s3_endpoint = "s3://pool/towline", endpoint
+    async with stores:
+        admin = stores.admin()
+        root, chunks = await write(stores.client("a"), "a")
+        size_bytes = await admin.make_durable(root, "b", ["a"])
+        keep = keeping([Stored(root=root, sites=["a", "b"])])
+        largest, second = sorted(bucket.objects.all(), key=lambda item: -item.size)[:2]
+        largest.put(Body=b"overwritten")
+        second.delete()
+        assert (await admin.collect("b", keep)).incomplete == [root]
+        await admin.make_durable(root, "b", ["a"])
+        for index in (0, 1):
+            stores.kill("a", index)
+            stores.kill("b", index)
+            shutil.rmtree(stores.path("b", index))
+            await stores.start("b", index)
+        assert (await admin.usage("b")).stored_bytes == size_bytes
+        assert await admin.is_whole(root, "b")
+        await assert_readable(stores.client("b"), chunks)
+        await admin.collect("b", keeping())
+        assert [item.key for item in bucket.objects.all()] == ["towline/unrelated"]
