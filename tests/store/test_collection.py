@@ -85,8 +85,6 @@ async def test_old_epochs_terms_and_disks_are_refused_even_after_a_restart(site)
     usage = await site.admin(term=1).usage("a")
     assert (usage.highest_term, usage.highest_revision) == (5, 40)
     await assert_readable(client, chunks)
-    await site.admin(term=6, revision=39, accept_older=True).usage("a")
-    await write(client, "a", Hold("1", 1, 1))
 
 
 async def test_users_write_only_uploads_and_only_coordinators_collect(stores):

@@ -73,9 +73,9 @@ class Stores:
     def client(self, site):
         return self.closing(StoreClient(self.network("proxy", site)))
 
-    def admin(self, term=1, revision=0, **options):
+    def admin(self, term=1, revision=0):
         network = self.network("coordinator", self.home.deployment.coordinators[0].site)
-        return self.closing(StoreAdmin(network, term, lambda: revision, **options))
+        return self.closing(StoreAdmin(network, term, lambda: revision))
 
     def closing(self, opened):
         self._opened.append(opened)

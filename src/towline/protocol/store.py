@@ -9,6 +9,7 @@ import msgspec
 
 from towline.protocol.base import Digest, Incarnation, Message, Record
 from towline.protocol.jobs import Stored
+from towline.protocol.mirror import MirrorRequest
 
 MAX_DIGESTS = 4096  # in one request
 
@@ -116,7 +117,6 @@ class Leader(Record):
     token: str  # random, because an older disk can lead to the same term twice
     first_revision: _Number  # when the term began
     revision: _Number
-    accept_older: bool = False
 
 
 class MakeDurable(Message):
@@ -169,5 +169,5 @@ class GetUsage(Message):
 
 Request = (
     Claim | Put | Get | GetThrough | Pull | Reserve | Mark
-    | MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep | GetUsage
+    | MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep | GetUsage | MirrorRequest
 )  # fmt: skip

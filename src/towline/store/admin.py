@@ -45,12 +45,11 @@ async def _ask_all(servers: Iterable[Server], request: Callable[[Server], Messag
 
 
 class StoreAdmin:
-    def __init__(self, network: Network, term: int, revision: Callable[[], int], *, accept_older: bool = False) -> None:
+    def __init__(self, network: Network, term: int, revision: Callable[[], int]) -> None:
         """One for each term. `revision` counts the writes that the control store has committed, in all terms."""
         self._fleet = Fleet(network)
         self._term, self._token = term, secrets.token_hex(8)
         self._revision, self._first_revision = revision, revision()
-        self._accept_older = accept_older
 
     def _leader(self) -> Leader:
         return Leader(
@@ -58,7 +57,6 @@ class StoreAdmin:
             token=self._token,
             first_revision=self._first_revision,
             revision=self._revision(),
-            accept_older=self._accept_older,
         )
 
     async def _ask_any(self, site: str, key: str, request: Message, reply: Any) -> Any:

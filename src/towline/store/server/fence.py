@@ -1,7 +1,5 @@
 """The highest term, revision and epochs that a server has seen. Whoever is behind them is refused."""
 
-import sqlite3
-
 import msgspec
 
 from towline.protocol.store import Hold, Leader
@@ -22,17 +20,13 @@ class Fence:
             raise StoreError(f"term {leader.term} is over: term {seen.term} has been seen", "fenced")
         if seen and leader.token == seen.token and leader.revision <= seen.revision:
             return
-        older = seen is not None and leader.token != seen.token and leader.first_revision < seen.revision
-        if seen and older and not leader.accept_older:
+        if seen and leader.token != seen.token and leader.first_revision < seen.revision:
             raise StoreError(
                 f"the coordinator's control store is at revision {leader.first_revision}, but revision "
                 f"{seen.revision} has been seen: its disk is older than the data that it would manage",
                 "behind",
             )
         self.leader = leader
-        if older:
-            self._epochs.clear()  # that coordinator will number jobs again
-            await self._index.change(_forget_epochs)
         await self._index.note("leader", msgspec.json.encode(leader))
 
     async def learn_epoch(self, hold: Hold) -> None:
@@ -45,7 +39,3 @@ class Fence:
         if 0 < hold.epoch < self._epochs[hold.name]:
             text = f"epoch {hold.epoch} of job {hold.name} is over: epoch {self._epochs[hold.name]} has been seen"
             raise StoreError(text, "fenced")
-
-
-def _forget_epochs(db: sqlite3.Connection) -> None:
-    db.execute("DELETE FROM facts WHERE key LIKE 'epoch/%'")

@@ -11,6 +11,7 @@ from typing import assert_never, get_args
 from towline.net.link import Link
 from towline.protocol.base import Digest
 from towline.protocol.identity import Identity, Role
+from towline.protocol.mirror import ReadMirror, RefillMirror, UpdateMirror
 from towline.protocol.store import (
     BeginCollection,
     CheckRoot,
@@ -33,6 +34,7 @@ from towline.store.api import Data, StoreError
 from towline.store.fleet import IDLE_S, Fleet
 from towline.store.server.copying import Forwarder, Puller
 from towline.store.server.fence import Fence
+from towline.store.server.mirror import answer_mirror
 from towline.store.server.pacing import Pacer
 from towline.store.server.roots import Roots
 from towline.store.server.shelf import Collection, Shelf
@@ -46,6 +48,7 @@ _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((Put, Claim), _WRITERS),
     ((Claim, Pull, Reserve, Mark), {"store"}),
     ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, Sweep), {"coordinator"}),
+    ((ReadMirror, UpdateMirror, RefillMirror), {"coordinator"}),
 ]
 
 log = logging.getLogger(__name__)
@@ -145,6 +148,8 @@ class Requests:
             case Sweep():
                 await asyncio.gather(*map(self._fence.learn_epoch, request.holds))
                 return await asyncio.shield(self._shelf.sweep(self._collection(request.ticket), request.holds))
+            case ReadMirror() | UpdateMirror() | RefillMirror():
+                return await answer_mirror(self._shelf.index, request)
             case GetUsage():
                 if request.leader:
                     with contextlib.suppress(StoreError):
