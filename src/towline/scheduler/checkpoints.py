@@ -16,7 +16,7 @@ from towline.scheduler.sites import Link, Site
 from towline.scheduler.state import State
 
 STORAGE_SHARE = 0.6  # of a site's storage bandwidth, for periodic cuts
-LINK_SHARE = 0.25  # of its links, for periodic copies
+LINK_SHARE = 0.35  # of its links, for periodic copies
 DELAY_WEIGHT = 10  # a second by which a whole ensemble ends later, against one that a member loses
 SHORT_S = 1.0  # a backlog this short holds nothing up
 SMALL_CUTS_AT_ONCE = 16
@@ -28,6 +28,7 @@ class Checkpoints:
         self._due: list[tuple[float, int, Job]] = []
         self._overdue: dict[Job, None] = {}
         self._stretch: dict[Site, float] = {}
+        self._outflows_bytes_s: dict[Site, float] = {}
         self._least_copy_interval_s: dict[Site, float] = {}
 
     @property
@@ -45,6 +46,7 @@ class Checkpoints:
                 if job.gang
             )
             self._stretch[site] = max(wanted_bytes_s / (STORAGE_SHARE * site.storage_bytes_s), 1.0)
+            self._outflows_bytes_s[site] = outflow_bytes_s(site)
             self._least_copy_interval_s[site] = size_bytes / (LINK_SHARE * outflow_bytes_s(site))
 
     def set_pace(self, job: Job) -> None:
@@ -86,9 +88,22 @@ class Checkpoints:
             if job.phase != "running" or job.cutting or job.cut_due_s > state.now_s:
                 del self._overdue[job]
             elif not job.departure and _has_room(writing, job) and self._can_cut(job):
-                del self._overdue[job]
-                self._cut(job, self._periodic_targets(job), "periodic")
-                _add_writer(writing, job)
+                targets = self._periodic_targets(job)
+                if targets or self._can_store_here(job):
+                    del self._overdue[job]
+                    self._cut(job, targets, "periodic")
+                    _add_writer(writing, job)
+
+    def _can_store_here(self, job: Job) -> bool:
+        return job.gang is not None and all(site.can_store(job.state_bytes) for site in job.gang.sites)
+
+    def storage_failed(self, site: Site) -> None:
+        """Cuts that are only there may be gone, so its jobs are cut again to other sites, the most exposed first."""
+        now_s = self._state.now_s
+        for job in sorted(site.jobs, key=lambda job: job.slack_s(now_s) - job.done_s(now_s) + job.saved_s):
+            if job.phase == "running" and job.cuttable and not job.cutting:
+                job.cut_due_s = now_s
+                self._overdue[job] = None
 
     def _can_cut(self, job: Job) -> bool:
         assert job.gang
@@ -100,11 +115,13 @@ class Checkpoints:
         state = self._state
         for job in self._in_rescue_order([job for job in state.departing if self._can_cut(job)]):
             assert job.gang and job.departure
+            if not _has_room(writing, job):
+                continue
             targets = self._targets(job, list(job.gang.sites))
             link_is_free = self._is_free(job, list(job.gang.sites), targets)
-            if not _has_room(writing, job) or (job.departure.optional and not link_is_free):
+            if job.departure.optional and not link_is_free:
                 continue
-            self._cut(job, targets if link_is_free else [], job.departure.why)
+            self._cut(job, [] if self._can_store_here(job) and not link_is_free else targets, job.departure.why)
             _add_writer(writing, job)
 
     def _in_rescue_order(self, jobs: list[Job]) -> list[Job]:
@@ -139,6 +156,9 @@ class Checkpoints:
     def _periodic_targets(self, job: Job) -> list[Site]:
         assert job.gang
         sources = list(job.gang.sites)
+        if not self._can_store_here(job):
+            targets = self._targets(job, sources)
+            return targets if self._is_free(job, sources, targets[:1], copies=1) else []
         if job.spec.checkpoint_every_s is None:
             least_s = max(self._least_copy_interval_s.get(site, 0.0) for site in sources)
             if self._state.now_s - job.last_copy_s < least_s:
@@ -170,8 +190,9 @@ class Checkpoints:
             if not all(site.reachable for site in cut.sites):
                 continue
             source = cut.sites[0]
-            targets = self._targets(job, cut.sites)
-            if len(targets) < state.copies:
+            is_jammed = source in queued_s and not job.claim
+            targets = [] if is_jammed else self._targets(job, cut.sites)
+            if len(targets) < state.copies and not is_jammed:
                 continue
             if self._is_free(job, cut.sites, targets):
                 job.held = None
@@ -180,7 +201,7 @@ class Checkpoints:
                 state.instructions.append(CopyCut(job=job.id, cut=cut.number, copy_to=[s.name for s in targets]))
                 state.changed = True
             else:
-                wait_s = queued_s.get(source, 0.0) + job.state_bytes / outflow_bytes_s(source)
+                wait_s = queued_s.get(source, 0.0) + job.state_bytes / self._outflows_bytes_s.get(source, math.inf)
                 if job.checkpoint_sites and cut.progress_s - job.saved_s < wait_s:
                     self.abandon_held(job)
                 else:
@@ -206,8 +227,8 @@ class Checkpoints:
         usable = [site for site in self._state.sites.values() if site.can_store(job.state_bytes)]
         return sorted(usable, key=preference)
 
-    def _is_free(self, job: Job, sources: list[Site], targets: list[Site]) -> bool:
-        if len(targets) < self._state.copies:
+    def _is_free(self, job: Job, sources: list[Site], targets: list[Site], copies: int = 0) -> bool:
+        if len(targets) < (copies or self._state.copies):
             return False
         return all(link.copy_s(link.copying_bytes) < SHORT_S for link in _link_bytes(job, sources, targets))
 
@@ -230,7 +251,11 @@ class Checkpoints:
         cut.number, cut.since_s = event.cut, state.now_s
         cut.sites = [state.sites[name] for name in event.sites if name in state.sites] or cut.sites
         job.size_bytes = event.size_bytes or job.size_bytes
-        job.store_s = blend(job.store_s, event.store_s)
+        if job.gang and job.gang.sites.keys() >= set(cut.sites):
+            job.store_s = blend(job.store_s, event.store_s)
+        else:  # it was written over a link, which is free again
+            state.end_copy(cut)
+            self._begin_copy(job, cut, cut.copy_to)
         job.held = None
         if cut.copy_to or state.copies < 2:
             job.copying.append(cut)
@@ -296,8 +321,14 @@ def outflow_bytes_s(site: Site) -> float:
 
 
 def _link_bytes(job: Job, sources: list[Site], targets: list[Site]) -> dict[Link, float]:
-    share_bytes = job.state_bytes / len(sources) if sources else 0.0
-    return {source.links[target]: share_bytes for target in targets[:2] for source in sources if source is not target}
+    link_bytes: dict[Link, float] = {}
+    for source in sources if targets else ():
+        holder = source if source in targets else targets[0]
+        for one, other in [(source, holder), *((holder, target) for target in targets[:2])]:
+            if one is not other:
+                link = one.links[other]
+                link_bytes[link] = link_bytes.get(link, 0.0) + job.state_bytes / len(sources)
+    return link_bytes
 
 
 def _add_writer(writing: dict[Site, float], job: Job) -> None:

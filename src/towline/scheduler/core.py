@@ -15,7 +15,7 @@ from towline.scheduler.state import State
 
 # A pass takes time in proportion to the jobs, so the gap between passes grows likewise, and their share of a core
 # stays the same. Cuts, copies and launches are not held up by it.
-PLACEMENT_GAP_S_PER_JOB = 0.0005
+PLACEMENT_GAP_S_PER_JOB = 0.002
 PROVISIONING_GAP_S_PER_JOB = 0.03
 FEW_JOBS = 20
 
@@ -84,7 +84,8 @@ class Scheduler:
     def _placement_due_s(self) -> float:
         state = self.state
         if state.changed:
-            return self._placed_s + PLACEMENT_GAP_S_PER_JOB * max(len(state.jobs) - FEW_JOBS, 0)
+            gap_s = PLACEMENT_GAP_S_PER_JOB * max(len(state.jobs) - FEW_JOBS, 0)
+            return min(self._placed_s + min(gap_s, state.timing.lease_s / 4), state.next_departure_s)
         if not state.jobs and not state.pilots:
             return math.inf
         return min(self._ticked_s + state.tick_s, state.next_departure_s)

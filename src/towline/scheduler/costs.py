@@ -11,6 +11,7 @@ GUESSED_PAUSE_S = 0.2
 GUESSED_LAUNCH_S = 1.0
 GUESSED_EXCHANGES_PER_S = 10.0
 GUESSED_CROSSING_SHARE = 0.3
+STORING_SLOWS_BY = 0.1  # hashing and sending an image takes cores from the ranks
 LATENCY_S = 0.25  # of a store or a copy, however small
 LONGEST_INTERVAL_S = 3600.0
 ON_DEMAND_WORTH = 0.9  # a paid slot must be this much better than a batch slot to be chosen
@@ -105,8 +106,13 @@ def slowdown(job: Job, sites: dict[Site, int]) -> float:
 def best_interval_s(job: Job, gang: Gang) -> float:
     """Young's interval between cuts, for the measured pause and the measured rate of losses that no notice covers."""
     surprises_s = sum(pilot.site.surprises.per_s for pilot in gang.pilots)
-    pause_s = job.pause_s or GUESSED_PAUSE_S
-    return max(min(math.sqrt(2 * pause_s / surprises_s), LONGEST_INTERVAL_S), 3 * store_s(job, gang.sites))
+    return min(_youngs_interval_s(job, gang, surprises_s), max(LONGEST_INTERVAL_S, 3 * store_s(job, gang.sites)))
+
+
+def _youngs_interval_s(job: Job, gang: Gang, losses_per_s: float) -> float:
+    one_store_s = store_s(job, gang.sites)
+    cost_s = (job.pause_s or GUESSED_PAUSE_S) + STORING_SLOWS_BY * one_store_s
+    return max(math.sqrt(2 * cost_s / losses_per_s), 3 * one_store_s)
 
 
 def careful_interval_s(job: Job, gang: Gang, now_s: float) -> float:
@@ -119,8 +125,7 @@ def careful_interval_s(job: Job, gang: Gang, now_s: float) -> float:
         return usual_s
     surprises_s = sum(pilot.site.surprises.per_s for pilot in gang.pilots)
     worst_s = min(len(job.user.jobs) * surprises_s, surprises_s + WORST_LUCK / max(left_s, 1.0))
-    careful_s = max(math.sqrt(2 * (job.pause_s or GUESSED_PAUSE_S) / worst_s), 3 * store_s(job, gang.sites))
-    return min(usual_s, max(careful_s, SLACK_AT_RISK * job.slack_s(now_s)))
+    return min(usual_s, max(_youngs_interval_s(job, gang, worst_s), SLACK_AT_RISK * job.slack_s(now_s)))
 
 
 def risk(job: Job, gang: Gang) -> float:

@@ -37,8 +37,9 @@ class PlaceJob(Record):
 class CutJob(Record):
     """Answered by CutStored or CutFailed, unless the incarnation ends first.
 
-    `copy_to` lists the sites that should hold the checkpoint, best first, the job's own among them: copy it to the
-    first two, and fall back on later ones. Empty: store it only where the ranks are, and keep it until a newer cut is
+    `copy_to` lists the sites that should hold the checkpoint, best first, the job's own first: copy it to the
+    first two, and fall back on later ones. Ranks at a site that is not listed write to the first.
+    Empty: store it only where the ranks are, and keep it until a newer cut is
     stored or CopyCut asks for it. (With one storage site, it counts at once.)
     """
 

@@ -49,6 +49,8 @@ class Ledger:
                     for job in site.jobs:
                         self._checkpoints.set_pace(job)
             case events.StorageChanged():
+                if site.writable and not event.writable and self._state.copies > 1:
+                    self._checkpoints.storage_failed(site)
                 site.writable = event.writable and bool(site.config.stores)
                 site.spare_bytes = math.inf if event.quota_bytes is None else event.quota_bytes - event.used_bytes
 

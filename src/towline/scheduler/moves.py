@@ -63,12 +63,12 @@ def leave_closed_sites(state: State) -> None:
 
 
 def is_stranded(state: State, job: Job) -> bool:
-    """Whether a site of the job has been silent for so long that waiting has cost more than starting again would."""
+    """Whether a site of the job has been silent for much longer than it would take to redo its unsaved work."""
     if job.gang is None or job.phase == "stopping":
         return False
     silent_s = max((state.now_s - site.silent_since_s for site in job.gang.sites if not site.reachable), default=-1.0)
     patience_s = state.timing.patience_s
-    return silent_s >= min(max(patience_s, job.done_s(state.now_s) - job.saved_s), 20 * patience_s)
+    return silent_s >= min(max(patience_s, 3 * (job.done_s(state.now_s) - job.saved_s)), 20 * patience_s)
 
 
 def _leave_silent_site(state: State, job: Job, site: Site) -> None:
@@ -117,7 +117,8 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
         and not state.has_ripe_request(pilot.site)
     ]
     paid = [pilot for pilot in gang.pilots if pilot.site.on_demand]
-    sparse = _sparse_pilots(gang)
+    is_hurried = job.slack_s(now_s) < queue.turn_s(job) and left_s < 10 * queue.turn_s(job)
+    sparse = [] if is_hurried else _sparse_pilots(gang)
     if not (expiring or paid or sparse or len(gang.sites) > 1):
         return False
     room = Room(state, job, avoid=[*expiring, *sparse])
@@ -148,7 +149,7 @@ def trade_places(state: State) -> None:
     for user in state.users.values():
         peers: dict[tuple[object, ...], list[tuple[float, float, Job]]] = {}
         for job in user.jobs if user.longest_s >= user.horizon_s else ():
-            if job.gang and job.speed == 1 and (slack_s := job.slack_s(now_s)) < math.inf:
+            if job.gang and job.speed == 1 and (slack_s := job.slack_s(now_s)) < 0.25 * user.longest_s:
                 peers.setdefault(job.shape, []).append((slack_s, costs.risk(job, job.gang), job))
         for group in peers.values():
             group.sort(key=lambda peer: peer[0])

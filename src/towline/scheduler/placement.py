@@ -17,6 +17,7 @@ from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 
 RESERVATIONS = 3
+WIDE = 4  # times the mean size of the running jobs
 WORST_CHOSEN_SLOWDOWN = 1.6  # a job that one site could hold does not span at a higher cost than this
 LINK_BUDGET = 0.6  # of a link, for the messages of jobs that could do without it
 MOVES_AT_ONCE = 3  # by choice, from one site
@@ -144,7 +145,7 @@ class Placement:
         displaced = room.displaced_by(gang)
         state.claim(job, Claim(gang, displaced, "other jobs made way"))
         for other in displaced:
-            other.displaced_why = f"{why} {job.id}"
+            other.displaced_why, other.reserved_s = f"{why} {job.id}", None
             state.depart(other, other.displaced_why, optional=not at_once)
         return True
 
@@ -184,10 +185,17 @@ class Placement:
         storages = sum(site.can_store(job.state_bytes) for site in self._state.sites.values())
         return storages >= self._state.copies and all(site.reachable for site in job.held.sites)
 
+    def _is_wide(self, job: Job) -> bool:
+        """Such a job keeps its reservation, or it would wait for its slots all over again after each lost pilot."""
+        placed = self._state.placed
+        return must_span(job) or job.slots * len(placed) > WIDE * sum(other.slots for other in placed)
+
     def _launch(self, job: Job, claim: Claim) -> None:
         state = self._state
         job.claim = job.held = None
         job.progress_s = job.saved_s
+        if job.reserved_s is not None and not self._is_wide(job):
+            job.reserved_s = None
         if job.cpu_flags is None:
             job.cpu_flags = _baseline(job, claim.gang)
         state.occupy(job, claim.gang)

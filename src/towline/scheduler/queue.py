@@ -53,8 +53,7 @@ def can_move(job: Job, now_s: float) -> bool:
     """Whether the job may be moved by choice."""
     if job.phase != "running" or job.departure or job.claim or job.stalled or job.gang is None:
         return False
-    can_cut = job.cuttable and now_s >= job.no_cut_before_s
-    return can_cut and all(site.can_store(job.state_bytes) for site in job.gang.sites)
+    return job.cuttable and now_s >= job.no_cut_before_s and all(site.reachable for site in job.gang.sites)
 
 
 def borrowers(state: State, job: Job) -> list[Job]:

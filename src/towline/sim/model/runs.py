@@ -172,19 +172,23 @@ class Runs:
         if run.over:
             return
         assert run.started_s is not None, f"{job.id} was cut before it had started"
-        if run.cutting or run.stalled or not all(self._world.writable(site) for site in run.sites):
+        homes = {site: site if site in (order.copy_to or [site]) else order.copy_to[0] for site in run.sites}
+        can_write = all(self._world.writable(to) and self._world.connected(at, to) for at, to in homes.items())
+        if run.cutting or run.stalled or not can_write:
             self._report(job, run, events.CutFailed(job=job.id))
             return
         run.pausing, run.parked = True, order.stay_parked
         self.update(job)
         job.cuts_taken += 1
-        parts = {site: ranks / job.member.ranks for site, ranks in run.sites.items()}
+        parts: dict[str, float] = {}
+        for site, ranks in run.sites.items():
+            parts[homes[site]] = parts.get(homes[site], 0.0) + ranks / job.member.ranks
         cut = run.cutting = Cut(job.cuts_taken, run.progress_s, self._clock.now_s, parts, copy_to=order.copy_to)
         node_bytes = max(len(share.ranks) for share in run.shares) * job.member.state_bytes_per_rank
         pause_s = self._costs.pause_s + node_bytes / self._costs.freeze_bytes_s
-        self._clock.after(pause_s, self._store, job, run, cut, pause_s)
+        self._clock.after(pause_s, self._store, job, run, cut, homes, pause_s)
 
-    def _store(self, job: Job, run: Run, cut: Cut, pause_s: float) -> None:
+    def _store(self, job: Job, run: Run, cut: Cut, homes: dict[str, str], pause_s: float) -> None:
         run.pausing = False
         self.update(job)
         if run.over:
@@ -193,14 +197,15 @@ class Runs:
         def then() -> None:
             self._clock.after(self._costs.store_s, self._stored, job, run, cut, pause_s)
 
-        for site, part in cut.parts.items():
-            self._move_bytes(run, site, [self._world.storage[site]], job.bytes_missing_at(site) * part, then)
+        for site, home in homes.items():
+            pipes = [*(self._world.route(site, home) if home != site else []), self._world.storage[home]]
+            self._move_bytes(run, site, pipes, job.bytes_missing_at(home) * run.sites[site] / job.member.ranks, then)
 
     def _stored(self, job: Job, run: Run, cut: Cut, pause_s: float) -> None:
         if run.over:
             return
         run.cutting = None
-        if not all(self._world.writable(site) for site in run.sites):
+        if not all(self._world.writable(site) for site in cut.parts):
             self.unpark(job, run)
             self._report(job, run, events.CutFailed(job=job.id))
             return
