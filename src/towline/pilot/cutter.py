@@ -12,6 +12,7 @@ from towline.host.clock import now_s
 from towline.pilot.files import merge
 from towline.pilot.gang import Gang
 from towline.pilot.member import FABRIC, FILES
+from towline.pilot.node_cut import site_to_write
 from towline.pilot.parts import CannotCut, Part
 from towline.protocol import gang
 from towline.protocol.base import Refusal
@@ -93,7 +94,7 @@ class Cutter:
         async with self._ended_on_refusal():
             request = gang.Store(attempt=capture.attempt, cut=cut, copy_to=list(copy_to))
             nodes: list[gang.NodeStored] = await self._gang.ask_all(request, gang.NodeStored)
-            site = self._store.nearest_site()
+            site = site_to_write(self._store, copy_to)
             sites = sorted({site, *(node.site for node in nodes)})
             writer = self._store.writer(site, Hold.of_cut(self._gang.launch.incarnation, cut), copy_to)
             parts = {name: [node.parts[name] for node in nodes] for name in nodes[0].parts}

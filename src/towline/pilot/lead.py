@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 from collections.abc import Callable
 
@@ -109,12 +110,14 @@ class Lead:
             self._fail(Failure(text=await self._checkpoints.serve_orders()))
 
     async def _store_output(self) -> Stored | None:
-        """Waits for as long as the store is away or full. A job that has failed does not wait for ever to say so."""
+        """Waits for as long as every store is away or full. A job that has failed does not wait for ever to say so."""
         give_up_s = now_s() + self._timing.patience_s
+        sites = self._gang.own.context.home.deployment.storage_sites
+        choices = itertools.cycle([[], *([site] for site in sites)])  # each node's nearest, then one site for all
         while True:
             try:
                 capture = await self._cutter.capture(final=True)
-                stored, _ = await self._cutter.store(capture, FINAL_CUT)
+                stored, _ = await self._cutter.store(capture, FINAL_CUT, next(choices))
             except CannotCut as error:
                 log.warning("the output is not stored yet: %s", error, extra=self._gang.own.facts)
                 if error.lasting:

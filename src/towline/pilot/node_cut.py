@@ -2,7 +2,7 @@
 
 import asyncio
 import sys
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 from towline.pilot.crew import Crew
@@ -16,6 +16,12 @@ from towline.store.api import Data, StoreError, Writer
 from towline.store.client import StoreClient
 
 IMAGES, _OUTPUT = "images", "output"
+
+
+def site_to_write(store: StoreClient, copy_to: Sequence[str]) -> str:
+    """A site whose storage takes no writes is left out of `copy_to`."""
+    nearest = store.nearest_site()
+    return nearest if nearest in copy_to or not copy_to else copy_to[0]
 
 
 class CountingWriter:
@@ -139,7 +145,7 @@ class NodeCuts:
             case gang.Thaw():
                 cut.thaw()
             case gang.Store(cut=number, copy_to=copy_to):
-                site = self._store.nearest_site()
+                site = site_to_write(self._store, copy_to)
                 return await cut.store(site, self._store.writer(site, Hold.of_cut(self._incarnation, number), copy_to))
 
     async def close(self) -> None:

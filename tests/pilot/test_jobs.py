@@ -1,0 +1,77 @@
+"""What a job's spec asks of its proxies, and how its end is judged."""
+
+import signal
+
+import msgspec
+import psutil
+import pytest
+
+from towline.protocol.jobs import Program, SuccessCheck
+from towline.protocol.orders import Broken, Exited, Started
+
+
+async def outcome(rig, spec, nodes):
+    return await rig.launch(spec, nodes).report(Exited)
+
+
+async def test_ranks_get_a_clean_environment(rig, monkeypatch):
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "hush")
+    monkeypatch.setenv("SLURM_JOB_ID", "5")
+    nodes = await rig.add_nodes("a")
+    spec = await rig.spec(1, "env", member=17, cores_per_rank=2, env={"DEPTH": "4 km"})
+    env = dict(line.split("=", 1) for line in (await rig.printed(await outcome(rig, spec, nodes))).splitlines())
+    assert (env["TOWLINE_MEMBER"], env["DEPTH"], env["OMP_NUM_THREADS"]) == ("17", "4 km", "2")
+    assert not {"AWS_SECRET_ACCESS_KEY", "SLURM_JOB_ID"} & set(env)
+
+
+async def test_steps_programs_and_stdin_across_sites(two_sites, tmp_path):
+    (inputs := tmp_path / "in").mkdir()
+    (inputs / "deck").write_text("from stdin\n")
+    nodes = await two_sites.add_nodes("a", "b")
+    steps = {"before": "echo once >> set-up; echo first", "after": "cat made.* > all; echo last"}
+    spec = await two_sites.spec(2, "cat", inputs=inputs, stdin="deck", **steps)
+    second = Program(ranks=2, argv=["sh", "-c", "tee made.$PMI_RANK < set-up"], executable="sh", source="site")
+    exited = await outcome(two_sites, msgspec.structs.replace(spec, programs=[*spec.programs, second]), nodes)
+    assert exited.failure is None
+    assert await two_sites.printed(exited) == "first\nfrom stdin\nonce\nonce\nlast\n"
+    assert (await two_sites.fetch(exited) / "all").read_text() == "once\nonce\n"
+
+
+@pytest.mark.parametrize(
+    ("argv", "options", "status", "words"),
+    [
+        (["sh", "-c", "[ $PMI_RANK = 0 ] && sleep 600; echo oh >/dev/stderr; exit 3"], {}, 3, "rank 1 exited with status 3"),
+        (["no-such-model"], {}, 127, "no-such-model could not be started at a"),
+        (["true"], {"before": "false; echo unreached"}, 1, "the `before` step exited with status 1"),
+        (["true"], {"after": "exit 4"}, 4, "the `after` step exited with status 4"),
+        (["true"], {"stdin": "absent"}, 127, "absent is not in the working directory"),
+        (["echo", "ABNORMAL"], {"success": SuccessCheck(text="NORMAL END")}, 1, "is not in the job's stdout"),
+        (["touch", "STDOUT.0"], {"success": SuccessCheck(text="END", file="STDOUT.*")}, 1, "is not in STDOUT.*"),
+        (["true"], {"success": SuccessCheck(text="END", file="STDOUT.*")}, 1, "no file matches STDOUT.*"),
+    ],
+)  # fmt: skip
+async def test_failures_are_named(rig, argv, options, status, words):
+    exited = await outcome(rig, await rig.spec(2, *argv, **options), await rig.add_nodes("a", "a"))
+    assert words in exited.failure
+    assert exited.exit_status == status
+    assert "unreached" not in await rig.printed(exited)
+
+
+@pytest.mark.parametrize("file", [None, "out/*.txt"])
+async def test_success_is_found_on_any_node(rig, file):
+    script = "[ $PMI_RANK = 0 ] || { mkdir out; seq 400000 | tee out/run.txt; }"
+    spec = await rig.spec(2, "sh", "-c", script, success=SuccessCheck(text="399999", file=file))
+    assert (await outcome(rig, spec, await rig.add_nodes("a", "a"))).failure is None
+
+
+@pytest.mark.parametrize(("warned", "cause"), [(True, "pilot"), (False, "restore")])
+async def test_a_rank_killed_from_outside_has_not_failed(rig, warned, cause):
+    [node] = await rig.add_nodes("a")
+    run = rig.launch(await rig.spec(1, "sleep", "600"), [node])
+    await run.report(Started)
+    [rank] = [child for child in psutil.Process(node.process.pid).children(recursive=True) if child.name() == "sleep"]
+    rank.kill()
+    if warned:
+        node.process.send_signal(signal.SIGTERM)
+    assert (await run.report(Broken)).cause == cause
+    assert not run.reports(Exited)
