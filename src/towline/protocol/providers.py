@@ -1,21 +1,23 @@
 """Settings of the providers, through which an agent requests and releases pilots, and what a provider reports."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
 from towline.protocol.base import PilotId, Record
 
+Seconds = Annotated[float, msgspec.Meta(gt=0)]
+
 
 class ProviderSettings(msgspec.Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True, tag_field="kind"):
-    poll_s: float = 30.0  # between looks at the queue, when nothing calls for one sooner
-    timeout_s: float = 60.0  # for each call to the queue
+    poll_s: Seconds = 30.0  # between looks at the queue, when nothing calls for one sooner
+    timeout_s: Seconds = 60.0  # for each call to the queue
 
 
 class LocalConfig(ProviderSettings, tag="local"):
     """Pilots are processes on the agent's own host."""
 
-    poll_s: float = 1.0
+    poll_s: Seconds = 1.0
 
 
 class LabConfig(ProviderSettings, tag="lab"):
@@ -24,7 +26,62 @@ class LabConfig(ProviderSettings, tag="lab"):
     address: str
 
 
-ProviderConfig = LocalConfig | LabConfig
+class ScriptSettings(ProviderSettings, kw_only=True):
+    """For providers whose pilots start from a shell script."""
+
+    setup: list[str] = []  # shell lines that run first, such as `module load`; one that fails ends the pilot
+    python: str | None = None  # one that has Towline, on the compute nodes; by default the agent's own
+    listen: str | None = None  # a shell word for a node's own address, such as "$(hostname)-ib"
+
+
+class BatchSettings(ScriptSettings, kw_only=True):
+    """The compute nodes must see the agent's home directory, at the same path."""
+
+    env: dict[str, str] = {}  # for the queue's own commands
+
+
+class SlurmConfig(BatchSettings, tag="slurm"):
+    account: str | None = None
+    partition: str | None = None
+    qos: str | None = None
+    options: list[str] = []  # for sbatch; they override Towline's
+
+
+class PbsConfig(BatchSettings, tag="pbs"):
+    account: str | None = None
+    queue: str | None = None
+    chunk: str = ""  # more resources for each node, such as "model=rome"
+    options: list[str] = []  # for qsub
+
+
+class CommandConfig(BatchSettings, tag="command", kw_only=True):
+    """Three shell commands of the user's own. docs/sites.md says what each must do."""
+
+    submit: str
+    list: str
+    cancel: str
+
+
+class Ec2Config(ScriptSettings, tag="ec2", kw_only=True):
+    """Each pilot is one Spot instance. boto3 finds the account's keys in its usual places."""
+
+    poll_s: Seconds = 15.0
+    python: str | None = "python3"
+    region: str
+    image: str
+    instance_types: Annotated[list[str], msgspec.Meta(min_length=1)]  # tried in order
+    subnets: list[str] = []  # each is tried for each type
+    security_groups: list[str] = []
+    key_name: str | None = None
+    disk_gb: int | None = None  # of the root volume
+    max_price: str | None = None  # dollars an hour
+    user: str = "nobody"  # who runs the proxy and the ranks; the set-up lines run as root
+    halt: str = "shutdown -h now"  # how a worker ends itself
+    endpoint_url: str | None = None
+    metadata_url: str = "http://169.254.169.254"
+
+
+ProviderConfig = LocalConfig | LabConfig | SlurmConfig | PbsConfig | CommandConfig | Ec2Config
 
 
 class PilotRequest(Record):

@@ -67,6 +67,8 @@ class Pilot:
     def news(self, now_s: float) -> PilotNews:
         running = self.state == "running"
         ends_at_s = self.deadline_s if self.kill_at_s is None else self.kill_at_s
+        if self.kill_at_s is not None and self.deadline_s is not None and now_s < self.deadline_s:
+            ends_at_s = min(self.kill_at_s, self.deadline_s)  # a notice never extends a wall limit
         return PilotNews(
             id=self.id,
             state=self.state,

@@ -4,7 +4,10 @@ from typing import assert_never
 
 from towline.host.home import Home
 from towline.protocol.base import Refusal
-from towline.protocol.providers import LabConfig, LocalConfig
+from towline.protocol.providers import CommandConfig, Ec2Config, LabConfig, LocalConfig, PbsConfig, SlurmConfig
+from towline.site.providers.command import CommandProvider
+from towline.site.providers.pbs import PbsProvider
+from towline.site.providers.slurm import SlurmProvider
 from towline.site.providers.base import Provider, Site
 from towline.site.providers.lab import LabProvider
 from towline.site.providers.local import LocalProvider
@@ -19,5 +22,15 @@ def open_provider(home: Home, site_name: str) -> Provider:
             return LocalProvider(site)
         case LabConfig():
             return LabProvider(site, config)
+        case SlurmConfig():
+            return SlurmProvider(site, config)
+        case PbsConfig():
+            return PbsProvider(site, config)
+        case CommandConfig():
+            return CommandProvider(site, config)
+        case Ec2Config():
+            from towline.site.providers.ec2 import Ec2Provider  # boto3 is slow to import
+
+            return Ec2Provider(site, config)
         case _:
             assert_never(config)

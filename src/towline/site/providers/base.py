@@ -1,12 +1,17 @@
 """What every provider does. Pilots go by name alone, so that a new agent finds those of the last."""
 
+import hashlib
+import re
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Protocol
 
 from towline.host.home import Home
 from towline.protocol.base import PilotId
 from towline.protocol.deployment import SiteConfig
 from towline.protocol.providers import Listed, PilotRequest
+
+_PLAIN_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
 
 
 class QueueError(Exception):
@@ -38,6 +43,23 @@ class Site:
     def config(self) -> SiteConfig:
         return self.home.deployment.sites[self.name]
 
-    def proxy_arguments(self, pilot: PilotId) -> list[str]:
+    @cached_property
+    def name_prefix(self) -> str:
+        """Marks this deployment's pilots among the account's other jobs, another deployment's pilots included."""
+        mark = hashlib.sha256(self.home.authority.read_bytes() + self.name.encode()).hexdigest()[:8]
+        return f"towline-{mark}-"
+
+    def queue_name(self, pilot: PilotId) -> str:
+        if not _PLAIN_ID.fullmatch(pilot):
+            raise QueueRefusal(f"{pilot!r} cannot name a pilot")
+        return self.name_prefix + pilot
+
+    def pilot_named(self, queue_name: str) -> PilotId | None:
+        """None for a job that is not ours."""
+        pilot = queue_name.removeprefix(self.name_prefix)
+        return pilot if pilot != queue_name and _PLAIN_ID.fullmatch(pilot) else None
+
+    def proxy_arguments(self, pilot: PilotId, home: str | None = None) -> list[str]:
         """For Python. The node's index goes last."""
-        return ["-m", "towline.pilot", "--home", str(self.home.path), "--site", self.name, "--pilot", pilot, "--node"]
+        home = home or str(self.home.path)
+        return ["-m", "towline.pilot", "--home", home, "--site", self.name, "--pilot", pilot, "--node"]

@@ -1,0 +1,164 @@
+"""Pilots as EC2 Spot instances, found by their tags.
+
+A worker ends itself when its proxy exits, when its set-up fails or hangs, and so also when it has lost its agent.
+"""
+
+import asyncio
+import base64
+import functools
+import hashlib
+import io
+import itertools
+import shlex
+import tarfile
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+import boto3
+import botocore.config
+from botocore.exceptions import BotoCoreError, ClientError
+
+from towline.protocol.base import PilotId
+from towline.protocol.identity import Identity
+from towline.protocol.providers import Ec2Config, Listed, PilotRequest
+from towline.site.providers import shell
+from towline.site.providers.base import QueueError, QueueRefusal, Site
+
+MAX_USER_DATA_BYTES = 16 << 10
+_TAG = "towline-pilot"
+_LIVE_STATES = ["pending", "running", "stopping", "stopped"]
+_TRY_ANOTHER = {"InsufficientInstanceCapacity", "InsufficientCapacity", "SpotMaxPriceTooLow", "Unsupported"}
+_TRY_ANOTHER |= {"InsufficientFreeAddressesInSubnet", "MaxSpotInstanceCountExceeded", "UnfulfillableCapacity"}
+T = TypeVar("T")
+
+
+class Ec2Provider:
+    def __init__(self, site: Site, config: Ec2Config) -> None:
+        self._site, self._config = site, config
+        limits = botocore.config.Config(
+            connect_timeout=config.timeout_s / 4,
+            read_timeout=config.timeout_s / 2,
+            retries={"mode": "standard", "max_attempts": 2},
+        )
+        self._client = boto3.Session().client("ec2", config.region, endpoint_url=config.endpoint_url, config=limits)
+
+    async def submit(self, request: PilotRequest) -> None:
+        if request.nodes != 1:
+            raise QueueRefusal("an EC2 pilot is one instance: set max_nodes_per_pilot = 1")
+        await _in_thread(lambda: self._launch(request))
+
+    def _launch(self, request: PilotRequest) -> None:
+        config, name, shortages = self._config, self._site.queue_name(request.id), []
+        for kind, subnet in itertools.product(config.instance_types, config.subnets or [""]):
+            token = hashlib.sha256(f"{name} {kind} {subnet}".encode()).hexdigest()  # a repeat starts no second one
+            try:
+                place = {"SubnetId": subnet} if subnet else {}
+                self._client.run_instances(**self._launch_options(request), **place, InstanceType=kind, ClientToken=token)
+                return
+            except ClientError as error:
+                if error.response["Error"]["Code"] in _TRY_ANOTHER:
+                    shortages.append(f"{kind}: {error.response['Error']['Code']}")
+                elif error.response["ResponseMetadata"]["HTTPStatusCode"] < 500:
+                    raise QueueRefusal(str(error)) from None
+                else:
+                    raise
+        raise QueueRefusal(f"EC2 has no Spot instance to give ({'; '.join(shortages)})")
+
+    def _launch_options(self, request: PilotRequest) -> dict[str, Any]:
+        config, name = self._config, self._site.queue_name(request.id)
+        spot = {"SpotInstanceType": "one-time", "InstanceInterruptionBehavior": "terminate"}
+        spot |= {"MaxPrice": config.max_price} if config.max_price else {}
+        tags = [{"Key": key, "Value": name} for key in ("Name", _TAG)]
+        options = {
+            "ImageId": config.image,
+            "MinCount": 1,
+            "MaxCount": 1,
+            "InstanceMarketOptions": {"MarketType": "spot", "SpotOptions": spot},
+            "InstanceInitiatedShutdownBehavior": "terminate",
+            "MetadataOptions": {"HttpEndpoint": "enabled", "HttpTokens": "required"},
+            "TagSpecifications": [{"ResourceType": "instance", "Tags": tags}],
+            "UserData": self.boot_script(request),
+            "SecurityGroupIds": config.security_groups,
+            "KeyName": config.key_name,
+            "BlockDeviceMappings": self._disks,
+        }
+        return {key: value for key, value in options.items() if value}
+
+    @functools.cached_property
+    def _disks(self) -> list[dict[str, Any]]:
+        if not self._config.disk_gb:
+            return []
+        if not (images := self._client.describe_images(ImageIds=[self._config.image])["Images"]):
+            raise QueueRefusal(f"there is no image {self._config.image} in {self._config.region}")
+        volume = {"VolumeSize": self._config.disk_gb, "DeleteOnTermination": True}
+        return [{"DeviceName": images[0]["RootDeviceName"], "Ebs": volume}]
+
+    def boot_script(self, request: PilotRequest) -> str:
+        config, user = self._config, shlex.quote(self._config.user)
+        watcher = [config.python or "python3", "-m", "towline.site.providers.spot", "--metadata", config.metadata_url]
+        watcher += ["--wall-s", str(request.wall_s)] if request.wall_s else []
+        proxy = shell.proxy_line(self._site, config, request.id, "0", home=".")
+        script = f"""#!/bin/bash
+halt_worker() {{ {config.halt}; }}
+trap halt_worker EXIT
+(sleep {self._site.home.deployment.timing.orphan_s}; halt_worker) & watchdog=$!
+{shell.setup_lines(config)}
+set -e
+cd "$(mktemp -d)"
+base64 -d <<'END' | tar -xz
+{self._packed_home}END
+chown -R {user} .
+kill "$watchdog"
+HOME=$PWD setpriv --reuid {user} --regid "$(id -g {user})" --keep-groups {shlex.join(watcher)} -- {proxy}
+"""
+        if len(script.encode()) > MAX_USER_DATA_BYTES:
+            raise QueueRefusal("the set-up lines and deployment.toml exceed EC2's 16 KB of user data")
+        return script
+
+    @functools.cached_property
+    def _packed_home(self) -> str:
+        """All that a proxy needs, and no more: the deployment, the authority's certificate and its own credential."""
+        home, packed = self._site.home, io.BytesIO()
+        with tarfile.open(fileobj=packed, mode="w:gz") as archive:
+            for file in (home.file, home.authority, home.credential(Identity("proxy", "node", self._site.name))):
+                entry = tarfile.TarInfo(str(file.relative_to(home.path)))
+                data = file.read_bytes()
+                entry.size, entry.mode = len(data), 0o600
+                archive.addfile(entry, io.BytesIO(data))
+        # The time in gzip's header is zeroed: EC2 takes a repeated token only with the very same request.
+        return base64.encodebytes(packed.getvalue()[:4] + bytes(4) + packed.getvalue()[8:]).decode()
+
+    async def poll(self) -> list[Listed]:
+        listing = []
+        for instance in await _in_thread(lambda: self._instances(self._site.name_prefix + "*")):
+            name = next(tag["Value"] for tag in instance["Tags"] if tag["Key"] == _TAG)
+            if (id := self._site.pilot_named(name)) is None:
+                continue
+            state, reason = instance["State"]["Name"], instance.get("StateReason", {})
+            listed = Listed(id=id, state="queued" if state == "pending" else "running", nodes=1)
+            if state not in ("pending", "running"):
+                listed.state, listed.detail = "ended", f"EC2 says {state}: {reason.get('Message', 'no reason given')}"
+                listed.end = "preempted" if reason.get("Code", "").startswith("Server.SpotInstance") else None
+            listing.append(listed)
+        return listing
+
+    async def cancel(self, pilot: PilotId) -> None:
+        def terminate() -> None:
+            live = {"Name": "instance-state-name", "Values": _LIVE_STATES}
+            if ids := [each["InstanceId"] for each in self._instances(self._site.queue_name(pilot), live)]:
+                self._client.terminate_instances(InstanceIds=ids)
+
+        await _in_thread(terminate)
+
+    def _instances(self, name: str, *filters: dict[str, Any]) -> list[dict[str, Any]]:
+        pages = self._client.get_paginator("describe_instances").paginate(
+            Filters=[{"Name": f"tag:{_TAG}", "Values": [name]}, *filters], PaginationConfig={"PageSize": 1000}
+        )
+        return [instance for page in pages for group in page["Reservations"] for instance in group["Instances"]]
+
+
+async def _in_thread(call: Callable[[], T]) -> T:
+    try:
+        return await asyncio.to_thread(call)
+    except (BotoCoreError, ClientError) as error:
+        raise QueueError(str(error)) from None

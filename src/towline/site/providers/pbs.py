@@ -1,0 +1,122 @@
+"""Pilots as jobs of PBS Professional or OpenPBS.
+
+Finished jobs are not listed, since history is off by default: a pilot that has ended simply vanishes.
+"""
+
+import getpass
+import math
+import os
+import shlex
+
+import msgspec
+
+from towline.protocol.base import PilotId
+from towline.protocol.providers import Listed, PbsConfig, PilotRequest
+from towline.site.providers import shell
+from towline.site.providers.base import QueueError, Site
+
+_JOBS_PER_QSTAT = 500
+_JOB_HAS_GONE = ("Unknown Job Id", "Job has finished")
+
+
+class _Resources(msgspec.Struct):
+    nodect: int | str = 0
+    walltime: str = ""
+
+
+class _Job(msgspec.Struct):
+    name: str | int | float = msgspec.field(name="Job_Name")  # qstat writes a name of digits as a number
+    state: str = msgspec.field(name="job_state")
+    asked: _Resources = msgspec.field(name="Resource_List", default_factory=_Resources)
+    used: _Resources = msgspec.field(name="resources_used", default_factory=_Resources)
+    comment: str | int | float = ""
+
+
+class _Report(msgspec.Struct):
+    jobs: dict[str, _Job] = msgspec.field(name="Jobs", default_factory=dict)
+
+
+class PbsProvider:
+    def __init__(self, site: Site, config: PbsConfig) -> None:
+        self._site, self._config, self._files = site, config, shell.PilotFiles(site)
+        self._env = os.environ | config.env
+        self._foreign: set[str] = set()  # the account's other jobs, which need not be asked about again
+
+    async def submit(self, request: PilotRequest) -> None:
+        # pbsdsh gives each task a fresh environment, so every node runs the set-up lines itself.
+        script = self._files.write_script(request.id, shell.node_script(self._site, self._config, request.id))
+        start = f'for ((n = 0; n < {request.nodes}; n++)); do pbsdsh -n "$n" -- {shlex.quote(str(script))} "$n" & done'
+        batch = "\n".join(["#!/bin/bash", shell.OUTLAST_SIGNALS, start, shell.WAIT_FOR_ALL, ""])
+        (await shell.run(["qsub", *self._options(request)], self._env, batch)).check_submission()
+
+    def _options(self, request: PilotRequest) -> list[str]:
+        site, config = self._site.config, self._config
+        memory = f"mem={site.memory_per_node_bytes >> 20}mb" if site.memory_per_node_bytes else ""
+        chunk = ":".join(filter(None, (f"{request.nodes}:ncpus={site.slots_per_node}:mpiprocs=1", memory, config.chunk)))
+        options = ["-l", f"select={chunk}", "-l", "place=scatter", "-S", "/bin/bash", "-m", "n"]
+        options += ["-j", "oe", "-o", str(self._files.log(request.id))]
+        if request.wall_s:
+            minutes, seconds = divmod(math.ceil(request.wall_s), 60)
+            options += ["-l", f"walltime={minutes // 60:02}:{minutes % 60:02}:{seconds:02}"]
+        options += ["-A", config.account] if config.account else []
+        options += ["-q", config.queue] if config.queue else []
+        return [*options, *config.options, "-r", "n", "-N", self._site.queue_name(request.id)]
+
+    async def poll(self) -> list[Listed]:
+        own = await self._select()
+        self._foreign &= set(own)
+        ids, listing = [id for id in own if id not in self._foreign], []
+        for start in range(0, len(ids), _JOBS_PER_QSTAT):
+            listing += await self._describe(ids[start : start + _JOBS_PER_QSTAT])
+        return listing
+
+    async def _select(self, *options: str) -> list[str]:
+        return (await shell.run(["qselect", "-u", getpass.getuser(), *options], self._env)).check().split()
+
+    async def _describe(self, ids: list[str]) -> list[Listed]:
+        done = await shell.run(["qstat", "-f", "-F", "json", *ids], self._env)
+        _check_but_for_gone_jobs(done)
+        try:
+            return self.parse(done.stdout)
+        except msgspec.DecodeError as error:
+            # qstat does not escape all that a job's environment may hold, and one such job spoils the whole reply.
+            if len(ids) > 1:
+                return await self._describe(ids[: len(ids) // 2]) + await self._describe(ids[len(ids) // 2 :])
+            if self._site.name_prefix in done.stdout or '"Job_Name"' not in done.stdout:
+                raise QueueError(f"cannot read what qstat says of job {ids[0]}: {error}") from None
+            self._foreign.add(ids[0])
+            return []
+
+    def parse(self, text: str) -> list[Listed]:
+        listing = []
+        for job_id, job in msgspec.json.decode(text.strip() or "{}", type=_Report).jobs.items():
+            if (id := self._site.pilot_named(str(job.name))) is None:
+                self._foreign.add(job_id)
+                continue
+            if not (nodes := shell.parse_count(str(job.asked.nodect))):
+                raise QueueError(f"qstat gives no node count for job {job_id}")
+            listed = Listed(id=id, state="queued", nodes=nodes)
+            if job.state in ("R", "E"):
+                listed.state = "running"
+                if (wall_s := shell.parse_clock_s(job.asked.walltime)) is not None:
+                    listed.ends_in_s = wall_s - (shell.parse_clock_s(job.used.walltime) or 0.0)
+            elif job.state in ("S", "U"):  # PBS preempts by suspending first, and may resume hours later
+                listed.state, listed.end, listed.detail = "ended", "preempted", "PBS has suspended it"
+            elif job.state in ("F", "X"):
+                listed.state, listed.detail = "ended", "PBS says that it has finished"
+            else:
+                listed.detail = str(job.comment)[:200]
+            listing.append(listed)
+        return listing
+
+    async def cancel(self, pilot: PilotId) -> None:
+        if ids := await self._select("-N", self._site.queue_name(pilot)):
+            _check_but_for_gone_jobs(await shell.run(["qdel", *ids], self._env))
+        self._files.remove_script(pilot)
+
+
+def _check_but_for_gone_jobs(done: shell.Finished) -> None:
+    """A job may end between two commands."""
+    lines = done.stderr.strip().splitlines()
+    if not lines or not all(any(words in line for words in _JOB_HAS_GONE) for line in lines):
+        done.check()

@@ -1,0 +1,52 @@
+"""Runs a proxy on a Spot instance, and turns the instance's notice into the SIGUSR1 that a proxy understands."""
+
+import argparse
+import contextlib
+import http.client
+import math
+import signal
+import subprocess
+import sys
+import urllib.request
+
+from towline.host.clock import now_s
+
+POLL_S = 2.0
+_opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))  # the metadata must not pass a web proxy
+
+
+def has_notice(metadata_url: str) -> bool:
+    """The path answers 404 until there is one."""
+    token_request = urllib.request.Request(
+        f"{metadata_url}/latest/api/token", method="PUT", headers={"X-aws-ec2-metadata-token-ttl-seconds": "60"}
+    )
+    try:
+        with _opener.open(token_request, timeout=POLL_S) as reply:
+            headers = {"X-aws-ec2-metadata-token": reply.read(4096).decode()}
+        request = urllib.request.Request(f"{metadata_url}/latest/meta-data/spot/instance-action", headers=headers)
+        with _opener.open(request, timeout=POLL_S):
+            return True
+    except (OSError, ValueError, http.client.HTTPException):
+        return False
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--metadata", required=True)
+    parser.add_argument("--wall-s", type=float, default=math.inf)
+    parser.add_argument("command", nargs="+")
+    args = parser.parse_args()
+    proxy, deadline_s, warned = subprocess.Popen(args.command), now_s() + args.wall_s, False
+    while proxy.poll() is None:
+        if now_s() > deadline_s:
+            proxy.kill()
+        elif not warned and has_notice(args.metadata):
+            proxy.send_signal(signal.SIGUSR1)
+            warned = True
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            proxy.wait(POLL_S)
+    sys.exit(proxy.returncode)
+
+
+if __name__ == "__main__":
+    main()
