@@ -29,9 +29,30 @@ node_limit = 16  # the most nodes to hold at once
 max_nodes_per_pilot = 8
 wall_limit_s = 43200
 """
+_SETUP = 'setup = []  # lines that each pilot runs first, such as "module load netcdf"\n'
 # For each kind of provider: the site's own settings, and those of its provider.
 PROVIDER_TEMPLATES = {
     "local": ('kind = "on_demand"\nslots_per_node = 4\nnode_limit = 1\n', ""),
+    "slurm": (
+        _BATCH_LIMITS + "kill_after_term_s = 30  # KillWait in `scontrol show config`\n",
+        '# account = "my-project"\n# partition = "compute"\n# options = ["--exclusive"]\n' + _SETUP,
+    ),
+    "pbs": (
+        _BATCH_LIMITS + "kill_after_term_s = 10  # the queue's kill_delay\n",
+        '# account = "my-project"\n# queue = "workq"\n# options = ["-l", "place=scatter:excl"]\n' + _SETUP,
+    ),
+    "command": (
+        _BATCH_LIMITS,
+        "# Your own commands. docs/sites.md says what each must do.\n"
+        'submit = "~/bin/pilot-submit"\nlist = "~/bin/pilot-list"\ncancel = "~/bin/pilot-cancel"\n' + _SETUP,
+    ),
+    "ec2": (
+        'kind = "on_demand"\nslots_per_node = 64\nnode_limit = 8\nnotice_s = 115\n'
+        "budget_slot_hours = 1000  # no more workers are requested once this is spent\n",
+        'region = "us-east-1"\nimage = "ami-CHANGE-ME"  # Linux, with Towline installed or installed by `setup`\n'
+        'instance_types = ["c6a.32xlarge"]\n# subnets = ["subnet-..."]\n# security_groups = ["sg-..."]\n'
+        '# python = "/opt/towline/bin/python"\nsetup = []\n',
+    ),
 }
 
 

@@ -5,12 +5,12 @@ from typing import assert_never
 from towline.host.home import Home
 from towline.protocol.base import Refusal
 from towline.protocol.providers import CommandConfig, Ec2Config, LabConfig, LocalConfig, PbsConfig, SlurmConfig
-from towline.site.providers.command import CommandProvider
-from towline.site.providers.pbs import PbsProvider
-from towline.site.providers.slurm import SlurmProvider
 from towline.site.providers.base import Provider, Site
+from towline.site.providers.command import CommandProvider
 from towline.site.providers.lab import LabProvider
 from towline.site.providers.local import LocalProvider
+from towline.site.providers.pbs import PbsProvider
+from towline.site.providers.slurm import SlurmProvider
 
 
 def open_provider(home: Home, site_name: str) -> Provider:

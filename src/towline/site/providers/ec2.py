@@ -53,7 +53,9 @@ class Ec2Provider:
             token = hashlib.sha256(f"{name} {kind} {subnet}".encode()).hexdigest()  # a repeat starts no second one
             try:
                 place = {"SubnetId": subnet} if subnet else {}
-                self._client.run_instances(**self._launch_options(request), **place, InstanceType=kind, ClientToken=token)
+                self._client.run_instances(
+                    **self._launch_options(request), **place, InstanceType=kind, ClientToken=token
+                )
                 return
             except ClientError as error:
                 if error.response["Error"]["Code"] in _TRY_ANOTHER:
@@ -109,7 +111,8 @@ base64 -d <<'END' | tar -xz
 {self._packed_home}END
 chown -R {user} .
 kill "$watchdog"
-HOME=$PWD setpriv --reuid {user} --regid "$(id -g {user})" --keep-groups {shlex.join(watcher)} -- {proxy}
+[ "$(id -un)" = {user} ] || become=(setpriv --reuid {user} --regid "$(id -g {user})" --init-groups)
+HOME=$PWD "${{become[@]}}" {shlex.join(watcher)} -- {proxy}
 """
         if len(script.encode()) > MAX_USER_DATA_BYTES:
             raise QueueRefusal("the set-up lines and deployment.toml exceed EC2's 16 KB of user data")

@@ -46,13 +46,15 @@ class PbsProvider:
         # pbsdsh gives each task a fresh environment, so every node runs the set-up lines itself.
         script = self._files.write_script(request.id, shell.node_script(self._site, self._config, request.id))
         start = f'for ((n = 0; n < {request.nodes}; n++)); do pbsdsh -n "$n" -- {shlex.quote(str(script))} "$n" & done'
-        batch = "\n".join(["#!/bin/bash", shell.OUTLAST_SIGNALS, start, shell.WAIT_FOR_ALL, ""])
+        batch = shell.batch_script(self._site, start)
         (await shell.run(["qsub", *self._options(request)], self._env, batch)).check_submission()
 
     def _options(self, request: PilotRequest) -> list[str]:
         site, config = self._site.config, self._config
         memory = f"mem={site.memory_per_node_bytes >> 20}mb" if site.memory_per_node_bytes else ""
-        chunk = ":".join(filter(None, (f"{request.nodes}:ncpus={site.slots_per_node}:mpiprocs=1", memory, config.chunk)))
+        chunk = ":".join(
+            filter(None, (f"{request.nodes}:ncpus={site.slots_per_node}:mpiprocs=1", memory, config.chunk))
+        )
         options = ["-l", f"select={chunk}", "-l", "place=scatter", "-S", "/bin/bash", "-m", "n"]
         options += ["-j", "oe", "-o", str(self._files.log(request.id))]
         if request.wall_s:

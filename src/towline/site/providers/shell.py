@@ -87,9 +87,18 @@ def node_script(site: Site, settings: ScriptSettings, pilot: PilotId) -> str:
     return f"#!/bin/bash -l\ntowline_node=$1; shift\n{setup_lines(settings)}\nexec {line}\n"
 
 
-# The queue signals the batch script too, and would end the job early if the script gave in.
-OUTLAST_SIGNALS = "trap : TERM USR1"
-WAIT_FOR_ALL = 'while [ -n "$(jobs -pr)" ]; do wait; done'
+def batch_script(site: Site, start_nodes: str, setup: str = "") -> str:
+    """`start_nodes` starts the proxies in the background.
+
+    The queue signals this script and its launcher too. If the script ended then, the proxies would lose their grace.
+    """
+    return f"""#!/bin/bash -l
+{setup}
+trap : USR1
+trap 'sleep {site.config.kill_after_term_s}' TERM
+{start_nodes}
+while [ -n "$(jobs -pr)" ]; do wait; done
+"""
 
 
 class PilotFiles:

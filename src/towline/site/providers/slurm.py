@@ -59,8 +59,7 @@ class SlurmProvider:
         each_node = f"--nodes={request.nodes} --ntasks={request.nodes} --ntasks-per-node=1"
         cores = f"--cpus-per-task={self._site.config.slots_per_node} --cpu-bind=none"
         srun = f"srun {each_node} {cores} --mpi=none --export=ALL /bin/bash -c {shlex.quote(f'exec {proxy}')}"
-        lines = ["#!/bin/bash -l", shell.setup_lines(self._config), shell.OUTLAST_SIGNALS, f"{srun} &"]
-        return "\n".join([*lines, shell.WAIT_FOR_ALL, ""])
+        return shell.batch_script(self._site, f"{srun} &", shell.setup_lines(self._config))
 
     async def poll(self) -> list[Listed]:
         options = [f"--user={os.getuid()}", "--all", "--states=all", "--noheader", "--noconvert", f"--format={_FORMAT}"]

@@ -1,0 +1,74 @@
+"""Against the real Slurm."""
+
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from tests.support.halo import halo_job
+from tests.support.lab import wait_until
+from tests.support.slurm import deploy, needs_slurm, slurm_clusters
+from towline.client import Client
+
+pytestmark = needs_slurm
+
+
+@pytest.fixture
+def directory():
+    path = Path(tempfile.mkdtemp())  # Slurm's sockets need a short path
+    yield path
+    shutil.rmtree(path)
+
+
+def test_a_job_moves_between_two_clusters_and_a_wider_one_spans_them(directory):
+    with slurm_clusters(directory, ["east", "west"]) as clusters:
+        home = deploy(directory / "home", clusters)
+        with Client(home.path) as client:
+            job, expected = halo_job(directory / "input", ranks=4, run_s=20)
+            (moved,) = client.submit(job)
+            wait_until(lambda: client.status(moved).checkpoints, 120, "a checkpoint")
+            first = next(iter(client.status(moved).incarnations[-1].sites))
+            clusters[first].run("sbatch", "-N2", "--exclusive", "-p", "high", "-o", "/dev/null", "--wrap", "sleep 600")
+            (status,) = client.wait([moved], 300)
+            assert (status.state, b"".join(client.logs(moved))) == ("completed", expected)
+            assert first not in status.incarnations[-1].sites and status.incarnations[-1].resumed_from
+            assert "PREEMPTED" in clusters[first].jobs().values()
+
+            clusters[first].run("scancel", "--name=wrap")
+            job, expected = halo_job(directory / "input", ranks=8, run_s=2)
+            (status,) = client.wait(client.submit(job), 300)
+            assert (status.state, b"".join(client.logs(status.id))) == ("completed", expected)
+            assert status.incarnations[-1].sites == {"east": 4, "west": 4}
+
+        def live():
+            return {"PENDING", "RUNNING"} & {state for each in clusters.values() for state in each.jobs().values()}
+
+        wait_until(lambda: not live(), 120, "idle pilots to be released")
+
+
+def test_slurms_wall_limit_becomes_the_deadline_and_set_up_lines_reach_the_ranks(directory):
+    with slurm_clusters(directory, ["east"]) as clusters:
+        tool = directory / "modules" / "greet"
+        tool.parent.mkdir()
+        tool.write_text("#!/bin/sh\necho from the module\n")
+        tool.chmod(0o700)
+        config = clusters["east"].site_config(setup=[f"PATH={tool.parent}:$PATH"], options=["--time=7"])
+        with Client(deploy(directory / "home", clusters, {"east": config}).path) as client:
+            job, expected = halo_job(directory / "input", ranks=3, run_s=1, before="greet")
+            (status,) = client.wait(client.submit(job), 120)
+            assert b"".join(client.logs(status.id)) == b"from the module\n" + expected
+            ran = [pilot for pilot in client.pilots(include_ended=True) if pilot.started_at]
+            assert ran and all(pilot.deadline_at - pilot.started_at <= 7 * 60 for pilot in ran)
+
+
+@pytest.mark.parametrize(
+    ("settings", "words"),
+    [({"partition": "typo"}, "Invalid partition"), ({"setup": ["modul load x"]}, "modul: command not found")],
+)
+def test_a_mistake_in_the_settings_is_shown_to_the_user(directory, settings, words):
+    with slurm_clusters(directory, ["east"]) as clusters:
+        home = deploy(directory / "home", clusters, {"east": clusters["east"].site_config(**settings)})
+        with Client(home.path) as client:
+            client.submit(halo_job(directory / "input", ranks=2, run_s=1)[0])
+            wait_until(lambda: words in (client.sites()[0].problem or ""), 60, "the problem")
