@@ -40,7 +40,7 @@ async def test_steps_programs_and_stdin_across_sites(two_sites, tmp_path):
 @pytest.mark.parametrize(
     ("argv", "options", "status", "words"),
     [
-        (["sh", "-c", "[ $PMI_RANK = 0 ] && sleep 600; echo oh >/dev/stderr; exit 3"], {}, 3, "rank 1 exited with status 3"),
+        (["sh", "-c", "[ $PMI_RANK = 0 ] && sleep 600; exit 3"], {}, 3, "rank 1 exited with status 3"),
         (["no-such-model"], {}, 127, "no-such-model could not be started at a"),
         (["true"], {"before": "false; echo unreached"}, 1, "the `before` step exited with status 1"),
         (["true"], {"after": "exit 4"}, 4, "the `after` step exited with status 4"),

@@ -45,7 +45,8 @@ def test_no_core_is_claimed_twice(tmp_path, monkeypatch):
     assert sorted(first.cores + rest.cores) == sorted(os.sched_getaffinity(0))
     first.release()
     rest.release()
-    assert len((again := CoreClaim(count, count)).cores) == count
+    again = CoreClaim(count, count)
+    assert len(again.cores) == count
     again.release()
 
 

@@ -51,6 +51,7 @@ class Crew:
         if self._spec.stdin:
             self._stdin = files.cwd / self._spec.stdin
         self._statuses: dict[int, asyncio.Future[int]] = {}
+        self._parked = False
         self._closing: asyncio.Future[None] | None = None
         self._oom_kills = memory.oom_kills()
         self._oom_seen_s: float | None = None
@@ -128,6 +129,16 @@ class Crew:
                 memory.sacrifice_first(pid)
                 if rank in self._mpi_ranks:
                     self._claim.bind(pid, self._claim.cores[index * width : (index + 1) * width])
+
+    async def park(self) -> None:
+        """A restart marker may have parked them already."""
+        if not self._parked:
+            await self.processes.park()
+            self._parked = True
+
+    def release(self) -> None:
+        self._parked = False
+        self.processes.release()
 
     async def ending(self, rank: int) -> Ending:
         status = await asyncio.shield(self._statuses[rank])

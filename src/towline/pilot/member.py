@@ -191,7 +191,7 @@ class Member:
     async def _begin(self, phase: Phase) -> None:
         await self._changes.until(lambda: self.context.page.leased)
         if self._restored and phase == self._phase:
-            self._crew.processes.release()
+            self._crew.release()
         else:
             self._phase = phase
             if phase == "ranks" and self._spec.checkpoint == "files" and self._spec.restart_marker:
@@ -236,7 +236,7 @@ class Member:
             await self.files.written(pattern)
             if not self._cuts.busy:
                 with contextlib.suppress(CannotCut):
-                    await self._crew.processes.park()
+                    await self._crew.park()
                 self._update(marked=True)
                 await self._changes.until(lambda: not self._state.marked)
             else:

@@ -52,7 +52,7 @@ class NodeCut:
 
     async def park(self) -> dict[str, str]:
         if self._crew:
-            await self._crew.processes.park()
+            await self._crew.park()
         return {name: part.standing() for name, part in self._parts.items()}
 
     async def settle(self) -> None:
@@ -73,7 +73,7 @@ class NodeCut:
             for part in self._parts.values():
                 part.thaw()
             if self._crew:
-                self._crew.processes.release()
+                self._crew.release()
 
     async def store(self, site: str, writer: Writer) -> gang.NodeStored:
         counting = CountingWriter(writer)

@@ -1,0 +1,110 @@
+"""Cuts and restores as the lead runs them, with what must roll back: output, steps and restart files."""
+
+import asyncio
+
+import pytest
+
+from towline.net.channel import Channel
+from towline.net.credentials import issue
+from towline.net.network import Network
+from towline.protocol.base import Refusal
+from towline.protocol.identity import Identity
+from towline.protocol.orders import Exited, Stalled, Started, Unpark
+from towline.protocol.snapshot import Follow, Printed
+
+COUNT = "for i in $(seq 60); do echo $PMI_RANK $i; echo $i >> log.$PMI_RANK; sleep 0.05; done"
+
+
+def counted(*ranks):
+    return "".join(f"{rank} {i}\n" for rank in ranks for i in range(1, 61))
+
+
+async def follow(rig, run, seen, user="ada"):
+    issue(rig.home, Identity("user", user))
+    network = Network(rig.home, Identity("user", user))
+    channel = Channel(await network.dial(run.launch.nodes[0].endpoint))
+    try:
+        return await channel.call(Follow(incarnation=run.incarnation, seen=seen), list[Printed])
+    finally:
+        channel.close()
+
+
+async def test_output_rolls_back_and_follows_a_rank_to_another_node(two_sites):
+    rig = two_sites
+    a, b = await rig.add_nodes("a", "b")
+    spec = await rig.spec(3, "sh", "-c", COUNT)
+    run = rig.launch(spec, [a, b])
+    await run.report(Started)
+    await follow(rig, run, {})
+    checkpoint = await run.cut()
+    await asyncio.sleep(0.3)
+    await run.stop()
+
+    run = rig.launch(spec, [b], checkpoint)
+    exited = await run.report(Exited)
+    assert await rig.printed(exited) == counted(0, 1, 2)
+    assert (await rig.fetch(exited) / "log.2").read_text().split() == [str(i) for i in range(1, 61)]
+    live = b""
+    while len(live) < len(counted(2)):
+        printed = await follow(rig, run, {2: (len(live), 0)})
+        live += b"".join(piece.data for piece in printed if piece.rank == 2)
+    assert live.decode() == counted(2)
+    with pytest.raises(Refusal):
+        await follow(rig, run, {}, user="bea")
+
+
+async def test_steps_are_neither_dropped_nor_repeated(rig):
+    nodes = await rig.add_nodes("a", "a")
+    step = "echo {0} >> steps; echo {0}; sleep 2; echo {0} done >> steps"
+    spec = await rig.spec(2, "sh", "-c", "echo rank; sleep 2", before=step.format("before"), after=step.format("after"))
+    checkpoint = None
+    for rank in (-1, 0, 2):
+        run = rig.launch(spec, nodes, checkpoint)
+        await run.report(Started)
+        seen = {}
+        while rank not in seen:
+            seen |= {piece.rank: (1000, 1000) for piece in await follow(rig, run, seen)}
+        checkpoint = await run.cut(stay_parked=True)
+        await run.stop()
+        nodes.reverse()
+    exited = await rig.launch(spec, nodes, checkpoint).report(Exited)
+    assert await rig.printed(exited) == "before\nrank\nrank\nafter\n"
+    assert (await rig.fetch(exited) / "steps").read_text() == "before\nbefore done\nafter\nafter done\n"
+
+
+async def test_parked_ranks_wait_for_unpark(rig):
+    run = rig.launch(await rig.spec(2, "sleep", "1"), await rig.add_nodes("a", "a"))
+    await run.report(Started)
+    await run.cut(stay_parked=True)
+    await asyncio.sleep(2)
+    assert not run.reports(Exited)
+    run.nodes[0].order(Unpark(incarnation=run.incarnation, cut=1))
+    assert (await run.report(Exited)).failure is None
+
+
+async def test_a_restart_set_is_saved_only_when_whole(rig):
+    script = """[ $PMI_RANK = 0 ] && exit
+    i=$(cat a || echo 0); [ $i = $(cat b || echo 0) ] || exit 9
+    while [ $i -lt 40 ]; do i=$((i + 1)); echo $i > a; sleep 0.05; echo $i > b; echo $i; : > whole.$i; done"""
+    nodes = await rig.add_nodes("a", "a")
+    spec = await rig.spec(2, "sh", "-c", script, checkpoint="files", restart_marker="whole.*", before="echo set-up")
+    checkpoint = None
+    for _ in range(3):
+        run = rig.launch(spec, nodes, checkpoint)
+        checkpoint = await run.cut()
+        await run.stop()
+    exited = await rig.launch(spec, nodes, checkpoint).report(Exited)
+    assert exited.failure is None
+    assert (await rig.printed(exited)).split() == ["set-up", *map(str, range(1, 41))]
+
+
+async def test_the_lead_outlasts_its_gateways(two_sites):
+    rig = two_sites
+    run = rig.launch(await rig.spec(2, "sleep", "600"), await rig.add_nodes("a", "b"))
+    await run.report(Started)
+    rig.kill_daemons("gateway-b-0", "gateway-b-1")
+    cutting = asyncio.create_task(run.cut())
+    await run.report(Stalled, lambda report: "at b is out of reach" in (report.reason or ""))
+    rig.start_daemons("gateway-b-1")
+    assert (await cutting).sites == ["a", "b"]
+    await run.report(Stalled, lambda report: report.reason is None)
