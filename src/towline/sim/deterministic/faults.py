@@ -10,8 +10,6 @@ from towline.site.memory import Memory
 if TYPE_CHECKING:
     from towline.sim.deterministic.world import World
 
-MAX_FAULT_S = 60.0
-
 
 class Faults:
     def __init__(self, world: "World") -> None:
@@ -43,7 +41,7 @@ class Faults:
         if for_s is None:
             for_s = self._draw.choice([2.0, timing.lease_s, timing.patience_s]) * self._draw.uniform(0.3, 2.0)
         self._kernel.note("FAULT", f"{kind} at {site} for {for_s:.1f} s")
-        self.kinds[kind](site, min(for_s, MAX_FAULT_S))
+        self.kinds[kind](site, for_s)
 
     def _crash_coordinator(self, site: str, for_s: float) -> None:
         for replica in self._world.replicas:

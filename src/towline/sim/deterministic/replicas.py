@@ -50,7 +50,7 @@ class Leader:
     def __init__(self, replica: Replica, term: int) -> None:
         self._replica, self._world, self.host, self.term = replica, replica.world, replica.host, term
         self._kernel = self._world.kernel
-        self._state = Coordinator(self._world.deployment, term, self._world.control.records, *self._clocks())
+        self.state = Coordinator(self._world.deployment, term, self._world.control.records, *self._clocks())
         self._agents: dict[str, tuple[End, Agent]] = {}
         self._barrier: list[Callable[[], None]] = []
         self._answers: dict[int, list[Callable[[object], None]]] = {}
@@ -82,7 +82,7 @@ class Leader:
             self._once_committed(lambda: reply(answer))
 
     def explanations(self) -> list[str]:
-        return [self._state.views.explanation(job) for job in self._state.ledger.jobs.values() if not job.outcome]
+        return [self.state.views.explanation(job) for job in self.state.ledger.jobs.values() if not job.outcome]
 
     def hear_hello(self, end: End, agent: "Agent", hello: SiteHello) -> None:
         if not self.leads:
@@ -113,7 +113,7 @@ class Leader:
         return self.host.now_s, self._kernel.now_s + self._replica.wall_offset_s
 
     def _now(self) -> Coordinator:
-        return self._state.at(*self._clocks())
+        return self.state.at(*self._clocks())
 
     def _once_committed(self, then: Callable[[], None]) -> None:
         self._barrier.append(then)

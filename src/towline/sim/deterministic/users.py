@@ -1,6 +1,8 @@
 """Users who submit, watch and cancel, and who repeat a request until they hear back."""
 
+import random
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
 from towline.protocol import api
@@ -17,30 +19,54 @@ RETRY_S = 6.0
 WATCH_S = 15.0
 
 
+@dataclass
+class Wish:
+    """One job that a user wants run."""
+
+    ranks: int
+    steps: int
+    fails_at: int = -1
+    retries: int = 0
+    checkpoint_every_s: float | None = 5.0
+    cancel_after_s: float | None = None
+
+
+def draw_wish(draw: random.Random, slots: int) -> Wish:
+    steps = draw.randint(3, 50)
+    return Wish(
+        ranks=draw.randint(1, max(1, slots * 2 // 3)),
+        steps=steps,
+        fails_at=draw.randrange(steps) if draw.random() < 0.15 else -1,
+        retries=draw.choice([0, 0, 1]),
+        checkpoint_every_s=draw.uniform(2, 10) if draw.random() < 0.8 else None,
+        cancel_after_s=draw.uniform(0, 50) if draw.random() < 0.15 else None,
+    )
+
+
 class User:
     """Makes one submission."""
 
-    def __init__(self, world: "World", name: str) -> None:
-        self._world, self._kernel = world, world.kernel
+    def __init__(self, world: "World", name: str, wishes: list[Wish], after_s: float = 0.0) -> None:
+        self._world, self._kernel, self._wishes = world, world.kernel, wishes
         self.identity = Identity("user", name)
-        draw, stores = self._kernel.random, world.stores
-        inputs = stores.new_digest()
-        stores.contents[inputs] = Content((inputs,), 0.0)
-        self.specs = [self._draw_spec(inputs) for _ in range(draw.randint(1, 2))]
+        inputs = world.stores.new_digest()
+        world.stores.contents[inputs] = Content((inputs,), 0.0)
+        self.specs = [
+            JobSpec(
+                programs=[Program(ranks=wish.ranks, argv=["count", str(wish.steps), str(wish.fails_at)], executable="c")],
+                inputs=inputs,
+                checkpoint_every_s=wish.checkpoint_every_s,
+                retries=wish.retries,
+            )
+            for wish in wishes
+        ]
         self.jobs: list[JobId] = []
         self.cancelled: set[JobId] = set()
-        self._kernel.nature.after(draw.uniform(0, 20), self._submit)
+        self._kernel.nature.after(after_s, self._submit)
 
-    def _draw_spec(self, inputs: str) -> JobSpec:
-        draw, sites = self._kernel.random, self._world.deployment.sites.values()
-        slots = sum(site.node_limit * site.slots_per_node for site in sites)
-        steps = draw.randint(3, 40)
-        fails_at = draw.randrange(steps) if self._kernel.chance(0.15) else -1
-        ranks = draw.randint(1, max(1, slots * 2 // 3))
-        program = Program(ranks=ranks, argv=["count", str(steps), str(fails_at)], executable="count")
-        return JobSpec(
-            programs=[program], inputs=inputs, checkpoint_every_s=draw.uniform(3, 10), retries=draw.choice([0, 0, 1])
-        )
+    def cancel(self, job: JobId) -> None:
+        self.cancelled.add(job)
+        self._ask(api.Cancel(ids=[job]), self._saw)
 
     def _ask(self, request: api.Request, then: Callable[[Any], None]) -> None:
         """The request or its answer may be lost."""
@@ -70,17 +96,13 @@ class User:
             return
         self.jobs = answer
         self._watch()
-        for job in answer:
-            if self._kernel.chance(0.15):
-                self._kernel.nature.after(self._kernel.random.uniform(0, 50), self._cancel, job)
+        for job, wish in zip(answer, self._wishes, strict=True):
+            if wish.cancel_after_s is not None:
+                self._kernel.nature.after(wish.cancel_after_s, self.cancel, job)
 
     def _watch(self) -> None:
         self._kernel.nature.after(WATCH_S, self._watch)
         self._ask(api.GetJobs(ids=self.jobs), self._saw)
-
-    def _cancel(self, job: JobId) -> None:
-        self.cancelled.add(job)
-        self._ask(api.Cancel(ids=[job]), self._saw)
 
     def _saw(self, answer: list[JobStatus] | Refusal) -> None:
         self._world.checker.saw(answer)

@@ -24,10 +24,10 @@ from towline.sim.deterministic.kernel import Kernel
 from towline.sim.deterministic.queues import Queue
 from towline.sim.deterministic.replicas import ControlStore, Leader, Replica
 from towline.sim.deterministic.stores import Stores
-from towline.sim.deterministic.users import User
+from towline.sim.deterministic.users import User, draw_wish
 
 TIMING = Timing(lease_s=10.0, patience_s=25.0, idle_pilot_s=10.0, orphan_s=120.0)
-STORM_S = 70.0
+STORM_S = 100.0
 CALM_S = 3000.0
 ELECTION_S = 2.0
 LOOK_S = 5.0
@@ -93,6 +93,7 @@ class World:
         self.agents = {
             name: [Agent(self, name, index) for index in range(len(site.agents))]
             for name, site in deployment.sites.items()
+            if site.agents
         }
         self.faults = Faults(self)
         for replica in self.replicas:
@@ -104,10 +105,13 @@ class World:
     def run(self) -> Summary:
         """Raises Breach, or whatever the code under test raises."""
         kernel, draw = self.kernel, self.kernel.random
-        self.users = [User(self, f"user{index}") for index in range(draw.randint(1, 2))]
+        slots = sum(site.node_limit * site.slots_per_node for site in self.deployment.sites.values())
+        for index in range(draw.randint(1, 3)):
+            wishes = [draw_wish(draw, slots) for _ in range(draw.randint(1, 2))]
+            self.users.append(User(self, f"user{index}", wishes, draw.uniform(0, 20)))
         # Each seed leaves some kinds out, so that the others get to interact more often.
         kinds = draw.sample(list(self.faults.kinds), draw.randint(2, len(self.faults.kinds)))
-        faults = draw.randint(2, 16)
+        faults = draw.randint(2, 30)
         for _ in range(faults):
             kernel.nature.after(draw.uniform(0, STORM_S), self.faults.strike, draw.choice(kinds))
         self.stormy = True

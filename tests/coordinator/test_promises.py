@@ -1,0 +1,320 @@
+"""The promises at their edges. `settle` runs to the end, and checks each job's result and that nothing is left."""
+
+import pytest
+
+from tests.support.scene import Scene
+from towline.protocol import api
+from towline.protocol.base import Refusal
+
+
+def test_an_undisturbed_job_keeps_two_checkpoints_and_then_only_its_output():
+    scene = Scene()
+    job = scene.submit()
+    scene.until_checkpoints(job, 5)
+    assert [checkpoint.number for checkpoint in scene.record(job).kept] == [4, 5]
+    scene.settle()
+    status = scene.status(job)
+    assert (status.state, len(status.incarnations), len(status.snapshot.sites)) == ("completed", 1, 2)
+    assert all(len(checkpoint.sites) == 2 for checkpoint in status.checkpoints)
+    assert scene.record(job).kept == []
+
+
+def test_a_restart_resumes_from_the_newest_checkpoint():
+    scene = Scene()
+    job = scene.submit()
+    scene.until_checkpoints(job, 3)
+    scene.kill_pilots()
+    scene.settle()
+    assert [each.resumed_from for each in scene.status(job).incarnations] == [None, 3]
+
+
+def test_a_cut_that_beat_the_kill_counts_after_its_ranks_are_dead():
+    scene = Scene()
+    job = scene.submit()
+    scene.copy_s = 5.0
+    scene.until(lambda: scene.record(job).candidates)
+    scene.kill_pilots()
+    scene.until(lambda: not scene.record(job).holds_slots)
+    assert not scene.record(job).checkpoints
+    scene.settle()
+    assert scene.status(job).incarnations[1].resumed_from == 1
+
+
+def test_a_cut_never_counts_once_the_next_epoch_is_stored():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=200)
+    scene.until_checkpoints(job, 1)
+    scene.faults.strike("storage_full", "a", 80)
+    scene.until(lambda: scene.record(job).candidates)
+    scene.kill_pilots()
+    scene.until(lambda: scene.record(job).epoch == 2, limit_s=75)
+    scene.settle()
+    assert [checkpoint.epoch for checkpoint in scene.status(job).checkpoints].count(1) == 1
+
+
+def test_with_one_storage_in_reach_a_job_runs_on_but_nothing_counts():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=40)
+    scene.until_checkpoints(job, 1)
+    scene.faults.strike("storage_down", "a", 200)
+    scene.wait(190)
+    status = scene.status(job)
+    assert (status.state, len(status.checkpoints)) == ("paused", 1)
+    assert "the storage at a is out of reach" in status.reason
+    scene.settle()
+    assert len(scene.status(job).incarnations) == 1
+
+
+def test_a_submission_is_refused_while_only_one_site_can_keep_it_and_says_why():
+    scene = Scene("ab", compute="b")
+    spec = scene.users[0].specs[0] if scene.submit() else None
+    scene.faults.strike("storage_down", "a", 100)
+    with pytest.raises(Refusal, match="cannot be stored at 2 sites: .*a") as refusal:
+        scene.ask(api.Submit(key="k", specs=[spec], uploaded_to="b"))
+    assert refusal.value.code == "storage"
+    assert len(scene.checker.jobs) == 1
+
+
+def test_a_full_disk_is_named_and_a_third_site_takes_the_copies():
+    scene = Scene("abc", compute="b")
+    job = scene.submit()
+    scene.until_checkpoints(job, 1)
+    (full,) = set(scene.record(job).checkpoints[0].sites) - {"b"}
+    scene.faults.strike("storage_full", full, 100)
+    scene.until_checkpoints(job, 3)
+    assert full not in scene.record(job).checkpoints[-1].sites
+    assert [site.name for site in scene.ask(api.GetSites()) if "full" in (site.problem or "")] == [full]
+    scene.settle()
+
+
+def test_a_deployment_of_one_site_says_that_it_keeps_one_copy():
+    scene = Scene("a", compute="a")
+    job = scene.submit()
+    scene.settle()
+    assert {tuple(checkpoint.sites) for checkpoint in scene.status(job).checkpoints} == {("a",)}
+    assert "keeps one copy" in scene.story(job)
+
+
+def test_a_job_waits_while_both_copies_of_its_newest_checkpoint_are_out_of_reach():
+    scene = Scene()
+    job = scene.submit()
+    scene.until_checkpoints(job, 3)
+    for site in scene.record(job).checkpoints[-1].sites:
+        scene.faults.strike("storage_down", site, 200)
+    scene.kill_pilots()
+    scene.wait(190)
+    status = scene.status(job)
+    assert status.state == "queued"
+    assert "every copy of checkpoint 3 is out of reach" in status.reason
+    scene.settle()
+    assert {each.resumed_from for each in scene.status(job).incarnations[1:]} == {3}
+
+
+@pytest.mark.parametrize(("destroyed", "resumed_from"), [(1, 2), (2, None)])
+def test_a_job_falls_back_when_every_copy_is_destroyed_and_its_story_says_so(destroyed, resumed_from):
+    scene = Scene()
+    job = scene.submit()
+    scene.until_checkpoints(job, 3)
+    for checkpoint in scene.record(job).kept[-destroyed:]:
+        scene.destroy(checkpoint.root)
+    scene.kill_pilots()
+    scene.settle()
+    assert scene.status(job).incarnations[-1].resumed_from == resumed_from
+    assert "every copy of checkpoint 3 has been destroyed" in scene.story(job)
+
+
+def test_inputs_and_output_are_rebuilt_as_each_site_loses_its_storage_in_turn():
+    scene = Scene()
+    job = scene.submit(steps=5)
+    scene.settle()
+    for site in "abcab":
+        scene.stores.damage(site, 1.0)
+        scene.wait(20)
+    status = scene.status(job)
+    for stored in (status.inputs, status.snapshot):
+        assert sum(scene.stores.is_whole(stored.root, site) for site in "abc") >= 2
+
+
+def test_copies_at_a_site_that_stays_away_are_made_again_elsewhere():
+    scene = Scene()
+    job = scene.submit(steps=5)
+    scene.settle()
+    snapshot = scene.status(job).snapshot
+    scene.faults.strike("storage_down", snapshot.sites[0], 1e6)
+    scene.wait(400)
+    assert all(scene.stores.is_whole(snapshot.root, site) for site in "abc")
+
+
+def test_a_pinned_checkpoint_outlives_newer_ones_and_a_failover_until_the_pin_ends():
+    scene = Scene()
+    job = scene.submit(steps=300)
+    scene.until_checkpoints(job, 1)
+    root = scene.status(job).snapshot.root
+    scene.ask(api.Pin(id=job, root=root, for_s=100))
+    scene.faults.strike("election")
+    scene.wait(90)
+    assert not scene.stores.missing(root)
+    scene.wait(40)
+    assert scene.stores.missing(root)
+    with pytest.raises(Refusal, match="replaced"):
+        scene.ask(api.Pin(id=job, root=root, for_s=100))
+
+
+def test_the_next_epoch_waits_out_the_lease_of_a_pilot_that_outlives_its_kill():
+    scene = Scene()
+    job = scene.submit()
+    scene.until_checkpoints(job, 1)
+    queue, began_s = scene.queues[scene.site_of(job)], scene.kernel.now_s
+    (allocation,) = [each for each in queue.running if any(node.tenants for node in each.nodes)]
+    queue.kill(allocation, "expired", linger_s=60)
+    for node in allocation.nodes:
+        node.host.freeze(40)
+    scene.until(lambda: scene.record(job).epoch == 2)
+    assert scene.kernel.now_s - began_s > 5
+    scene.settle()
+
+
+@pytest.mark.parametrize(
+    ("kind", "for_s"),
+    [
+        ("coordinator_crash", 3),
+        ("coordinator_crash", 100),
+        ("coordinator_freeze", 60),
+        ("election", 0),
+        ("clock_step", 0),
+        ("agent_crash", 10),
+        ("site_cut_off", 12),
+        ("queue_down", 100),
+    ],
+)
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_a_passing_fault_restarts_no_job(kind, for_s, replicas):
+    scene = Scene(replicas=replicas)
+    job = scene.submit(ranks=8)
+    scene.until_checkpoints(job, 1)
+    scene.faults.strike(kind, "b", for_s)
+    scene.settle()
+    assert scene.record(job).epoch == 1
+
+
+def test_a_job_at_a_site_that_stays_cut_off_moves_away():
+    scene = Scene()
+    job = scene.submit(steps=100)
+    scene.until_checkpoints(job, 2)
+    site = scene.site_of(job)
+    scene.faults.strike("site_cut_off", site, 400)
+    scene.wait(20)
+    assert (scene.status(job).state, scene.status(job).reason) == ("paused", f"{site} is out of reach")
+    scene.until(lambda: scene.record(job).outcome)
+    assert site not in scene.status(job).incarnations[-1].sites
+    scene.settle()
+
+
+def test_a_job_that_ends_during_a_partition_is_committed_once():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=10)
+    scene.until(lambda: any((gang.steps or 0) >= 8 for gang in scene.gangs.values()))
+    scene.faults.strike("site_cut_off", "b", 100)
+    scene.settle()
+    assert (scene.record(job).epoch, scene.story(job).count("completed:")) == (1, 1)
+
+
+def test_output_that_stays_out_of_reach_is_made_again_elsewhere():
+    scene = Scene()
+    job = scene.submit(steps=20)
+    scene.until(lambda: scene.record(job).ending, step_s=0.005)
+    scene.faults.strike("site_cut_off", scene.site_of(job), 500)
+    scene.until(lambda: scene.record(job).outcome, limit_s=400)
+    scene.settle()
+    assert (scene.record(job).epoch, scene.story(job).count("completed:")) == (2, 1)
+
+
+def test_fifty_expiries_use_no_retry():
+    scene = Scene(compute="b", wall_limit_s=30.0)
+    job = scene.submit(steps=1600)
+    scene.settle()
+    assert scene.record(job).epoch > 50
+    assert (scene.record(job).outcome, scene.record(job).retries_used) == ("completed", 0)
+
+
+def test_a_program_that_fails_uses_its_retries_and_then_fails_with_its_output():
+    scene = Scene()
+    job = scene.submit(fails_at=12, retries=2)
+    scene.settle()
+    status = scene.status(job)
+    assert (status.state, status.reason, len(status.incarnations)) == ("failed", "rank 0 exited with status 1", 3)
+    assert scene.stores.contents[status.snapshot.root].steps == 12
+
+
+STAGES = {
+    "queued": lambda job: job.run is None,
+    "starting": lambda job: job.run and job.run.phase == "starting",
+    "cutting": lambda job: job.run and job.run.asked_cut > job.run.answered_cut,
+    "copying": lambda job: job.candidates,
+    "stopping": lambda job: job.run and job.run.phase == "stopping",
+    "committing output": lambda job: job.ending,
+    "completed": lambda job: job.outcome,
+}
+
+
+@pytest.mark.parametrize("stage", STAGES)
+def test_cancelling_in_any_state_leaves_nothing_behind(stage):
+    scene = Scene(wall_limit_s=30.0)
+    scene.copy_s = 2.0
+    job = scene.submit()
+    scene.until(lambda: STAGES[stage](scene.record(job)), step_s=0.005)
+    scene.users[0].cancel(job)
+    scene.settle()
+    assert scene.record(job).outcome == ("completed" if stage == "completed" else "cancelled")
+
+
+def test_of_two_gangs_that_each_need_the_whole_pool_one_runs_and_the_other_holds_nothing():
+    scene = Scene()
+    jobs = [scene.submit(ranks=8), scene.submit(ranks=8)]
+    scene.until_checkpoints(jobs[0], 1)
+    assert (scene.status(jobs[1]).state, scene.record(jobs[1]).run) == ("queued", None)
+    assert scene.status(jobs[1]).reason
+    scene.settle()
+
+
+def test_a_link_that_drops_while_a_pilot_is_queued_does_not_lose_the_pilot():
+    scene = Scene(compute="b", queue_wait_s=20.0)
+    job = scene.submit(ranks=4)
+    scene.until(lambda: scene.queues["b"].allocations)
+    requested = [allocation.request.id for allocation in scene.queues["b"].allocations]
+    scene.faults.strike("site_cut_off", "b", 100)
+    scene.until(lambda: scene.record(job).run)
+    assert set(scene.record(job).run.pilots) <= set(requested)
+
+
+def test_nothing_times_out_after_a_day():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=90_000, checkpoint_every_s=3600)
+    scene.wait(90_100)
+    assert (scene.record(job).outcome, scene.record(job).epoch) == ("completed", 1)
+
+
+def test_a_drained_site_loses_its_jobs_by_a_planned_move_and_stays_drained_after_a_failover():
+    scene = Scene()
+    job = scene.submit(steps=100, checkpoint_every_s=1000)
+    scene.wait(30)
+    site = scene.site_of(job)
+    scene.ask(api.Drain(site=site, draining=True))
+    scene.faults.strike("election")
+    scene.settle()
+    _, second = scene.status(job).incarnations
+    assert site not in second.sites
+    assert second.resumed_from is not None
+
+
+def test_a_failover_in_the_middle_of_a_move_leaves_no_job_parked():
+    scene = Scene()
+    job = scene.submit(steps=100, checkpoint_every_s=1000)
+    scene.wait(30)
+    site = scene.site_of(job)
+    scene.ask(api.Drain(site=site, draining=True))
+    scene.until(lambda: scene.record(job).run.stay_parked, step_s=0.005)
+    scene.ask(api.Drain(site=site, draining=False))
+    scene.faults.strike("election")
+    scene.settle()
+    assert scene.record(job).outcome == "completed"

@@ -1,0 +1,96 @@
+"""The deterministic simulation, for tests that choose their own faults. Its invariants are checked throughout."""
+
+from towline.protocol import api
+from towline.protocol.base import Refusal
+from towline.protocol.deployment import (
+    DEPLOYMENT_VERSION,
+    AgentConfig,
+    CoordinatorConfig,
+    Deployment,
+    SiteConfig,
+    StoreConfig,
+)
+from towline.protocol.identity import Identity
+from towline.protocol.providers import LocalConfig
+from towline.sim.deterministic.users import User, Wish
+from towline.sim.deterministic.world import TIMING, World
+
+ADMIN = Identity("admin", "admin")
+
+
+class Scene(World):
+    """The coordinator is at the first site. Only the sites in `compute` have nodes: two each, of two slots."""
+
+    def __init__(self, sites="abc", compute="bc", replicas=1, seed=1, **settings):
+        def site(name):
+            config = SiteConfig(stores=[StoreConfig(address="", path="")])
+            if name in compute:
+                config.provider, config.agents = LocalConfig(), [AgentConfig(address="", path="")]
+                defaults = {"slots_per_node": 2, "node_limit": 2, "max_nodes_per_pilot": 2, "queue_wait_s": 1.0}
+                for key, value in (defaults | settings).items():
+                    setattr(config, key, value)
+            return config
+
+        coordinators = [
+            CoordinatorConfig(site=name, address=name, path="", etcd_peer="model", etcd_client="model")
+            for name in sites[:replicas]
+        ]
+        deployment = Deployment(
+            version=DEPLOYMENT_VERSION,
+            name="scene",
+            coordinators=coordinators,
+            sites={name: site(name) for name in sites},
+            timing=TIMING,
+        )
+        super().__init__(seed, deployment=deployment)
+        self.copy_s = 0.2
+
+    def submit(self, ranks=2, steps=60, **wish):
+        user = User(self, f"user{len(self.users)}", [Wish(ranks, steps, **wish)])
+        self.users.append(user)
+        self.until(lambda: user.jobs)
+        return user.jobs[0]
+
+    def wait(self, for_s):
+        self.kernel.run_until(self.kernel.now_s + for_s)
+
+    def until(self, condition, limit_s=300, step_s=0.02):
+        give_up_s = self.kernel.now_s + limit_s
+        while not condition():
+            assert self.kernel.now_s < give_up_s, f"it never came about{self._excuses()}"
+            self.wait(step_s)
+
+    def ask(self, request, who=ADMIN):
+        answers = []
+        self.until(lambda: self.find_leader(None))
+        self.find_leader(None).ask(who, request, answers.append)
+        self.until(lambda: answers)
+        if isinstance(answers[0], Refusal):
+            raise answers[0]
+        return answers[0]
+
+    def record(self, job):
+        """As committed."""
+        return self.checker.jobs[job]
+
+    def status(self, job):
+        return self.ask(api.GetJobs(ids=[job]))[0]
+
+    def story(self, job):
+        return "\n".join(f"{line.kind}: {line.text}" for line in self.ask(api.GetStory(id=job)))
+
+    def until_checkpoints(self, job, count):
+        self.until(lambda: len(self.record(job).checkpoints) >= count)
+
+    def site_of(self, job):
+        return self.record(job).run.nodes[0].endpoint.site
+
+    def kill_pilots(self):
+        for queue in self.queues.values():
+            for allocation in queue.running:
+                queue.kill(allocation, "lost")
+
+    def destroy(self, root):
+        for disk in self.stores.disks.values():
+            disk.chunks.pop(root, None)
+        self.stores.destroyed.add(root)
