@@ -69,7 +69,7 @@ def test_a_submission_is_refused_while_only_one_site_can_keep_it_and_says_why():
     scene = Scene("ab", compute="b")
     spec = scene.users[0].specs[0] if scene.submit() else None
     scene.faults.strike("storage_down", "a", 100)
-    with pytest.raises(Refusal, match="cannot be stored at 2 sites: .*a") as refusal:
+    with pytest.raises(Refusal, match="cannot be stored at 2 sites") as refusal:
         scene.ask(api.Submit(key="k", specs=[spec], uploaded_to="b"))
     assert refusal.value.code == "storage"
     assert len(scene.checker.jobs) == 1

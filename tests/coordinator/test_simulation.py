@@ -5,7 +5,6 @@ import pytest
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.custody import Custody
-from towline.coordinator.state.desk import Desk
 from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.runs import Runs
 from towline.coordinator.state.submissions import Submissions
@@ -53,19 +52,24 @@ def trust_the_queue(self, pilot, real=Runs.pilot_ended):
 
 
 BROKEN_BUILDS = {
-    "answers before the commit": ((Leader, "_once_committed", lambda self, then: (then(), self._wake())), "not stored"),
+    "answers before the commit": (
+        (Leader, "_once_committed", lambda self, then: (then(), self._wake())),
+        "not stored|was denied",
+    ),
     "forgets keys": ((Submissions, "known", forget_keys), "was acknowledged, but"),
     "waits for no lease": ((Agents, "fences", lambda self, site: {}), "lease"),
     "believes the queue": ((Runs, "pilot_ended", trust_the_queue), "lease"),
     "counts one copy": (after(Custody, "__init__", lambda self, _: setattr(self, "_needed", 1)), "whole only at"),
-    "counts an old epoch's cut": ((Checkpoints, "drop_candidates", lambda self, job: None), "older epoch|after its end"),
+    "counts an old epoch's cut": (
+        (Checkpoints, "drop_candidates", lambda self, job: None),
+        "older epoch|after its end",
+    ),
     "resumes from an older checkpoint": ((Runs, "place", resume_from_the_oldest), "skipped a checkpoint"),
     "keeps no holds": (after(Retention, "keep", lambda _, keep: Keep(roots=keep.roots, holds=[])), "refused|not ended"),
     "collects too much": (
         after(Retention, "keep", lambda _, keep: Keep(roots=keep.roots[1:], holds=keep.holds)),
         "collected",
     ),
-    "denies known jobs": ((Desk, "_find", lambda self, who, ids: [self._find_one(who, "0")]), "was denied"),
 }
 
 

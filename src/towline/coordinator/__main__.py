@@ -3,6 +3,7 @@
 import contextlib
 
 from towline.coordinator.control.api import ControlStore
+from towline.coordinator.control.mirrored import MirroredStore
 from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.replica import Replica
 from towline.host.daemon import run_daemon
@@ -19,7 +20,7 @@ async def open_control_store(network: Network, index: int) -> ControlStore:
         from towline.coordinator.control.etcd import open_etcd  # grpc is slow to import
 
         return await open_etcd(home, index)
-    return SqliteStore(home.resolve(replicas[index].path))
+    return MirroredStore(SqliteStore(home.resolve(replicas[index].path)), network)
 
 
 async def serve(home: Home, site: str, index: int) -> None:

@@ -13,7 +13,7 @@ import logging
 from collections.abc import Iterator, Mapping
 
 from towline.coordinator.control.api import Changes, ControlStore, Deposed, Term
-from towline.coordinator.state.ledger import META_KEY, read_meta
+from towline.coordinator.state.ledger import read_meta
 from towline.net.network import Network
 from towline.protocol.mirror import MIRROR_PAGE_BYTES, MirrorMark, MirrorPage, ReadMirror, RefillMirror, UpdateMirror
 from towline.store.api import StoreError
@@ -128,7 +128,7 @@ class MirroredTerm:
         """`changes` must hold the coordinator's meta record, which has their revision."""
         async with self._writing:
             await self._local.commit(changes)
-            self._revision = read_meta({META_KEY: changes[META_KEY] or b""}).revision
+            self._revision = read_meta(changes).revision
             for follower in self._followers:
                 follower.add(changes)
         await self.mirrored()

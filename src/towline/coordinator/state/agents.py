@@ -37,6 +37,7 @@ class Agents:
 
     def connected(self, site: str) -> None:
         self.sites[site].connected = self.sites[site].greeted = True
+        self.set_problem(site, None)  # the agent's first news names any that remains
         self.heard(site)
 
     def disconnected(self, site: str) -> None:

@@ -23,7 +23,7 @@ class Table(dict[str, T], Generic[T]):
     def __init__(self, name: str, shape: type[T]) -> None:
         super().__init__()
         self.name = name
-        self.decode = msgspec.msgpack.Decoder(shape).decode
+        self.decoder = msgspec.msgpack.Decoder(shape)
         self.changed: dict[str, None] = {}  # a set with a repeatable order
 
     def put(self, key: str, row: T) -> None:
@@ -57,7 +57,7 @@ class Ledger:
         for key in sorted(records, key=lambda key: (len(key), key)):
             name, _, row = key.partition("/")
             if (table := self._tables.get(name)) is not None:
-                table[row] = table.decode(records[key])
+                table[row] = _decode(key, records[key], table.decoder)
 
     @property
     def changed_rows(self) -> int:
@@ -79,10 +79,17 @@ class _Versioned(msgspec.Struct):
     version: int
 
 
-def read_meta(records: Mapping[str, bytes]) -> Meta:
-    if META_KEY not in records:
+def read_meta(records: Mapping[str, bytes | None]) -> Meta:
+    if (stored := records.get(META_KEY)) is None:
         return Meta()
-    version = msgspec.msgpack.decode(records[META_KEY], type=_Versioned).version
+    version = _decode(META_KEY, stored, msgspec.msgpack.Decoder(_Versioned)).version
     if version != RECORDS_VERSION:
         raise Refusal(f"the control store's records have version {version}; this Towline reads {RECORDS_VERSION}")
-    return msgspec.msgpack.decode(records[META_KEY], type=Meta)
+    return _decode(META_KEY, stored, msgspec.msgpack.Decoder(Meta))
+
+
+def _decode(key: str, value: bytes, decoder: msgspec.msgpack.Decoder[T]) -> T:
+    try:
+        return decoder.decode(value)
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise Refusal(f"the control store's record {key} is damaged: {error}") from None

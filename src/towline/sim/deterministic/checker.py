@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
+from towline.coordinator.state.ledger import read_meta
 from towline.coordinator.state.records import Copies, Job
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import ENDED, JobSpec, JobStatus
@@ -40,6 +41,7 @@ class Checker:
         self._resumes: dict[tuple[JobId, int], Digest | None] = {}
 
     def committed(self, changes: Mapping[str, bytes | None]) -> None:
+        require(read_meta(changes).behind is None, "a coordinator whose records are current has halted")
         jobs = []
         for key, value in changes.items():
             table, _, name = key.partition("/")

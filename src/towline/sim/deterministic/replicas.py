@@ -1,5 +1,6 @@
 """Coordinators around a model of the control store, each driven by the rule that `coordinator/leader.py` follows."""
 
+import contextlib
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
@@ -88,19 +89,24 @@ class Leader:
         if not self.leads:
             return end.close()
         site = agent.identity.site
-        welcome = self._now().hello(agent.identity, hello)
+        try:
+            welcome = self._now().hello(agent.identity, hello)
+        except Refusal:  # the agent has seen a later term
+            return self._once_committed(end.close)
         previous, self._agents[site] = self._agents.get(site), (end, agent)
         if previous:
             previous[0].close()
         self._once_committed(lambda: end.send(agent.hear_welcome, welcome))
 
     def hear_renewal(self, end: End, agent: "Agent") -> None:
-        lease = self._now().renew(agent.identity)
-        self._once_committed(lambda: end.send(agent.hear_lease, lease))
+        with contextlib.suppress(Refusal):
+            lease = self._now().renew(agent.identity)
+            self._once_committed(lambda: end.send(agent.hear_lease, lease))
 
     def hear_news(self, _: End, agent: "Agent", news: SiteNews) -> None:
         self._kernel.note(agent.host, news)
-        self._now().news(agent.identity, news)
+        with contextlib.suppress(Refusal):
+            self._now().news(agent.identity, news)
         self._wake()
 
     def hung_up(self, end: End) -> None:
@@ -191,7 +197,9 @@ class Leader:
         self._report(lambda state: state.copied(ticket, error))
 
     def _ask_what_to_keep(self, site: str, recording: set[Digest]) -> None:
-        if self.leads:
+        if not self.leads:
+            return
+        with contextlib.suppress(Refusal):
             keep = self._now().keep(site)
             took_s = self._kernel.random.expovariate(3.0)
             self._once_committed(lambda: self._kernel.nature.after(took_s, self._sweep, site, recording, keep))

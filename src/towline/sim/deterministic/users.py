@@ -53,7 +53,9 @@ class User:
         world.stores.contents[inputs] = Content((inputs,), 0.0)
         self.specs = [
             JobSpec(
-                programs=[Program(ranks=wish.ranks, argv=["count", str(wish.steps), str(wish.fails_at)], executable="c")],
+                programs=[
+                    Program(ranks=wish.ranks, argv=["count", str(wish.steps), str(wish.fails_at)], executable="c")
+                ],
                 inputs=inputs,
                 checkpoint_every_s=wish.checkpoint_every_s,
                 retries=wish.retries,

@@ -1,0 +1,143 @@
+"""The SQLite control store, the stored records, and the limits on what users send."""
+
+import asyncio
+import contextlib
+import math
+import random
+import sqlite3
+
+import msgspec
+import pytest
+
+from tests.support.scene import Scene
+from towline.coordinator.control.api import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, Deposed
+from towline.coordinator.control.sqlite import SqliteStore
+from towline.coordinator.metrics import exposition
+from towline.coordinator.state import story
+from towline.coordinator.state.admission import MAX_JOBS_PER_REQUEST
+from towline.coordinator.state.ledger import Ledger
+from towline.coordinator.state.records import Job
+from towline.protocol import api
+from towline.protocol.base import Refusal
+from towline.protocol.jobs import Program, StoryLine
+
+
+async def test_a_deposed_term_commits_nothing(tmp_path):
+    store = SqliteStore(tmp_path)
+    old = await store.campaign()
+    await old.commit({"kept": b"1", "dropped": b"2"})
+    await old.commit({"dropped": None})
+    new = await store.campaign(above=7)
+    for attempt in (old.confirm(), old.commit({"kept": b"late"})):
+        with pytest.raises(Deposed):
+            await attempt
+    assert (new.number, await new.load()) == (8, {"kept": b"1"})
+    await store.close()
+
+
+async def test_a_second_coordinator_on_the_same_disk_stands_by(tmp_path):
+    first, second = SqliteStore(tmp_path), SqliteStore(tmp_path)
+    await (await first.campaign()).commit({"key": b"value"})
+    standby = asyncio.create_task(second.campaign())
+    assert not (await asyncio.wait([standby], timeout=0.5))[0]
+    await first.close()
+    term = await standby
+    assert (term.number, await term.load()) == (2, {"key": b"value"})
+    await second.close()
+
+
+async def test_unknown_versions_are_refused(tmp_path):
+    with contextlib.closing(sqlite3.connect(tmp_path / "control.sqlite")) as database:
+        database.execute("PRAGMA user_version = 99")
+    store = SqliteStore(tmp_path)
+    with pytest.raises(Refusal, match="version 99"):
+        await store.campaign()
+    await store.close()
+    with pytest.raises(Refusal, match="version 99"):
+        Ledger({"meta": msgspec.msgpack.encode({"version": 99, "revision": "of another shape"})})
+
+
+def test_what_is_committed_loads_back_as_what_was_in_memory():
+    scene = Scene(wall_limit_s=30.0)
+    scene.submit(ranks=6), scene.submit(fails_at=9, retries=1)
+    for _ in range(150):
+        scene.wait(0.7)
+        live = scene.find_leader(None).state.ledger
+        scene.until(lambda live=live: not live.changed_rows and Ledger(scene.control.records).meta == live.meta)
+        loaded = Ledger(scene.control.records)
+        for table in ("jobs", "specs", "stories", "spans", "submissions", "uploads", "copies", "past_pilots", "sites"):
+            assert getattr(loaded, table) == getattr(live, table)
+
+
+def test_damaged_records_are_refused_or_load_and_never_hang():
+    scene, draw = Scene(), random.Random(1)
+    scene.until_checkpoints(scene.submit(), 2)
+    refused = 0
+    for _ in range(2000):
+        records = dict(scene.control.records)
+        value = bytearray(records[key := draw.choice(list(records))])
+        value[draw.randrange(len(value))] = draw.randrange(256)
+        records[key] = bytes(value[: draw.choice([None, draw.randrange(len(value))])])
+        try:
+            Ledger(records)
+        except Refusal:
+            refused += 1
+    assert refused > 1000
+
+
+def test_a_long_story_keeps_its_start_and_its_end():
+    ledger, job = Ledger({}), Job(id="1", user="ann", submitted_at=0, submission="")
+    for number in range(5000):
+        story.append_line(ledger, job, StoryLine(at=number, kind="line", text=str(number)))
+    lines = story.read_story(ledger, job)
+    assert sorted(ledger.stories) == sorted(story.page_keys(job))
+    assert (lines[0].text, lines[-1].text) == ("0", "4999")
+    assert lines[story.PAGE_LINES].text == f"{5000 - len(lines) + 1} older lines are left out"
+
+
+@pytest.mark.parametrize(
+    ("change", "complaint"),
+    [
+        ({"programs": []}, "needs a program"),
+        ({"programs": [Program(ranks=0, argv=["a"], executable="a")]}, "at least one rank"),
+        ({"programs": [Program(ranks=10**12, argv=["a"], executable="a")]}, "at most 100,000 ranks"),
+        ({"programs": [Program(ranks=1, argv=["a\0"], executable="a")]}, "NUL"),
+        ({"inputs": "../x"}, "not a digest"),
+        ({"env": {"A=B": ""}}, "environment variable"),
+        ({"env": {"A": "x" * 300_000}}, "exceed 256 KiB"),
+        ({"time_s": math.nan}, "run time"),
+        ({"checkpoint_every_s": 0.0}, "checkpoint interval"),
+        ({"cores_per_rank": 0}, "at least one core"),
+        ({"retries": -1}, "retries"),
+        ({"sites": ["nowhere"]}, "there is no site 'nowhere'"),
+    ],
+)
+def test_a_bad_spec_is_refused_with_its_whole_submission(change, complaint):
+    scene = Scene()
+    scene.submit()
+    good = scene.users[0].specs[0]
+    for dry_run in (True, False):
+        with pytest.raises(Refusal, match=complaint):
+            specs = [good, msgspec.structs.replace(good, **change)]
+            scene.ask(api.Submit(key="k", specs=specs, uploaded_to="a", dry_run=dry_run))
+    assert len(scene.checker.jobs) == 1
+
+
+def test_the_largest_submission_fits_one_commit_and_its_removal_leaves_no_record():
+    scene = Scene()
+    scene.submit(steps=1)
+    scene.settle()
+    before, spec = set(scene.control.records), scene.users[0].specs[0]
+    commits = []
+    scene.checker.committed = commits.append
+    with pytest.raises(Refusal, match="1 to 5,000 jobs"):
+        scene.ask(api.Submit(key="k", specs=[spec] * (MAX_JOBS_PER_REQUEST + 1), uploaded_to="a"))
+    scene.faults.strike("queue_down", "b", 1000), scene.faults.strike("queue_down", "c", 1000)
+    jobs = scene.ask(api.Submit(key="k", specs=[spec] * MAX_JOBS_PER_REQUEST, uploaded_to="a"))
+    assert b'towline_jobs{state="queued"} 5000.0' in exposition(scene.find_leader(None).state)
+    scene.ask(api.Cancel(ids=jobs))
+    scene.ask(api.Remove(ids=jobs))
+    scene.wait(10)
+    assert max(map(len, commits)) < MAX_COMMIT_KEYS / 2
+    assert max(sum(len(value or b"") for value in commit.values()) for commit in commits) < MAX_COMMIT_BYTES / 2
+    assert {key for key in set(scene.control.records) - before if "pilot" not in key} == set()
