@@ -5,8 +5,10 @@
 
 import argparse
 import asyncio
+import contextlib
 import os
 import random
+import socket
 import subprocess
 import sys
 import tempfile
@@ -24,11 +26,12 @@ from towline.protocol.store import Hold
 from towline.store.admin import StoreAdmin
 from towline.store.api import MAX_CHUNK_BYTES
 from towline.store.client import StoreClient
-from towline.store.fleet import Fleet
 from towline.store.tasks import for_each
 from towline.store.tree import get_tree
 from towline.store.tree_in import TreeUploader
 from towline.store.tree_out import write_tree
+
+ECHO_PORT = 7777  # inside the lab
 
 
 def p99_ms(samples):
@@ -50,25 +53,36 @@ def disk_bytes_s(directory, chunks):
     return len(chunks) * MAX_CHUNK_BYTES / (time.monotonic() - began) / 2
 
 
-async def sample(samples, probe):
+async def time_ticks(ticks):
     while True:
         began = time.monotonic()
-        await probe()
-        samples.append(time.monotonic() - began)
+        await asyncio.sleep(0.001)
+        ticks.append(time.monotonic() - began)
 
 
-async def time_cut(args, client, admin, far_server):
+def echo_or_probe(args):
+    """Small messages over the same link, from processes that do nothing else. Each line is a time and a round trip."""
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sock:
+        if args.role == "echo":
+            sock.bind(("", ECHO_PORT))
+            while True:
+                sock.sendto(*sock.recvfrom(64))
+        sock.settimeout(0.005)
+        while True:
+            sock.sendto(str(time.monotonic()).encode(), (args.echo_host, ECHO_PORT))
+            with contextlib.suppress(TimeoutError):
+                while sent := float(sock.recv(64)):
+                    print(sent, time.monotonic() - sent, flush=True)
+
+
+async def time_cut(args, client, admin):
     state = memoryview(numpy.random.default_rng().bytes(args.megabytes << 20))
     pieces = [state[at : at + MAX_CHUNK_BYTES] for at in range(0, len(state), MAX_CHUNK_BYTES)]
     with tempfile.TemporaryDirectory() as directory:
         disk = disk_bytes_s(Path(directory), pieces)
-    idle, busy, ticks = [], [], []
-    probe = asyncio.create_task(sample(idle, far_server.probe))
+    ticks = []
     await asyncio.sleep(2)
-    probe.cancel()
-    await far_server.probe()
-    probes = [sample(busy, far_server.probe), sample(ticks, lambda: asyncio.sleep(0.001))]
-    probes = [asyncio.create_task(probe) for probe in probes]
+    ticker = asyncio.create_task(time_ticks(ticks))
     began, cpu_s = time.monotonic(), time.process_time()
     writer, chunks = client.writer("a", Hold("1", 1, 1), [] if args.no_hints else ["b"]), []
 
@@ -81,14 +95,13 @@ async def time_cut(args, client, admin, far_server):
     local_s, cpu_s = time.monotonic() - began, time.process_time() - cpu_s
     await asyncio.gather(*(admin.make_durable(root, site, ["a"]) for site in "ab"))
     durable_s = time.monotonic() - began
-    for probe in probes:
-        probe.cancel()
+    ticker.cancel()
+    trips = numpy.loadtxt((args.home / "trips").read_text().splitlines()[:-1])
+    idle, busy = trips[(began - 2 < trips[:, 0]) & (trips[:, 0] < began), 1], trips[trips[:, 0] > began, 1]
     floor_s = len(state) / min(args.link_mb_s * 1e6, disk)
     print(f"disk {disk / 1e6:.0f} MB/s for each site, link {args.link_mb_s:.0f} MB/s")
     print(f"own site {local_s:.2f} s ({len(state) / local_s / 1e6:.0f} MB/s, {cpu_s:.2f} s of the writer's CPU)")
-    print(
-        f"small message p99 {p99_ms(busy):.1f} ms, idle {p99_ms(idle[1:]):.1f}; 1 ms timer p99 {p99_ms(ticks):.1f} ms"
-    )
+    print(f"small message p99 {p99_ms(busy):.1f} ms, idle {p99_ms(idle):.1f}; 1 ms timer p99 {p99_ms(ticks):.1f} ms")
     return chunks, f"two sites {durable_s:.2f} s, {durable_s / floor_s:.3f} x the floor"
 
 
@@ -111,20 +124,19 @@ async def time_small_files(client, admin):
 
 async def measure(args):
     home = Home(args.home)
-    client = StoreClient(Network(home, Identity("proxy", "node", args.at)))
-    if args.at == "c":
-        chunks, began = sys.stdin.read().split(), time.monotonic()
+    client = StoreClient(Network(home, Identity("proxy", "node", "c" if args.role == "restore" else "a")))
+    if args.role == "restore":
+        chunks, began = (args.home / "chunks").read_text().split(), time.monotonic()
         await for_each(chunks, client.reader(["a", "b"]).get, 16)
         took_s = time.monotonic() - began
         print(f"restore at a third site {took_s:.2f} s ({len(chunks) * MAX_CHUNK_BYTES / took_s / 1e6:.0f} MB/s)")
     else:
         admin = StoreAdmin(Network(home, Identity("coordinator", "0", "a")), 1, lambda: 0)
-        fleet = Fleet(Network(home, Identity("proxy", "node", "a")))
         await time_small_files(client, admin)
-        chunks, result = await time_cut(args, client, admin, fleet.servers("b")[0])
+        chunks, result = await time_cut(args, client, admin)
         (args.home / "chunks").write_text(" ".join(chunks))
         print(result)
-        await asyncio.gather(admin.close(), fleet.close())
+        await admin.close()
     await client.close()
 
 
@@ -136,10 +148,11 @@ def main():
     parser.add_argument("--servers", type=int, default=2)
     parser.add_argument("--no-hints", action="store_true", help="start the copy only when the cut is written")
     parser.add_argument("--home", type=Path, help=argparse.SUPPRESS)
-    parser.add_argument("--at", help=argparse.SUPPRESS)
+    parser.add_argument("--role", help=argparse.SUPPRESS)
+    parser.add_argument("--echo-host", help=argparse.SUPPRESS)
     args = parser.parse_args()
-    if args.at:
-        return uvloop.run(measure(args))
+    if args.role:
+        return echo_or_probe(args) if args.role in ("echo", "probe") else uvloop.run(measure(args))
     sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
     from tests.support.lab import running_lab, site, trace
 
@@ -148,9 +161,15 @@ def main():
     with tempfile.TemporaryDirectory() as name:
         home = Path(name, "lab")
         with running_lab(home, sites, stores=args.servers, start=["gateway", "store"]) as lab:
-            command = [sys.executable, Path(__file__).resolve(), *sys.argv[1:], "--home", home, "--at"]
-            subprocess.run([*lab.prefix("a"), *command, "a"], check=True)
-            subprocess.run([*lab.prefix("c"), *command, "c"], input=(home / "chunks").read_bytes(), check=True)
+            script = [sys.executable, Path(__file__).resolve(), *sys.argv[1:], "--home", home]
+            script += ["--echo-host", lab.address("b"), "--role"]
+            with contextlib.ExitStack() as stack:
+                trips = stack.enter_context((home / "trips").open("w"))
+                for at, role in [("b", "echo"), ("a", "probe")]:
+                    helper = subprocess.Popen([*lab.prefix(at), *script, role], stdout=trips, start_new_session=True)
+                    stack.callback(os.killpg, helper.pid, 9)
+                for at, role in [("a", "write"), ("c", "restore")]:
+                    subprocess.run([*lab.prefix(at), *script, role], check=True)
 
 
 if __name__ == "__main__":

@@ -28,7 +28,8 @@ MAX_CHUNKS = 1024  # in one message, and together at most MAX_CHUNK_BYTES
 MAX_HEADER_BYTES = 1 << 20
 MAX_LEADER_HEADER_BYTES = 64 << 20  # a coordinator lists every root
 _FRAME_BYTES = 1 << 20
-_PACED_BURST_S = 0.001
+_PACED_BURST_S = 0.002
+_CATCH_UP_S = 0.004  # a sender that is later than this stays late, rather than send a burst
 _LEAST_PACED_BYTES = 16 << 10
 
 T = TypeVar("T")
@@ -166,7 +167,7 @@ class Wire:
                 if (early_s := due_at - time.monotonic()) > 0:
                     time.sleep(early_s)
                 self._write(burst := frame[start : start + burst_bytes])
-                due_at += len(burst) / bytes_s
+                due_at = max(due_at, time.monotonic() - _CATCH_UP_S) + len(burst) / bytes_s
 
     def _fill(self, view: memoryview) -> memoryview:
         rest = view

@@ -1,18 +1,22 @@
 """Keeps copies between sites just under the link's rate, so that no queue builds up in front of the jobs' messages.
 
-One server of a site hands out turns for all of them. A message is sent in its turn, evenly, at the whole paced rate.
-So the link is kept busy however unevenly the chunks lie over the servers, and with any number of them down.
+One server of a site hands out turns for all of them, so the link is kept busy however unevenly the chunks lie over the
+servers, and with any number of them down. A message starts at its turn, and is spread over the next few turns too:
+when several slow streams overlap, one that is late, or in TCP's slow start, barely changes their sum.
 """
 
 import asyncio
 import contextlib
 
 from towline.host.clock import now_s
+from towline.protocol.deployment import LinkConfig
 from towline.protocol.store import Reserve
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet
 
 LINK_SHARE = 0.9
+_SPREAD_TURNS = 8
+_SPREAD_ROUND_TRIPS = 12  # at most, so that a lone message is not held up much
 _UNPACED_BYTES = 64 << 10
 _MAX_TURN_DELAY_S = 0.5  # a sender does not wait for longer than this to hear of its turn
 
@@ -24,12 +28,15 @@ class Pacer:
         self._link_free_at_s: dict[str, float] = {}
         self._uplink_free_at_s = 0.0
 
+    def _links(self, other: str) -> list[LinkConfig]:
+        return [link for link in self._deployment.links if set(link.between) == {self._site, other}]
+
     def bytes_s(self, other: str) -> float | None:
         """None if nothing is known to limit the way to `other`."""
         sites = self._deployment.sites
         if other == self._site or other not in sites:
             return None
-        limits = [link.bytes_s for link in self._deployment.links if set(link.between) == {self._site, other}]
+        limits = [link.bytes_s for link in self._links(other)]
         limits += filter(None, (sites[self._site].uplink_bytes_s, sites[other].uplink_bytes_s))
         return LINK_SHARE * min(limits) if limits else None
 
@@ -50,7 +57,9 @@ class Pacer:
         asking = self._fleet.background.start(self._ask_for_turn(other, size_bytes))
         await asyncio.wait([asking], timeout=_MAX_TURN_DELAY_S)
         await asyncio.sleep(asking.result() if asking.done() else self.reserve(other, size_bytes))
-        return bytes_s
+        rtt_s = max((link.rtt_ms / 1e3 for link in self._links(other)), default=0.0)
+        turn_s = size_bytes / bytes_s
+        return size_bytes / max(turn_s, min(_SPREAD_TURNS * turn_s, _SPREAD_ROUND_TRIPS * rtt_s))
 
     async def _ask_for_turn(self, other: str, size_bytes: int) -> float:
         keeper = self._fleet.ranked(self._site, "turns")[0]
