@@ -25,6 +25,11 @@ TCP = {
 }
 
 
+def stock_env(settings):
+    """The same MPICH that Towline runs."""
+    return settings | {"LD_LIBRARY_PATH": ":".join(map(str, library_dirs()))}
+
+
 class Bench:
     """`places` maps each node of the lab, as `Lab.mpiexec` names it, to its number of ranks. No lab: this machine."""
 
@@ -46,7 +51,7 @@ class Bench:
         results = {}
         for name, settings in (TCP if self.lab else SHARED_MEMORY).items():
             launcher = self.lab.mpiexec(self.places) if self.lab else [BIN / "mpiexec", "-n", self.ranks]
-            env = os.environ | settings | {"LD_LIBRARY_PATH": ":".join(map(str, library_dirs()))}
+            env = os.environ | stock_env(settings)
             try:
                 results[name] = result_of(self._start([*launcher, self.inputs / "traffic", *arguments], env), 90)
             except RuntimeError as error:

@@ -74,15 +74,17 @@ static void exchange(struct halo *halo, int step) {
     for (int i = 0; i < 4; i++) check(halo->in[i], halo->bytes, step, halo->neighbours[i]);
 }
 
-/* halo STEPS COMPUTE_MS BYTES. Prints rank 0's steps, and the Unix time at which the first began. */
-static void halo_steps(int steps, double compute_s, long bytes) {
+/* halo STEPS COMPUTE_MS BYTES [STATE_MB]. Prints rank 0's steps, and the Unix time at which the first began. */
+static void halo_steps(int steps, double compute_s, long bytes, long state_bytes) {
     enum { WARM_UP = 25 };
     struct halo halo = new_halo(bytes);
+    volatile uint64_t *state = new_message(state_bytes);
     double *step_s = calloc(steps, sizeof *step_s), exchange_s = 0, began_at = 0;
     for (int step = -WARM_UP; step < steps; step++) {
         if (!step) began_at = seconds(CLOCK_REALTIME);
-        if (!step && !me) fprintf(stderr, "stepping\n");
+        if (!step && !me) fprintf(stderr, "warm\n");
         double start = now();
+        for (long i = 0; i < state_bytes / 8; i += 4096) state[i]++; /* so that every checkpoint is all new */
         compute(compute_s);
         double computed = now();
         exchange(&halo, step + WARM_UP);
@@ -155,7 +157,10 @@ static void stream(double duration_s) {
     for (int lap = 0, last = 0; !last; lap++) { /* the vote on going on is a lap old, so it never empties the pipe */
         MPI_Wait(&vote, MPI_STATUS_IGNORE);
         more = next_more, last = !more;
-        if (!start && now() > warm_at) start = now(), crossed = 0;
+        if (!start && now() > warm_at) {
+            start = now(), crossed = 0;
+            if (!me) fprintf(stderr, "warm\n");
+        }
         next_more = !start || now() < start + duration_s;
         if (more) MPI_Iallreduce(MPI_IN_PLACE, &next_more, 1, MPI_INT, MPI_MAX, WORLD, &vote);
         for (int i = 0; i < DEPTH; i++) {
@@ -186,7 +191,7 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(WORLD, &me);
     MPI_Comm_size(WORLD, &ranks);
 #define IS(name) !strcmp(argv[1], name)
-    if (IS("halo")) halo_steps(atoi(argv[2]), atof(argv[3]) / 1e3, atol(argv[4]));
+    if (IS("halo")) halo_steps(atoi(argv[2]), atof(argv[3]) / 1e3, atol(argv[4]), argc > 5 ? atol(argv[5]) << 20 : 0);
     if (IS("pingpong")) pingpong(atol(argv[2]), atof(argv[3]));
     if (IS("solver")) solver(atoi(argv[2]));
     if (IS("stream")) stream(atof(argv[2]));

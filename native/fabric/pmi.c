@@ -10,7 +10,8 @@
 #include <unistd.h>
 
 enum { PMI_FD = 2000000001 }; /* as in the environment, and never a real descriptor */
-static char answer[256];
+enum { MAX_LINE_BYTES = 1000 };
+static char answer[MAX_LINE_BYTES];
 
 /* libc's own, or the next preloaded library's. */
 #define NEXT(name) ({ static __typeof__(name) *next; next ? next : (next = dlsym(RTLD_NEXT, #name)); })
@@ -32,18 +33,28 @@ static void answer_get(const char *key) {
         ANSWER("cmd=get_result rc=0 value=%08X\n", __builtin_bswap32(rank));
     else if (!strncmp(key, "PMI_process_mapping", 19)) /* a node each, so that nothing depends on the placement */
         ANSWER("cmd=get_result rc=0 value=(vector,(0,%s,1))\n", getenv("PMI_SIZE"));
+    else if (!strncmp(key, "PMI_hwloc_xmlfile", 17)) /* the real hardware is slow to list, and changes at each move */
+        ANSWER("cmd=get_result rc=0 value=%s/topology.xml\n", shim_run_dir());
     else
         ANSWER("cmd=get_result rc=0 value=unavailable\n");
 }
 
-static void refuse(const char *reply, const char *cause) {
-    complain(cause);
-    ANSWER("cmd=%s_result rc=1 msg=not_supported_by_Towline\n", reply);
+/* A published name is a symbolic link in the job's scratch directory, which all ranks see and checkpoints hold. */
+static void answer_name_request(const char *verb, const char *request) {
+    char path[512], port[MAX_LINE_BYTES / 2] = "";
+    const char *scratch = getenv("TOWLINE_SCRATCH"), *given = strstr(request, " port=");
+    uint64_t hash = 14695981039346656037UL; /* FNV-1a */
+    for (const char *at = strstr(request, " service="); *at && *at != '\n' && at != given; at++)
+        hash = (hash ^ *at) * 1099511628211UL;
+    snprintf(path, sizeof path, "%s/.mpi-name-%016lx", scratch ? scratch : ".", hash);
+    if (given) snprintf(port, sizeof port, "%.*s", (int)strcspn(given + 6, "\n"), given + 6);
+    long result = given ? symlink(port, path) : *verb == 'u' ? unlink(path) : readlink(path, port, sizeof port - 1);
+    if (result < 0) ANSWER("cmd=%s_result rc=1 msg=name_is_%s\n", verb, given ? "taken" : "unknown");
+    else ANSWER("cmd=%s_result rc=0 port=%s\n", verb, *port ? port : "none");
 }
 
 static void answer_request(const char *request) {
 #define IS(text) !strncmp(request, text, sizeof text - 1)
-    static const char no_names[] = "there is no name service: send the port's name in a message instead";
     if (IS("cmd=get ")) answer_get(strstr(request, " key=") + 5);
     else if (IS("cmd=init ")) ANSWER("cmd=response_to_init rc=0 pmi_version=1 pmi_subversion=1\n");
     else if (IS("cmd=get_maxes")) ANSWER("cmd=maxes rc=0 kvsname_max=256 keylen_max=64 vallen_max=1024\n");
@@ -53,13 +64,14 @@ static void answer_request(const char *request) {
     else if (IS("cmd=put ")) ANSWER("cmd=put_result rc=0\n");
     else if (IS("cmd=barrier_in")) ANSWER("cmd=barrier_out rc=0\n");
     else if (IS("cmd=finalize")) ANSWER("cmd=finalize_ack rc=0\n");
-    else if (IS("cmd=publish_name")) refuse("publish", no_names);
-    else if (IS("cmd=unpublish_name")) refuse("unpublish", no_names);
-    else if (IS("cmd=lookup_name")) refuse("lookup", no_names);
-    else if (IS("mcmd=spawn"))
-        refuse("spawn", "MPI_Comm_spawn is not supported, because a job's ranks are all placed at once: "
-                        "start every executable with the job (-n 8 a : -n 2 b)");
-    else if (IS("cmd=abort")) {
+    else if (IS("cmd=publish_name")) answer_name_request("publish", request);
+    else if (IS("cmd=unpublish_name")) answer_name_request("unpublish", request);
+    else if (IS("cmd=lookup_name")) answer_name_request("lookup", request);
+    else if (IS("mcmd=spawn")) {
+        complain("MPI_Comm_spawn is not supported, because a job's ranks are all placed at once: "
+                 "start every executable with the job (-n 8 a : -n 2 b)");
+        ANSWER("cmd=spawn_result rc=1 msg=not_supported\n");
+    } else if (IS("cmd=abort")) {
         int code = atoi(strstr(request, "exitcode=") + 9);
         shim_enter(); /* an image taken now would forget the abort */
         tell_proxy(" abort ", code);
@@ -69,7 +81,7 @@ static void answer_request(const char *request) {
 
 EXPORT ssize_t write(int fd, const void *bytes, size_t length) {
     if (fd != PMI_FD) return NEXT(write)(fd, bytes, length);
-    char request[256] = "";
+    char request[MAX_LINE_BYTES] = "";
     answer_request(memcpy(request, bytes, MIN(length, sizeof request - 1)));
     return length;
 }

@@ -10,6 +10,7 @@ import socket
 import tempfile
 from collections import defaultdict
 from pathlib import Path
+from types import SimpleNamespace
 
 from towline.host.clock import now_s
 from towline.net.link import Link
@@ -24,6 +25,7 @@ from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.orders import Assignment, Launch
 
 PATIENCE_S = 60
+_HOME = SimpleNamespace(deployment=SimpleNamespace(sites=defaultdict(lambda: SimpleNamespace(gateways=range(4)))))
 
 
 def spec_of(ranks, *argv, env=None):
@@ -138,7 +140,7 @@ class Mesh:
             context = NodeContext(
                 launch=launch,
                 node=index,
-                home=None,
+                home=_HOME,
                 run_dir=run_dir,
                 data_dir=data_dir,
                 cache_dir=self.path,

@@ -28,6 +28,18 @@ _SETTINGS = {
     "MPI4PY_MPIABI": "mpich",
 }
 
+# What MPICH is told of the hardware: one processor, and no devices.
+TOPOLOGY_NAME = "topology.xml"
+_SETS = 'os_index="0" cpuset="0x1" complete_cpuset="0x1" nodeset="0x1" complete_nodeset="0x1"'
+TOPOLOGY = f"""<?xml version="1.0" encoding="UTF-8"?>
+<topology version="2.0">
+<object type="Machine" {_SETS} allowed_cpuset="0x1" allowed_nodeset="0x1" gp_index="1">
+<object type="NUMANode" {_SETS} gp_index="2"/>
+<object type="PU" {_SETS} gp_index="3"/>
+</object>
+</topology>
+"""
+
 
 @functools.cache
 def library_dirs() -> tuple[Path, Path]:

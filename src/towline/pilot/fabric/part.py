@@ -20,7 +20,6 @@ _KIB, _MIB = 1 << 10, 1 << 20
 _MAX_RING_BYTES, _MIN_RING_BYTES = _MIB, 16 * _KIB
 _SPIN_ON_OWN_CORE_S, _SPIN_ON_SHARED_CORE_S = 0.1, 50e-6
 _REPORTED_PAIRS_PER_RANK = 8
-_GATEWAYS_TO_SPREAD_OVER = 4
 
 
 class Traffic(Record):
@@ -83,10 +82,13 @@ class Fabric:
             own_cores=bool(context.cores),
             spin_s=_SPIN_ON_OWN_CORE_S if context.cores else _SPIN_ON_SHARED_CORE_S,
         ).mailboxes
+        (context.run_dir / environment.TOPOLOGY_NAME).write_text(environment.TOPOLOGY)
         self._listen_for_reports()
         others = set(range(len(context.launch.nodes))) - {context.node}
         if others:
-            routes = Routes(node_of=self._node_of, far=sorted(self._far), gateways=_GATEWAYS_TO_SPREAD_OVER)
+            sites = (context.home.deployment.sites[node.endpoint.site] for node in context.launch.nodes)
+            gateways = max(1, *(len(site.gateways) for site in sites))
+            routes = Routes(node_of=self._node_of, far=sorted(self._far), gateways=gateways)
             self._routing = Routing(context, routes)
         if near := others - self._far:
             self._direct = DirectSockets(context, self._mailboxes, self._node_of, near)
