@@ -1,0 +1,120 @@
+"""A batch queue in a directory, with the commands of PBS (as its manual gives them) and of the `command` provider.
+
+Called as `fake_queue.py COMMAND ARGS`, with FAKE_QUEUE naming the directory. Jobs start at once, on this host.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+QUEUE = Path(os.environ["FAKE_QUEUE"])
+KILL_DELAY_S = 1.0
+
+
+def alive(session):
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{session}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    return False
+
+
+def jobs():
+    found = {file.stem: json.loads(file.read_text()) for file in QUEUE.glob("*.job")}
+    return {id: job for id, job in found.items() if "session" not in job or alive(job["session"])}
+
+
+def start(command, name, nodes, output, **facts):
+    with open(output, "ab") as log:
+        env = {key: os.environ[key] for key in ("PATH", "HOME", "FAKE_QUEUE") if key in os.environ}
+        process = subprocess.Popen(command, stdout=log, stderr=log, env=env, start_new_session=True)
+    job = {"name": name, "nodes": nodes, "session": process.pid, "state": "R", **facts}
+    (QUEUE / f"{process.pid}.draft").write_text(json.dumps(job))
+    (QUEUE / f"{process.pid}.draft").rename(QUEUE / f"{process.pid}.server.job")
+    return f"{process.pid}.server"
+
+
+def end(job):
+    for signum in (signal.SIGCONT, signal.SIGTERM, signal.SIGKILL):
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(job["session"], signum)
+        time.sleep(KILL_DELAY_S * (signum == signal.SIGTERM))
+
+
+def qsub(arguments):
+    parser = argparse.ArgumentParser()
+    parser.add_argument("-l", action="append")
+    for flag in "SmjoAqrN":
+        parser.add_argument(f"-{flag}")
+    args = parser.parse_args(arguments)
+    if args.q not in (None, "workq"):
+        sys.exit("qsub: Unknown queue")
+    resources = dict(each.split("=", 1) for each in args.l)
+    script = QUEUE / f"{args.N}.script"
+    script.write_text(f"PATH={QUEUE}:$PATH\n{sys.stdin.read()}")
+    nodes = int(resources["select"].split(":")[0])
+    print(start([args.S, str(script)], args.N, nodes, args.o, resources=resources, rerunnable=args.r))
+
+
+def qselect(arguments):
+    name = dict(zip(arguments[::2], arguments[1::2], strict=True)).get("-N")
+    print(*(id for id, job in jobs().items() if name in (None, job["name"])), sep="\n")
+
+
+def qstat(arguments):
+    assert arguments[:3] == ["-f", "-F", "json"]
+    known, shown = jobs(), {}
+    for id in arguments[3:]:
+        if job := known.get(id):
+            shown[id] = {
+                "Job_Name": job["name"],
+                "job_state": job["state"],
+                "Resource_List": {"nodect": job["nodes"], **job.get("resources", {})},
+                "resources_used": {"walltime": "00:00:07"},
+                "Variable_List": job.get("variables", {}),
+            }
+        else:
+            print(f"qstat: Unknown Job Id {id}", file=sys.stderr)
+    print(json.dumps({"pbs_version": "23.06", "Jobs": shown}, indent=4).replace("\\\\", "\\"))  # as qstat misquotes
+    sys.exit(153 * (len(shown) < len(arguments[3:])))
+
+
+def qdel(arguments):
+    for id in set(arguments) & set(jobs()):
+        end(jobs()[id])
+
+
+def pbsdsh(arguments):
+    assert arguments[0] == "-n" and arguments[2] == "--"
+    sys.exit(subprocess.run(arguments[3:], env={"HOME": os.environ.get("HOME", "/")}).returncode)
+
+
+def submit(_):
+    name, nodes, script, output = (os.environ[f"TOWLINE_{key}"] for key in ("NAME", "NODES", "SCRIPT", "OUTPUT"))
+    each_node = f'trap : TERM; for n in $(seq 0 {int(nodes) - 1}); do "$0" $n & done; wait'
+    start(["sh", "-c", each_node, script], name, int(nodes), output)
+
+
+def show(_):
+    for job in jobs().values():
+        print(job["name"], "running", job["nodes"])
+
+
+def cancel(_):
+    for job in jobs().values():
+        if job["name"] == os.environ["TOWLINE_NAME"]:
+            end(job)
+
+
+def clear(_):
+    for job in jobs().values():
+        if "session" in job:
+            os.killpg(job["session"], signal.SIGKILL)
+
+
+if __name__ == "__main__":
+    globals()[sys.argv[1]](sys.argv[2:])

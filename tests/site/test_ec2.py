@@ -1,0 +1,156 @@
+"""EC2 Spot against moto and a fake metadata server, both on loopback. A worker's boot script really runs, here."""
+
+import base64
+import contextlib
+import getpass
+import http.server
+import os
+import signal
+import subprocess
+import sys
+import threading
+
+import boto3
+import pytest
+from botocore.stub import Stubber
+from moto.server import ThreadedMotoServer
+
+from tests.support.halo import halo_job
+from tests.support.lab import wait_until
+from towline.client import Client
+from towline.protocol.deployment import AgentConfig, StoreConfig
+from towline.protocol.providers import Ec2Config, PilotRequest
+from towline.site.providers import open_provider
+from towline.site.providers.base import QueueError, QueueRefusal
+
+
+class Metadata(http.server.BaseHTTPRequestHandler):
+    def do_PUT(self):
+        self.answer(
+            200 if self.path == "/latest/api/token" and self.headers["X-aws-ec2-metadata-token-ttl-seconds"] else 400,
+            b"token",
+        )
+
+    def do_GET(self):
+        if self.headers["X-aws-ec2-metadata-token"] != "token":
+            return self.answer(401, b"")
+        due = self.path == "/latest/meta-data/spot/instance-action" and self.server.notices
+        self.answer(200 if due else 404, self.server.notices.pop() if due else b"")
+
+    def answer(self, status, body):
+        self.send_response(status)
+        self.end_headers()
+        self.wfile.write(body)
+
+    def log_message(self, *_):
+        pass
+
+
+class Cloud:
+    def __init__(self, directory, endpoint_url, metadata):
+        self.directory, self.endpoint_url, self.metadata = directory, endpoint_url, metadata
+        self.ec2 = boto3.Session().client("ec2", "us-east-1", endpoint_url=endpoint_url)
+        self.halted = directory / "halted"
+        self.workers = {}
+
+    def config(self, **settings):
+        return Ec2Config(
+            **{
+                "region": "us-east-1",
+                "image": "ami-12c6146b",
+                "instance_types": ["c5.large"],
+                "endpoint_url": self.endpoint_url,
+                "metadata_url": f"http://127.0.0.1:{self.metadata.server_port}",
+                "halt": f"echo halted >> {self.halted}",
+                "user": getpass.getuser(),
+                "python": sys.executable,
+                "poll_s": 1,
+                **settings,
+            }
+        )
+
+    def running(self):
+        found = self.ec2.describe_instances(Filters=[{"Name": "instance-state-name", "Values": ["running"]}])
+        return [instance for group in found["Reservations"] for instance in group["Instances"]]
+
+    def boot_new(self):
+        for id in {instance["InstanceId"] for instance in self.running()} - set(self.workers):
+            user_data = self.ec2.describe_instance_attribute(InstanceId=id, Attribute="userData")["UserData"]["Value"]
+            script = base64.b64decode(user_data).decode()
+            assert "shutdown" not in script and "169.254" not in script
+            env = {"PATH": os.defpath, "TMPDIR": str(self.directory)}
+            self.workers[id] = subprocess.Popen(["bash", "-c", script], env=env, start_new_session=True)
+
+
+@pytest.fixture
+def cloud(tmp_path, monkeypatch):
+    for name in [name for name in os.environ if name.startswith("AWS_") or name.lower().endswith("_proxy")]:
+        monkeypatch.delenv(name)
+    for name in ("ACCESS_KEY_ID", "SECRET_ACCESS_KEY", "CONFIG_FILE", "SHARED_CREDENTIALS_FILE"):
+        monkeypatch.setenv(f"AWS_{name}", "none")
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    moto = ThreadedMotoServer("127.0.0.1", 0, verbose=False)
+    moto.start()
+    metadata = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Metadata)
+    metadata.notices = []
+    threading.Thread(target=metadata.serve_forever, daemon=True).start()
+    cloud = Cloud(tmp_path, f"http://127.0.0.1:{moto.get_host_and_port()[1]}", metadata)
+    yield cloud
+    for worker in cloud.workers.values():
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(worker.pid, signal.SIGKILL)
+        worker.wait()
+    if left := [instance["InstanceId"] for instance in cloud.running()]:  # moto's state outlives its server
+        cloud.ec2.terminate_instances(InstanceIds=left)
+    metadata.shutdown()
+    metadata.server_close()
+    moto.stop()
+
+
+def test_a_job_leaves_a_worker_on_its_notice(cloud, describe, start_daemons, tmp_path):
+    agents = [AgentConfig(address=f"unix:{tmp_path}/agent", path="agent")]  # a worker has a home of its own
+    stores = [StoreConfig(address=f"unix:{tmp_path}/store", path="store")]
+    home = describe(cloud.config(), agents=agents, stores=stores, notice_s=20)
+    start_daemons(home)
+    job, expected = halo_job(tmp_path / "input", ranks=2, run_s=25, checkpoint_every="1h")
+    with Client(home.path) as client:
+        (id,) = client.submit(job)
+        wait_until(lambda: cloud.boot_new() or client.status(id).state == "running")
+        assert {instance["InstanceLifecycle"] for instance in cloud.running()} == {"spot"}
+        cloud.metadata.notices.append(b'{"action": "terminate", "time": "2030-01-01T00:00:00Z"}')
+        wait_until(lambda: cloud.boot_new() or client.status(id).state == "completed", 120)
+        assert client.status(id).incarnations[-1].resumed_from and b"".join(client.logs(id)) == expected
+    wait_until(lambda: not cloud.running())
+
+
+@pytest.mark.parametrize("setup", [[], ["false"], ["sleep 600"]])
+async def test_a_worker_that_has_no_agent_or_cannot_start_ends_itself(cloud, describe, setup):
+    provider = open_provider(describe(cloud.config(setup=setup), orphan_s=1), "here")
+    await provider.submit(PilotRequest(id="p", nodes=1))
+    cloud.boot_new()
+    wait_until(cloud.halted.exists)
+
+
+async def test_pilots_are_found_by_name_and_other_instances_are_left_alone(cloud, describe):
+    home = describe(cloud.config())
+    cloud.ec2.run_instances(ImageId="ami-12c6146b", MinCount=1, MaxCount=1)
+    for id in ("p1", "p10"):
+        await open_provider(home, "here").submit(PilotRequest(id=id, nodes=1))
+    await open_provider(home, "here").cancel("p1")
+    assert {each.id: each.state for each in await open_provider(home, "here").poll()} == {
+        "p1": "ended",
+        "p10": "running",
+    }
+    assert len(cloud.running()) == 2
+
+
+async def test_a_shortage_tries_the_next_type_and_an_outage_is_no_refusal(cloud, describe):
+    provider = open_provider(describe(cloud.config(instance_types=["c5.large", "c6i.large"])), "here")
+    with Stubber(provider._client) as stub:
+        for code in ("InsufficientInstanceCapacity", "InsufficientInstanceCapacity", "Unavailable"):
+            stub.add_client_error("run_instances", code, http_status_code=500)
+        with pytest.raises(QueueRefusal, match=r"c5\.large.*c6i\.large"):
+            await provider.submit(PilotRequest(id="p", nodes=1))
+        with pytest.raises(QueueError) as raised:
+            await provider.submit(PilotRequest(id="p", nodes=1))
+        assert not isinstance(raised.value, QueueRefusal)
