@@ -47,7 +47,7 @@ struct board {
 };
 
 enum { CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED };
-struct record { /* followed by up to two strings */
+struct record { /* followed by a name, and then by another, a link's target or the bytes that were written */
     uint16_t kind, first_bytes;
     uint32_t second_bytes;
     uint64_t id;

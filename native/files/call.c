@@ -5,7 +5,7 @@
 #include <sys/un.h>
 #include <time.h>
 
-enum { RING_ABOVE_BYTES = 32 << 10, WAIT_ABOVE_BYTES = 512 << 10, YIELDS = 200, LONGEST_WAIT_NS = 20000000 };
+enum { RING_ABOVE_BYTES = 32 << 10, WAIT_ABOVE_BYTES = 1 << 20, YIELDS = 200, LONGEST_WAIT_NS = 20000000 };
 
 struct board *board;
 
@@ -133,7 +133,8 @@ static uint64_t put_in_log(uint64_t at, const void *data, size_t bytes) {
 }
 
 void record(struct call *call, struct entry *entry, struct record what, const char *first, const char *second) {
-    what.first_bytes = strcspn(first, "/"), what.second_bytes = strcspn(second, what.kind == RENAMED ? "/" : "");
+    what.first_bytes = strcspn(first, "/");
+    if (what.kind < WROTE) what.second_bytes = strcspn(second, what.kind == RENAMED ? "/" : "");
     what.id = entry->id, what.slot = entry - board->entries, what.mtime_ns = entry->mtime_ns;
     acquire(&board->log_lock);
     uint64_t at = put_in_log(board->log_head, &what, sizeof what);

@@ -50,7 +50,7 @@ def raw(tmp_path_factory):
 async def test_a_raw_system_call_is_found_out_before_a_cut_counts(job, raw, call, words):
     (job.inputs / "old").write_text("content")
     a, b = await job.start(2)
-    await b("Path('far').write_text('content')")
+    await b("Path('far').write_text('content' * 9999)")
     await a.shell(f"{raw}/dynamic {call}")
     with pytest.raises(CannotCut, match=words):
         await job.cut()
@@ -67,10 +67,10 @@ async def test_a_later_ordinary_write_does_not_hide_a_raw_one(job, raw):
 
 async def test_a_program_without_the_shim_reads_the_right_bytes(job, raw):
     a, b = await job.start(2)
-    await b("Path('far').write_text('A')")
+    await b("Path('far').write_text('A' * 99999)")
     assert await a.shell(f"{raw}/static r far || echo $?") == "65\n"
-    await b("Path('far').write_text('B')")
-    assert await a.shell("env -i /bin/cat far") == "B"
+    await b("Path('far').write_text('B' * 99999)")
+    assert await a.shell("env -i /bin/cat far") == "B" * 99999
     await job.cut()
 
 

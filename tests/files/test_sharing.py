@@ -123,8 +123,9 @@ async def test_overlapping_writes_and_truncations_end_the_same_everywhere(job):
 import random
 rng, fd = random.Random(me), os.open('f', os.O_CREAT | os.O_RDWR)
 for _ in range(200):
-    os.ftruncate(fd, rng.randrange(9000)) if rng.random() < 0.1 else os.pwrite(fd, rng.randbytes(500), rng.randrange(9000))
-    os.pread(fd, 100, rng.randrange(9000)) if rng.random() < 0.1 else time.sleep(0.0002)
+    at = rng.randrange(24000)
+    os.ftruncate(fd, at) if rng.random() < 0.1 else os.pwrite(fd, rng.randbytes(2000), at)
+    os.pread(fd, 100, rng.randrange(24000)) if rng.random() < 0.1 else time.sleep(0.0002)
 """
     await asyncio.gather(*(node(scribble, me=me) for me, node in enumerate(nodes)))
     seen = {await node("Path('f').read_bytes()") for node in nodes}

@@ -38,6 +38,7 @@ class Wrote(_Change):
     start: int
     end: int
     mtime_ns: int
+    data: bytes = b""  # all of them or none: a small file costs less to send along than to fetch
 
 
 class Resized(_Change):

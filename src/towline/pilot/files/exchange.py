@@ -3,11 +3,19 @@
 import asyncio
 import itertools
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Container, Iterable
 
 from towline.net.link import Link
 from towline.pilot.files.board import Bell
-from towline.pilot.files.changes import Change, ContentChange, NameChange, decode_changes, encode_changes
+from towline.pilot.files.changes import (
+    Change,
+    ContentChange,
+    Created,
+    NameChange,
+    Wrote,
+    decode_changes,
+    encode_changes,
+)
 from towline.pilot.files.hub import Applied, Batch, Hub, Note, Settled
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.tasks import Signal, Tasks
@@ -15,8 +23,8 @@ from towline.pilot.files.wire import Wire, dial
 from towline.pilot.parts import NodeContext
 
 _PURPOSE = "files"
-_BATCH_CHANGES = 1000
-_MAX_UNSETTLED_BATCHES = 64
+_BATCH_CHANGES = 256  # of at most 16 KiB each
+_MAX_UNSETTLED_BATCHES = 32
 _CHANGES_PER_TURN = 32  # of the lock on names, and of the event loop
 _URGENT_PACE_S, _ALONE_PACE_S, _QUIET_PACE_S = 0.001, 0.02, 1.0
 
@@ -154,11 +162,29 @@ class Exchange:
         while turn := list(itertools.islice(rest, _CHANGES_PER_TURN)):
             async with replica.board.names:
                 replica.drain()
+                whole = _whole_small_files(turn, replica.model.inodes)
                 for change in turn:
-                    if isinstance(change, NameChange):
+                    if isinstance(change, Created) and change.id in whole:
+                        replica.create_whole(change, whole[change.id], origin)
+                    elif change is whole.get(change.id):
+                        continue
+                    elif isinstance(change, NameChange):
                         replica.apply_names(change)
                     elif isinstance(change, ContentChange):
                         await replica.apply_content(change, origin)
                     else:
                         await self.on_change(change, origin)
             await asyncio.sleep(0)
+
+
+def _whole_small_files(changes: list[Change], known: Container[int]) -> dict[int, Wrote]:
+    """For each new file whose first change is to get its content from the start, that change."""
+    whole, empty = {}, set()
+    for change in changes:
+        if isinstance(change, Created) and change.id not in known:
+            empty.add(change.id)
+        elif change.id in empty:
+            empty.remove(change.id)
+            if isinstance(change, Wrote) and change.data and not change.start:
+                whole[change.id] = change
+    return whole

@@ -1,6 +1,5 @@
 """Builds a node's replica at the start of an incarnation: every name and size, and none of the content."""
 
-import os
 import stat
 
 from towline.pilot.files.board import MAX_FILES
@@ -49,12 +48,3 @@ def lay_out(replica: Replica, listing: Listing) -> None:
         inode = model.inodes[file_id]
         inode.mode, inode.mtime_ns = stat.S_IFDIR | directory.mode, directory.mtime_ns
         replica.set_attributes(inode, directory.path)
-
-
-def remove_tree(path: str) -> None:
-    """Whatever modes the program gave its directories."""
-    os.chmod(path, 0o700)
-    with os.scandir(path) as entries:
-        for entry in list(entries):
-            remove_tree(entry.path) if entry.is_dir(follow_symlinks=False) else os.unlink(entry.path)
-    os.rmdir(path)

@@ -85,8 +85,9 @@ class Replica:
                 written[file_id] = kind == records.APPENDED
                 if (write := last_write.get(file_id)) and write.end == a:
                     write.end, write.mtime_ns = b, mtime_ns
+                    write.data = write.data + second if write.data and second else b""
                 else:
-                    last_write[file_id] = Wrote(file_id, a, b, mtime_ns)
+                    last_write[file_id] = Wrote(file_id, a, b, mtime_ns, second)
                     changes.append(last_write[file_id])
             elif kind == records.CREATED:
                 self.slots[file_id] = slot
@@ -108,8 +109,9 @@ class Replica:
             self._change_names(change)
         elif change.id in self.model.inodes:
             self._redo(change)
-            self.unread.discard(change.id)
-            self._flag_missing(change.id)
+            if change.id in self.missing:
+                self.unread.discard(change.id)
+                self._flag_missing(change.id)
             if not self.board.header.alone:
                 self._unconfirmed.setdefault(change.id, deque()).append(change)
         self.outbox.append(change)
@@ -142,6 +144,12 @@ class Replica:
 
     # What other nodes did. The caller holds the lock on names, and has drained under it.
 
+    def create_whole(self, created: Created, wrote: Wrote, origin: int) -> None:
+        """A new small file with its content, in one go."""
+        self.model.change_names(created)
+        self.model.change_content(wrote, AtNode(origin))
+        self.place(self.model.inodes[created.id], self.model.path(created.parent, created.name), wrote.data)
+
     def apply_names(self, change: NameChange) -> None:
         model, at = self.model, self.root_fd
         path = model.path(change.parent, change.name)
@@ -167,17 +175,18 @@ class Replica:
     def link(self, old: bytes, new: bytes) -> None:
         os.link(old, new, src_dir_fd=self.root_fd, dst_dir_fd=self.root_fd, follow_symlinks=False)
 
-    def place(self, inode: Inode, path: bytes) -> None:
-        """Puts a new inode on the disk and on the board. What it has of content is missing."""
+    def place(self, inode: Inode, path: bytes, data: bytes = b"") -> None:
+        """Puts a new inode on the disk and on the board. Its content is `data`, or else missing."""
         at = self.root_fd
         if stat.S_ISREG(inode.mode):
             fd = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, stat.S_IMODE(inode.mode), dir_fd=at)
             try:
+                _write_small(fd, data, 0)
+                os.utime(fd, ns=(inode.mtime_ns, inode.mtime_ns))
                 self.slots[inode.id] = self.board.add(status := os.fstat(fd), inode.id)
-                for start, end, _ in inode.sources.within():
-                    self.missing.setdefault(inode.id, Spans()).set(start, end, UNASKED)
-                    self.unread.add(inode.id)
-                if inode.size or status.st_mode != inode.mode or abs(status.st_mtime_ns - inode.mtime_ns) > 10**9:
+                for start, end, _ in () if data else inode.sources.within():
+                    self._mark_missing(inode.id, start, end)
+                if inode.size != status.st_size or inode.mode != status.st_mode:
                     self._conform(inode, fd, status)
             finally:
                 os.close(fd)
@@ -205,15 +214,30 @@ class Replica:
                 self._apply_before_own(change, origin)
                 return self.set_attributes(inode, self.model.path(inode.id))
             with self.opened(inode.id, os.O_RDONLY if isinstance(change, Touched) else os.O_RDWR) as fd:
+                status = self.verify(inode, fd)
                 if isinstance(change, Resized):
                     await self.preserve(inode.id, change.size, END, fd)
-                status = self.verify(inode, fd)
-                if not isinstance(change, Touched):
-                    start, end = (change.start, change.end) if isinstance(change, Wrote) else (change.size, inode.size)
-                    self.missing.setdefault(inode.id, Spans()).set(start, end, UNASKED)
-                    self.unread.add(inode.id)
+                    self._mark_missing(inode.id, change.size, inode.size)
+                elif isinstance(change, Wrote):
+                    self._mark_missing(inode.id, change.start, change.end)
+                    if change.data and change.id not in self._unconfirmed:
+                        await self.preserve(inode.id, change.start, change.end, fd)
+                        self._warn_readers(inode.id)
+                        _write_small(fd, change.data, change.start)
+                        self.missing[inode.id].clear(change.start, change.end)
                 self._apply_before_own(change, origin)
                 self._conform(inode, fd, status)
+
+    def _mark_missing(self, file_id: int, start: int, end: int) -> None:
+        self.missing.setdefault(file_id, Spans()).set(start, end, UNASKED)
+        self.unread.add(file_id)
+
+    def _warn_readers(self, file_id: int) -> None:
+        """They take no lock, but read again if the version has changed meanwhile."""
+        entry = self.entry(file_id)
+        entry.flags |= STALE
+        entry.present = 0
+        entry.version = self.board.stamp()
 
     def _apply_before_own(self, change: ContentChange, origin: int) -> None:
         self.model.change_content(change, AtNode(origin))
@@ -221,29 +245,24 @@ class Replica:
             self._redo(own)
 
     def _conform(self, inode: Inode, fd: int, status: os.stat_result) -> None:
-        """Gives the file on disk the model's size and attributes. Readers are warned first, as they take no lock."""
-        entry = self.entry(inode.id)
-        self._flag_missing(inode.id)
-        entry.present = 0
-        entry.version = self.board.stamp()
+        """Gives the file on disk the model's size and attributes."""
+        self._warn_readers(inode.id)
         if status.st_size != inode.size:
             os.ftruncate(fd, inode.size)
         if status.st_mode != inode.mode:
             os.fchmod(fd, stat.S_IMODE(inode.mode))
         self.restore_times(inode, fd)
+        self._flag_missing(inode.id)
 
     def restore_times(self, inode: Inode, fd: int) -> None:
         os.utime(fd, ns=(inode.mtime_ns - _UNREAD_NS, inode.mtime_ns))
         self.entry(inode.id).note(os.fstat(fd))
 
     def _flag_missing(self, file_id: int) -> None:
-        if (missing := self.missing.get(file_id)) is None:
-            return
-        missing.clear(self.model.inodes[file_id].size)
-        if missing:
-            self.entry(file_id).flags |= STALE
-        else:
-            del self.missing[file_id]
+        if missing := self.missing.get(file_id):
+            missing.clear(self.model.inodes[file_id].size)
+        if not missing:
+            self.missing.pop(file_id, None)
             self.unread.discard(file_id)
             self.entry(file_id).flags &= ~STALE
 
@@ -331,3 +350,9 @@ class Replica:
                 os.chmod(same, mode)
         finally:
             os.close(handle)
+
+
+def _write_small(fd: int, data: bytes, offset: int) -> None:
+    while data:
+        done = os.pwrite(fd, data, offset)
+        data, offset = data[done:], offset + done

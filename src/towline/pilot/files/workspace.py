@@ -7,13 +7,14 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from towline.host.native import NATIVE_DIR
+from towline.pilot.directories import remove_tree
 from towline.pilot.files.board import OUTSIDE, Board
 from towline.pilot.files.changes import Change, Claimed, Dropped, Linked, Recalled, Released, Renamed, Wrote
 from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
 from towline.pilot.files.cut import Cuts
 from towline.pilot.files.exchange import Exchange
-from towline.pilot.files.layout import TooManyFiles, lay_out, remove_tree
+from towline.pilot.files.layout import TooManyFiles, lay_out
 from towline.pilot.files.markers import Markers
 from towline.pilot.files.model import is_library
 from towline.pilot.files.replica import Replica, Unseen
@@ -144,7 +145,7 @@ class Workspace:
             await asyncio.wait([self._laying_out])
         self._replica.close()
         (self._context.run_dir / "files.board").unlink(missing_ok=True)
-        await asyncio.to_thread(remove_tree, str(self._replica.root))
+        await asyncio.to_thread(remove_tree, self._replica.root)
 
     async def _on_change(self, change: Change, origin: int) -> None:
         if isinstance(change, Dropped):

@@ -1,0 +1,129 @@
+"""Times the working directory with real proxies and ranks, beside stock mpiexec on the same disk. Reads are checked.
+
+.venv/bin/python benchmarks/files.py small|large|pause|steps [--repeats N]
+"""
+
+import argparse
+import asyncio
+import os
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+
+from tests.support.lab import running_lab, site, trace
+from tests.support.rig import Rig
+from towline.protocol.orders import CutStored, Exited
+
+SOURCE = Path(__file__).with_name("programs") / "files.c"
+RANKS = 4
+STEPS = 50
+
+
+def phases(printed):
+    return {name: float(seconds) for name, seconds in map(str.split, printed.splitlines())}
+
+
+def spread(values, scale=1000):
+    return f"{statistics.median(values) * scale:.1f} ({min(values) * scale:.1f}-{max(values) * scale:.1f})"
+
+
+def run_stock(inputs, arguments):
+    directory = shutil.copytree(inputs, inputs.with_name("stock"))
+    command = [Path(sys.executable).with_name("mpiexec"), "-n", str(RANKS), "./files", *arguments]
+    env = {**os.environ, "LD_LIBRARY_PATH": str(Path(sys.prefix, "lib"))}
+    try:
+        return phases(subprocess.check_output(command, cwd=directory, text=True, env=env))
+    finally:
+        shutil.rmtree(directory)
+
+
+async def run_towline(rig, nodes, inputs, arguments):
+    run = rig.launch(await rig.spec(RANKS, "./files", *arguments, inputs=inputs), nodes)
+    exited = await run.report(Exited)
+    assert exited.failure is None, exited.failure
+    await run.stop()
+    return phases(await rig.printed(exited))
+
+
+async def compare(scratch, inputs, cases, repeats):
+    async with Rig(scratch / "rig") as rig:
+        nodes = await rig.add_nodes("a", "a")
+        for title, arguments in cases.items():
+            runs = {"stock": [], "one node": [], "two nodes": []}
+            for _ in range(repeats):
+                for where, results in runs.items():
+                    os.sync()
+                    if where == "stock":
+                        results.append(run_stock(inputs, arguments))
+                    else:
+                        results.append(await run_towline(rig, nodes[: 1 + (where == "two nodes")], inputs, arguments))
+            print(f"{title}: ms, median (range), and times stock")
+            for where, results in runs.items():
+                cells = []
+                for phase in (*results[0], "all"):
+                    mine, stock = (
+                        [run.get(phase) or sum(run.values()) for run in of] for of in (results, runs["stock"])
+                    )
+                    cells.append(f"{phase} {spread(mine)} {statistics.median(mine) / statistics.median(stock):.2f}x")
+                print(f"  {where:9}  {'  '.join(cells)}", flush=True)
+
+
+async def pauses(scratch, inputs, repeats, gigabytes):
+    """The first cut after the files were written, when none of them is stored yet."""
+    for files, size in ((0, 0), (20_000, 0), (0, gigabytes << 30)):
+        pauses_s = []
+        for _ in range(repeats):
+            async with Rig(scratch / "rig") as rig:
+                nodes, ready = await rig.add_nodes("a", "a"), scratch / "rig" / "ready"
+                arguments, env = ["fill", str(files), str(size), str(ready)], {"TOWLINE_WRITABLE": str(ready)}
+                run = rig.launch(await rig.spec(RANKS, "./files", *arguments, inputs=inputs, env=env), nodes)
+                while not ready.exists():
+                    await asyncio.sleep(0.01)
+                await run.cut()
+                pauses_s.append(run.reports(CutStored)[0].pause_s)
+                await run.stop()
+            shutil.rmtree(scratch / "rig")
+        print(f"pause with {files} small files and {size >> 30} GiB: {spread(pauses_s)} ms", flush=True)
+
+
+def steps(scratch, inputs, repeats):
+    """Two ranks at each of two sites, 20 ms apart."""
+    sites = [site(name, node_limit=1, max_nodes_per_pilot=1) for name in ("kestrel", "marlin")]
+    with running_lab(scratch / "lab", trace(*sites, rtt_ms=20)) as lab:
+        for habit in ("none", "log", "create", "rename"):
+            command = ["run", "-n", RANKS, "--output", scratch / "output", "--", "./files", "steps", habit, STEPS]
+            steps_s = []
+            for _ in range(repeats):
+                steps_s.append(phases(lab.towline(*command, cwd=inputs).stdout)["steps"] / STEPS)
+                shutil.rmtree(scratch / "output")
+            print(f"step of 40 ms, file habit {habit}: {spread(steps_s)} ms", flush=True)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("case", choices=["small", "large", "pause", "steps"])
+    parser.add_argument("--repeats", type=int, default=5)
+    parser.add_argument("--gigabytes", type=int, default=10, help="for `pause`; it needs twice that of free disk")
+    args = parser.parse_args()
+    with tempfile.TemporaryDirectory() as name:
+        scratch = Path(name)
+        (inputs := scratch / "inputs").mkdir()
+        subprocess.run(["mpicc.mpich", "-O2", SOURCE, "-o", inputs / "files"], check=True)
+        if args.case == "small":
+            asyncio.run(compare(scratch, inputs, {"2,000 files of 4 KiB": ["small", "2000"]}, args.repeats))
+        elif args.case == "large":
+            cases = {f"1 GiB in writes of {kib} KiB": ["large", str(1 << 30), str(kib << 10)] for kib in (1024, 64, 4)}
+            asyncio.run(compare(scratch, inputs, cases, args.repeats))
+        elif args.case == "pause":
+            asyncio.run(pauses(scratch, inputs, args.repeats, args.gigabytes))
+        else:
+            steps(scratch, inputs, args.repeats)
+
+
+if __name__ == "__main__":
+    main()
