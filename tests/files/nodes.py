@@ -65,6 +65,12 @@ class Puppet:
         await self.process.wait()
 
 
+def _hang_up(*sockets):
+    for sock in sockets:
+        with contextlib.suppress(OSError):
+            sock.shutdown(socket.SHUT_RDWR)
+
+
 class Switch:
     """Joins the nodes with socket pairs, through a relay that can delay and break them."""
 
@@ -90,7 +96,8 @@ class Switch:
         for end in (near, near_relay, far, far_relay):
             end.setblocking(False)
         keys, peer = (os.urandom(32), os.urandom(32)), Identity("proxy", "node", "a")
-        self.relays.add(asyncio.create_task(self._relay(near_relay, far_relay)))
+        self.relays.add(relay := asyncio.create_task(self._relay(near_relay, far_relay)))
+        relay.add_done_callback(lambda _: _hang_up(near_relay, far_relay))  # also if it had not yet begun
         self.tasks.add(asyncio.create_task(self.listeners[other, purpose](node, Link(far, peer, *keys, 600))))
         return Link(near, peer, *keys[::-1], 600)
 

@@ -209,7 +209,7 @@ class Member:
             return ending.clean
 
         if all(await together(map(succeeds, self._crew.ranks_of(phase)))):
-            await self.files.settle()
+            await self.files.flush()
             if not self._broken:
                 self._update(finished=phase)
 
@@ -240,7 +240,7 @@ class Member:
                 self._update(marked=True)
                 await self._changes.until(lambda: not self._state.marked)
             else:
-                await self.files.settle()  # lets the writer go on
+                self.files.pass_over()
 
     async def _open_cut(self, park: gang.Park) -> NodeCut:
         if park.final:

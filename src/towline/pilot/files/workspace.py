@@ -116,6 +116,14 @@ class Workspace:
         """
         return await self._markers.written(pattern)
 
+    def pass_over(self) -> None:
+        """Lets that process go on without a cut."""
+        self._markers.on_parked()
+
+    async def flush(self) -> None:
+        """Returns once every node sees all that was done on this one."""
+        await self._exchange.settle()
+
     def standing(self) -> str:
         return ""
 
