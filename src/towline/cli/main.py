@@ -13,7 +13,10 @@ from towline.protocol.base import Refusal
 _SECTIONS = {
     "Running jobs": {"launch": ["run", "submit"], "jobs": ["wait", "logs", "fetch", "cancel", "rerun", "remove"]},
     "Looking at them": {"inspect": ["status", "history", "why", "sites", "pilots", "web"]},
-    "Running a deployment": {"deploy": ["init", "export", "add-user", "up", "down", "drain", "completion"]},
+    "Running a deployment": {
+        "deploy": ["init", "export", "add-user", "up", "down", "drain", "completion"],
+        "doctor": ["doctor"],
+    },
     "Trying it out": {"demonstration": ["demo"], "laboratory": ["lab"], "simulation": ["simulate"]},
 }
 _MODULES = {name: module for section in _SECTIONS.values() for module, names in section.items() for name in names}

@@ -1,0 +1,53 @@
+"""Checks a site from end to end, and says how to fix what it finds."""
+
+import asyncio
+from collections.abc import Iterator, Sequence
+
+from towline.client.session import find_person
+from towline.doctor.finding import Finding
+from towline.doctor.host import check_host
+from towline.doctor.routes import check_routes
+from towline.doctor.trial import run_trials
+from towline.host.home import Home
+from towline.host.services import services
+from towline.protocol.base import Refusal
+from towline.protocol.identity import Identity
+
+__all__ = ["Finding", "examine"]
+
+
+def examine(home: Home, sites: Sequence[str] = (), pilot_wait_s: float = 600.0) -> Iterator[Finding]:
+    """With no sites, all of them. A test pilot is requested at each, unless `pilot_wait_s` is zero."""
+    known = home.deployment.sites
+    for name in set(sites).difference(known):
+        raise Refusal(f"there is no site called {name!r}: the sites are {', '.join(known)}")
+    sites, identity = list(dict.fromkeys(sites or known)), _identity(home)
+    failing = set()
+    for find in (lambda: check_host(home, sites), lambda: asyncio.run(check_routes(home, identity, sites))):
+        for finding in find():
+            failing |= {finding.site} if finding.verdict == "fail" else set()
+            yield finding
+    with_pilots = [name for name in sites if known[name].provider and pilot_wait_s]
+    if not identity.is_person:
+        remedy = "run `towline doctor` with a user's credential too"
+        yield from (
+            Finding(name, "test pilot", "skip", "this home has only daemons' credentials", remedy)
+            for name in with_pilots
+        )
+        return
+    sound = [] if "" in failing else [name for name in with_pilots if name not in failing]
+    yield from (
+        Finding(name, "test pilot", "skip", "fix the failures first") for name in with_pilots if name not in sound
+    )
+    if sound:
+        yield from run_trials(home, sound, pilot_wait_s)
+
+
+def _identity(home: Home) -> Identity:
+    try:
+        return find_person(home)
+    except Refusal:
+        for service in services(home.deployment):
+            if service.kind == "agent" and home.credential(service.identity).exists():
+                return service.identity
+        raise

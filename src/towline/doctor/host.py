@@ -1,0 +1,94 @@
+"""Checks of the settings, and of the daemons' disks and queue where those are on this host."""
+
+import asyncio
+import os
+import re
+import shutil
+import tempfile
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from towline.doctor.finding import Finding
+from towline.host.home import Home
+from towline.host.services import services
+from towline.net.sockets import is_local
+from towline.protocol.deployment import SiteConfig
+from towline.protocol.providers import Ec2Config, PbsConfig, SlurmConfig
+from towline.site.providers import open_provider
+from towline.site.providers.base import QueueError
+
+_TEST_WRITE_BYTES = 16 << 20
+_LITTLE_SPACE_BYTES = 10 << 30
+_IN_MEMORY = ("tmpfs", "ramfs")
+
+
+def check_host(home: Home, sites: Sequence[str]) -> Iterator[Finding]:
+    for name in sites:
+        yield from _check_settings(name, home.deployment.sites[name])
+    for service in services(home.deployment):
+        if service.site not in sites or not (home.credential(service.identity).exists() and is_local(service.address)):
+            continue
+        site = home.deployment.sites[service.site]
+        if service.kind == "store":
+            yield _check_disk(service.site, service.name, home.resolve(site.stores[service.index].path))
+        elif service.kind == "coordinator":
+            path = home.deployment.coordinators[service.index].path
+            yield _check_disk(service.site, service.name, home.resolve(path))
+        elif service.kind == "agent":
+            yield asyncio.run(_check_queue(home, service.site))
+
+
+def _check_settings(name: str, site: SiteConfig) -> Iterator[Finding]:
+    if site.provider and not site.agents:
+        yield Finding(name, "settings", "fail", "it has a provider but no agent", "add an entry to `agents`")
+    if isinstance(site.provider, Ec2Config) and site.max_nodes_per_pilot != 1:
+        yield Finding(name, "settings", "fail", "an EC2 pilot is one instance", "set max_nodes_per_pilot = 1")
+    if isinstance(site.provider, SlurmConfig | PbsConfig) and not site.wall_limit_s:
+        text = "pilots will get the queue's default time, which is often short"
+        yield Finding(name, "settings", "warn", text, "set wall_limit_s to the longest that the queue allows")
+
+
+def _check_disk(site: str, daemon: str, path: Path) -> Finding:
+    check, directory = f"disk of {daemon}", next(each for each in (path, *path.parents) if os.path.exists(each))
+    data = os.urandom(_TEST_WRITE_BYTES)
+    try:
+        with tempfile.TemporaryFile(dir=directory) as file:
+            began_s = time.monotonic()
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+            took_s = time.monotonic() - began_s
+    except OSError as error:
+        return Finding(site, check, "fail", f"cannot write in {directory}: {error.strerror}", "choose another `path`")
+    free_bytes, kind = shutil.disk_usage(directory).free, _file_system(directory)
+    text = f"{path} ({kind}): {free_bytes / 1e9:.0f} GB free, {len(data) / took_s / 1e6:.0f} MB/s synced"
+    if kind in _IN_MEMORY:
+        return Finding(site, check, "fail", text, "that is memory, which a reboot empties: choose a `path` on a disk")
+    if free_bytes < _LITTLE_SPACE_BYTES:
+        return Finding(site, check, "warn", text, "a job needs room for three checkpoints: choose a larger file system")
+    return Finding(site, check, "ok", text)
+
+
+def _file_system(directory: Path) -> str:
+    directory, kind = directory.resolve(), "unknown"
+    for line in Path("/proc/self/mounts").read_text(errors="surrogateescape").splitlines():
+        _, point, point_kind, *_ = line.split(" ")
+        if directory.is_relative_to(re.sub(r"\\([0-7]{3})", lambda code: chr(int(code[1], 8)), point)):
+            kind = point_kind  # a later mount covers an earlier one
+    return kind
+
+
+async def _check_queue(home: Home, site: str) -> Finding:
+    settings = home.deployment.sites[site].provider
+    if settings is None:
+        return Finding(site, "queue", "fail", "it has an agent but no provider", "add a `provider` table")
+    try:
+        async with asyncio.timeout(settings.timeout_s):
+            listing = await open_provider(home, site).poll()
+    except (QueueError, OSError) as error:
+        remedy = "make the queue's commands work in this shell, or set the provider's `env`; then restart the daemons"
+        return Finding(site, "queue", "fail", str(error) or "it did not answer in time", remedy)
+    return Finding(
+        site, "queue", "ok", f"it answers, and holds {sum(each.state != 'ended' for each in listing)} pilots"
+    )

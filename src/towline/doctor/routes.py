@@ -1,0 +1,114 @@
+"""Checks of the ways from this host to a site's daemons: whether they answer, how soon, and how fast."""
+
+import asyncio
+import contextlib
+import os
+import secrets
+import time
+from collections.abc import Sequence
+
+from towline.doctor.finding import Finding
+from towline.host.home import Home
+from towline.host.services import Service, services
+from towline.net import sockets
+from towline.net.leader import LeaderConnection
+from towline.net.network import Network
+from towline.protocol.api import BeginUpload, GetSites, SiteStatus, UploadPlan
+from towline.protocol.base import Endpoint, Refusal
+from towline.protocol.identity import Identity
+from towline.protocol.store import Hold
+from towline.store.admin import site_usage
+from towline.store.api import StoreError
+from towline.store.client import StoreClient
+from towline.store.fleet import Fleet
+
+_ANSWER_WITHIN_S = 8.0
+_PINGS = 5
+_SEND_FOR_S, _SEND_AT_MOST_BYTES, _CHUNK_BYTES = 2.0, 256 << 20, 1 << 20
+
+
+async def check_routes(home: Home, identity: Identity, sites: Sequence[str]) -> list[Finding]:
+    network = Network(home, identity)
+    wanted = [each for each in services(home.deployment) if each.site in sites or each.kind == "coordinator"]
+    # Gateways relay to an agent for nobody; the coordinator tells whether it has joined.
+    answers = await asyncio.gather(*(_knock(network, service) for service in wanted if service.kind != "agent"))
+    findings = [finding for finding in answers if finding]
+    with contextlib.closing(LeaderConnection(network, _ANSWER_WITHIN_S)) as leader:
+        hold = None
+        if identity.is_person:
+            try:
+                findings += _judge_sites(home, await leader.call(GetSites(), list[SiteStatus]), sites)
+                hold = Hold.of_upload((await leader.call(BeginUpload(key=secrets.token_hex(16)), UploadPlan)).hold)
+            except (OSError, Refusal) as error:
+                remedy = "run `towline up` at each site; three replicas need all three for their first start"
+                findings.append(Finding("", "leader", "fail", str(error), remedy))
+        for name in sites:
+            if home.deployment.sites[name].stores:
+                findings.append(await _measure(network, name, hold))
+    return findings
+
+
+async def _knock(network: Network, service: Service) -> Finding | None:
+    """None for a gateway that is not meant to be reached from here."""
+    home, remedy = network.home, f"run `towline up` at {service.site}, and read its logs/{service.name}.log"
+    try:
+        async with asyncio.timeout(_ANSWER_WITHIN_S):
+            if service.kind == "gateway":
+                gateway = home.deployment.sites[service.site].gateways[service.index]
+                if not (address := gateway.entry or gateway.public):
+                    return None
+                remedy += f"; if it runs, open {address} to this host, or remove `public` to make it dial out"
+                (await sockets.connect(address, home.path)).close()
+            else:
+                (await network.dial(Endpoint(service.site, service.address), role=service.kind)).close()
+    except (OSError, Refusal) as error:
+        return Finding(service.site, f"route to {service.name}", "fail", str(error) or "no answer", remedy)
+    return Finding(service.site, f"route to {service.name}", "ok", "it answers")
+
+
+def _judge_sites(home: Home, statuses: list[SiteStatus], sites: Sequence[str]) -> list[Finding]:
+    findings = []
+    for status in statuses:
+        if status.name not in sites or not home.deployment.sites[status.name].agents:
+            continue
+        if not status.reachable:
+            remedy = f"run `towline up` at {status.name}, and read its agent's log; it must reach the other gateways"
+            findings.append(Finding(status.name, "agent", "fail", "it has not joined the coordinator", remedy))
+        elif status.draining:
+            findings.append(Finding(status.name, "agent", "fail", "the site is drained", "see `towline drain --help`"))
+        elif status.problem:
+            findings.append(Finding(status.name, "agent", "warn", status.problem, "check the provider's settings"))
+        else:
+            findings.append(Finding(status.name, "agent", "ok", "it has joined the coordinator"))
+    return findings
+
+
+async def _measure(network: Network, site: str, hold: Hold | None) -> Finding:
+    """Sends data only under a hold, which needs a user's credential. What it sends is collected later."""
+    fleet, store = Fleet(network), StoreClient(network)
+    try:
+        async with asyncio.timeout(6 * _ANSWER_WITHIN_S):
+            trips_s = []
+            for _ in range(_PINGS):
+                began_s = time.monotonic()
+                usage = await site_usage(fleet, site)
+                trips_s.append(time.monotonic() - began_s)
+            text = f"{usage.free_bytes / 1e9:.0f} GB free; from here {1000 * min(trips_s):.1f} ms round trip"
+            if usage.problem or usage.full:
+                remedy = "free space, raise `quota_bytes`, or start the servers that are down"
+                return Finding(site, "storage", "fail", usage.problem or "it is full", remedy)
+            if hold:
+                writer, began_s, sent_bytes = store.writer(site, hold), time.monotonic(), 0
+                most_bytes = min(_SEND_AT_MOST_BYTES, usage.free_bytes // 20)
+                while time.monotonic() - began_s < _SEND_FOR_S and sent_bytes < most_bytes:
+                    await writer.put(os.urandom(_CHUNK_BYTES))
+                    sent_bytes += _CHUNK_BYTES
+                await writer.sync()
+                text += f" and {sent_bytes / (time.monotonic() - began_s) / 1e6:.0f} MB/s to disk"
+    except (OSError, Refusal, StoreError) as error:
+        remedy = f"run `towline up` at {site}, and read its store's log"
+        return Finding(site, "storage", "fail", str(error) or "no answer", remedy)
+    finally:
+        await store.close()
+        await fleet.close()
+    return Finding(site, "storage", "ok", text)
