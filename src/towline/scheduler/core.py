@@ -78,6 +78,7 @@ class Scheduler:
 
     def improve(self) -> None:
         moves.improve(self.state)
+        moves.give_up_slow_spans(self.state)
         moves.trade_places(self.state)
 
     @property

@@ -6,11 +6,11 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from towline.scheduler import costs, queue
-from towline.scheduler.fit import Room, splits
+from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Job
 from towline.scheduler.moves import is_stranded
-from towline.scheduler.placement import must_span, span_is_affordable
 from towline.scheduler.sites import Site
+from towline.scheduler.spanning import is_worth_spanning, limits, must_span, splits
 from towline.scheduler.state import State
 
 
@@ -108,12 +108,10 @@ class Demand:
 
     def _split(self, job: Job, room: dict[Site, int]) -> dict[Site, int]:
         ranks, forced = job.spec.ranks, must_span(job)
-        options = splits(ranks, room)
+        options = [split for split in splits(ranks, room) if is_worth_spanning(job, split, self._state.now_s)]
         if not options and job.reserved_s is not None:  # the jobs in its way will be moved out
-            limits = {site: site.node_limit * job.per_node[site] for site in self._sites if job.can_use(site)}
-            options = splits(ranks, limits) if forced else [{site: ranks} for site in limits if limits[site] >= ranks]
-        elif not forced:
-            options = [split for split in options if job.cuttable and span_is_affordable(job, split)]
+            most = limits(job)
+            options = splits(ranks, most) if forced else [{site: ranks} for site in most if most[site] >= ranks]
         run_s = min(job.left_s(self._state.now_s), *(site.life_s for site in job.per_node), 86400.0)
 
         def finish_s(split: dict[Site, int]) -> float:

@@ -5,8 +5,8 @@ import math
 from towline.scheduler import costs, queue
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Job
-from towline.scheduler.placement import must_span
 from towline.scheduler.sites import Pilot, Site
+from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
 
 

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from towline.scheduler import costs
 from towline.scheduler.jobs import Gang, Job
 from towline.scheduler.sites import Node, Pilot, Site
+from towline.scheduler.spanning import is_worth_spanning, must_span, splits
 from towline.scheduler.state import State
 
 Parts = list[tuple[Node, int]]
@@ -69,7 +70,13 @@ class Room:
             Gang([part for site, ranks in split.items() for part in self._parts_at(site, ranks)])
             for split in splits(job.spec.ranks, {site: self.ranks_at(site) for site in sites})
         ]
-        return max(gangs, key=lambda gang: costs.worth(job, gang, self._state.now_s), default=None)
+        now_s = self._state.now_s
+        gangs.sort(key=lambda gang: -costs.worth(job, gang, now_s))
+        return next((gang for gang in gangs if is_worth_spanning(job, gang.sites, now_s)), None)
+
+    def best(self) -> Gang | None:
+        """Across sites only if no one site could ever hold the job."""
+        return self.across_sites() if must_span(self._job) else self.at_one_site()
 
     def _ranks_on(self, node: Node, tenants: Iterable[tuple[Job, int]]) -> int:
         spec = self._job.spec
@@ -142,24 +149,3 @@ def _take(offered: Parts, wanted: int) -> Parts:
         parts.append((node, ranks))
         wanted -= ranks
     return parts
-
-
-def splits(ranks: int, room: dict[Site, int]) -> list[dict[Site, int]]:
-    """Ways to share ranks among sites: from each site outwards, by round trip and by room."""
-    room = {site: free for site, free in room.items() if free > 0}
-    if sum(room.values()) < ranks:
-        return []
-    found: dict[frozenset[tuple[Site, int]], dict[Site, int]] = {}
-    for first in room:
-        for by_room in (False, True):
-            split = {first: min(room[first], ranks)}
-            while missing := ranks - sum(split.values()):
-                nearness = {
-                    site: (-min(free, missing) if by_room else 0, max(site.links[each].rtt_s for each in split))
-                    for site, free in room.items()
-                    if site not in split
-                }
-                site = min(nearness, key=nearness.__getitem__)
-                split[site] = min(room[site], missing)
-            found[frozenset(split.items())] = split
-    return list(found.values())

@@ -42,6 +42,7 @@ class Claim:
     gang: Gang
     displaced: list[Job]
     why: str
+    earned: bool = False  # by right, and not just because the slots were free
 
 
 @dataclass(eq=False, slots=True)
@@ -90,6 +91,7 @@ class Job:
     blocked: str | None = None
     counted_slots: int = 0  # its part of `user.slots`
     reserved_s: float | None = None  # from then on, smaller jobs only borrow the slots that it needs
+    backfilled: bool = False  # it was started in slots that happened to be free
     displaced_why: str | None = None
     false_starts: int = 0  # incarnations in a row that never ran
     retry_at_s: float = -math.inf

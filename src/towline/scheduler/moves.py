@@ -6,8 +6,9 @@ from towline.scheduler import costs, queue
 from towline.scheduler.checkpoints import outflow_bytes_s
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Claim, Gang, Job
-from towline.scheduler.placement import WORST_CHOSEN_SLOWDOWN, busy_sites, must_span
+from towline.scheduler.placement import busy_sites
 from towline.scheduler.sites import Pilot, Site
+from towline.scheduler.spanning import is_regretted, must_span
 from towline.scheduler.state import State
 
 SPARSE = 0.5  # a pilot with no more than this share in use is worth emptying
@@ -122,10 +123,11 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
     if not (expiring or paid or sparse or len(gang.sites) > 1):
         return False
     room = Room(state, job, avoid=[*expiring, *sparse])
-    better = room.across_sites() if must_span(job) else room.at_one_site()
+    for borrower in queue.borrowers(state, job) if must_span(job) else ():
+        if not borrower.claim:
+            room.displace(borrower)
+    better = room.best()
     if better is None:
-        if not must_span(job) and costs.slowdown(job, gang.sites) > 1.25 * WORST_CHOSEN_SLOWDOWN:
-            state.depart(job, "it proved to run too slowly across sites")
         return False
     gain = costs.worth(job, better, now_s) / costs.worth(job, gang, now_s) - 1
     stay_s = min(left_s, better.deadline_s - now_s, 100 * queue.turn_s(job))
@@ -138,8 +140,20 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
     else:
         return False
     state.depart(job, why, optional=True)
-    state.claim(job, Claim(better, [], why))
+    state.displace(job, Claim(better, room.displaced_by(better), why), "it was in slots reserved for job", True)
     return True
+
+
+def give_up_slow_spans(state: State) -> None:
+    for job in list(state.placed):
+        if not (job.gang and len(job.gang.sites) > 1 and job.profile and queue.can_move(job, state.now_s)):
+            continue
+        if is_regretted(job, job.gang.sites, state.now_s):
+            why = "it proved to run too slowly across these sites"
+            if job.done_s(state.now_s) - job.stored_s < costs.usual_move_s(job):
+                state.stop(job, why)
+            else:
+                state.depart(job, why)
 
 
 def trade_places(state: State) -> None:

@@ -14,25 +14,12 @@ from towline.scheduler.fit import Room
 from towline.scheduler.instructions import PlaceJob
 from towline.scheduler.jobs import Claim, Gang, Job, User
 from towline.scheduler.sites import Site
+from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
 
 RESERVATIONS = 3
 WIDE = 4  # times the mean size of the running jobs
-WORST_CHOSEN_SLOWDOWN = 1.6  # a job that one site could hold does not span at a higher cost than this
-LINK_BUDGET = 0.6  # of a link, for the messages of jobs that could do without it
 MOVES_AT_ONCE = 3  # by choice, from one site
-
-
-def must_span(job: Job) -> bool:
-    return not any(site.node_limit * ranks >= job.spec.ranks for site, ranks in job.per_node.items() if site.open)
-
-
-def span_is_affordable(job: Job, sites: dict[Site, int]) -> bool:
-    slowdown = costs.slowdown(job, sites)
-    return slowdown <= WORST_CHOSEN_SLOWDOWN and all(
-        link.messages_bytes_s + load / slowdown <= LINK_BUDGET * link.bytes_s
-        for link, load in costs.link_loads(job, sites).items()
-    )
 
 
 def busy_sites(state: State) -> set[Site]:
@@ -56,7 +43,7 @@ class Placement:
         users = [user for user in state.users.values() if user.seekers]
         reserved = [job for user in users for job in user.seekers if job.reserved_s is not None]
         for job in sorted(reserved, key=lambda job: (-job.slots, job.order)):
-            if self._is_ready(job) and not self._take_free(job):
+            if self._is_ready(job) and not self._take_free(job) and self._may_displace(job):
                 self._displace(job, queue.borrowers(state, job), "it was in slots reserved for job", at_once=True)
         self._reserved = {job: None for job in reserved if not job.claim}
 
@@ -99,6 +86,10 @@ class Placement:
                 return False
         return now_s >= job.retry_at_s and job in job.user.seekers
 
+    def _may_displace(self, job: Job) -> bool:
+        """One that was itself displaced sits out a turn, so that no two rules can undo each other for ever."""
+        return job.displaced_why is None or self._state.now_s - job.waiting_since_s > queue.turn_s(job)
+
     def _reserve(self, job: Job) -> None:
         has_one = any(other.user is job.user for other in self._reserved)
         if job.reserved_s is None and len(self._reserved) < RESERVATIONS and not has_one:
@@ -108,8 +99,7 @@ class Placement:
     def _take_free(self, job: Job) -> bool:
         if not job.gang and job.shape in self._no_room:
             return False
-        room = Room(self._state, job)
-        gang = room.across_sites() if must_span(job) else room.at_one_site()
+        gang = Room(self._state, job).best()
         if gang is None:
             if job.cuttable:
                 self._no_room.add(job.shape)
@@ -119,7 +109,7 @@ class Placement:
 
     def make_room(self, job: Job) -> bool:
         state = self._state
-        if state.now_s - job.waiting_since_s < 2 * costs.usual_move_s(job):
+        if state.now_s - job.waiting_since_s < 2 * costs.usual_move_s(job) or not self._may_displace(job):
             return False  # pilots may be on their way
         return self._displace(
             job, queue.siblings_ahead(state, job), "it had time in hand, and gave its turn to job"
@@ -143,10 +133,7 @@ class Placement:
         if gang is None:
             return False
         displaced = room.displaced_by(gang)
-        state.claim(job, Claim(gang, displaced, "other jobs made way"))
-        for other in displaced:
-            other.displaced_why, other.reserved_s = f"{why} {job.id}", None
-            state.depart(other, other.displaced_why, optional=not at_once)
+        state.displace(job, Claim(gang, displaced, "other jobs made way"), why, optional=not at_once)
         return True
 
     def span_leftovers(self, jobs: list[Job]) -> None:
@@ -163,7 +150,7 @@ class Placement:
             if waited_s < min(2 * soonest_s, state.timing.patience_s) + 4 * costs.usual_move_s(job):
                 continue
             gang = Room(state, job).across_sites()
-            if gang and span_is_affordable(job, gang.sites):
+            if gang:
                 state.claim(job, Claim(gang, [], "no one site had room, and spanning costs less than waiting"))
             else:
                 tried.add(kind)
@@ -196,6 +183,7 @@ class Placement:
         job.progress_s = job.saved_s
         if job.reserved_s is not None and not self._is_wide(job):
             job.reserved_s = None
+        job.backfilled = not claim.earned
         if job.cpu_flags is None:
             job.cpu_flags = _baseline(job, claim.gang)
         state.occupy(job, claim.gang)

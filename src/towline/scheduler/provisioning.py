@@ -101,7 +101,7 @@ class Provisioning:
         short = min(short, room) if site.open else 0
         ahead = self._nodes_ahead(site, need, staying, wanted) if site.open else 0
         gang_nodes = min(_usual_gang_nodes(need), config.max_nodes_per_pilot)
-        size = self._size(site, gang_nodes, wanted)
+        size = self._size(site, gang_nodes, wanted, ahead)
 
         queue_nodes = short + ahead
         if self._is_slow(site):
@@ -150,19 +150,21 @@ class Provisioning:
                 ends_in_s = pilot.deadline_s - costs.usual_margin_s(job, gang, state.timing) - state.now_s
                 is_due = ends_in_s <= lead_s + min(state.tick_s, lead_s)
                 if is_due and (need.backlog or job.left_s(state.now_s) > ends_in_s):
-                    expiring_slots += pilot.slots - pilot.free_slots
+                    expiring_slots += pilot.slots - (0 if need.backlog else pilot.free_slots)
                     break
-        nodes = math.ceil(expiring_slots / site.config.slots_per_node) * max(1.0, site.waits.typical_s / site.life_s)
+        nodes: float = math.ceil(expiring_slots / site.config.slots_per_node)
+        if lead_s > site.life_s:  # pilots end faster than they come, so several generations must queue at once
+            nodes = wanted * max(1.0, (site.waits.typical_s + lead_s) / 2 / site.life_s)
         if self._is_slow(site):
             nodes += wanted * site.losses.per_s * lead_s
             if is_full:
                 nodes = max(2 * nodes, STANDING_QUEUE * site.node_limit)
         return round(nodes)
 
-    def _size(self, site: Site, gang_nodes: int, wanted: int) -> int:
+    def _size(self, site: Site, gang_nodes: int, wanted: int, ahead: int) -> int:
         """The size of the usual gang, or a multiple if the site takes too few requests for that."""
         generations = 1 if site.life_s == math.inf else 3
-        gangs = math.ceil(generations * wanted / site.config.max_pilots / gang_nodes)
+        gangs = math.ceil(max(generations * wanted, wanted + ahead) / site.config.max_pilots / gang_nodes)
         return max(1, min(gang_nodes * gangs, site.config.max_nodes_per_pilot, wanted))
 
     def _next_size(self, site: Site, size: int, short: int, room: int, wanted: int, missing: int) -> int:

@@ -9,38 +9,48 @@ from collections.abc import Iterator
 
 from towline.scheduler import costs
 from towline.scheduler.jobs import Job, User
+from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
 
-MOVES_PER_TURN = 20  # a job runs for this many times the cost of a move before it is moved for another's sake
+TURNS_PER_JOB = 300  # at most
+MOVES_PER_TURN = 15  # a job runs for this many times the cost of a move before it is moved for another's sake
 
 
 def update_horizons(state: State) -> None:
     """Shares the slots max-min fairly, and notes how long each user's work would then take."""
     now_s = state.now_s
-    unshared = float(sum(site.slot_limit for site in state.sites.values() if site.open))
+    all_work_slot_s = 0.0
+    all_slots = unshared = float(sum(site.slot_limit for site in state.sites.values() if site.open))
     demands = {user: sum(job.slots for job in user.jobs) for user in state.users.values()}
     for index, user in enumerate(sorted(demands, key=demands.__getitem__)):
         share = min(demands[user], unshared / (len(demands) - index))
         unshared -= share
         known = [(left_s, job.slots) for job in user.jobs if (left_s := job.left_s(now_s)) < math.inf]
         user.longest_s = max((left_s for left_s, _ in known), default=0.0)
-        user.horizon_s = sum(left_s * slots for left_s, slots in known) / max(share, 1.0)
+        work_slot_s = sum(left_s * slots for left_s, slots in known)
+        all_work_slot_s += work_slot_s
+        user.horizon_s = work_slot_s / max(share, 1.0)
         user.queue = None
+    # Slots that others leave are anybody's, so nobody's work takes longer than everybody's.
+    for user in state.users.values():
+        user.horizon_s = min(user.horizon_s, all_work_slot_s / max(all_slots, 1.0))
 
 
 def queue_of(user: User, now_s: float) -> list[Job]:
-    def precedence(job: Job) -> tuple[int, float, bool, int]:
+    def precedence(job: Job) -> tuple[int, bool, float, bool, float, int]:
         left_s = job.left_s(now_s)
-        lateness_s = left_s if 0.9 * user.horizon_s <= left_s < math.inf else 0.0
-        return (-job.spec.priority, -lateness_s, not job.progress_s, job.order)
+        long_s = left_s if 0.3 * user.horizon_s <= left_s < math.inf else 0.0
+        late_s = long_s if left_s >= 0.9 * user.horizon_s else 0.0
+        return (-job.spec.priority, job.slots <= widest_site, -late_s, not job.progress_s, -long_s, job.order)
 
     if user.queue is None:
+        widest_site = max((site.slot_limit for job in list(user.seekers)[:1] for site in job.per_node), default=0)
         user.queue = sorted(user.seekers, key=precedence)
     return user.queue
 
 
 def turn_s(job: Job) -> float:
-    return MOVES_PER_TURN * costs.usual_move_s(job)
+    return max(MOVES_PER_TURN * costs.usual_move_s(job), (job.spec.time_s or 0.0) / TURNS_PER_JOB)
 
 
 def is_last(job: Job, now_s: float) -> bool:
@@ -60,15 +70,24 @@ def borrowers(state: State, job: Job) -> list[Job]:
     """Smaller jobs that were started in slots which this job had reserved, the newest first."""
     if job.reserved_s is None:
         return []
+    is_widest = must_span(job)
     found = [
         other
         for other in state.placed
         if other.placed_s >= job.reserved_s
         and other.slots < job.slots
-        and (other.user is not job.user or other.spec.priority <= job.spec.priority)
+        and (other.backfilled or is_widest)
+        and not (other.reserved_s is not None and must_span(other))
+        and (other.user is not job.user or _yields_to_sibling(other, job, state.now_s))
         and (other.phase == "starting" or can_move(other, state.now_s))
     ]
     return sorted(found, key=lambda other: -other.placed_s)
+
+
+def _yields_to_sibling(job: Job, sibling: Job, now_s: float) -> bool:
+    if job.spec.priority != sibling.spec.priority:
+        return job.spec.priority < sibling.spec.priority
+    return must_span(sibling) or not is_last(job, now_s)
 
 
 def siblings_ahead(state: State, job: Job) -> Iterator[Job]:
@@ -83,7 +102,8 @@ def siblings_ahead(state: State, job: Job) -> Iterator[Job]:
         if other.speed and (left_s := other.left_s(now_s)) < least_lead_s and other.spec.priority <= job.spec.priority
     ]
     for left_s, _, other in sorted(ahead):
-        if can_move(other, now_s) and other.slots <= 2 * job.slots and left_s > turn_s(other):
+        is_fair_swap = other.slots <= 2 * job.slots and other.reserved_s is None
+        if is_fair_swap and can_move(other, now_s) and min(left_s, 2 * (now_s - other.placed_s)) > turn_s(other):
             yield other
 
 
@@ -98,6 +118,6 @@ def over_their_share(state: State, job: Job) -> Iterator[Job]:
         for other in sorted((each for each in user.jobs if each.speed), key=lambda each: each.left_s(now_s)):
             if slots - other.slots < 2 * least_slots or other.slots > 4 * job.slots or not can_move(other, now_s):
                 continue
-            if min(now_s - other.placed_s, other.left_s(now_s)) > turn_s(other):
+            if min(now_s - other.placed_s, other.left_s(now_s)) > 4 * turn_s(other):
                 slots -= other.slots
                 yield other

@@ -130,6 +130,13 @@ class State:
         self.hold(job, claim.gang)
         self.refile(job)
 
+    def displace(self, job: Job, claim: Claim, why: str, optional: bool) -> None:
+        claim.earned = True
+        self.claim(job, claim)
+        for other in claim.displaced:
+            other.displaced_why, other.reserved_s = f"{why} {job.id}", None
+            self.depart(other, other.displaced_why, optional)
+
     def drop_claim(self, job: Job) -> None:
         if job.claim:
             self.free(job, job.claim.gang)

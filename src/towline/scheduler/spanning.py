@@ -1,0 +1,67 @@
+"""Whether a job should run across sites, and across which."""
+
+import math
+
+from towline.scheduler import costs
+from towline.scheduler.jobs import Job
+from towline.scheduler.sites import Site
+
+WORST_CHOSEN_SLOWDOWN = 1.6  # a job that one site could hold does not span at a higher cost than this
+WORST_FORCED_SLOWDOWN = 1.8  # times that of the best sites, for a job that has to span
+LINK_BUDGET = 0.6  # of a link, for the messages of jobs that could do without it
+REGRET = 1.25  # a job that is this much slower than it would have agreed to be gives its slots up
+
+
+def must_span(job: Job) -> bool:
+    return not any(site.node_limit * ranks >= job.spec.ranks for site, ranks in job.per_node.items() if site.open)
+
+
+def limits(job: Job) -> dict[Site, int]:
+    """The most ranks that each site could hold."""
+    return {site: site.node_limit * ranks for site, ranks in job.per_node.items() if job.can_use(site)}
+
+
+def worst_slowdown(job: Job, waited_s: float, now_s: float) -> float:
+    """A job that has to span holds out for good sites, but not for longer than they would save it."""
+    if not must_span(job):
+        return WORST_CHOSEN_SLOWDOWN
+    best = min((costs.slowdown(job, split) for split in splits(job.spec.ranks, limits(job))), default=math.inf)
+    run_s = min(job.left_s(now_s), max(job.done_s(now_s), 20 * costs.usual_move_s(job), (job.spec.time_s or 0.0)))
+    return WORST_FORCED_SLOWDOWN * best + waited_s / max(run_s, 1.0)
+
+
+def is_worth_spanning(job: Job, sites: dict[Site, int], now_s: float) -> bool:
+    slowdown = costs.slowdown(job, sites)
+    if slowdown > worst_slowdown(job, now_s - job.waiting_since_s, now_s):
+        return False
+    return must_span(job) or all(
+        link.messages_bytes_s + load / slowdown <= LINK_BUDGET * link.bytes_s
+        for link, load in costs.link_loads(job, sites).items()
+    )
+
+
+def is_regretted(job: Job, sites: dict[Site, int], now_s: float) -> bool:
+    """Whether the job's own profile has shown that it should not have been started across these sites."""
+    waited_s = max(job.placed_s - job.waiting_since_s, 0.0)
+    return costs.slowdown(job, sites) > REGRET * worst_slowdown(job, waited_s, now_s)
+
+
+def splits(ranks: int, room: dict[Site, int]) -> list[dict[Site, int]]:
+    """Ways to share ranks among sites: from each site outwards, by round trip and by room."""
+    room = {site: free for site, free in room.items() if free > 0}
+    if sum(room.values()) < ranks:
+        return []
+    found: dict[frozenset[tuple[Site, int]], dict[Site, int]] = {}
+    for first in room:
+        for by_room in (False, True):
+            split = {first: min(room[first], ranks)}
+            while missing := ranks - sum(split.values()):
+                nearness = {
+                    site: (-min(free, missing) if by_room else 0, max(site.links[each].rtt_s for each in split))
+                    for site, free in room.items()
+                    if site not in split
+                }
+                site = min(nearness, key=nearness.__getitem__)
+                split[site] = min(room[site], missing)
+            found[frozenset(split.items())] = split
+    return list(found.values())
