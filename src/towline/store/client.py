@@ -54,7 +54,10 @@ class StoreClient:
         return sites[0]
 
     def writer(self, site: str, hold: Hold, copy_to: Sequence[str] = ()) -> Writer:
-        """A writer needs no closing. Once a call has raised StoreError, every later one does."""
+        """`copy_to` lists sites best first. As many of them as must hold the data start copying at once.
+
+        A writer needs no closing. Once a call has raised StoreError, every later one does.
+        """
         return SiteWriter(self._fleet, site, hold, copy_to)
 
     def reader(self, sites: Sequence[str] = ()) -> Reader:

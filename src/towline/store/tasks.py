@@ -35,6 +35,13 @@ async def for_each(items: Iterable[T], work: Callable[[T], Awaitable[object]], a
         await asyncio.gather(*workers, return_exceptions=True)
 
 
+async def uninterrupted(work: Coroutine[object, object, T]) -> T:
+    """Runs to its end even if the caller is cancelled, who then hears nothing of how it went."""
+    task = asyncio.create_task(work)
+    task.add_done_callback(lambda _: task.cancelled() or task.exception())
+    return await asyncio.shield(task)
+
+
 class Background:
     """Tasks that nobody awaits."""
 

@@ -33,7 +33,7 @@ def _copy_and_hash(data: memoryview) -> tuple[Digest, Data]:
 class SiteWriter:
     def __init__(self, fleet: Fleet, site: str, hold: Hold, copy_to: Sequence[str]) -> None:
         self._fleet, self._site, self._hold = fleet, site, hold
-        self._copy_to = [other for other in copy_to if other != site]
+        self._copy_to = [other for other in copy_to[: fleet.network.deployment.copies] if other != site]
         self._gathered: Chunks = {}
         self._gathered_bytes = 0
         self._recent: OrderedDict[Digest, None] = OrderedDict()

@@ -38,6 +38,7 @@ from towline.store.server.mirror import answer_mirror
 from towline.store.server.pacing import Pacer
 from towline.store.server.roots import Roots
 from towline.store.server.shelf import Collection, Shelf
+from towline.store.tasks import uninterrupted
 from towline.store.wire import MAX_CHUNKS, MAX_HEADER_BYTES, MAX_LEADER_HEADER_BYTES, Chunks, Header, Wire, decode
 
 _TRANSFERS_AT_ONCE = 32  # of each kind and for each site, so that one cannot starve or deadlock another
@@ -147,7 +148,7 @@ class Requests:
                 return present
             case Sweep():
                 await asyncio.gather(*map(self._fence.learn_epoch, request.holds))
-                return await asyncio.shield(self._shelf.sweep(self._collection(request.ticket), request.holds))
+                return await uninterrupted(self._shelf.sweep(self._collection(request.ticket), request.holds))
             case ReadMirror() | UpdateMirror() | RefillMirror():
                 return await answer_mirror(self._shelf.index, request)
             case GetUsage():

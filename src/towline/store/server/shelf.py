@@ -28,7 +28,7 @@ from towline.protocol.store import Hold
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
 from towline.store.server.blobs import Blobs
 from towline.store.server.index import Index
-from towline.store.tasks import batches, for_each
+from towline.store.tasks import batches, for_each, uninterrupted
 
 _DISK_THREADS = 24
 _ROWS_AT_ONCE = 256
@@ -197,7 +197,7 @@ class Shelf:
         size = sum(map(len, chunks.values()))
         self.require_room(size)
         self._arriving_bytes += size
-        await asyncio.shield(self._write(chunks, hold, size))
+        await uninterrupted(self._write(chunks, hold, size))
 
     async def _write(self, chunks: dict[Digest, Data], hold: Hold | None, size: int) -> None:
         inline = self._blobs.inline_below_bytes
