@@ -42,10 +42,14 @@ def reductions(args):
         compare("300 reductions a step", bench, ["solver", 300], ["step_ms"], args.repeats)
 
 
-def _cpu_s(module):
-    """Of the lab's processes that run `module`."""
-    ours = (each for each in psutil.Process().children(recursive=True) if module in each.cmdline())
-    return sum(sum(process.cpu_times()[:2]) for process in ours)
+def _lab_processes(lab, module):
+    commands = {each: each.info["cmdline"] or [] for each in psutil.process_iter(["cmdline"])}
+    running = (each for each, command in commands.items() if module in command)
+    return [each for each in running if str(lab.home) in commands[each] + commands.get(each.parent(), [])]
+
+
+def _cpu_s(processes):
+    return sum(sum(process.cpu_times()[:2]) for process in processes)
 
 
 def throughput(args):
@@ -61,11 +65,11 @@ def throughput(args):
 def _stream(bench):
     modules, watch_s = {"router": "towline.pilot.router", "gateway": "towline.site.gateway"}, 2
     process = _once_warm(bench.start_towline("stream", watch_s + 2))
-    before = {name: _cpu_s(module) for name, module in modules.items()}
+    watched = {name: _lab_processes(bench.lab, module) for name, module in modules.items()}
+    before = {name: _cpu_s(processes) for name, processes in watched.items()}
     time.sleep(watch_s)
-    cores = {name: (_cpu_s(module) - before[name]) / watch_s for name, module in modules.items()}
-    routers = (each for each in psutil.Process().children(recursive=True) if modules["router"] in each.cmdline())
-    router_mb = max(router.memory_info().rss for router in routers) / 2**20
+    cores = {name: (_cpu_s(processes) - before[name]) / watch_s for name, processes in watched.items()}
+    router_mb = max(router.memory_info().rss for router in watched["router"]) / 2**20
     result = result_of(process) | {"router_mb": router_mb}
     return result | {f"{name}_cores_per_gb_s": used / result["crossing_gb_s"] for name, used in cores.items()}
 
