@@ -232,6 +232,7 @@ def test_output_that_stays_out_of_reach_is_made_again_elsewhere():
 def test_fifty_expiries_use_no_retry():
     scene = Scene(compute="b", wall_limit_s=30.0)
     job = scene.submit(steps=1600)
+    scene.until(lambda: scene.record(job).outcome, limit_s=6000, step_s=5)
     scene.settle()
     assert scene.record(job).epoch > 50
     assert (scene.record(job).outcome, scene.record(job).retries_used) == ("completed", 0)

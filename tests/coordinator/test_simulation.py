@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.support.scene import Scene
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.custody import Custody
@@ -60,10 +61,6 @@ BROKEN_BUILDS = {
     "waits for no lease": ((Agents, "fences", lambda self, site: {}), "lease"),
     "believes the queue": ((Runs, "pilot_ended", trust_the_queue), "lease"),
     "counts one copy": (after(Custody, "__init__", lambda self, _: setattr(self, "_needed", 1)), "whole only at"),
-    "counts an old epoch's cut": (
-        (Checkpoints, "drop_candidates", lambda self, job: None),
-        "older epoch|after its end",
-    ),
     "resumes from an older checkpoint": ((Runs, "place", resume_from_the_oldest), "skipped a checkpoint"),
     "keeps no holds": (after(Retention, "keep", lambda _, keep: Keep(roots=keep.roots, holds=[])), "refused|not ended"),
     "collects too much": (
@@ -80,3 +77,16 @@ def test_the_checker_catches_a_broken_build(name, monkeypatch):
     with pytest.raises(Breach, match=complaint):
         for seed in range(400):
             World(seed).run()
+
+
+def test_the_checker_catches_a_build_that_counts_a_cut_of_an_older_epoch(monkeypatch):
+    monkeypatch.setattr(Checkpoints, "drop_candidates", lambda self, job: None)
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=300, checkpoint_every_s=100)
+    scene.wait(90)
+    scene.faults.strike("storage_full", "a", 70)
+    scene.until(lambda: scene.record(job).candidates)
+    scene.find_leader(None).state.ledger.jobs[job].candidates[0].copy_to = ["b", "a"]
+    scene.kill_pilots()
+    with pytest.raises(Breach, match="older epoch"):
+        scene.settle()

@@ -24,6 +24,7 @@ log = logging.getLogger(__name__)
 
 MAX_UNSEALED_ROWS = 5000  # requests wait above this, so that a batch stays within a commit's limits
 ORDERS_PER_MESSAGE = 64
+SLOW_BATCH_S = 0.1
 
 T = TypeVar("T")
 
@@ -131,12 +132,17 @@ class Leader:
         while not self._over.done():
             self._wake.clear()
             barrier, self._barrier = self._barrier, []
+            began_s = now_s()
             batch = self.read(Coordinator.seal)
+            sealed_s = now_s()
             if batch.changes:
                 with COMMIT_SECONDS.time():
                     await self.term.commit(batch.changes)
             elif barrier or batch.instructions:
                 await self.term.confirm()
+            if now_s() - began_s > SLOW_BATCH_S:
+                times = {"seal_s": round(sealed_s - began_s, 3), "commit_s": round(now_s() - sealed_s, 3)}
+                log.info("a batch was slow", extra={"records": len(batch.changes), **times})
             self._revision = batch.revision
             _resolve(barrier)
             for job in [*batch.changed_jobs, None] if batch.changed_jobs else ():

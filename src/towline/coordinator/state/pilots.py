@@ -53,9 +53,12 @@ class Pilots:
     def update(self, site: str, news: PilotNews) -> None:
         context = self._context
         pilot = self._pilots.get(news.id)
-        if pilot is None and news.state != "ended":  # the site had it before we asked, or it was given up too soon
-            context.ledger.past_pilots.drop(news.id)
+        if pilot is None and news.state != "ended":  # the site had it before we asked, or it has come back
             pilot = Pilot(site=site, news=news, requested_at=context.unix_s - news.age_s)
+            if news.id in context.ledger.past_pilots:
+                context.ledger.past_pilots.drop(news.id)
+                pilot.released = "it came back after it had been given up"
+                self._send_order(pilot)
         if pilot is None or pilot.site != site:
             return
         self._missing_s.pop(news.id, None)

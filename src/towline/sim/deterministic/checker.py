@@ -201,4 +201,5 @@ class Checker:
 
     def _was_destroyed(self, root: Digest) -> bool:
         """By a fault, and not by collection."""
-        return not self._stores.destroyed.isdisjoint(self._stores.missing(root))
+        stores = self._stores
+        return bool(stores.destroyed & set(stores.missing(root)) or stores.vanished & set(stores.contents[root].chunks))

@@ -47,6 +47,9 @@ class Queue:
     def poll(self) -> PollResult:
         if self._kernel.now_s < self.down_until_s:
             return PollResult([], "it timed out")
+        for allocation in self.running:
+            if not any(node.host.up for node in allocation.nodes):  # a batch job ends when its processes have
+                self.kill(allocation, "lost")
         return PollResult([self._listed(allocation) for allocation in self.allocations])
 
     def cancel(self, pilot: str) -> None:

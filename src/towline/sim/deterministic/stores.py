@@ -34,6 +34,7 @@ class Stores:
         self.disks = {site: Disk() for site in sites}
         self.contents: dict[Digest, Content] = {}
         self.destroyed: set[Digest] = set()  # chunks that a fault took from some disk
+        self.vanished: set[Digest] = set()  # those whose last copy it took; a user may upload them again
         self._count = 0
 
     def new_digest(self) -> Digest:
@@ -108,3 +109,5 @@ class Stores:
         for chunk in [chunk for chunk in disk.chunks if self._kernel.chance(share)]:
             del disk.chunks[chunk]
             self.destroyed.add(chunk)
+            if not any(chunk in other.chunks for other in self.disks.values()):
+                self.vanished.add(chunk)
