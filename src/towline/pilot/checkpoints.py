@@ -5,27 +5,25 @@ from collections.abc import Callable
 
 from towline.host.clock import now_s
 from towline.pilot.changes import Changes
-from towline.pilot.cutter import Capture, Cutter, NotNow
+from towline.pilot.cutter import Capture, Cutter
 from towline.pilot.parts import CannotCut
-from towline.protocol.orders import CutFailed, CutStored, Launch, Report, TakeCut, Unpark
+from towline.protocol.orders import CutFailed, CutStored, Report, TakeCut, Unpark
 
 log = logging.getLogger(__name__)
 
-TRIALS_AT_S = (15.0, 60.0, 120.0, 240.0)  # after a job's first start
-FILES_REMEDY = "If the program writes restart files of its own, submit it with --checkpoint files"
+TRIALS_AFTER_S = (10.0, 45.0, 90.0, 240.0)
+TRIAL_AGAIN_S = 60.0
 
 
 class Checkpoints:
-    def __init__(
-        self, launch: Launch, cutter: Cutter, patience_s: float, changes: Changes, report: Callable[[Report], None]
-    ) -> None:
-        self._launch, self._cutter, self._patience_s = launch, cutter, patience_s
+    def __init__(self, cutter: Cutter, patience_s: float, changes: Changes, report: Callable[[Report], None]) -> None:
+        self._cutter, self._patience_s = cutter, patience_s
         self._changes, self._report = changes, report
         self._ordered: TakeCut | None = None
         self._answered = -1
         self._answer: Report | None = None
         self._unparked = -1
-        self._proven = launch.resume is not None
+        self._trials_s: list[float] = []
 
     def order(self, order: TakeCut | Unpark) -> None:
         if isinstance(order, Unpark):
@@ -43,26 +41,34 @@ class Checkpoints:
         self._answered, self._answer = answer.cut, answer
         self._report(answer)
 
+    def plan_trials(self) -> None:
+        """For processes that have just started. One trial is not enough: their set-up may take a while."""
+        self._trials_s = [now_s() + delay_s for delay_s in TRIALS_AFTER_S]
+        self._changes.announce()
+
     async def serve_orders(self) -> str:
         """Returns only with the reason why the job can never be checkpointed."""
-        started_s, trials_s = now_s(), list(TRIALS_AT_S)
         while True:
-            trial_in_s = started_s + trials_s[0] - now_s() if trials_s and not self._proven else None
-            await self._changes.until(self._waiting, trial_in_s)
+            planned = self._trials_s
+            wait_s = planned[0] - now_s() if planned else None
+            await self._changes.until(lambda: self._waiting() or self._trials_s is not planned, wait_s)  # noqa: B023
             if order := self._waiting():
                 await self._take(order)
-                continue
-            del trials_s[0]
-            try:
-                await self._cutter.capture(stay_parked=True, patience_s=self._patience_s)
-                await self._cutter.end()
-                # Once is not enough, since a program may open what cannot be saved only when its set-up is over.
-                self._proven = not trials_s or len(trials_s) < len(TRIALS_AT_S) - 1
-            except CannotCut as error:
-                if error.lasting:
-                    return f"it cannot be checkpointed: {error}"
-                if not trials_s and not isinstance(error, NotNow):
-                    return f"it could not be checkpointed in its first minutes: {error}. {FILES_REMEDY}"
+            elif self._trials_s is planned:
+                del planned[0]
+                if reason := await self._try_cut():
+                    return reason
+
+    async def _try_cut(self) -> str | None:
+        try:
+            await self._cutter.capture(stay_parked=True, patience_s=self._patience_s)
+            await self._cutter.end()
+        except CannotCut as error:
+            if error.lasting:
+                return f"it cannot be checkpointed: {error}"
+            if not self._trials_s:  # it is not settled yet whether this obstacle will pass
+                self._trials_s.append(now_s() + TRIAL_AGAIN_S)
+        return None
 
     async def _take(self, order: TakeCut) -> None:
         try:
@@ -70,7 +76,6 @@ class Checkpoints:
             await self._store(capture, order)
         except CannotCut as error:
             return self._refuse(order, error)
-        self._proven = True
         if order.stay_parked:
             await self._changes.until(lambda: self._unparked >= order.cut or self._waiting())
         await self._cutter.end()

@@ -26,10 +26,6 @@ FINAL_CUT = 1 << 31
 _FIRST_RETRY_S, _LAST_RETRY_S = 0.02, 1.0
 
 
-class NotNow(CannotCut):
-    """The ranks are on both sides of MPI_Init or MPI_Finalize, which passes by itself."""
-
-
 @dataclass(frozen=True)
 class Capture:
     """What all nodes have frozen at one instant."""
@@ -73,7 +69,7 @@ class Cutter:
 
     async def _capture(self, stay_parked: bool, final: bool) -> Capture:
         if self._gang.launch.spec.checkpoint == "files" and self._phase != "ranks" and not final:
-            raise NotNow(f"the `{self._phase}` step is running")
+            raise CannotCut(f"the `{self._phase}` step is running")
         self._attempt += 1
         attempt, started_s = self._attempt, now_s()
         async with asyncio.timeout(None if final else self._timing.patience_s):
@@ -81,7 +77,7 @@ class Cutter:
             parts: dict[str, Part] = {FILES: self._gang.own.files, FABRIC: self._gang.own.fabric}
             for name in standings[0]:
                 if not final and not parts[name].may_cut([standing[name] for standing in standings]):
-                    raise NotNow("some ranks are starting or finishing")
+                    raise CannotCut("some ranks are starting or finishing")
             await self._gang.ask_all(gang.Settle(attempt=attempt))
         await self._gang.ask_all(gang.Freeze(attempt=attempt, stay_parked=stay_parked))
         pause_s = now_s() - started_s

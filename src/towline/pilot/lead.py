@@ -44,7 +44,7 @@ class Lead:
         self._gang = Gang(own)
         self._cutter = Cutter(self._gang, store)
         self._changes = Changes()
-        self._checkpoints = Checkpoints(self._launch, self._cutter, self._timing.lease_s, self._changes, report)
+        self._checkpoints = Checkpoints(self._cutter, self._timing.lease_s, self._changes, report)
         self._states = [NodeState(version=-1) for _ in self._gang.nodes]
         self._failure: Failure | None = None
         self._tasks = Tasks(own.crash)
@@ -92,6 +92,8 @@ class Lead:
                 self._report(Started(incarnation=self._incarnation, launch_s=now_s() - launched_s))
                 self._tasks.start(self._report_stalls())
                 self._while_running.start(self._serve_cuts())
+            if phase != first or not self._launch.resume:
+                self._checkpoints.plan_trials()
             if phase == "ranks":
                 self._while_running.start(self._report_profiles())
             await self._await_end(phase)
