@@ -41,11 +41,14 @@ class Agent:
         self._peers: dict[int, Channel] = {}
         lease_s = home.deployment.timing.lease_s
         self._watch_every_s, self._answer_within_s = min(0.5, lease_s / 20), min(2.0, lease_s / 4)
+        self._awake_at_s = now_s()
+        self._just_took_over = False
 
     async def run(self) -> None:
         with await self._network.listen(self._agents[self._index].address, self._serve):
             # Where all start together, this gives the first in the list the time to come up.
             may_act_at_s = now_s() + self._index * 2 * self._answer_within_s
+            pulse = asyncio.create_task(self._keep_pulse())
             try:
                 while True:
                     views = await self._look()
@@ -62,10 +65,24 @@ class Agent:
                     else:
                         await asyncio.sleep(self._watch_every_s)
             finally:
+                pulse.cancel()
                 self._stand_by()
+
+    async def _keep_pulse(self) -> None:
+        while self._agents[1:]:
+            self._yield_if_paused()
+            await asyncio.sleep(self._watch_every_s)
+
+    def _yield_if_paused(self) -> None:
+        """Another agent may have acted meanwhile, and died since. So this one must find the site's state anew."""
+        paused_s, self._awake_at_s = now_s() - self._awake_at_s - self._watch_every_s, now_s()
+        if self._acting and self._agents[1:] and paused_s > self._answer_within_s:
+            log.warning("this agent was paused for %.1f s; standing by", paused_s)
+            self._stand_by()
 
     def _take_over(self, views: dict[int, AgentView]) -> None:
         self._memory.reign = 1 + max([self._memory.reign, *(view.reign for view in views.values())])
+        self._awake_at_s, self._just_took_over = now_s(), True
         log.info("acting for the site")
         provider = open_provider(self._network.home, self._site)
         self._acting = ActingAgent(self._network, provider, self._settings, self._memory, self._save, self._still_acts)
@@ -76,8 +93,11 @@ class Agent:
             self._acting = None
 
     async def _still_acts(self) -> bool:
-        """An agent that thaws must not greet the coordinator with a state that its successor has overtaken."""
-        await self._look()
+        """An agent that was out of touch must not greet the coordinator with a state that has been overtaken."""
+        if not self._just_took_over:
+            await self._look()
+        self._just_took_over = False
+        self._yield_if_paused()
         return self._acting is not None
 
     async def _look(self) -> dict[int, AgentView]:

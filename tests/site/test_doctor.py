@@ -1,0 +1,50 @@
+import json
+import tempfile
+
+from tests.support.lab import site, start_lab, trace, wait_until  # noqa: F401
+from towline.client import Client
+from towline.doctor import examine
+from towline.protocol.deployment import StoreConfig
+from towline.protocol.providers import CommandConfig, SlurmConfig
+
+
+def verdicts(findings):
+    return {(each.site, each.check): (each.verdict, each.text) for each in findings}
+
+
+def test_it_passes_a_sound_site_and_names_what_is_broken_at_another(start_lab):  # noqa: F811
+    lab = start_lab(trace(site("a"), site("b")))
+    found = json.loads(lab.towline("doctor", "b", "--json").stdout)
+    assert {each["verdict"] for each in found} == {"ok"}
+    assert {"storage", "agent", "test pilot", "checkpoint"} <= {each["check"] for each in found}
+    assert json.loads(lab.towline("status", "--json").stdout) == []
+
+    lab.fault("kill", daemon="gateway-b-1")
+    done = lab.towline("doctor", "b", check=False)
+    assert done.returncode == 1 and "fail  b: route to gateway-b-1" in done.stdout
+    assert "logs/gateway-b-1.log" in done.stdout and "skip  b: test pilot" in done.stdout
+
+
+def test_it_finds_storage_in_memory_and_a_missing_queue_before_any_daemon_runs(describe, monkeypatch):
+    monkeypatch.setattr("towline.doctor.routes._ANSWER_WITHIN_S", 0.3)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
+        stores = [StoreConfig(address="unix:store", path=memory)]
+        found = verdicts(examine(describe(SlurmConfig(env={"PATH": memory}), stores=stores)))
+    assert found["here", "disk of store-here-0"][0] == found["", "leader"][0] == "fail"
+    assert found["here", "queue"] == ("fail", "squeue is not on the agent's PATH")
+    assert found["here", "settings"][0] == "warn"
+
+
+def test_it_shows_why_the_test_pilot_was_refused(describe, start_daemons, monkeypatch):
+    monkeypatch.setattr("towline.doctor.host._IN_MEMORY", ())  # the tests' own directory may be
+    home = describe(CommandConfig(submit="echo no such account >&2; exit 2", list="true", cancel="true"))
+    for daemon in start_daemons(home).values():
+        assert daemon.poll() is None
+    wait_for_agent(home)
+    verdict, text = verdicts(examine(home))["here", "test pilot"]
+    assert verdict == "fail" and "no such account" in text
+
+
+def wait_for_agent(home):
+    with Client(home.path) as client:
+        wait_until(lambda: client.sites()[0].reachable and not client.sites()[0].problem)
