@@ -1,6 +1,7 @@
 import asyncio
 import os
 import resource
+import threading
 
 from tests.store.steps import CUT, SIZES, assert_readable, failure, keeping, write
 from tests.support.stores import Stores
@@ -8,8 +9,11 @@ from towline.net.credentials import issue
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import Stored
 from towline.protocol.store import BeginCollection, Hold, Keep, Leader, Pull
+from towline.store.api import digest_of
 from towline.store.client import StoreClient
 from towline.store.fleet import Fleet
+from towline.store.server.blobs import DiskBlobs
+from towline.store.server.shelf import Shelf
 
 
 async def test_collection_keeps_roots_and_live_holds_across_a_restart(site):
@@ -124,3 +128,27 @@ async def test_a_disk_that_takes_no_writes_is_full_and_still_serves(stores):
         await writer.put(data)
     await writer.sync()
     await assert_readable(client, chunks | garbage)
+
+
+async def test_a_chunk_can_be_written_again_while_its_old_file_is_slow_to_go(tmp_path):
+    deleting, may_go_on = threading.Event(), threading.Event()
+
+    class SlowBlobs(DiskBlobs):
+        def delete(self, name):
+            if not deleting.is_set():
+                deleting.set()
+                may_go_on.wait(60)
+            super().delete(name)
+
+    shelf, data = Shelf(tmp_path, SlowBlobs(tmp_path / "chunks"), None), os.urandom(200_000)
+    chunk = {digest_of(data): data}
+    await shelf.write(chunk, CUT)
+    sweep = asyncio.create_task(shelf.sweep(shelf.begin_collection(), []))
+    await asyncio.to_thread(deleting.wait)
+    try:
+        await asyncio.gather(shelf.write(chunk, CUT), shelf.write(chunk, CUT))
+    finally:
+        may_go_on.set()
+    await sweep
+    assert await shelf.read(list(chunk)) == chunk
+    await shelf.close()

@@ -13,7 +13,7 @@ import functools
 import socket
 import struct
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, Any, TypeVar
 
@@ -28,6 +28,7 @@ MAX_CHUNKS = 1024  # in one message, and together at most MAX_CHUNK_BYTES
 MAX_HEADER_BYTES = 1 << 20
 MAX_LEADER_HEADER_BYTES = 64 << 20  # a coordinator lists every root
 _FRAME_BYTES = 1 << 20
+_ON_LOOP_BYTES = 32 << 10  # less work than handing it to a thread
 _PACED_BURST_S = 0.002
 _CATCH_UP_S = 0.004  # a sender that is later than this stays late, rather than send a burst
 _LEAST_PACED_BYTES = 16 << 10
@@ -109,13 +110,22 @@ class Wire:
                 await readable.wait()
         finally:
             loop.remove_reader(self._sock.fileno())
+        arrived = self._sock.recv(_ON_LOOP_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+        if TAG_BYTES < int.from_bytes(arrived[:4], "big") <= len(arrived) - 4:
+            return self._read_header()
         return await self._in_thread(self._read_header)
 
     async def read_chunks(self, header: Header) -> Chunks:
         return await self._in_thread(lambda: self._read_chunks(header.sizes)) if header.sizes else {}
 
     async def reply(self, body: object, chunks: Sequence[Data] = (), bytes_s: float | None = None) -> None:
-        await self._in_thread(lambda: self._send(body, chunks, bytes_s=bytes_s))
+        if sum(map(len, chunks)) > _ON_LOOP_BYTES:
+            return await self._in_thread(lambda: self._send(body, chunks, bytes_s=bytes_s))
+        message = memoryview(b"".join(self._frames(body, chunks, None)))
+        with contextlib.suppress(BlockingIOError):
+            message = message[self._sock.send(message, socket.MSG_DONTWAIT) :]
+        if message:
+            await self._in_thread(lambda: self._write(message))
 
     async def refuse(self, error: StoreError) -> None:
         await self._in_thread(lambda: self._send(str(error), (), error.code))
@@ -149,16 +159,19 @@ class Wire:
                     while self._read_frame(0) == b"":
                         self._sock.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
 
+    def _frames(self, body: object, chunks: Sequence[Data], error: ErrorCode | None) -> Iterator[memoryview]:
+        """Frames of data share one buffer."""
+        yield self._seal(msgspec.msgpack.encode((WIRE_VERSION, body, [len(chunk) for chunk in chunks], error)))
+        data = memoryview(chunks[0] if len(chunks) == 1 else b"".join(chunks))
+        buffer = bytearray(min(len(data), _FRAME_BYTES) + 4 + TAG_BYTES)
+        for at in range(0, len(data), _FRAME_BYTES):
+            yield self._seal(data[at : at + _FRAME_BYTES], buffer)
+
     def _send(
         self, body: object, chunks: Sequence[Data], error: ErrorCode | None = None, bytes_s: float | None = None
     ) -> None:
-        sizes = [len(chunk) for chunk in chunks]
-        self._write(self._seal(msgspec.msgpack.encode((WIRE_VERSION, body, sizes, error))))
-        data = memoryview(chunks[0] if len(chunks) == 1 else b"".join(chunks))
-        buffer = bytearray(min(len(data), _FRAME_BYTES) + 4 + TAG_BYTES)
         due_at = time.monotonic()
-        for at in range(0, len(data), _FRAME_BYTES):
-            frame = self._seal(data[at : at + _FRAME_BYTES], buffer)
+        for frame in self._frames(body, chunks, error):
             if bytes_s is None:
                 self._write(frame)
                 continue

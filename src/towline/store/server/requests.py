@@ -99,7 +99,8 @@ class Requests:
         async with contextlib.AsyncExitStack() as stack:
             if header.sizes or isinstance(request, Get | GetThrough):
                 room = self._transfers[type(request), wire.peer.site]
-                await wire.while_working(asyncio.ensure_future(stack.enter_async_context(room)))
+                entering = stack.enter_async_context(room)
+                await (wire.while_working(asyncio.ensure_future(entering)) if room.locked() else entering)
             chunks = await wire.read_chunks(header)
             try:
                 answer = await wire.while_working(asyncio.ensure_future(self._answer(wire.peer, request, chunks)))

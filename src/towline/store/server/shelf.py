@@ -15,6 +15,7 @@ import logging
 import re
 import secrets
 import sqlite3
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -76,7 +77,7 @@ class Shelf:
         self.index = Index(path / "index.sqlite", self._settle)
         self._threads = ThreadPoolExecutor(_DISK_THREADS, "disk")
         self.collection: Collection | None = None
-        self._dying: set[Digest] = set()
+        self._dying: Counter[Digest] = Counter()
         self._arriving_bytes = 0
         self.stored_bytes: int = self.index.query("SELECT coalesce(sum(size), 0) FROM chunks")[0][0]
 
@@ -264,6 +265,8 @@ class Shelf:
             sql = "DELETE FROM chunks WHERE digest = ? AND blob IS ?"
             return sum(row.size for row in rows if db.execute(sql, (row.digest, row.blob)).rowcount)
 
+        digests = [row.digest for row in rows]
+        self._dying.update(digests)
         try:
             freed_bytes = await self.index.change(delete)
         except StoreError as error:
@@ -271,6 +274,8 @@ class Shelf:
                 raise
             await self._delete_blobs(rows)  # makes room for the index to record it
             freed_bytes = await self.index.change(delete)
+        finally:
+            self._dying -= Counter(digests)
         self.stored_bytes -= freed_bytes
         await self._delete_blobs(rows)
         return freed_bytes
@@ -297,12 +302,8 @@ class Shelf:
         page = "SELECT digest, size, blob FROM chunks WHERE digest > ? ORDER BY digest LIMIT 4096"
         while (rows := await self._off_loop(self.index.query, page, (after,))) and self.collection is collection:
             after = rows[-1][0]
-            dying = {row[0]: _Row(*row) for row in rows if row[0] not in held and row[0] not in collection.keep}
-            self._dying.update(dying)
-            try:
-                freed_bytes += await self._delete(list(dying.values())) if dying else 0
-            finally:
-                self._dying.difference_update(dying)
+            if garbage := [_Row(*row) for row in rows if row[0] not in held and row[0] not in collection.keep]:
+                freed_bytes += await self._delete(garbage)
         if self.collection is collection:
             ended = [astuple(hold) for hold in known if has_ended(hold)]
             self.collection = None
