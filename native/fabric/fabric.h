@@ -56,6 +56,8 @@ void message_cancel(void *context);
 /* Writes what has been held up. True if anything moved. */
 bool messages_write(void);
 bool messages_are_held_up(void);
+/* True if it made room for senders that the rank's long wait may depend on. */
+bool messages_relieve(int64_t waited_ns);
 /* How many sends that MPICH takes for done have not left yet. */
 size_t messages_copied(void);
 struct op *completion_peek(void);

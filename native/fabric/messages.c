@@ -39,7 +39,7 @@ static struct peer {
 static struct queue posted[2], unexpected[2], completed; /* indexed by whether they are tagged */
 static struct limits limits;
 static int first_busy = -1; /* the peers for which something waits to be written */
-static size_t queued_copies;
+static size_t queued_copies, small_offers;
 
 static void push(struct queue *queue, struct op *op) {
     op->next = NULL;
@@ -159,7 +159,12 @@ static void owe(int rank, int64_t *account, int64_t bytes) {
     if (owes_credit(&peers[rank])) mark_busy(rank);
 }
 
+static bool is_small_offer(const struct op *message) {
+    return message->kind == OFFER && (int64_t)message->size <= limits.small_bytes;
+}
+
 static void ask_for(struct op *message) {
+    small_offers -= is_small_offer(message);
     struct op ask = {.kind = TAKE, .ticket = message->ticket, .data = (uintptr_t)message};
     push(&peers[message->peer].sends, copy_of(&ask));
     mark_busy(message->peer);
@@ -196,9 +201,19 @@ static bool widen_window(int rank, int64_t message_bytes) {
     return more > 0;
 }
 
+/* Under MPICH a small send never blocks, and some programs send more than any window before they receive. */
+bool messages_relieve(int64_t waited_ns) {
+    if (waited_ns < limits.stuck_ns || !limits.reliefs || !small_offers) return false;
+    limits.reliefs--, limits.max_window_bytes += limits.relief_bytes, limits.growth_bytes += limits.relief_bytes;
+    for (struct op *message = unexpected[true].head; message; message = message->next)
+        if (is_small_offer(message) && widen_window(message->peer, message->size)) own_buffer(message), ask_for(message);
+    return true;
+}
+
 static struct op *message_begins(int rank, const struct frame *frame) {
     struct op *message = copy_of(&(struct op){.tag = frame->tag, .data = frame->data, .size = frame->size,
         .ticket = frame->ticket, .peer = rank, .kind = frame->kind, .flags = frame->has_data ? FI_REMOTE_CQ_DATA : 0});
+    small_offers += is_small_offer(message);
     bool tagged = frame->kind != UNTAGGED, widened = frame->kind == OFFER && widen_window(rank, frame->size);
     for (struct op **at = &posted[tagged].head; *at; at = &(*at)->next) {
         if (!matches(*at, message)) continue;
@@ -208,7 +223,7 @@ static struct op *message_begins(int rank, const struct frame *frame) {
         return message;
     }
     if (frame->kind != OFFER) own_buffer(message);
-    else if (widened && (int64_t)frame->size <= limits.small_bytes) own_buffer(message), ask_for(message);
+    else if (widened && is_small_offer(message)) own_buffer(message), ask_for(message);
     push(&unexpected[tagged], message);
     return message;
 }

@@ -14,6 +14,8 @@ struct limits {
     int64_t growth_bytes; /* by which all of a rank's windows together may grow */
     int64_t bulk_bytes;   /* asked-for data in flight from one peer */
     int64_t small_bytes;  /* programs count on messages up to this size being buffered */
+    int64_t stuck_ns;     /* after so long in one wait, a rank makes room for more of those... */
+    int64_t relief_bytes, reliefs; /* ...by this much, at most this often */
 };
 
 struct node {
@@ -23,7 +25,7 @@ struct node {
     int64_t first_mailbox_at, mailbox_bytes, rings_at; /* the last counts from the start of a mailbox */
     int64_t own_cores, spin_ns;
     struct limits limits;
-    OWN_LINE _Atomic uint64_t router_sleeps;
+    _Alignas(256) _Atomic uint64_t router_sleeps;
     OWN_LINE int64_t mailbox_of[]; /* by rank; -1 for a rank on another node */
 };
 

@@ -51,7 +51,9 @@ void progress(void) {
     if (!in_blocking_call) idle_since_ns = 0;
     else if (!idle_since_ns) idle_since_ns = now_ns();
     int64_t idle_ns = idle_since_ns ? now_ns() - idle_since_ns : 0;
-    if (idle_ns <= node->spin_ns || threads > 1) {
+    if (messages_relieve(idle_ns)) {
+        end_idling();
+    } else if (idle_ns <= node->spin_ns || threads > 1) {
         if (!node->own_cores || empty_polls % (POLLS_PER_LOOK * LOOKS_PER_YIELD_ON_OWN_CORE) == 0) SYS(sched_yield);
     } else if (messages_are_held_up()) { /* nobody rings when a ring has room again, or when files have settled */
         carriers_sleep(MIN(MAX(idle_ns / 4, SHORTEST_RETRY_NS), LONGEST_RETRY_NS));

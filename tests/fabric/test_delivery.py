@@ -123,7 +123,7 @@ async def test_a_flood_at_a_slow_receiver_keeps_memory_bounded(tmp_path, program
     assert max(grown_mb[1:]) < 10
 
 
-@pytest.mark.parametrize("case", [["overtake"], ["unsafe", 5000]], ids=str)
+@pytest.mark.parametrize("case", [["overtake"], ["unsafe", 9000]], ids=str)
 async def test_credits_do_not_deadlock_programs_that_work_under_mpich(tmp_path, programs, case):
     async with Mesh(tmp_path, spec_of(4, programs / "cases", *case), ALL_PATHS) as mesh:
         await mesh.finish()

@@ -39,6 +39,9 @@ def _limits(ranks: int) -> Limits:
         growth_bytes=128 * _MIB,
         bulk_bytes=16 * _MIB,
         small_bytes=64 * _KIB,
+        stuck_ns=10**9,
+        relief_bytes=8 * _MIB,
+        reliefs=128,
     )
 
 

@@ -111,11 +111,11 @@ class Router:
         sender.send(packet, monotonic())
         self._flush_wires()
         self._busy.add(node)
-        wanted = 1
-        if node in self._far:
-            spread = self._gateways if sender.sent > _SPREAD_AFTER_PACKETS else 1
-            wanted = min(max(spread, sender.pending_bytes // _BYTES_PER_LANE), _MAX_LANES)
-        while self._lane_counts[node] < wanted:
+        spread = self._gateways if sender.sent > _SPREAD_AFTER_PACKETS else 1
+        self._widen(node, max(spread, sender.pending_bytes // _BYTES_PER_LANE))
+
+    def _widen(self, node: int, lanes: int) -> None:
+        while self._lane_counts[node] < min(lanes, _MAX_LANES if node in self._far else 1):
             self._proxy.send(control.Dial(node=node, via=self._lane_counts[node]))
             self._lane_counts[node] += 1
 
@@ -172,6 +172,8 @@ class Router:
             self._senders[node].reroute_overdue(now_s)
         self._flush_wires()
         stuck = sorted(node for node in self._busy if now_s - self._senders[node].progress_at_s > _UNREACHABLE_S)
+        for node in stuck:
+            self._widen(node, min(2, self._gateways))
         if stuck != self._unreachable:
             self._unreachable = stuck
             self._proxy.send(control.Unreachable(nodes=stuck))

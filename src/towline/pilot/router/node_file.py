@@ -15,13 +15,13 @@ from typing import NamedTuple
 
 NAME = "fabric.node"
 
-_HEADER = struct.Struct("<14Q")
+_HEADER = struct.Struct("<17Q")
 _RECORD = struct.Struct("<QII")  # stamp, peer, length
 _PEER_AND_LENGTH = struct.Struct("<II")
 _ALIGNMENT = 64
 
 # Positions in 64-bit words: in the file, and then in a mailbox.
-_ROUTER_SLEEPS, _MAILBOX_OF = 16, 32
+_ROUTER_SLEEPS, _MAILBOX_OF = 32, 48
 _SLEEPS, _NOTICES, _ROUTER_WANTS_ROOM, _PHASE, _EXCHANGES, _WAITED_NS = 0, 1, 2, 16, 17, 18
 _FIRST_RING, _RING_WORDS, _CONSUMED, _PEERS = 32, 32, 16, 128
 
@@ -42,6 +42,9 @@ class Limits(NamedTuple):
     growth_bytes: int
     bulk_bytes: int
     small_bytes: int
+    stuck_ns: int
+    relief_bytes: int
+    reliefs: int
 
 
 class Phase(enum.IntEnum):

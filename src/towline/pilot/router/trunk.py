@@ -16,6 +16,7 @@ NUMBER = struct.Struct("<Q")  # opens each packet
 _NOMINAL_LANE_BYTES_S = 200e6  # weighs a lane's load against its delay
 _OVERDUE_FACTOR, _OVERDUE_MARGIN_S = 2.0, 0.010
 _REMEASURE_S = 0.25
+_UNMEASURED_S = 0.1
 
 
 @dataclass(slots=True)
@@ -107,9 +108,7 @@ class Sender:
 
     def reroute_overdue(self, now_s: float) -> None:
         """Call every few milliseconds while packets are pending."""
-        best_s = min((lane.delay_s for lane in self.lanes), default=0.0)
-        if not best_s:
-            return
+        best_s = min((lane.delay_s for lane in self.lanes if lane.delay_s), default=_UNMEASURED_S)
         overdue_s = _OVERDUE_FACTOR * best_s + _OVERDUE_MARGIN_S
         late = [lane for lane in self.lanes if lane.flight and now_s - lane.flight[0][1] > overdue_s]
         timely = [lane for lane in self.lanes if lane not in late]

@@ -1,0 +1,70 @@
+"""Programs that need the fabric and the working directory together, across sites and through restarts."""
+
+import shutil
+import sys
+
+from tests.support.rig import Rig
+from towline.protocol.orders import Exited, Started
+
+
+async def restart_three_times(rig, spec, nodes, stream, progress):
+    """Each incarnation is stopped once `progress` of what it has printed has grown. Returns the fourth's launch."""
+    checkpoint, reached = None, 0
+    for _ in range(3):
+        run = rig.launch(spec, nodes, checkpoint)
+        await run.report(Started)
+        before = reached
+        while reached == before:
+            checkpoint = await run.cut()
+            reached = progress(await rig.printed(checkpoint, stream))
+        await run.stop()
+        nodes = nodes[::-1]
+    return rig.launch(spec, nodes, checkpoint)
+
+
+async def test_netpipe_finds_every_message_intact(tmp_path):
+    async with Rig(tmp_path, ["a", "b"]) as rig:
+        nodes = await rig.add_nodes("a", "b")
+        spec = await rig.spec(2, "NPmpich2", "-i", "-n", "1000", "-u", "70000")
+        run = await restart_three_times(rig, spec, nodes, "stderr", lambda text: text.count("passed"))
+        exited = await run.report(Exited)
+        assert exited.failure is None
+        assert (await rig.printed(exited, "stderr")).count("Integrity check passed") == 29
+        assert len((await rig.fetch(exited) / "np.out").read_text().splitlines()) == 29
+
+
+async def test_an_open_mpi_file_works_after_restores(tmp_path, programs, stop):
+    (inputs := tmp_path / "inputs").mkdir()
+    shutil.copy(programs / "handles", inputs)
+    async with Rig(tmp_path, ["a", "b"]) as rig:
+        nodes = await rig.add_nodes("a", "b")
+        spec = await rig.spec(4, "./handles", inputs=inputs, env=stop | {"SHARED_FILE": "rounds.bin"})
+        run = await restart_three_times(rig, spec, nodes, "stdout", len)
+        (tmp_path / "stop").touch()
+        exited = await run.report(Exited)
+        assert exited.failure is None
+        rounds = len(await rig.printed(exited))
+        written = memoryview((await rig.fetch(exited) / "rounds.bin").read_bytes()).cast("i").tolist()
+    assert written == [rank + number for number in range(rounds) for rank in range(4)]
+
+
+async def test_a_published_name_is_found_at_another_site(tmp_path):
+    script = """if 1:
+        from mpi4py import MPI
+        world = MPI.COMM_WORLD
+        if world.rank == 0:
+            MPI.Publish_name("ocean/1", port := MPI.Open_port())
+        world.Barrier()
+        other = MPI.COMM_SELF.Connect(MPI.Lookup_name("ocean/1")) if world.rank else MPI.COMM_SELF.Accept(port)
+        print(other.sendrecv(world.rank, 0))
+        if world.rank == 0:
+            MPI.Unpublish_name("ocean/1", port)
+        world.Barrier()
+        try:
+            MPI.Lookup_name("ocean/1")
+        except MPI.Exception:
+            print("gone")
+    """
+    async with Rig(tmp_path, ["a", "b"]) as rig:
+        run = rig.launch(await rig.spec(2, sys.executable, "-c", script), await rig.add_nodes("a", "b"))
+        assert await rig.printed(await run.report(Exited)) == "1\ngone\n0\ngone\n"
