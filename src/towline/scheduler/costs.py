@@ -14,7 +14,8 @@ GUESSED_CROSSING_SHARE = 0.3
 STORING_SLOWS_BY = 0.1  # hashing and sending an image takes cores from the ranks
 LATENCY_S = 0.25  # of a store or a copy, however small
 LONGEST_INTERVAL_S = 3600.0
-ON_DEMAND_WORTH = 0.9  # a paid slot must be this much better than a batch slot to be chosen
+PAID_PENALTY = 0.1
+HURRIED_PAID_PENALTY = 0.01
 UNWRITABLE_WORTH = 0.5
 WORST_LUCK = 2.0  # the unluckiest member of a large ensemble loses this many half-intervals more than the average
 SLACK_AT_RISK = 0.5
@@ -134,6 +135,20 @@ def risk(job: Job, gang: Gang) -> float:
     return sum(p.site.losses.per_s * one_move_s + p.site.surprises.per_s * redone_s for p in gang.pilots)
 
 
+def site_overhead(job: Job, site: Site) -> float:
+    """The share of its time that the job would lose at a site, on pilots that are yet to be requested."""
+    pilots = math.ceil(job.spec.ranks / job.per_node[site] / site.config.max_nodes_per_pilot)
+    one_move_s = move_s(job, {site: job.spec.ranks})
+    cutting = math.sqrt(2 * (job.pause_s or GUESSED_PAUSE_S) * pilots * site.surprises.per_s)
+    return one_move_s * (1 / site.life_s + pilots * site.losses.per_s) + cutting
+
+
+def paid_penalty(job: Job, now_s: float) -> float:
+    """How much time the job may lose to keep off paid slots: little if that would delay its user's work."""
+    has_slack = job.slack_s(now_s) >= PAID_PENALTY * job.left_s(now_s)
+    return PAID_PENALTY if has_slack else HURRIED_PAID_PENALTY
+
+
 def fetch_s(job: Job, sites: dict[Site, int]) -> float:
     """The extra time that a restore takes at sites which do not hold the checkpoint."""
     if job.gang:
@@ -157,5 +172,5 @@ def worth(job: Job, gang: Gang, now_s: float) -> float:
     overhead = (fetch_s(job, gang.sites) + (one_move_s if life_s < left_s else 0.0)) / stay_s
     overhead += risk(job, gang)
     paid = sum(ranks for site, ranks in gang.sites.items() if site.on_demand) / job.spec.ranks
-    value = (1 - paid * (1 - ON_DEMAND_WORTH)) / (slowdown(job, gang.sites) * (1 + overhead))
+    value = (1 - paid * paid_penalty(job, now_s)) / (slowdown(job, gang.sites) * (1 + overhead))
     return value if all(site.can_store(job.state_bytes) for site in gang.sites) else value * UNWRITABLE_WORTH

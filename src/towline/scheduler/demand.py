@@ -26,7 +26,7 @@ class Need:
 def expected_wait_s(state: State, site: Site) -> float:
     if state.now_s < site.retry_at_s or site.problem or site.refusals > 1:
         return math.inf
-    return 0.0 if state.has_ripe_request(site) else site.waits.typical_s
+    return 0.0 if state.has_ripe_request(site) else max(site.waits.typical_s, site.dry_s)
 
 
 class Demand:
@@ -40,6 +40,8 @@ class Demand:
         self._homeless: set[tuple[object, ...]] = set()
         self._measured: set[tuple[object, ...]] = set()
         self._second_homes: list[Job] = []
+        self._earlier_homes: list[tuple[Job, Site]] = []  # a request keeps its place when another site is asked too
+        self._overheads: dict[tuple[object, ...], float] = {}
         self._any_silent = any(site.jobs and not site.reachable for site in self.needs)
         quickest_s = min((site.waits.long_s for site in self._sites), default=0.0)
         self._soon_s = state.now_s + quickest_s + state.tick_s
@@ -51,6 +53,9 @@ class Demand:
             self._find_home(job)
         for job in leaving:
             self._find_stopgap(job)
+        for job, site in self._earlier_homes:
+            if site.queued and self._room(job, site) >= job.spec.ranks:
+                self._add(job, {site: job.spec.ranks})
         self._homeless.clear()
         for job in self._second_homes:
             self._find_second_home(job)
@@ -80,11 +85,13 @@ class Demand:
     def _find_home(self, job: Job) -> None:
         shape = job.shape
         if shape in self._homeless:
+            job.slots_due_s = math.inf
             return
         ranks = job.spec.ranks
         room = {site: self._room(job, site) for site in self._sites}
         fitting = [site for site in room if room[site] >= ranks]
         home = {min(fitting, key=lambda site: self._delay_s(job, site)): ranks} if fitting else self._split(job, room)
+        job.slots_due_s = max((self._waits_s[site] for site in home), default=math.inf) if fitting else math.inf
         if not home:
             self._homeless.add(shape)
             for site in job.per_node:
@@ -98,13 +105,24 @@ class Demand:
                 missing = min(site_ranks, room[site]) - Room(self._state, job).ranks_at(site)
                 need.missing_slots = max(need.missing_slots, job.footprint(site, missing))
         self._add(job, home)
-        if any(site.on_demand for site in home):
+        earlier = [(job, site) for site in job.asked_at if site not in home]
+        self._earlier_homes += earlier
+        if fitting and not any(site.on_demand for site in home):
+            job.asked_at.update(dict.fromkeys(home))
+        elif fitting and not earlier:
             self._second_homes.append(job)
 
     def _delay_s(self, job: Job, site: Site) -> float:
         unspoken_slots = site.running_slots - self.needs[site].slots
         covered = unspoken_slots >= job.footprint(site, job.spec.ranks) and (job.gang or job.held or job.copying)
-        return 0.0 if covered else self._waits_s[site]
+        run_s = min(job.left_s(self._state.now_s), 86400.0)
+        return (0.0 if covered else self._waits_s[site]) + 0.25 * run_s * self._overhead(job, site)
+
+    def _overhead(self, job: Job, site: Site) -> float:
+        key = (job.user, job.spec.ranks, site)
+        if key not in self._overheads:
+            self._overheads[key] = costs.site_overhead(job, site)
+        return self._overheads[key]
 
     def _split(self, job: Job, room: dict[Site, int]) -> dict[Site, int]:
         ranks, forced = job.spec.ranks, must_span(job)
@@ -148,7 +166,11 @@ class Demand:
         ]
         if not fitting and not here:
             self._homeless.add(job.shape)
+        now_s = self._state.now_s
+        bearable = math.inf if here else costs.paid_penalty(job, now_s) / 2
+        bearable += max((self._overhead(job, site) for site in job.per_node if site.on_demand), default=0.0)
         for site in fitting:
-            if job.left_s(self._state.now_s) > site.waits.typical_s + queue.turn_s(job):
+            stay_s = job.left_s(now_s) - site.waits.typical_s
+            if stay_s > 8 * queue.turn_s(job) and self._overhead(job, site) < bearable:
                 self._add(job, {site: job.spec.ranks - here.get(site, 0)})
                 return

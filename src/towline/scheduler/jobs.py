@@ -91,6 +91,8 @@ class Job:
     blocked: str | None = None
     counted_slots: int = 0  # its part of `user.slots`
     reserved_s: float | None = None  # from then on, smaller jobs only borrow the slots that it needs
+    asked_at: dict[Site, None] = field(default_factory=dict)  # where pilots were requested during this wait
+    slots_due_s: float = 0.0  # the wait that is expected for the pilots requested on its behalf
     backfilled: bool = False  # it was started in slots that happened to be free
     displaced_why: str | None = None
     false_starts: int = 0  # incarnations in a row that never ran

@@ -221,7 +221,7 @@ class Ledger:
         site.running_nodes += pilot.node_count
         site.running_slots += pilot.slots
         site.free_slots += pilot.slots
-        site.refusals, site.retry_at_s = 0, -math.inf
+        site.refusals, site.retry_at_s, site.last_start_s = 0, -math.inf, now_s
 
     def _learn_memory(self, site: Site, memory_bytes: int) -> None:
         """Goes by the largest node seen, and refuses the waiting jobs that turn out never to fit."""

@@ -119,7 +119,8 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
     ]
     paid = [pilot for pilot in gang.pilots if pilot.site.on_demand]
     is_hurried = job.slack_s(now_s) < queue.turn_s(job) and left_s < 10 * queue.turn_s(job)
-    sparse = [] if is_hurried else _sparse_pilots(gang)
+    has_settled = now_s - job.placed_s > queue.turn_s(job) + state.timing.idle_pilot_s
+    sparse = [] if is_hurried or not has_settled else _sparse_pilots(gang)
     if not (expiring or paid or sparse or len(gang.sites) > 1):
         return False
     room = Room(state, job, avoid=[*expiring, *sparse])
@@ -131,11 +132,14 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
         return False
     gain = costs.worth(job, better, now_s) / costs.worth(job, gang, now_s) - 1
     stay_s = min(left_s, better.deadline_s - now_s, 100 * queue.turn_s(job))
-    if expiring and gain > -0.05 and better.deadline_s - gang.deadline_s > PAYBACK * cost_s:
+    least_gain = 0.005 if paid and not any(site.on_demand for site in better.sites) else 0.05
+    is_leaving_soon = job.leave_at_s - now_s < state.timing.idle_pilot_s
+    longer_by_s = PAYBACK * cost_s if is_leaving_soon else max(PAYBACK * cost_s, (better.deadline_s - now_s) / 3)
+    if expiring and gain > -0.05 and better.deadline_s >= gang.deadline_s + longer_by_s:
         why = "a pilot with more time had started"
-    elif gain > 0.05 and gain * stay_s > PAYBACK * cost_s:
+    elif gain > least_gain and gain * stay_s > PAYBACK * cost_s:
         why = "it could run at one site" if len(gang.sites) > len(better.sites) == 1 else "better slots were free"
-    elif sparse and gain > -0.02 and stay_s > queue.turn_s(job) and _packs_tighter(sparse, better):
+    elif sparse and gain > -0.02 and stay_s > 4 * queue.turn_s(job) and _packs_tighter(sparse, better):
         why = "its pilot was mostly idle"
     else:
         return False
@@ -210,5 +214,10 @@ def _sparse_pilots(gang: Gang) -> list[Pilot]:
 
 def _packs_tighter(sparse: list[Pilot], better: Gang) -> bool:
     """Only moves from emptier pilots to fuller or smaller ones, so that jobs do not trade places for ever."""
+    if any(
+        pilot.deadline_s - min(each.deadline_s for each in sparse) < -0.25 * pilot.site.life_s
+        for pilot in better.pilots
+    ):
+        return False
     idle_before = min(pilot.free_slots for pilot in sparse)
     return all(pilot.free_slots <= idle_before for pilot in better.pilots)

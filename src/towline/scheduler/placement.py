@@ -43,7 +43,7 @@ class Placement:
         users = [user for user in state.users.values() if user.seekers]
         reserved = [job for user in users for job in user.seekers if job.reserved_s is not None]
         for job in sorted(reserved, key=lambda job: (-job.slots, job.order)):
-            if self._is_ready(job) and not self._take_free(job) and self._may_displace(job):
+            if self._is_ready(job) and not self._take_free(job) and self._needs_others_slots(job):
                 self._displace(job, queue.borrowers(state, job), "it was in slots reserved for job", at_once=True)
         self._reserved = {job: None for job in reserved if not job.claim}
 
@@ -90,6 +90,12 @@ class Placement:
         """One that was itself displaced sits out a turn, so that no two rules can undo each other for ever."""
         return job.displaced_why is None or self._state.now_s - job.waiting_since_s > queue.turn_s(job)
 
+    def _needs_others_slots(self, job: Job) -> bool:
+        """Not if new pilots will serve it about as soon."""
+        waited_s, soon_s = self._state.now_s - job.waiting_since_s, self._state.timing.idle_pilot_s
+        is_provided_for = max(job.slots_due_s, waited_s / 2) < soon_s and not must_span(job)
+        return self._may_displace(job) and not is_provided_for
+
     def _reserve(self, job: Job) -> None:
         has_one = any(other.user is job.user for other in self._reserved)
         if job.reserved_s is None and len(self._reserved) < RESERVATIONS and not has_one:
@@ -111,9 +117,11 @@ class Placement:
         state = self._state
         if state.now_s - job.waiting_since_s < 2 * costs.usual_move_s(job) or not self._may_displace(job):
             return False  # pilots may be on their way
-        return self._displace(
-            job, queue.siblings_ahead(state, job), "it had time in hand, and gave its turn to job"
-        ) or self._displace(job, queue.over_their_share(state, job), "its user held more than a fair share; see job")
+        if self._displace(job, queue.siblings_ahead(state, job), "it had time in hand, and gave its turn to job"):
+            return True
+        return self._needs_others_slots(job) and self._displace(
+            job, queue.over_their_share(state, job), "its user held more than a fair share, and it made way for job"
+        )
 
     def _displace(self, job: Job, candidates: Iterable[Job], why: str, at_once: bool = False) -> bool:
         """Moves out as few of the candidates as will make room, or none if all of them would not."""

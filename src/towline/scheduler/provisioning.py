@@ -7,6 +7,7 @@ of each deadline. Where a site is at its node limit they cannot start early, and
 
 import itertools
 import math
+from collections.abc import Iterator
 
 from towline.scheduler import costs
 from towline.scheduler.checkpoints import outflow_bytes_s
@@ -50,12 +51,20 @@ class Provisioning:
     def _watch_queue(self, site: Site, refresh: bool) -> None:
         now_s = self._state.now_s
         room = site.node_limit - site.running_nodes
+        site.dry_s = 0.0
         for pilot in site.queued.values():
             if pilot.node_count > room:
+                pilot.fits_since_s = None
                 if pilot.blocked_s is None:
                     pilot.blocked_s = now_s
                 if now_s - pilot.requested_s > site.waits.typical_s:
                     site.blocked_at_s = now_s
+                continue
+            if pilot.fits_since_s is None:
+                pilot.fits_since_s = now_s
+            if now_s - pilot.fits_since_s > self._state.timing.lease_s:
+                pilot.blocked_s = None  # it has not started, so it was the site's queue that held it after all
+            site.dry_s = max(site.dry_s, now_s - max(pilot.fits_since_s, site.last_start_s))
         if refresh:
             site.waits.update(wait_s for p in site.queued.values() if (wait_s := p.known_wait_s(now_s)) > 0)
 
@@ -93,48 +102,58 @@ class Provisioning:
         return chosen
 
     def _adjust_queue(self, site: Site, need: Need, leaving: list[Pilot]) -> None:
-        state, config = self._state, site.config
+        config = site.config
         staying = [p for p in site.running.values() if not p.retiring and p not in leaving]
+        held = sum(pilot.node_count for pilot in staying)
+        room = site.node_limit - held
         wanted = math.ceil(site.wanted_slots / config.slots_per_node - 1e-6)
-        room = site.node_limit - sum(pilot.node_count for pilot in staying)
-        short = max(wanted - (site.node_limit - room), math.ceil(need.missing_slots / config.slots_per_node), 0)
-        short = min(short, room) if site.open else 0
+        short = min(max(wanted - held, math.ceil(need.missing_slots / config.slots_per_node), 0), room)
         ahead = self._nodes_ahead(site, need, staying, wanted) if site.open else 0
         gang_nodes = min(_usual_gang_nodes(need), config.max_nodes_per_pilot)
-        size = self._size(site, gang_nodes, wanted, ahead)
-
-        queue_nodes = short + ahead
-        if self._is_slow(site):
-            queue_nodes = max(queue_nodes, REQUESTS_PER_GANG * short)
+        size = self._size(site, gang_nodes, max(wanted, short), ahead)
+        hedge = REQUESTS_PER_GANG if self._is_slow(site) else 1
         queued = sorted(site.queued.values(), key=lambda pilot: (pilot.requested_s, pilot.node_count))
+
+        # What is left under the node limit may be too small for the usual size, and is asked for separately.
+        fillers: list[int] = []
+        if 0 < short <= room < size:
+            fitting = [pilot for pilot in queued if pilot.node_count <= room][: hedge * short]
+            queued = [pilot for pilot in queued if pilot not in fitting]
+            fillers = [short] * math.ceil(hedge - sum(pilot.node_count for pilot in fitting) / short)
+            short = 0
+
+        queue_nodes = max(short + ahead, hedge * short)
+        largest = max([size, room, *(pilot.node_count for pilot in staying)])
+        missing = self._cancel_surplus(site, queued, queue_nodes, size, largest)
+        if self._state.now_s < site.retry_at_s:
+            return
+        allowed = config.max_pilots - len(site.queued) - len(site.running) + len(leaving)
+        cannot_start = [pilot for pilot in queued if pilot.id in site.queued and pilot.node_count > room]
+        if (fillers or short) and len(cannot_start) == len(site.queued):
+            missing = max(missing, short)
+            if allowed < 1 and cannot_start:
+                self._state.release(cannot_start[-1], "it is too large to start")
+                allowed += 1
+            fillers = fillers or [min(size, short)]
+            missing -= min(size, short)
+        if site.problem or site.refusals > 1:  # one at a time, until the queue works again
+            allowed = min(allowed, 1 - len(site.queued))
+        # A long way short, large pilots fill the site sooner: fewer of the requests have to come up.
+        large = max(size, min(config.max_nodes_per_pilot, short // hedge) // gang_nodes * gang_nodes)
+        sizes = self._sizes(site, large if hedge > 1 else size, size, missing, max(wanted, short))
+        for nodes in itertools.islice(itertools.chain(fillers, sizes), max(allowed, 0)):
+            self.request(site, nodes)
+
+    def _cancel_surplus(self, site: Site, queued: list[Pilot], queue_nodes: int, size: int, largest: int) -> int:
+        """Cancels the youngest first. Returns how many nodes the queue is still short of."""
         excess = sum(min(pilot.node_count, size) for pilot in queued) - queue_nodes
         tolerated = queue_nodes / 2 if self._is_slow(site) else 0
-        largest = max([size, room, *(pilot.node_count for pilot in staying)])
         for pilot in reversed(queued):
             counts = min(pilot.node_count, size)
             if excess - counts >= tolerated or pilot.node_count > largest:
                 excess -= counts
-                state.release(pilot, "it is no longer needed")
-
-        if state.now_s < site.retry_at_s:
-            return
-        allowed = config.max_pilots - len(site.queued) - len(site.running) + len(leaving)
-        if site.problem or site.refusals > 1:  # one at a time, until the queue works again
-            allowed = min(allowed, 1 - len(site.queued))
-        if short and not any(pilot.node_count <= room for pilot in site.queued.values()):
-            if allowed < 1 and site.queued:
-                state.release(max(site.queued.values(), key=lambda p: p.requested_s), "it is too large to start")
-                allowed += 1
-            excess = min(excess, -1)
-        # A long way short, large pilots fill the site sooner: fewer of the requests have to come up.
-        large = size
-        if self._is_slow(site):
-            large = max(size, min(config.max_nodes_per_pilot, short // REQUESTS_PER_GANG) // gang_nodes * gang_nodes)
-        while excess < 0 and allowed > 0:
-            nodes = self._next_size(site, large, short, room, max(wanted, short), -excess)
-            self.request(site, nodes)
-            excess += min(nodes, size)
-            allowed -= 1
+                self._state.release(pilot, "it is no longer needed")
+        return -excess
 
     def _nodes_ahead(self, site: Site, need: Need, staying: list[Pilot], wanted: int) -> int:
         """The nodes to have queued for the deadlines and losses that will come within one long wait."""
@@ -167,13 +186,13 @@ class Provisioning:
         gangs = math.ceil(max(generations * wanted, wanted + ahead) / site.config.max_pilots / gang_nodes)
         return max(1, min(gang_nodes * gangs, site.config.max_nodes_per_pilot, wanted))
 
-    def _next_size(self, site: Site, size: int, short: int, room: int, wanted: int, missing: int) -> int:
-        if short and not any(pilot.node_count <= room for pilot in site.queued.values()):
-            return min(size, short)
-        if not self._is_slow(site):
-            return min(size, missing)
-        tiles = [size] * (wanted // size) + [wanted % size] * bool(wanted % size)
-        return tiles[site.requests_made % len(tiles)] if tiles else size
+    def _sizes(self, site: Site, size: int, counts_at_most: int, missing: int, wanted: int) -> Iterator[int]:
+        """At a slow site any of the requests may be the ones to start, so their sizes tile the whole of `wanted`."""
+        tiles = [size] * (wanted // size) + [wanted % size] * bool(wanted % size) or [size]
+        while missing > 0:
+            nodes = tiles[site.requests_made % len(tiles)] if self._is_slow(site) else min(size, missing)
+            missing -= min(nodes, counts_at_most)
+            yield nodes
 
     def request(self, site: Site, nodes: int) -> Pilot:
         state = self._state

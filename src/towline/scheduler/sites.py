@@ -38,6 +38,7 @@ class Pilot:
     node_count: int
     requested_s: float
     blocked_s: float | None = None  # when our own node limit began to hold it in the queue
+    fits_since_s: float | None = None  # since when that limit has had room for it
     nodes: list[Node] = field(default_factory=list)  # empty while it is queued
     slots: int = 0
     free_slots: int = 0
@@ -92,6 +93,8 @@ class Site:
         self.refusals = 0  # in a row
         self.refusal = ""
         self.retry_at_s = -math.inf
+        self.last_start_s = -math.inf
+        self.dry_s = 0.0  # how long no pilot has started, although a request had room to
         self.blocked_at_s = -math.inf  # when a request that had waited long enough was last held by our own limit
 
         preemptions_s = (config.preemptions_per_pilot_hour or 0.0) / 3600

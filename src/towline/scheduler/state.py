@@ -118,7 +118,8 @@ class State:
     def occupy(self, job: Job, gang: Gang) -> None:
         """An incarnation begins on a gang that is already held."""
         job.gang, job.phase, job.placed_s = gang, "starting", self.now_s
-        job.displaced_why = None
+        job.displaced_why, job.slots_due_s = None, 0.0
+        job.asked_at.clear()
         for site in gang.sites:
             site.jobs[job] = None
         for pilot in gang.pilots:
