@@ -1,0 +1,83 @@
+"""How long a job stands still when it moves to another site that has free slots. The whole system runs, in a lab.
+
+.venv/bin/python -m benchmarks.move [--ranks 8] [--megabytes 128] [--link-mb-s 500] [planned kill crash]
+
+The figure is the longest gap between two steps, on the program's own clock, less one step. `planned` is a preemption
+with notice; `kill` is unwarned; after a `crash` the death cannot be confirmed, so the lease must run out.
+The transfer time is the state over the link for a planned move. Otherwise the new site has a copy already, and it is
+the state over the node's own connection.
+"""
+
+import argparse
+import itertools
+import statistics
+import tempfile
+import time
+from pathlib import Path
+
+from benchmarks.checkpoint import build_dirty, step_times
+from tests.support.lab import running_lab, site, trace, wait_until
+from towline.client import Client, Job
+from towline.protocol.deployment import Timing
+
+NODE_BYTES_S = 2.5e9
+FAULTS = {"planned": "preempt_pilot", "kill": "kill_pilot", "crash": "crash_pilot"}
+
+
+def measure(kind, args, scratch):
+    (shared := scratch / "shared").mkdir()
+    log, link_bytes_s = shared / "steps", args.link_mb_s * 1e6
+    shape = {"slots_per_node": args.ranks, "node_limit": 1, "max_nodes_per_pilot": 1, "wall_limit_s": 3600}
+    speeds = {"uplink_bytes_s": link_bytes_s, "node_bytes_s": NODE_BYTES_S}
+    sites = [site(name, wait_s=(900, 900), notice_s=60.0, **shape, **speeds) for name in ("kestrel", "marlin")]
+    pilots = [{"site": each["name"], "nodes": 1, "start_s": 0, "end_s": 3600} for each in sites]
+    lab_trace = trace(*sites, rtt_ms=20, link_bytes_s=link_bytes_s, initial_pilots=pilots)
+    job = Job(
+        command=["./dirty", str(args.megabytes), str(log)],
+        ranks=args.ranks,
+        input=str(build_dirty(scratch / "in")),
+        env={"TOWLINE_WRITABLE": str(shared)},
+        checkpoint_every="1h" if kind == "planned" else "15s",
+    )
+    with (
+        running_lab(scratch / "lab", lab_trace, shared=[str(shared)], timing=Timing()) as lab,
+        Client(lab.home) as client,
+    ):
+        wait_until(lambda: len(client.pilots()) == 2)
+        [job_id] = client.submit(job)
+        wait_until(lambda: len(step_times(log)) > 100 and (kind == "planned" or client.status(job_id).checkpoints), 200)
+        struck_at = time.time()
+        lab.fault(FAULTS[kind], pilot=lab.wait_for_pilot().id)
+        wait_until(lambda: len((status := client.status(job_id)).incarnations) > 1 and status.state == "running", 300)
+        steps = len(step_times(log))
+        wait_until(lambda: len(step_times(log)) > steps + 5)
+        log.with_suffix(".stop").touch()
+        [status] = client.wait([job_id], 120)
+        assert status.state == "completed" and status.incarnations[-1].resumed_from, status
+        story = [line for line in client.story(job_id) if line.at >= struck_at]
+    gaps = [(end - start, start) for start, end in itertools.pairwise(step_times(log)) if end > struck_at - 2]
+    if args.verbose:
+        print(*(f"  {line.at - struck_at:6.2f} s  {line.text}" for line in story), sep="\n")
+        print(f"  the gap began at {max(gaps)[1] - struck_at:.2f} s")
+    return max(gaps)[0] - statistics.median(gap_s for gap_s, _ in gaps)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--ranks", type=int, default=8)
+    parser.add_argument("--megabytes", type=int, default=128, help="of each rank")
+    parser.add_argument("--link-mb-s", type=float, default=500)
+    parser.add_argument("--verbose", action="store_true", help="show the job's history")
+    parser.add_argument("kinds", nargs="*", default=["planned", "kill"], metavar="|".join(FAULTS))
+    args = parser.parse_args()
+    state_bytes = args.ranks * args.megabytes << 20
+    for kind in args.kinds:
+        with tempfile.TemporaryDirectory() as scratch:
+            still_s = measure(kind, args, Path(scratch))
+        transfer_s = state_bytes / (args.link_mb_s * 1e6 if kind == "planned" else NODE_BYTES_S)
+        allowed_s = 1.25 * transfer_s + 2 + (Timing().lease_s if kind == "crash" else 0)
+        print(f"{kind}: still for {still_s:.2f} s; transfer {transfer_s:.2f} s, target {allowed_s:.2f} s", flush=True)
+
+
+if __name__ == "__main__":
+    main()
