@@ -60,7 +60,7 @@ class Checkpoints:
             return
         context = self._context
         announced = self._answered(job, run, report.cut)
-        run.stored_cut, run.stored_root = report.cut, report.root
+        run.stored_cut, run.stored_root, run.stored_sites = report.cut, report.root, report.sites
         for candidate in list(job.candidates):
             if not candidate.copy_to or self._progress_of(job, candidate).overdue:
                 self._drop(job, candidate, superseded=True)

@@ -125,6 +125,7 @@ class Coordinator:
 
     def collected(self, site: str, result: Collected | StoreError) -> None:
         self._history.check_store(result)
+        self._retention.collected(site)
         self._upkeep.collected(site, result)
 
     @property

@@ -43,6 +43,7 @@ class Run(Record, omit_defaults=True):
     unpark_cut: int = 0  # an Unpark to repeat until a later cut is answered
     stored_cut: int = 0
     stored_root: Digest | None = None  # later cuts may name its chunks without writing them again
+    stored_sites: list[str] = []
     counted_at: list[float] = []
     useful_until_at: float = 0.0
 

@@ -3,9 +3,12 @@
 Collection cannot race a commit or a restore, because whatever may yet be needed is always covered: by an upload's or
 an incarnation's hold while it is written, by its root from the moment that it is reported, and by a pin while a user
 reads it. The list is given to a store only after the state that it was read from is committed.
+
+A site reads a root's manifests, which may lie at another site, to learn which of its own chunks to keep. A later cut
+may need those chunks. So no site lets go of a root while another site's collection may still be reading it.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from blake3 import blake3
 
@@ -47,6 +50,8 @@ class Retention:
         # Stored instants mean nothing on this clock, so each upload and pin gets its full time again.
         self._upload_ends_s = dict.fromkeys(ledger.uploads, context.now_s + UPLOAD_S)
         self._pin_ends_s = {root: context.now_s + pin.for_s for root, pin in ledger.pins.items()}
+        self._marking: dict[str, dict[Digest, list[str]]] = {}  # the live roots of each collection under way
+        self._owed: set[str] = set()  # sites whose collections have made others keep a root for longer
 
     def open_upload(self, user: str, name: str) -> None:
         uploads = self._ledger.uploads
@@ -72,28 +77,51 @@ class Retention:
         self._pin_ends_s[root] = now_s + for_s
 
     def keep(self, site: str) -> Keep:
-        ledger = self._ledger
-        everywhere = dict.fromkeys([*ledger.pins, *(copying.root for copying in self._custody.active)])
-        at_holders: dict[Digest, None] = {}
+        """Each root names every site that may have a part of it which no other site has."""
+        ledger, custody = self._ledger, self._custody
+        live: dict[Digest, list[str]] = {}  # kept at every site
+
+        def note(root: Digest | None, sites: Iterable[str] = ()) -> None:
+            if root:
+                live[root] = list(dict.fromkeys([*live.get(root, custody.holders(root)), *sites]))
+
+        ended: dict[Digest, list[str]] = {}  # kept only where they are whole
         holds = [Hold.of_upload(name) for name in ledger.uploads]
+        for root in ledger.pins:
+            note(root)
+        for copying in custody.active:
+            note(copying.root, [*copying.sources, *copying.done, *copying.flying])
         for job in ledger.jobs.values():
-            counted = dict.fromkeys(counted_roots(job, ledger.specs[job.id]))
+            counted = counted_roots(job, ledger.specs[job.id])
             if job.outcome is not None:
-                at_holders.update(counted)
+                ended.update((root, custody.holders(root)) for root in counted)
                 continue
-            everywhere.update(counted)
-            everywhere.update(dict.fromkeys(candidate.root for candidate in job.candidates))
-            if job.ending and job.ending.root:
-                everywhere[job.ending.root] = None
+            for root in counted:
+                note(root)
+            for candidate in job.candidates:
+                note(candidate.root, candidate.sources)
+            if job.ending:
+                note(job.ending.root, job.ending.sources)
             if (run := job.run) and not run.closed:
                 holds.append(Hold.of_cut(run.incarnation, run.stored_cut + 1 if run.stored_root else 0))
-                everywhere.update(dict.fromkeys(root for root in (run.resume, run.stored_root) if root))
-        for root in [root for root in ledger.copies if root not in everywhere and root not in at_holders]:
+                note(run.resume)
+                note(run.stored_root, run.stored_sites)
+        for root in [root for root in ledger.copies if root not in live and root not in ended]:
             ledger.copies.drop(root)
-        roots = [Stored(root=root, sites=self._custody.holders(root)) for root in at_holders | everywhere]
-        short = self._context.deployment.copies  # a stray part of a damaged root may be what its repair needs
-        kept = [root for root in roots if root.root in everywhere or site in root.sites or len(root.sites) < short]
-        return Keep(roots=kept, holds=holds)
+        self._marking[site] = dict(live)
+        for other, roots in self._marking.items():
+            for root in [root for root in roots if root not in self._marking[site]]:
+                note(root, roots[root])
+                self._owed.add(other)
+        copies = self._context.deployment.copies  # a stray part of a damaged root may be what its repair needs
+        kept = {root: sites for root, sites in ended.items() if site in sites or len(sites) < copies} | live
+        return Keep(roots=[Stored(root=root, sites=sites) for root, sites in kept.items()], holds=holds)
+
+    def collected(self, site: str) -> None:
+        self._marking.pop(site, None)
+        if site in self._owed:
+            self._owed.remove(site)
+            self._context.garbage_marks += 1
 
     def tick(self) -> None:
         now_s = self._context.now_s

@@ -77,6 +77,11 @@ class Checker:
         if job.outcome is None:
             for root in set(counted[-2:]).difference(checkpoint.root for checkpoint in job.kept):
                 require(self._was_destroyed(root), f"job {job.id} let one of its newest two checkpoints go")
+        for root in [
+            *(each.root for each in job.candidates),
+            *([job.ending.root] if job.ending and job.ending.root else []),
+        ]:
+            require(not self._stores.missing(root) or self._was_damaged(root), f"job {job.id} had a cut collected")
         if job.run and job.epoch > old.epoch:
             self._judge_new_epoch(job)
         if job.output and not old.output:
@@ -115,6 +120,12 @@ class Checker:
             gone = deleted.intersection(self._stores.contents[root].chunks)
             require(not gone or site not in self._holders.get(root, ()), f"{site} collected data of job {job}")
         for gang in self._world.gangs.values() if deleted else ():
+            run = self.jobs[gang.launch.incarnation.job].run
+            if run and run.incarnation == gang.launch.incarnation and run.is_live and gang.shared in deleted:
+                intact = any(gang.shared in disk.chunks for disk in self._stores.disks.values())
+                require(
+                    intact or gang.shared in self._stores.destroyed, f"{site} collected what the next cut builds on"
+                )
             job_record, resume = self.jobs[gang.launch.incarnation.job], gang.launch.resume
             restoring = gang.steps is None and job_record.run and job_record.run.phase == "starting"
             if resume and restoring and job_record.epoch == gang.launch.incarnation.epoch:

@@ -27,7 +27,7 @@ class Gang:
         self._needed, self._fails_at = (int(word) for word in launch.spec.programs[0].argv[1:])
         self.tenants: dict[int, Tenant] = {}
         self.steps: int | None = None  # None until it has restored
-        self._shared: Digest | None = None  # a chunk that later cuts name without writing it again
+        self.shared: Digest | None = None  # a chunk that later cuts name without writing it again
         self._wanted: TakeCut | None = None
         self._newest_cut = self._parked_for = self._unparked_cut = 0
         self._cutting = self._stalled = self._over = False
@@ -80,7 +80,7 @@ class Gang:
         root = self.launch.resume.root if self.launch.resume else self.launch.spec.inputs
         if all(self._stores.readable(root, site) for site in self._sites):
             content = self._stores.contents[root]
-            self.steps, self._shared = content.steps, content.chunks[0]
+            self.steps, self.shared = content.steps, content.chunks[0]
             self._world.checker.restored(self)
             lead.report(Started(incarnation=self._incarnation, launch_s=STEP_S))
         else:
@@ -127,12 +127,12 @@ class Gang:
         stores, hold = self._stores, Hold.of_cut(self._incarnation, cut)
         if not all(stores.writable(site, site) for site in self._sites):
             return None
-        if self._shared is None or self._kernel.chance(0.3):
-            self._shared = stores.new_digest()
-            stores.put(self._sites[-1], self._shared, hold)
+        if self.shared is None or self._kernel.chance(0.3):
+            self.shared = stores.new_digest()
+            stores.put(self._sites[-1], self.shared, hold)
         parts = [stores.new_digest() for _ in self._sites]
         for site, part in zip(self._sites, parts, strict=True):
             stores.put(site, part, hold)
         job, epoch = self._incarnation.job, self._incarnation.epoch
-        stores.contents[parts[0]] = Content((self._shared, *parts), self._kernel.now_s, job, epoch, self.steps or 0)
+        stores.contents[parts[0]] = Content((self.shared, *parts), self._kernel.now_s, job, epoch, self.steps or 0)
         return Stored(root=parts[0], sites=self._sites)

@@ -201,7 +201,7 @@ class Leader:
             return
         with contextlib.suppress(Refusal):
             keep = self._now().keep(site)
-            took_s = self._kernel.random.expovariate(3.0)
+            took_s = self._kernel.random.expovariate(self._kernel.random.choice([3.0, 3.0, 0.2]))
             self._once_committed(lambda: self._kernel.nature.after(took_s, self._sweep, site, recording, keep))
 
     def _sweep(self, site: str, recording: set[Digest], keep: Keep) -> None:

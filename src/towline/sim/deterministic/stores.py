@@ -94,7 +94,10 @@ class Stores:
         if not any(recording is other for other in disk.recordings):
             return StoreError("the collection was interrupted")
         disk.recordings = [other for other in disk.recordings if other is not recording]
-        spared = recording.union(*(self.contents[stored.root].chunks for stored in keep.roots))
+        # A site learns what a root reaches from its manifest, and looks elsewhere for that only if it is named.
+        anywhere = {chunk for other in self.disks.values() for chunk in other.chunks}
+        known = [each.root for each in keep.roots if each.root in (anywhere if site in each.sites else disk.chunks)]
+        spared = recording.union(*(self.contents[root].chunks for root in known))
         first_cuts = {(hold.name, hold.epoch): hold.cut for hold in keep.holds}
         for chunk, holds in list(disk.chunks.items()):
             held = any(hold.cut >= first_cuts.get((hold.name, hold.epoch), 1 << 62) for hold in holds)
