@@ -17,6 +17,13 @@ The walk has to find each chunk at the site anyway, so it is also the check for 
 
 ## Mistakes caught on the way
 
+- **A spanning job lost one cut in about 145, with no fault.** A site that was not among a root's holders took itself for a
+  cache, and marked only through manifests that it had. But a cut that has just been reported has no holders, and its root is
+  at the lead's site alone, so the other site deleted its own parts. The load test had missed it: its jobs did not span. A root
+  short of copies is now walked across sites everywhere.
+- Thinking that through showed a second race. The remote manifest may be collected between the list and the walk, once a newer
+  cut replaces it; and the newer cut names the same chunks. If a root cannot be read, the coordinator is now asked again, and
+  the sweep goes ahead only if the root is still listed.
 - The first sweep dropped the rows of every hold that was not listed. A hold that began after the list was made then lost its
   protection at the *next* collection. Holds used since the collection began now count as listed.
 - A damaged copy whose row could not be deleted, on a full disk, made a later write of the same chunk look like a duplicate.

@@ -35,19 +35,24 @@ class Churn:
             unchanged = dict(self.rng.sample(sorted(chunks.items()), len(chunks) // 2))
 
             async def store(cut=cut, unchanged=unchanged):
-                writer = client.writer(site, Hold(job, 1, cut), self.rng.choice([[], ["a", "b"]]))
-                named = unchanged | {await writer.put(data): data for data in self.rng.sample(self.pool, 4)}
-                root = await writer.put_manifest(b"", manifests=[await writer.put_manifest(b"", named)])
-                await writer.sync()
+                copy_to, hold = self.rng.choice([[], ["a", "b"]]), Hold(job, 1, cut)
+                lead, other = client.writer(site, hold, copy_to), client.writer(self.rng.choice("ab"), hold, copy_to)
+                named = unchanged | {await other.put(data): data for data in self.rng.sample(self.pool, 4)}
+                root = await lead.put_manifest(b"", manifests=[await other.put_manifest(b"", named)])
+                await other.sync()
+                await lead.sync()
                 return root, named
 
             root, chunks = await self.insist(store)
             await asyncio.sleep(self.rng.uniform(0, 0.05))  # the report is on its way
-            self.roots[job, cut], self.holds[job] = Stored(root=root, sites=[site]), Hold(job, 1, cut + 1)
+            self.roots[job, cut], self.holds[job] = Stored(root=root, sites=[]), Hold(job, 1, cut + 1)
+            self.roots.pop((job, cut - 1), None)
+            await asyncio.sleep(self.rng.uniform(0, 0.3))
+            if self.rng.random() < 0.3:
+                continue  # it never counts, but the next one names its chunks
             for to in "ab":
                 await self.insist(lambda root=root, to=to: self.admin.make_durable(root, to, [site]))
-            self.roots[job, cut] = Stored(root=root, sites=["a", "b"])
-            self.roots.pop((job, cut - 1), None)
+            self.roots[job, "counted"] = self.roots[job, cut] = Stored(root=root, sites=["a", "b"])
             self.commits += 1
             await self.insist(lambda chunks=chunks: assert_readable(client, chunks))
 

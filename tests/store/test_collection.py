@@ -3,6 +3,8 @@ import os
 import resource
 import threading
 
+import pytest
+
 from tests.store.steps import CUT, SIZES, assert_readable, failure, keeping, write
 from tests.support.stores import Stores
 from towline.net.credentials import issue
@@ -152,3 +154,42 @@ async def test_a_chunk_can_be_written_again_while_its_old_file_is_slow_to_go(tmp
     await sweep
     assert await shelf.read(list(chunk)) == chunk
     await shelf.close()
+
+
+async def spanning_cut(stores, cut, chunks):
+    """Its root is at `a` alone, and the chunks that it names are at `b`."""
+    writer = stores.client("a").writer("a", Hold("1", 1, cut))
+    root = await writer.put_manifest(b"cut %d" % cut, chunks)
+    await writer.sync()
+    return root
+
+
+@pytest.mark.parametrize("holders", [[], ["a"]])
+async def test_a_root_that_does_not_count_yet_keeps_its_parts_at_every_site(stores, holders):
+    _, chunks = await write(stores.client("b"), "b")
+    root = await spanning_cut(stores, 1, chunks)
+    await stores.admin().collect("b", keeping([Stored(root=root, sites=holders)], [Hold("1", 1, 2)]))
+    await assert_readable(stores.client("a"), chunks)
+
+
+async def test_a_root_that_another_site_has_just_collected_does_not_take_its_successors_chunks(stores):
+    admin, (_, chunks) = stores.admin(), await write(stores.client("b"), "b")
+    lists = [
+        Keep(roots=[Stored(root=await spanning_cut(stores, cut, chunks), sites=[])], holds=[Hold("1", 1, cut + 1)])
+        for cut in (1, 2)
+    ]
+
+    async def keep():
+        if len(lists) == 1:
+            return lists[0]
+        await admin.collect("a", keeping(lists[1].roots, lists[1].holds))
+        return lists.pop(0)
+
+    await admin.collect("b", keep)
+    await assert_readable(stores.client("a"), chunks)
+
+
+async def test_a_root_that_is_lost_for_good_does_not_stop_collection(stores):
+    await write(stores.client("b"), "b")
+    await stores.admin().collect("b", keeping([Stored(root="0" * 64, sites=[])]))
+    assert stores.blobs("b") == []

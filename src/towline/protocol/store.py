@@ -151,6 +151,7 @@ class MarkRoots(Message):
 class Marked(Record):
     servers: list[int]  # those that took every mark, and so may sweep
     incomplete: list[Digest]
+    unread: list[Digest]  # roots with a manifest that no site has
 
 
 class Sweep(Message):

@@ -92,6 +92,9 @@ class StoreAdmin:
         by_index = {server.index: ticket for server, ticket in tickets.items()}
         request = MarkRoots(leader=self._leader(), tickets=by_index, roots=kept.roots)
         marked: Marked = await self._ask_any(site, secrets.token_hex(4), request, Marked)
+        if marked.unread and not {stored.root for stored in (await keep()).roots}.issuperset(marked.unread):
+            # Another site has collected such a root since, and a newer cut may name what it named here.
+            return Collected(incomplete=marked.incomplete)
         freed = await _ask_all(
             (server for server in tickets if server.index in marked.servers),
             lambda server: Sweep(leader=self._leader(), ticket=tickets[server], holds=kept.holds),

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 from collections import defaultdict, deque
 from collections.abc import Iterator, Sequence
@@ -101,7 +102,9 @@ class Puller:
             mine = [digest for digest in sizes if digest not in self._arriving]
             with self._bringing(mine):
                 if wanted := await self._missing(mine, None):
-                    self._shelf.require_room(sum(sizes[digest] for digest in wanted))
+                    room_bytes = self._shelf.require_room(sizes[wanted[0]])
+                    totals = itertools.accumulate(sizes[digest] for digest in wanted)
+                    wanted = wanted[: sum(total <= room_bytes for total in totals)]
                     try:
                         chunks = await source.get(wanted)
                     except StoreError as error:

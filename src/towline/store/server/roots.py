@@ -96,11 +96,14 @@ class Roots:
         for stored in roots:
             holders.setdefault(stored.root, set()).update(stored.sites)
         incomplete: list[Digest] = []
+        unread: list[Digest] = []
         blind: list[StoreError] = []
 
         async def mark_root(root: Digest) -> None:
             reach = await _walk(root, lambda digest: self._get_for_marking(digest, holders[root]))
             blind.extend(gap for gap in reach.gaps if gap.code == "unreachable")
+            if reach.gaps and not self._is_only_cached(holders[root]):
+                unread.append(root)
             present: set[Digest] = set()
 
             async def mark_at(server: Server) -> None:
@@ -117,13 +120,19 @@ class Roots:
         await for_each(holders, mark_root, _ROOTS_AT_ONCE)
         if blind:
             log.warning("nothing is deleted while a manifest is out of reach: %s", blind[0])
-        return Marked(servers=[] if blind else [server.index for server in servers], incomplete=incomplete)
+        return Marked(
+            servers=[] if blind else [server.index for server in servers], incomplete=incomplete, unread=unread
+        )
+
+    def _is_only_cached(self, holders: set[str]) -> bool:
+        """Until a root has all its copies, any site may hold the only copy of a part of it."""
+        return self._site not in holders and len(holders) >= self._fleet.network.deployment.copies
 
     async def _get_for_marking(self, digest: Digest, holders: set[str]) -> Data:
-        """What a site only caches is kept as far as its manifests are there."""
+        """A root that counts elsewhere is only cached here, and is kept as far as its manifests are here."""
         try:
             return await self._fleet.get(digest, [self._site])
         except StoreError as error:
-            if error.code == "lost" and self._site not in holders:
+            if error.code == "lost" and self._is_only_cached(holders):
                 raise
         return await self._fleet.get(digest, self._fleet.search_order(holders))

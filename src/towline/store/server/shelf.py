@@ -181,12 +181,14 @@ class Shelf:
 
     # Writing
 
-    def require_room(self, size: int) -> None:
+    def require_room(self, size: int) -> int:
+        """Returns how much there is."""
         free_bytes = self.free_bytes()
         if size + self._arriving_bytes > free_bytes:
             over_quota = self._quota_bytes is not None and self._quota_bytes - self.stored_bytes <= free_bytes
             limit = f"its quota of {self._quota_bytes:,} bytes is used up" if over_quota else "its disk is full"
             raise StoreError(limit, "full")
+        return free_bytes - self._arriving_bytes
 
     async def check_writable(self) -> None:
         """Tries a write, because free space does not show a file system's quota."""
@@ -303,6 +305,7 @@ class Shelf:
         while (rows := await self._off_loop(self.index.query, page, (after,))) and self.collection is collection:
             after = rows[-1][0]
             if garbage := [_Row(*row) for row in rows if row[0] not in held and row[0] not in collection.keep]:
+                log.debug("collecting what no root or hold needs", extra={"digests": [row.digest for row in garbage]})
                 freed_bytes += await self._delete(garbage)
         if self.collection is collection:
             ended = [astuple(hold) for hold in known if has_ended(hold)]
