@@ -31,6 +31,7 @@ struct entry {
     _Atomic uint64_t flags;
     _Atomic int64_t version;              /* the proxy renews it before it applies another node's change */
     _Atomic uint64_t present;             /* of a STALE file: blocks that are here, as first << 32 | end */
+    _Atomic uint64_t used;                /* through this library, so its access time proves nothing */
     int64_t size, mtime_ns;               /* after the last change that was seen */
     int64_t safe_cut, safe_from, safe_to; /* a range that the cut `safe_cut` does not need */
 };
@@ -41,6 +42,7 @@ struct board {
     _Atomic uint64_t token, token_uses;
     _Atomic int64_t tenure, cut, epoch; /* no value recurs within a job; `cut` is 0 while none is being stored */
     _Atomic uint64_t next_id, files, probes, alone, watching;
+    int64_t small_bytes; /* what is written below this offset of a file travels with the log */
     char root[4096];
     _Alignas(4096) char log[LOG_BYTES];
     struct entry entries[SLOTS];

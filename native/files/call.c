@@ -153,10 +153,22 @@ struct entry *entry_of(const struct stat *status) {
 
 struct entry *entry_of_fd(int fd, struct stat *status) {
     if (SYS(fstat, fd, status)) status->st_mode = 0;
-    return S_ISREG(status->st_mode) ? entry_of(status) : 0;
+    struct entry *entry = S_ISREG(status->st_mode) ? entry_of(status) : 0;
+    if (entry && !entry->used) entry->used = 1;
+    return entry;
 }
 
 void note_status(struct entry *entry, const struct stat *status) {
     entry->size = status->st_size;
     entry->mtime_ns = status->st_mtim.tv_sec * 1000000000L + status->st_mtim.tv_nsec;
+}
+
+uint64_t hash_name(uint64_t hash, const char *name) {
+    do { /* a step of SplitMix64 for each byte */
+        hash += (uint8_t)*name + 0x9e3779b97f4a7c15;
+        hash = (hash ^ hash >> 30) * 0xbf58476d1ce4e5b9;
+        hash = (hash ^ hash >> 27) * 0x94d049bb133111eb;
+        hash ^= hash >> 31;
+    } while (*name++);
+    return hash;
 }

@@ -63,6 +63,7 @@ void record(struct call *call, struct entry *entry, struct record what, const ch
 /* The job's entry for a file, or null. */
 struct entry *entry_of(const struct stat *status);
 struct entry *entry_of_fd(int fd, struct stat *status);
+uint64_t hash_name(uint64_t seed, const char *name);
 void note_status(struct entry *entry, const struct stat *status);
 
 /* data.c */
@@ -75,6 +76,6 @@ long on_rename(struct call *), on_execute(struct call *);
 /* locks.c */
 long on_lock(struct call *);
 /* view.c */
-long on_stat(struct call *), on_readlink(struct call *), on_getcwd(struct call *);
+long on_stat(struct call *), on_readlink(struct call *), on_getcwd(struct call *), on_list(struct call *);
 
 #endif

@@ -5,8 +5,6 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-enum { SMALL_FILE_BYTES = 16 << 10 }; /* what is written below this offset travels with the log */
-
 static int64_t end_of(int64_t from, uint64_t bytes) { return bytes > (uint64_t)(INT64_MAX - from) ? INT64_MAX : from + (int64_t)bytes; }
 
 static int is_vectored(long number) {
@@ -96,13 +94,14 @@ static long change(struct call *call, struct entry *entry, struct stat *status, 
         long verdict = consent(call, (struct request){PRESERVE, entry->id, from, to}, cut);
         if (verdict) return verdict;
     }
+    entry->used = 1;
     long result = perform(call);
     if (result < 0) return result;
     *path ? SYS(newfstatat, at, path, status, flags) : SYS(fstat, at, status);
     note_status(entry, status);
     if (kind == TOUCHED) from = status->st_mode & 07777;
     struct record what = {kind, .a = from, .b = size >= 0 || kind == TOUCHED ? from : from + result};
-    if (what.b <= SMALL_FILE_BYTES && !board->alone && !is_vectored(call->number)) what.second_bytes = what.b - what.a;
+    if (what.b <= board->small_bytes && !is_vectored(call->number)) what.second_bytes = what.b - what.a;
     if (result || size >= 0 || kind == TOUCHED) record(call, entry, what, "", what.second_bytes ? (char *)call->arg[1] : "");
     return result;
 }

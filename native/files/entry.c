@@ -6,6 +6,7 @@
 #include <pthread.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/single_threaded.h>
 #include <unistd.h>
 
@@ -28,7 +29,7 @@ static const struct { const char *name; int32_t code; } functions[] = {
     SAME(unlinkat), SAME(rmdir), SAME(rename), SAME(renameat), SAME(renameat2), SAME(stat), SAME(lstat), SAME(fstat),
     {"fstatat", SYS_newfstatat}, SAME(statx), {"__xstat", SYS_stat | VERSIONED}, {"__lxstat", SYS_lstat | VERSIONED},
     {"__fxstat", SYS_fstat | VERSIONED}, {"__fxstatat", SYS_newfstatat | VERSIONED}, SAME(readlink), SAME(readlinkat),
-    {"getcwd", GETCWD}, SAME(execve), SAME(execveat), {"syscall", SYSCALL},
+    {"getcwd", GETCWD}, SAME(getdents64), SAME(execve), SAME(execveat), {"syscall", SYSCALL},
 };
 
 #define BECOMES(to, ...) (memcpy(a, (long[6]){__VA_ARGS__}, sizeof call->arg), call->number = SYS_##to)
@@ -80,6 +81,7 @@ static long dispatch(struct call *call) {
     case SYS_renameat2: return run(call, on_rename);
     case SYS_newfstatat: case SYS_statx: return run(call, on_stat);
     case SYS_readlinkat: return run(call, on_readlink);
+    case SYS_getdents64: return run(call, on_list);
     case SYS_getcwd: return run(call, on_getcwd);
     case SYS_execve: case SYS_execveat: return run(call, on_execute);
     case SYS_lseek: return third >= SEEK_END ? run(call, on_seek) : PASS;
@@ -210,4 +212,5 @@ __attribute__((constructor)) EXPORT void files_start(int count, char **arguments
     shim_exclude(board, sizeof *board);
     shim_on_restore(map_board);
     patch_libc();
+    SYS(setrlimit, RLIMIT_CORE, &(struct rlimit){0}); /* the kernel would write a core file unseen */
 }

@@ -40,21 +40,12 @@ static long outside(struct call *call, struct place *place) {
     return consent_for_path(call, (struct request){WRITE_OUTSIDE, .detail = 1}, place->at, place->path) ?: PASS;
 }
 
-static uint64_t mix(uint64_t hash, uint64_t word) { /* the finalizer of SplitMix64 */
-    hash += word + 0x9e3779b97f4a7c15;
-    hash = (hash ^ hash >> 30) * 0xbf58476d1ce4e5b9;
-    hash = (hash ^ hash >> 27) * 0x94d049bb133111eb;
-    return hash ^ hash >> 31;
-}
-
-static uint64_t fresh_id(void) { return mix(0, board->next_id++) >> 1; }
+static uint64_t fresh_id(void) { return hash_name(board->next_id++, "") >> 1; }
 
 /* While the token is shared no name is removed, and all nodes that create one name must arrive at one file. */
 static uint64_t id_for(struct place *place) {
     if (board->token == EXCLUSIVE_TOKEN) return fresh_id();
-    uint64_t hash = mix(mix(0, board->tenure), place->parent->id);
-    for (const char *c = place->name; *c; c++) hash = mix(hash, *c);
-    return hash >> 1;
+    return hash_name(hash_name(board->tenure, "") ^ place->parent->id, place->name) >> 1;
 }
 
 /* Makes the call, which puts a new file, directory or symbolic link at `place`. */

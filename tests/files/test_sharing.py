@@ -229,3 +229,56 @@ async def test_nothing_changes_without_a_lease(job):
     job.pages[0].lease_until(1e9)
     await asyncio.gather(*changing)
     assert sorted(os.listdir(job.spaces[0].cwd)) == ["d", "f", "g", "h"]
+
+
+async def test_a_listing_has_one_order_everywhere_and_can_go_on_at_another_node(job):
+    a, b = await job.start(2)
+    await a("[Path(f'file{i}').touch() for i in range(300)]")
+    some = """
+def some(position):
+    fd, buffer = os.open('.', os.O_RDONLY), ctypes.create_string_buffer(4096)
+    os.lseek(fd, position, os.SEEK_SET)
+    size = ctypes.CDLL(None).getdents64(fd, buffer, 4096)
+    return __import__('re').findall(rb'file\\d+', buffer.raw[:size]), os.lseek(fd, 0, os.SEEK_CUR)
+"""
+    names, position = [], 0
+    for node in (a, b, a, b):
+        await node(some)
+        more, position = await node("some(position)", position=position)
+        names += map(bytes.decode, more)
+    assert sorted(names) == sorted(f"file{i}" for i in range(300))
+    assert names == await a("os.listdir()") == await b("os.listdir()")
+    assert await b("all(entry.inode() == entry.stat().st_ino for entry in os.scandir())")
+
+
+async def test_those_who_wait_for_a_lock_do_not_keep_its_holder_from_going_on(job):
+    (job.inputs / "f").write_text("")
+    holder, *waiters = [*await job.start(2, delay_s=0.02), *[await job.process(1) for _ in range(5)]]
+    await holder("fd = os.open('f', os.O_RDWR); fcntl.flock(fd, fcntl.LOCK_EX)")
+    waiting = asyncio.gather(*(node("fcntl.flock(os.open('f', os.O_RDONLY), fcntl.LOCK_SH)") for node in waiters))
+    await asyncio.sleep(0.3)
+    await holder("os.mkdir('needs-the-token'), os.close(fd)")
+    await waiting
+
+
+async def test_a_reader_that_follows_another_nodes_writes_never_sees_a_placeholder(job):
+    a, b = await job.start(2)
+    await a("fd = os.open('f', os.O_CREAT | os.O_WRONLY)")
+    follow = """
+fd, seen = os.open('f', os.O_RDONLY), b''
+while len(seen) < 200 * 20000:
+    seen += os.read(fd, 30000)
+"""
+    await asyncio.gather(a("for _ in range(200): os.write(fd, b'x' * 20000), time.sleep(0.002)"), b(follow))
+    assert await b("set(seen)") == {ord("x")}
+    await job.cut()
+
+
+async def test_killing_processes_in_the_middle_of_writes_leaves_the_file_usable(job):
+    a, b = await job.start(2)
+    await a.shell(
+        "touch f; for i in 1 2 3 4 5 6; do timeout -s KILL 0.1 dd if=/dev/zero of=f bs=1k conv=notrunc || :; done"
+    )
+    await a.shell("echo end >> f")
+    assert await b("Path('f').read_bytes().lstrip(b'\\0')") == b"end\n"
+    assert (await job.fetch() / "f").stat().st_size == await a("os.path.getsize('f')")

@@ -29,7 +29,7 @@ def _looks_right(replica: Replica, file_id: int) -> bool:
             status.st_ino == entry.inode
             and status.st_mode == replica.model.inodes[file_id].mode
             and entry.is_as_noted(status)
-            and (file_id not in replica.unread or status.st_atime_ns < status.st_mtime_ns)
+            and not (file_id in replica.missing and entry.was_read_unseen(status))
         )
     return False
 

@@ -76,7 +76,7 @@ class Lock(ctypes.Structure):
 
 
 class Entry(ctypes.Structure):
-    """Only the proxy changes `flags`, `version` and `present`. The fields after those are guarded by `lock`."""
+    """Only the proxy changes `flags`, `version` and `present`. The last five fields are guarded by `lock`."""
 
     _fields_ = (
         *((name, c_uint64) for name in ("inode", "device", "id")),
@@ -84,8 +84,9 @@ class Entry(ctypes.Structure):
         ("flags", c_uint64),
         ("version", c_int64),
         ("present", c_uint64),
+        ("used", c_uint64),
         *((name, c_int64) for name in ("size", "mtime_ns", "safe_cut", "safe_from", "safe_to")),
-        ("_padding", c_char * 32),
+        ("_padding", c_char * 24),
     )
 
     def note(self, status: os.stat_result) -> None:
@@ -93,6 +94,10 @@ class Entry(ctypes.Structure):
 
     def is_as_noted(self, status: os.stat_result) -> bool:
         return bool(self.size == status.st_size and self.mtime_ns == status.st_mtime_ns)
+
+    def was_read_unseen(self, status: os.stat_result) -> bool:
+        """For a file with missing content, whose access time the proxy keeps before its mtime."""
+        return status.st_atime_ns >= status.st_mtime_ns and not self.used
 
     def show_present(self, start: int, end: int) -> None:
         first, last = -(-start // BLOCK_BYTES), min(end // BLOCK_BYTES, 2**32 - 1)
@@ -105,7 +110,7 @@ class _Header(ctypes.Structure):
         ("log_lock", Lock),
         *((name, c_uint64) for name in ("log_head", "log_tail", "bell", "token", "token_uses")),
         *((name, c_int64) for name in ("tenure", "cut", "epoch")),
-        *((name, c_uint64) for name in ("next_id", "files", "probes", "alone", "watching")),
+        *((name, c_uint64) for name in ("next_id", "files", "probes", "alone", "watching", "small_bytes")),
         ("root", c_char * 4096),
     )
 

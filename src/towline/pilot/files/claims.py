@@ -60,6 +60,10 @@ class Claims:
             files.discard(file_id)
         self._released.notify()
 
+    @property
+    def any_foreign(self) -> bool:
+        return any(self._foreign.values())
+
     def _is_foreign(self, file_id: int) -> bool:
         return any(file_id in files for files in self._foreign.values())
 

@@ -120,7 +120,7 @@ class FrozenFiles:
             await audit(self._replica)
         except Unseen as error:
             self._cuts.on_unseen(error)
-            raise CannotCut(str(error), lasting=True) from None
+            raise CannotCut(str(error), lasting=not self._replica.board.names.torn) from None
         for file_id, extent in stored:
             part.extents.setdefault(file_id, []).append(extent)
         chunks = {extent.chunk: None for extents in part.extents.values() for extent in extents}

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 from collections import deque
 from collections.abc import Awaitable, Callable, Container, Iterable
+from dataclasses import dataclass
 
 from towline.net.link import Link
 from towline.pilot.files.board import Bell
@@ -24,9 +25,15 @@ from towline.pilot.parts import NodeContext
 
 _PURPOSE = "files"
 _BATCH_CHANGES = 256  # of at most 16 KiB each
-_MAX_UNSETTLED_BATCHES = 32
+_MAX_UNSETTLED_BYTES = 4 << 20  # beyond this the log is left to fill, and processes wait
 _CHANGES_PER_TURN = 32  # of the lock on names, and of the event loop
 _URGENT_PACE_S, _ALONE_PACE_S, _QUIET_PACE_S = 0.001, 0.02, 1.0
+
+
+@dataclass
+class _Unsettled:
+    size_bytes: int
+    fence: int = 0  # where the fence moves once this batch has settled
 
 
 class Exchange:
@@ -39,11 +46,11 @@ class Exchange:
     def __init__(self, context: NodeContext, replica: Replica, tasks: Tasks) -> None:
         self._context, self._replica, self._tasks = context, replica, tasks
         self.node, self.nodes = context.node, len(context.launch.nodes)
-        self._inbox: asyncio.Queue[Note] = asyncio.Queue()  # bounded by every node's _MAX_UNSETTLED_BATCHES
+        self._inbox: asyncio.Queue[Note] = asyncio.Queue()  # bounded by every node's _MAX_UNSETTLED_BYTES
         self._rung = asyncio.Event()
         self._unconfirmed: deque[list[Change]] = deque()
-        self._fences: deque[int] = deque()  # for each unsettled batch, the fence once it has settled
-        self._sent = self._applied = 0
+        self._unsettled: deque[_Unsettled] = deque()
+        self._sent = self._applied = self._unsettled_bytes = 0
         self._progress = Signal()
         self._wires: dict[int, Wire] = {}
         self._hub: Hub | None = None
@@ -104,7 +111,7 @@ class Exchange:
                 self.flush()
 
     async def wait_for_room(self) -> None:
-        await self._progress.until(lambda: len(self._fences) < _MAX_UNSETTLED_BATCHES)
+        await self._progress.until(lambda: self._unsettled_bytes < _MAX_UNSETTLED_BYTES)
 
     def flush(self, *more: Change) -> bool:
         """Sends all that has been logged so far, then `more`. Returns whether there was anything."""
@@ -115,11 +122,13 @@ class Exchange:
             return bool(changes)
         for at in range(0, len(changes), _BATCH_CHANGES):
             self._unconfirmed.append(batch := changes[at : at + _BATCH_CHANGES])
-            self._fences.append(0)
+            encoded = encode_changes(batch)
+            self._unsettled.append(_Unsettled(len(encoded)))
+            self._unsettled_bytes += len(encoded)
             self._sent += 1
-            self.send(Batch(self.node, encode_changes(batch)))
-        if self._fences:
-            self._fences[-1] = fence
+            self.send(Batch(self.node, encoded))
+        if self._unsettled:
+            self._unsettled[-1].fence = fence
         else:
             self._context.page.files_settled = fence
         return bool(changes)
@@ -128,7 +137,7 @@ class Exchange:
         """Returns once every node has applied all that this one has done so far."""
         self.flush()
         sent = self._sent
-        await self._progress.until(lambda: self._sent - len(self._fences) >= sent)
+        await self._progress.until(lambda: self._sent - len(self._unsettled) >= sent)
 
     # Inwards.
 
@@ -140,8 +149,10 @@ class Exchange:
                 owes_word = False
             note = await self._inbox.get()
             if isinstance(note, Settled):
-                if fence := self._fences.popleft():
-                    self._context.page.files_settled = fence
+                settled = self._unsettled.popleft()
+                self._unsettled_bytes -= settled.size_bytes
+                if settled.fence:
+                    self._context.page.files_settled = settled.fence
                 self._progress.notify()
             elif not isinstance(note, Batch):
                 await self.on_note(note)

@@ -29,7 +29,8 @@ class OutsidePolicy:
             return Verdict.ALLOW if real_path.removeprefix(_SHARED_MEMORY).startswith(_RUNTIMES) else Verdict.FAIL
         if real_path.startswith(_KERNEL):
             return Verdict.ALLOW
-        return Verdict.READ_ONLY if _CACHES.intersection(real_path.split(b"/")) else Verdict.FAIL
+        is_cache = real_path.startswith(b"/var/cache/") or _CACHES.intersection(real_path.split(b"/"))
+        return Verdict.READ_ONLY if is_cache else Verdict.FAIL
 
 
 def refusal(path: str) -> str:

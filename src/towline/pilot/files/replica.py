@@ -53,7 +53,6 @@ class Replica:
         self.root_fd = os.open(root, os.O_RDONLY | os.O_DIRECTORY)
         self.slots: dict[int, int] = {}
         self.missing: dict[int, Spans[int]] = {}  # where the disk does not hold the file's content
-        self.unread: set[int] = set()  # of those files, the ones that no process has asked for
         self.pins: Counter[int] = Counter()
         self.outbox: list[Change] = []
         self.fresh = Fresh(0)
@@ -110,7 +109,6 @@ class Replica:
         elif change.id in self.model.inodes:
             self._redo(change)
             if change.id in self.missing:
-                self.unread.discard(change.id)
                 self._flag_missing(change.id)
             if not self.board.header.alone:
                 self._unconfirmed.setdefault(change.id, deque()).append(change)
@@ -230,7 +228,6 @@ class Replica:
 
     def _mark_missing(self, file_id: int, start: int, end: int) -> None:
         self.missing.setdefault(file_id, Spans()).set(start, end, UNASKED)
-        self.unread.add(file_id)
 
     def _warn_readers(self, file_id: int) -> None:
         """They take no lock, but read again if the version has changed meanwhile."""
@@ -263,7 +260,6 @@ class Replica:
             missing.clear(self.model.inodes[file_id].size)
         if not missing:
             self.missing.pop(file_id, None)
-            self.unread.discard(file_id)
             self.entry(file_id).flags &= ~STALE
 
     def mark_present(self, file_id: int, start: int, end: int) -> None:
@@ -274,7 +270,6 @@ class Replica:
         if len(self.model.inodes[file_id].links) == 1:
             self.board.remove(self.slots.pop(file_id))
             self.missing.pop(file_id, None)
-            self.unread.discard(file_id)
         os.unlink(self.model.path(UNLINKED, unlinked_name(file_id)), dir_fd=self.root_fd)
         self.model.forget_unlinked(file_id)
 
@@ -301,7 +296,7 @@ class Replica:
             self._adopt(Resized(inode.id, status.st_size, status.st_mtime_ns))
         if not entry.is_as_noted(status):
             raise Unseen(self.model.path(inode.id), "changed")
-        if inode.id in self.unread and status.st_atime_ns >= status.st_mtime_ns:
+        if inode.id in self.missing and entry.was_read_unseen(status):
             raise Unseen(self.model.path(inode.id), "read")
         return status
 

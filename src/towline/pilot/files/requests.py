@@ -107,12 +107,12 @@ class Requests:
     async def _decide(self, request: bytes) -> int:
         kind, file_id, start, end, detail, _ = _REQUEST.unpack_from(request)
         real_path, _, given_path = request[_REQUEST.size :].partition(b"\0")
+        if kind == Kind.DRAIN:
+            await self.exchange.wait_for_room()
         self.exchange.flush()
         if file_id and file_id not in self.replica.slots:
             return _ASK_AGAIN
         match Kind(kind):
-            case Kind.DRAIN:
-                await self.exchange.wait_for_room()
             case Kind.TOKEN:
                 await self.token.acquire(Token(detail))
             case Kind.RECALL:
@@ -146,7 +146,6 @@ class Requests:
     async def _fetch(self, file_id: int, start: int, end: int) -> int:
         with self.replica.pinned(file_id):
             await self.content.bring(file_id, start, end)
-            self.replica.unread.discard(file_id)
             entry = self.replica.entry(file_id)
             if missing := self.replica.missing.get(file_id):
                 entry.show_present(*missing.gap_at(start))
@@ -173,7 +172,7 @@ class Requests:
 
     async def prepare_to_execute(self, path: bytes, *, preloaded: bool) -> None:
         await self.bring_whole(path)
-        if self.replica.missing and (not preloaded or reads_by_itself(path)):
+        if (self.replica.missing or self.claims.any_foreign) and (not preloaded or reads_by_itself(path)):
             for file_id in list(self.replica.model.inodes):
                 await self.claims.recall(file_id)
             await self.content.bring_all(self.replica.missing)

@@ -52,20 +52,26 @@ class TokenHolder:
             self._answers[note.number].append(note)
         self._changed.notify()
 
-    async def _give_back(self) -> None:
-        clock = asyncio.get_running_loop().time
-        began_s, uses = clock(), self._header.token_uses
-        if self._uses_when_promised is not None or self._header.token == Token.EXCLUSIVE:
+    async def _linger(self) -> None:
+        clock, header = asyncio.get_running_loop().time, self._header
+        give_up_s, uses = clock() + _FIRST_USE_S, header.token_uses
+        await asyncio.sleep(_IDLE_S)
+        while header.token_uses == self._uses_when_promised and clock() < give_up_s:
+            if self._answers:
+                give_up_s = clock() + _FIRST_USE_S
             await asyncio.sleep(_IDLE_S)
-            while self._answers or (
-                self._header.token_uses == self._uses_when_promised and clock() < began_s + _FIRST_USE_S
-            ):
-                if self._answers:
-                    began_s = clock()
-                await asyncio.sleep(_IDLE_S)
-            while uses != self._header.token_uses and clock() < began_s + _LONGEST_TURN_S:
-                uses = self._header.token_uses
-                await asyncio.sleep(_IDLE_S)
+        # Not for later probes: those who wait for a lock could keep the token from the node that holds the lock.
+        if probes := set(self._answers):
+            await self._changed.until(lambda: probes.isdisjoint(self._answers))
+            await asyncio.sleep(_IDLE_S)
+        give_up_s = clock() + _LONGEST_TURN_S
+        while uses != header.token_uses and clock() < give_up_s:
+            uses = header.token_uses
+            await asyncio.sleep(_IDLE_S)
+
+    async def _give_back(self) -> None:
+        if self._uses_when_promised is not None or self._header.token == Token.EXCLUSIVE:
+            await self._linger()
         async with self._replica.board.names:
             self._header.token, self._uses_when_promised = Token.NONE, None
         self._exchange.flush()
@@ -83,9 +89,9 @@ class TokenHolder:
         self._exchange.send(Probe(self._exchange.node, number, file_id, start, end, exclusive, whole_file))
         await self._changed.until(lambda: len(answers) == self._exchange.nodes - 1)
         del self._answers[number]
+        self._changed.notify()
         if tenure == self._header.tenure and not any(answer.conflict_anywhere for answer in answers):
             self._free.add((file_id, exclusive, whole_file))
-        self._uses_when_promised = self._header.token_uses
         return None if any(answer.conflict for answer in answers) else tenure
 
     async def _answer(self, probe: Probe) -> None:

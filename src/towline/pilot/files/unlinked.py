@@ -3,6 +3,7 @@
 import asyncio
 import fcntl
 import os
+import signal
 from collections import Counter
 from collections.abc import Callable
 
@@ -69,6 +70,7 @@ class Unlinked:
             return False
         fd = await self._replica.open(file_id, os.O_RDONLY)
         try:
+            fcntl.fcntl(fd, fcntl.F_SETSIG, signal.SIGURG)  # SIGIO, for a broken lease, would end this process
             fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_WRLCK)  # granted only to a file's sole user
             fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_UNLCK)
         except OSError:

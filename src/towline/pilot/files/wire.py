@@ -1,6 +1,7 @@
 """An ordered stream of notes between a node and the hub, which outlives any one connection."""
 
 import asyncio
+import contextlib
 import itertools
 from collections import deque
 from collections.abc import Callable
@@ -25,31 +26,47 @@ class Wire:
 
     def __init__(self, deliver: Callable[[Note], None]) -> None:
         self._deliver = deliver
-        self._kept: deque[tuple[int, Note]] = deque()
-        self._sent = self._received = 0
+        self._kept: deque[Note] = deque()
+        self._acknowledged = self._received = 0
+        self._more = asyncio.Event()
         self._channel: Channel | None = None
 
     def send(self, note: Note) -> None:
-        self._sent += 1
-        self._kept.append((self._sent, note))
-        if self._channel:
-            self._channel.send(Numbered(number=self._sent, received=self._received, note=note))
+        self._kept.append(note)
+        self._more.set()
 
     async def carry(self, link: Link) -> None:
         """Uses this connection until it ends, or until a newer one comes."""
         self.close()
         channel = self._channel = Channel(link, Numbered, self._receive)
-        for number, note in self._kept:
-            channel.send(Numbered(number=number, received=self._received, note=note))
-        await channel.wait_closed()
+        self._more = asyncio.Event()
+        sending = asyncio.create_task(self._send_on(channel, self._more))
+        try:
+            await channel.wait_closed()
+        finally:
+            sending.cancel()
+
+    async def _send_on(self, channel: Channel, more: asyncio.Event) -> None:
+        sent = 0
+        with contextlib.suppress(OSError):
+            while True:
+                await channel.drain()
+                sent = max(sent, self._acknowledged)
+                if sent - self._acknowledged == len(self._kept):
+                    more.clear()
+                    await more.wait()
+                else:
+                    note, sent = self._kept[sent - self._acknowledged], sent + 1
+                    channel.send(Numbered(number=sent, received=self._received, note=note))
 
     def close(self) -> None:
         if self._channel:
             self._channel.close()
 
     def _receive(self, _: Channel, message: Numbered) -> None:
-        while self._kept and self._kept[0][0] <= message.received:
+        while self._kept and self._acknowledged < message.received:
             self._kept.popleft()
+            self._acknowledged += 1
         if message.number == self._received + 1:
             self._received += 1
             self._deliver(message.note)

@@ -1,6 +1,7 @@
 """The working directory as a part of an incarnation on one node. docs/files.md says how it works."""
 
 import asyncio
+import errno
 import logging
 import os
 from collections.abc import Mapping, Sequence
@@ -17,7 +18,7 @@ from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.layout import TooManyFiles, lay_out
 from towline.pilot.files.markers import Markers
 from towline.pilot.files.model import is_library
-from towline.pilot.files.replica import Replica, Unseen
+from towline.pilot.files.replica import Replica, Unseen, readable
 from towline.pilot.files.requests import Requests
 from towline.pilot.files.snapshot import SHOWN_ROOT, get_listing
 from towline.pilot.files.tasks import Tasks
@@ -29,6 +30,7 @@ from towline.protocol.base import Digest
 log = logging.getLogger(__name__)
 
 _BRING_ALL_BELOW_BYTES = 16 << 20
+_SMALL_BYTES, _SMALL_BYTES_ACROSS_SITES = 16 << 10, 1 << 10  # a file up to this size is sent to every node unasked
 
 
 class Workspace:
@@ -42,6 +44,8 @@ class Workspace:
         self.cwd = root / "work"
         alone = len(context.launch.nodes) == 1
         board = Board(context.run_dir / "files.board", root, context.launch.incarnation.epoch, alone=alone)
+        spans_sites = len({node.endpoint.site for node in context.launch.nodes}) > 1
+        board.header.small_bytes = 0 if alone else _SMALL_BYTES_ACROSS_SITES if spans_sites else _SMALL_BYTES
         for name in ("board", "socket"):
             (root / f".{name}").symlink_to(context.run_dir.resolve() / f"files.{name}")
 
@@ -174,8 +178,14 @@ class Workspace:
         self._content.forget(file_id)
 
     def _on_error(self, error: BaseException) -> None:
-        if isinstance(error, Unseen):
+        if self._closed:
+            return
+        if isinstance(error, Unseen) and self._replica.board.names.torn:
+            self._context.break_off("a process was killed while it changed a name in the working directory")
+        elif isinstance(error, Unseen):
             self._context.fail(str(error))
-        elif not self._closed:
+        elif isinstance(error, OSError) and error.errno == errno.ETXTBSY:
+            self._context.fail(f"{readable(error.filename)} was overwritten on one node while another was running it")
+        else:
             log.error("the working directory failed", exc_info=error)
             self._context.break_off(f"the working directory failed: {error!r}")
