@@ -108,6 +108,15 @@ def test_a_crashed_node_is_waited_out_and_a_frozen_one_goes_on(run):
     assert job.finish() == 2
 
 
+def test_a_pilot_that_outlives_its_kill_changes_nothing(run):
+    job = run(10)
+    zombie = job.lab.wait_for_pilot("b").id
+    job.lab.fault("outlive_kill", pilot=zombie, duration_s=300)
+    wait_until(lambda: len(job.status.incarnations) == 2)
+    assert next(pilot for pilot in job.lab.state().pilots if pilot.id == zombie).processes > 1
+    assert job.finish() == 2
+
+
 def test_the_faults_of_a_trace_strike_and_end(run):
     job = run(25)
     lab = job.lab

@@ -101,3 +101,10 @@ def test_it_never_takes_over_a_real_home(tmp_path):
         labs.up(SMALL, tmp_path)
     assert not labs.down(tmp_path)
     assert [path.read_text() for path in tmp_path.iterdir()] == ["precious"]
+
+
+def test_members_that_would_exhaust_the_memory_are_refused(tmp_path):
+    shape = {"run_s": 1, "requested_s": 1, "step_ms": 1, "sent_bytes_per_rank_step": 0}
+    huge = trace(members=[{"id": "m", "user": "u", "ranks": 8, "state_bytes_per_rank": 1e14, **shape}])
+    with pytest.raises(Refusal, match="towline simulate"):
+        labs.up(huge, tmp_path / "home", members=True)

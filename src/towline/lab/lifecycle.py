@@ -32,6 +32,7 @@ from towline.protocol.deployment import Deployment
 from towline.sim.trace import Trace, TraceError, load_trace
 
 _READY_WITHIN_S = 180.0
+_PROXY_BYTES, _RANK_BYTES = 30_000_000, 10_000_000
 _PACKAGES = {"unshare": "util-linux", "ip": "iproute2", "tc": "iproute2"}
 _NAMESPACES = ["--net", "--mount", "--pid"]
 
@@ -52,6 +53,7 @@ def up(
     plan, lab = Plan(trace=trace, options=options or Options(), core_locks=str(core_locks)), Lab(home)
     plan.options.shared = [os.path.abspath(path) for path in plan.options.shared]
     deployment, unshare = describe(trace, plan.options), _way_to_unshare()
+    _check_memory(trace, members)
     lock_fd = _claim(lab, deployment)
     try:
         _write_home(lab.files, deployment, plan)
@@ -89,6 +91,20 @@ def down(home: Path) -> bool:
         time.sleep(0.01)
     shutil.rmtree(lab.files.scratch, ignore_errors=True)
     return was_running
+
+
+def _check_memory(trace: Trace, members: bool) -> None:
+    """A trace of real size is for the simulator, and would take this machine down."""
+    needed_bytes = _PROXY_BYTES * sum(pilot.nodes for pilot in trace.initial_pilots if not pilot.start_s)
+    slots = sum(site.node_limit * site.slots_per_node for site in trace.sites)
+    for member in sorted(trace.members if members else [], key=lambda each: -each.state_bytes_per_rank):
+        ranks = 0 if member.unplaceable else min(slots, member.ranks)
+        needed_bytes, slots = needed_bytes + ranks * int(_RANK_BYTES + member.state_bytes_per_rank), slots - ranks
+    if needed_bytes > (have_bytes := os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")):
+        raise Refusal(
+            f"this trace needs about {needed_bytes / 1e9:.0f} GB of memory, and this machine has {have_bytes / 1e9:.0f}:"
+            " scale its ranks and nodes down, or use `towline simulate`"
+        )
 
 
 def _way_to_unshare() -> list[str]:

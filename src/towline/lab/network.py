@@ -108,6 +108,10 @@ class Port:
             self._switch.run("ip", [_route(self.address, self._device)])
             self._set_forwarding(True)
 
+    def shun(self, addresses: list[str], on: bool) -> None:
+        """While it is on, nothing that this machine sends reaches those."""
+        self.namespace.run("ip", [f"route {'replace' if on else 'del'} blackhole {each}" for each in addresses])
+
     def _set_forwarding(self, on: bool) -> None:
         with linux.in_network(self._switch.fd):
             Path(f"/proc/sys/net/ipv4/conf/{self._device}/forwarding").write_text(str(int(on)))

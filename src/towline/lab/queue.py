@@ -18,6 +18,7 @@ from typing import Literal
 
 from towline.lab.machines import Machine, Machines, processes_of, send_signal
 from towline.lab.record import Recorder
+from towline.net.sockets import split_address
 from towline.protocol.identity import Identity
 from towline.protocol.lab import CancelInQueue, QueueReply, QueueRequest, SubmitToQueue
 from towline.protocol.providers import Listed, PilotRequest
@@ -197,10 +198,24 @@ class Queue:
             for machine in pilot.machines:
                 machine.port.unplug()
         if pilot.outlives_kill_s:
-            self._record.at(self._record.now_s + pilot.outlives_kill_s, lambda: self._clear_nodes(pilot))
+            self._linger(pilot)
         else:
             self._clear_nodes(pilot)
         self._start_what_fits()
+
+    def _linger(self, pilot: QueuedPilot) -> None:
+        """Its agent would simply tell it to exit. So it loses its agent, but still reaches gateways, stores and peers."""
+        agents = self._machines.home.deployment.sites[self.site.name].agents
+        hosts = [split_address(agent.address)[0] for agent in agents]
+
+        def finish() -> None:
+            self._clear_nodes(pilot)
+            for machine in pilot.machines:
+                machine.port.shun(hosts, on=False)
+
+        for machine in pilot.machines:
+            machine.port.shun(hosts, on=True)
+        self._record.at(self._record.now_s + pilot.outlives_kill_s, finish)
 
     def _clear_nodes(self, pilot: QueuedPilot) -> None:
         send_signal(pilot.machines, signal.SIGKILL)

@@ -42,21 +42,20 @@ class Agent:
         lease_s = home.deployment.timing.lease_s
         self._watch_every_s, self._answer_within_s = min(0.5, lease_s / 20), min(2.0, lease_s / 4)
         self._awake_at_s = now_s()
+        # Where all start together, this gives the first in the list the time to come up.
+        self._may_act_at_s = now_s() + index * 2 * self._answer_within_s
         self._just_took_over = False
 
     async def run(self) -> None:
         with await self._network.listen(self._agents[self._index].address, self._serve):
-            # Where all start together, this gives the first in the list the time to come up.
-            may_act_at_s = now_s() + self._index * 2 * self._answer_within_s
             pulse = asyncio.create_task(self._keep_pulse())
             try:
                 while True:
                     views = await self._look()
-                    if self._acting is None:
-                        if any(view.acting for view in views.values()):
-                            may_act_at_s = 0.0
-                        elif now_s() >= may_act_at_s and all(index > self._index for index in views):
-                            self._take_over(views)
+                    self._yield_if_paused()
+                    next_in_line = all(index > self._index and not view.acting for index, view in views.items())
+                    if self._acting is None and next_in_line and now_s() >= self._may_act_at_s:
+                        self._take_over(views)
                     if self._acting:
                         failure = self._acting.failure
                         await asyncio.wait([failure], timeout=self._watch_every_s if self._agents[1:] else None)
@@ -76,15 +75,17 @@ class Agent:
     def _yield_if_paused(self) -> None:
         """Another agent may have acted meanwhile, and died since. So this one must find the site's state anew."""
         paused_s, self._awake_at_s = now_s() - self._awake_at_s - self._watch_every_s, now_s()
-        if self._acting and self._agents[1:] and paused_s > self._answer_within_s:
+        if self._agents[1:] and paused_s > self._answer_within_s:
             log.warning("this agent was paused for %.1f s; standing by", paused_s)
+            self._may_act_at_s = now_s() + self._answer_within_s  # a look that spans the pause finds nobody
             self._stand_by()
 
     def _take_over(self, views: dict[int, AgentView]) -> None:
         self._memory.reign = 1 + max([self._memory.reign, *(view.reign for view in views.values())])
-        self._awake_at_s, self._just_took_over = now_s(), True
+        self._just_took_over = True
         log.info("acting for the site")
         provider = open_provider(self._network.home, self._site)
+        self._awake_at_s = now_s()  # a provider's imports are no pause
         self._acting = ActingAgent(self._network, provider, self._settings, self._memory, self._save, self._still_acts)
 
     def _stand_by(self) -> None:
