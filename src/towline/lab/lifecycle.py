@@ -102,7 +102,7 @@ def _check_memory(trace: Trace, members: bool) -> None:
         needed_bytes, slots = needed_bytes + ranks * int(_RANK_BYTES + member.state_bytes_per_rank), slots - ranks
     if needed_bytes > (have_bytes := os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")):
         raise Refusal(
-            f"this trace needs about {needed_bytes / 1e9:.0f} GB of memory, and this machine has {have_bytes / 1e9:.0f}:"
+            f"this trace needs about {needed_bytes / 1e9:.0f} GB of memory, and there are {have_bytes / 1e9:.0f}:"
             " scale its ranks and nodes down, or use `towline simulate`"
         )
 

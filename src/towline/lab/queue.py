@@ -18,7 +18,6 @@ from typing import Literal
 
 from towline.lab.machines import Machine, Machines, processes_of, send_signal
 from towline.lab.record import Recorder
-from towline.net.sockets import split_address
 from towline.protocol.identity import Identity
 from towline.protocol.lab import CancelInQueue, QueueReply, QueueRequest, SubmitToQueue
 from towline.protocol.providers import Listed, PilotRequest
@@ -204,17 +203,19 @@ class Queue:
         self._start_what_fits()
 
     def _linger(self, pilot: QueuedPilot) -> None:
-        """Its agent would simply tell it to exit. So it loses its agent, but still reaches gateways, stores and peers."""
-        agents = self._machines.home.deployment.sites[self.site.name].agents
-        hosts = [split_address(agent.address)[0] for agent in agents]
+        """Its agent would simply tell it to exit. So it is cut off from the agents, and from nothing else."""
+        agents = [each for each in self._machines.by_name.values() if each.name.startswith(f"agent-{self.site.name}-")]
+
+        def shun(on: bool) -> None:
+            for these, those in ((agents, pilot.machines), (pilot.machines, agents)):
+                for machine in these:
+                    machine.port.shun([other.port.address for other in those], on)
 
         def finish() -> None:
             self._clear_nodes(pilot)
-            for machine in pilot.machines:
-                machine.port.shun(hosts, on=False)
+            shun(on=False)
 
-        for machine in pilot.machines:
-            machine.port.shun(hosts, on=True)
+        shun(on=True)
         self._record.at(self._record.now_s + pilot.outlives_kill_s, finish)
 
     def _clear_nodes(self, pilot: QueuedPilot) -> None:
