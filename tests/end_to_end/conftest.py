@@ -5,10 +5,11 @@ from tests.support.scenario import LabJob
 
 
 @pytest.fixture
-def lab(tmp_path):
-    """Three sites of six slots each."""
+def lab(tmp_path, request):
+    """Three sites of six slots each, unless the test gives another shape."""
     (tmp_path / "shared").mkdir()
-    sites = site("kestrel", node_limit=3), site("marlin", node_limit=3), site("pool", node_limit=3, kind="on_demand")
+    shape = getattr(request, "param", {"node_limit": 3})
+    sites = site("kestrel", **shape), site("marlin", **shape), site("pool", kind="on_demand", **shape)
     with running_lab(tmp_path / "lab", trace(*sites), shared=[str(tmp_path / "shared")], stores=1) as lab:
         yield lab
         print(lab.logs())

@@ -1,6 +1,7 @@
 """Cuts and restores as the lead runs them, with what must roll back: output, steps and restart files."""
 
 import asyncio
+import sys
 
 import pytest
 
@@ -108,3 +109,21 @@ async def test_the_lead_outlasts_its_gateways(two_sites):
     rig.start_daemons("gateway-b-1")
     assert (await cutting).sites == ["a", "b"]
     await run.report(Stalled, lambda report: report.reason is None)
+
+
+async def test_without_a_marker_no_file_is_saved_half_written(rig):
+    script = "exec 3>> log; while :; do { echo begun; sleep 0.3; echo whole; } > restart; echo >&3; sleep 0.1; done"
+    run = rig.launch(await rig.spec(1, "sh", "-c", script, checkpoint="files"), await rig.add_nodes("a"))
+    await run.report(Started)
+    await asyncio.sleep(1.5)
+    for _ in range(4):
+        assert (await rig.fetch(await run.cut()) / "restart").read_text() == "begun\nwhole\n"
+        await asyncio.sleep(0.15)
+
+
+async def test_a_job_that_cannot_be_cut_learns_so_unasked(rig):
+    script = "import socket, time; kept = socket.socket(); time.sleep(600)"
+    run = rig.launch(await rig.spec(1, sys.executable, "-c", script), await rig.add_nodes("a"))
+    await rig.until(lambda: run.reports(Exited), patience_s=180)
+    failure = (await run.report(Exited)).failure
+    assert "cannot be checkpointed" in failure and "socket" in failure and "--checkpoint files" in failure

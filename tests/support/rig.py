@@ -147,8 +147,8 @@ class Rig:
 
         await Channel(link, Join | RenewNodeLease | NodeReports | Warned, handle).wait_closed()
 
-    async def until(self, condition):
-        assert await self._changes.until(condition, PATIENCE_S), "it did not happen"
+    async def until(self, condition, patience_s=PATIENCE_S):
+        assert await self._changes.until(condition, patience_s), "it did not happen"
 
     async def add_nodes(self, *sites):
         """One proxy for each name; a name may be repeated."""

@@ -16,6 +16,7 @@ from towline.pilot.files import Workspace
 from towline.pilot.image import Processes
 from towline.pilot.output import Output
 from towline.pilot.parts import NodeContext, Ranks, Stdio
+from towline.pilot.restart_files import OpenFiles
 from towline.pilot.tasks import together
 from towline.pilot.verdict import Ending, with_stderr
 from towline.protocol.base import Digest
@@ -51,6 +52,9 @@ class Crew:
         if self._spec.stdin:
             self._stdin = files.cwd / self._spec.stdin
         self._statuses: dict[int, asyncio.Future[int]] = {}
+        self.open_files: OpenFiles | None = None
+        if self._spec.checkpoint == "files" and not self._spec.restart_marker:
+            self.open_files = OpenFiles(files.cwd, lambda: self.processes.pids().values())
         self._parked = False
         self._closing: asyncio.Future[None] | None = None
         self._oom_kills = memory.oom_kills()
@@ -135,6 +139,8 @@ class Crew:
         if not self._parked:
             await self.processes.park()
             self._parked = True
+        if self.open_files:
+            self.open_files.require_finished()
 
     def release(self) -> None:
         self._parked = False

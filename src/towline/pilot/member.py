@@ -43,7 +43,7 @@ class Member:
     def __init__(self, station: Station, launch: Launch, node: int, report: Callable[[Report], None]) -> None:
         self._station, self._launch, self._spec, self._report = station, launch, launch.spec, report
         self.facts = {"job": launch.incarnation.job, "epoch": launch.incarnation.epoch}
-        self._cleanup = contextlib.AsyncExitStack()
+        self._killing, self._cleanup = contextlib.AsyncExitStack(), contextlib.AsyncExitStack()
         self._tasks = Tasks(self.crash)
         self._changes = Changes()
         self._state = NodeState()
@@ -175,7 +175,7 @@ class Member:
         )
         await self.fabric.start(saved.get(FABRIC))
         self._crew = Crew(context, self.files, self.fabric, self._output, self._claim, bundle)
-        self._cleanup.push_async_callback(self._crew.close)
+        self._killing.push_async_callback(self._crew.close)
         ranks = [rank for phase in ("before", "ranks", "after") for rank in self._crew.ranks_of(phase)]
         await self._output.start(ranks, snapshot.output if snapshot else [])
         await self._changes.until(lambda: context.page.leased)
@@ -201,6 +201,8 @@ class Member:
         if phase == "ranks":
             self._watchers.start(self._watch_abort())
             self._watchers.start(self._watch_memory())
+            if self._crew.open_files:
+                self._watchers.start(self._crew.open_files.watch())
 
     async def _watch_phase(self, phase: Phase) -> None:
         async def succeeds(rank: int) -> bool:
@@ -267,8 +269,7 @@ class Member:
             self._lead_channel.close()
         await self._tasks.close()
         await self._watchers.close()
-        if hasattr(self, "_crew"):
-            await self._crew.close()
+        await self._killing.aclose()
 
     async def clean_up(self) -> None:
         try:

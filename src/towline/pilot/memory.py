@@ -2,18 +2,27 @@
 
 import contextlib
 import mmap
+from collections.abc import Iterator
 from pathlib import Path
 
 _RANK_OOM_SCORE = 500
 
 
+def family(pid: int) -> Iterator[int]:
+    """A process and its descendants."""
+    yield pid
+    with contextlib.suppress(OSError):  # it may exit at any moment
+        for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+            yield from family(int(child))
+
+
 def resident_bytes(pid: int) -> int:
     """Of a process and its descendants, without the pages that files or shared memory back."""
     total = 0
-    with contextlib.suppress(OSError):  # it may exit at any moment
-        _, resident, shared = Path(f"/proc/{pid}/statm").read_text().split()[:3]
-        total = (int(resident) - int(shared)) * mmap.PAGESIZE
-        total += sum(map(resident_bytes, map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())))
+    for member in family(pid):
+        with contextlib.suppress(OSError):
+            _, resident, shared = Path(f"/proc/{member}/statm").read_text().split()[:3]
+            total += (int(resident) - int(shared)) * mmap.PAGESIZE
     return total
 
 
