@@ -76,8 +76,9 @@ def main():
     parser.add_argument("--megabytes", type=int, default=256, help="of each rank")
     parser.add_argument("--cuts", type=int, default=5)
     parser.add_argument("--stay-parked", action="store_true", help="until the checkpoint is stored, as for a move")
+    parser.add_argument("--directory", default="/dev/shm", help="for the store; a slow disk only spreads the cost out")
     args = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory:
+    with tempfile.TemporaryDirectory(dir=args.directory) as directory:
         times, windows, cuts = asyncio.run(measure(Path(directory), args))
     losses = []
     for (start_s, end_s), cut in zip(windows, cuts, strict=True):
@@ -88,7 +89,9 @@ def main():
             f"cut {cut.cut}: lost {losses[-1]:.2f} s (longest step +{max(steps) - step_s:.2f} s of {step_s:.3f}),"
             f" pause {cut.pause_s:.2f} s, {cut.size_bytes / 1e9:.2f} GB stored in {cut.store_s:.2f} s"
         )
-    print(f"first {losses[0]:.2f} s, worst later {max(losses[1:]):.2f} s, median {statistics.median(losses):.3f} s lost")
+    print(
+        f"first {losses[0]:.2f} s, worst later {max(losses[1:]):.2f} s, median {statistics.median(losses):.3f} s lost"
+    )
 
 
 if __name__ == "__main__":

@@ -2,12 +2,11 @@
 
 import mmap
 import os
+import re
 import stat
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
-
-import numpy as np
-from numpy.typing import NDArray
+from functools import lru_cache
 
 from towline.pilot.image import procfs
 from towline.pilot.image.layout import PAGE_BYTES
@@ -22,6 +21,9 @@ _FLAGS = {b"gd": _MAP_GROWSDOWN, b"nr": _MAP_NORESERVE}
 _ADVICE = {b"hg": mmap.MADV_HUGEPAGE, b"nh": mmap.MADV_NOHUGEPAGE, b"dc": mmap.MADV_DONTFORK, b"wf": _MADV_WIPEONFORK}
 _FROM_KERNEL = (b"[vvar", b"[vdso", b"[vsyscall", b"[uprobes")
 _PAGEMAP_STEP_BYTES = 1 << 30
+# By the top byte of a page's entry in pagemap: it is in memory or swapped out, and is not a file's.
+_IS_OWN_PAGE = bytes(top >= 0x40 and not top & 0x20 for top in range(256))
+_MARKED = re.compile(b"\x01+")
 # From this size a mapping has chunks to itself, cut at fixed offsets, so that unchanged parts keep their digests.
 _OWN_CHUNKS_BYTES = 1 << 20
 
@@ -37,21 +39,52 @@ class Batch:
     size_bytes: int = 0
 
 
-def true_runs(mask: NDArray[np.bool_]) -> list[list[int]]:
-    """The start and the end of each stretch of True."""
-    runs: list[list[int]] = np.flatnonzero(np.diff(mask, prepend=False, append=False)).reshape(-1, 2).tolist()
-    return runs
+def marked_runs(address: int, marks: bytes) -> list[Run]:
+    """`marks` has a byte for each page from `address` on: 1 or 0."""
+    spans = (stretch.span() for stretch in _MARKED.finditer(marks))
+    return [(address + first * PAGE_BYTES, (end - first) * PAGE_BYTES) for first, end in spans]
+
+
+@lru_cache(maxsize=256)
+def _attributes(permissions: bytes, vm_flags: bytes) -> tuple[int, int, list[int]]:
+    """The protection, flags and advice that make such a mapping again."""
+    protection = sum(1 << bit for bit in range(3) if permissions[bit] != ord("-"))
+    flags = mmap.MAP_PRIVATE | sum(flag for name, flag in _FLAGS.items() if name in vm_flags)
+    return protection, flags, [advice for name, advice in _ADVICE.items() if name in vm_flags]
+
+
+class MappedFiles:
+    """Finds the file behind a mapping, once for all the processes of a cut."""
+
+    def __init__(self, roots: Roots) -> None:
+        self.status: dict[bytes, os.stat_result] = {}
+        self._roots = roots
+        self._places: dict[tuple[bytes, int], Place | None] = {}
+
+    def place(self, region: Region) -> Place | None:
+        """None if the file can no longer be reached by any name."""
+        key = (region.path, region.inode)
+        if key not in self._places:
+            try:
+                found = os.stat(region.path)
+            except OSError:
+                found = None
+            if found and stat.S_ISREG(found.st_mode) and found.st_ino == region.inode:
+                self.status[region.path] = found
+                self._places[key] = self._roots.place(region.path)
+            else:
+                self._places[key] = self._roots.place_of_unlinked(region.device, region.inode)
+        return self._places[key]
 
 
 class AddressSpace:
-    def __init__(self, pid: int, vdso: int, excluded: Sequence[Run], roots: Roots) -> None:
+    def __init__(self, pid: int, vdso: int, excluded: Sequence[Run], files: MappedFiles) -> None:
         self.mappings: list[Mapping] = []
         self.batches: list[Batch] = []
         self.unreadable: list[Mapping] = []  # with pages to save, so they must be opened up for the copy
         self.shared: list[Region] = []  # writable, and saved as this process's own: nobody else may have them
         self.outside_files: dict[bytes, os.stat_result] = {}
-        self._roots = roots
-        self._places: dict[tuple[bytes, int], Place | None] = {}
+        self._files = files
         self._filling: dict[bool, Batch] = {}
         excluded = [(start, start + length + PAGE_BYTES - 1) for start, length in excluded]
         with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
@@ -59,10 +92,7 @@ class AddressSpace:
             for region in procfs.regions(pid):
                 if region.path.startswith(_FROM_KERNEL) and region.start != vdso:
                     continue
-                protection = sum(1 << bit for bit in range(3) if region.permissions[bit] != ord("-"))
-                flags = mmap.MAP_PRIVATE | sum(_FLAGS.get(flag, 0) for flag in region.flags)
-                advice = [_ADVICE[flag] for flag in region.flags if flag in _ADVICE]
-                mapping = Mapping(region.start, region.size_bytes, protection, flags, advice)
+                mapping = Mapping(region.start, region.size_bytes, *_attributes(region.permissions, region.flags))
                 self.mappings.append(mapping)
                 if _is_covered(region, excluded):
                     mapping.flags |= _MAP_NORESERVE
@@ -82,7 +112,9 @@ class AddressSpace:
         is_shared = region.permissions.endswith(b"s")
         mapping.opened_for_writing = is_shared and b"mw" in region.flags
         if is_shared or (region.inode and region.path != b"/dev/zero"):
-            mapping.source, mapping.offset = self._place(region), region.offset
+            mapping.source, mapping.offset = self._files.place(region), region.offset
+            if mapping.source and not mapping.source.root:
+                self.outside_files[region.path] = self._files.status[region.path]
             if is_shared and (mapping.opened_for_writing or (mapping.source and mapping.source.root)):
                 mapping.flags ^= mmap.MAP_PRIVATE | mmap.MAP_SHARED
             if not mapping.source:
@@ -97,29 +129,11 @@ class AddressSpace:
             return everything
         return list(self._own_pages(region)) if region.own_bytes else []
 
-    def _place(self, region: Region) -> Place | None:
-        """None if the file can no longer be reached by any name."""
-        key = (region.path, region.inode)
-        if key not in self._places:
-            try:
-                found = os.stat(region.path)
-            except OSError:
-                found = None
-            if found and stat.S_ISREG(found.st_mode) and found.st_ino == region.inode:
-                place = self._places[key] = self._roots.place(region.path)
-                if not place.root:
-                    self.outside_files[region.path] = found
-            else:
-                self._places[key] = self._roots.place_of_unlinked(region.device, region.inode)
-        return self._places[key]
-
     def _own_pages(self, region: Region) -> Iterator[Run]:
-        """Those that are in memory or swapped out, and are not a file's."""
         for start in range(region.start, region.end, _PAGEMAP_STEP_BYTES):
             count = min(region.end - start, _PAGEMAP_STEP_BYTES) // PAGE_BYTES
-            bits = np.frombuffer(os.pread(self._pagemap, count * 8, start // PAGE_BYTES * 8), np.uint64) >> 61
-            for first, end in true_runs((bits >= 2) & (bits & 1 == 0)):
-                yield start + first * PAGE_BYTES, (end - first) * PAGE_BYTES
+            entries = os.pread(self._pagemap, count * 8, start // PAGE_BYTES * 8)
+            yield from marked_runs(start, entries[7::8].translate(_IS_OWN_PAGE))
 
     def _add_pages(self, mapping: Mapping, runs: list[Run]) -> None:
         if not runs:

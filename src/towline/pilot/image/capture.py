@@ -10,10 +10,9 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from towline.pilot.image import layout, procfs
-from towline.pilot.image.address_space import AddressSpace, Run
+from towline.pilot.image.address_space import AddressSpace, MappedFiles, Run
 from towline.pilot.image.open_files import OpenFiles
 from towline.pilot.image.parking import Parked
-from towline.pilot.image.paths import Roots
 from towline.pilot.image.pids import MAX_PROCESSES, PidTable
 from towline.pilot.image.puppet import Call, Puppet
 from towline.pilot.image.records import ProcessImage, ProcessState, RankImage, Timer
@@ -72,7 +71,7 @@ def capture_rank(
     reports: dict[int, Report],
     parked: Parked,
     pids: PidTable,
-    roots: Roots,
+    mapped: MappedFiles,
 ) -> None:
     """Fills in `captured` with the processes `tops`, which are the keeper's children, and all their descendants."""
     image, tree = captured.image, list(tops)
@@ -90,8 +89,8 @@ def capture_rank(
             if len(tree) > MAX_PROCESSES:
                 raise Unsupported(f"is one of more than {MAX_PROCESSES} processes of its rank. Start fewer at once")
             report = reports.get(pid) or Report(puppet)
-            space = AddressSpace(pid, report.vdso, report.excluded, roots)
-            process.state = _capture_process(puppet, report, found, space, captured.files, roots)
+            space = AddressSpace(pid, report.vdso, report.excluded, mapped)
+            process.state = _capture_process(puppet, report, found, space, captured.files)
         except Unsupported as error:
             raise CannotCut(f"rank {captured.rank} ({procfs.name(pid)}) {error}", lasting=error.lasting) from None
         captured.processes.append(CapturedProcess(puppet, space, process.state))
@@ -99,7 +98,7 @@ def capture_rank(
 
 
 def _capture_process(
-    puppet: Puppet, report: Report, found: procfs.Stat, space: AddressSpace, files: OpenFiles, roots: Roots
+    puppet: Puppet, report: Report, found: procfs.Stat, space: AddressSpace, files: OpenFiles
 ) -> ProcessState:
     pid = puppet.pid
     if report.registers & ~_PORTABLE_REGISTERS:
@@ -124,7 +123,7 @@ def _capture_process(
         resume_address=report.resume,
         layout=[*map(found.field, (26, 27, 45, 46, 47)), report.brk, *map(found.field, (28, 48, 49, 50, 51))],
         auxv=procfs.read(pid, "auxv"),
-        cwd=roots.place(procfs.link(pid, "cwd")),
+        cwd=files.roots.place(procfs.link(pid, "cwd")),
         umask=int(status[b"Umask"], 8),
         limits={limit: resource.prlimit(pid, limit)[0] for limit in _LIMITS},
         pending_signals=[n for n in range(1, signal.NSIG) if (pending | own_pending) & layout.signal_bit(n)],

@@ -39,7 +39,7 @@ class OpenFiles:
         self.unnamed_numbers: dict[Identity, int] = {}
         self.outside_files: dict[bytes, os.stat_result] = {}
         self._stdio = stdio
-        self._roots = roots
+        self.roots = roots
         self._writable = tuple(prefix.rstrip(b"/") + b"/" for prefix in writable)
         self._spill_dir = spill_dir
         self._pipe_numbers: dict[Identity, int] = {}
@@ -68,7 +68,7 @@ class OpenFiles:
 
     def _classify(self, file: OpenFile, pid: int, fd: int, found: os.stat_result, info: bytes) -> None:
         path, handle = procfs.link(pid, f"fd/{fd}"), f"/proc/{pid}/fd/{fd}"
-        place = self._roots.place(path)
+        place = self.roots.place(path)
         if path in _PLAIN_DEVICES:
             file.place, file.offset = place, 0
         elif identity(found) in self._stdio and not place.root:
@@ -101,13 +101,13 @@ class OpenFiles:
 
     def _classify_regular(self, file: OpenFile, path: bytes, handle: str, found: os.stat_result) -> None:
         if path.endswith(procfs.DELETED) and not (os.path.exists(path) and os.path.samestat(os.stat(path), found)):
-            file.place = self._roots.place_of_unlinked(*identity(found))
+            file.place = self.roots.place_of_unlinked(*identity(found))
             if not file.place:
                 file.kind, file.number = "unnamed", self.unnamed_numbers.setdefault(identity(found), len(self.unnamed))
                 if file.number == len(self.unnamed):
                     self._spill(handle)
             return
-        file.place = self._roots.place(path)
+        file.place = self.roots.place(path)
         if file.place.root or (path + b"/").startswith(self._writable):
             return
         if file.flags & os.O_ACCMODE != os.O_RDONLY:

@@ -4,9 +4,8 @@ import mmap
 from collections.abc import Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
-from towline.pilot.image.address_space import AddressSpace, Batch, Run, true_runs
+from towline.pilot.image.address_space import AddressSpace, Batch, Run, marked_runs
 from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.puppet import Call, Puppet
@@ -39,15 +38,14 @@ def without_zeros(batches: Sequence[Batch], data: memoryview) -> list[tuple[memo
         if batch.keep_zeros or pages[:, 99].all() or (kept := pages.max(axis=1) > 0).all():
             chunks.append((chunk, batch.runs))
         elif kept.any():
-            chunks.append((pages[kept].data.cast("B"), _kept_runs(batch.runs, kept)))
+            chunks.append((pages[kept].data.cast("B"), _kept_runs(batch.runs, kept.tobytes())))
     return chunks
 
 
-def _kept_runs(runs: Sequence[Run], kept: NDArray[np.bool_]) -> list[Run]:
+def _kept_runs(runs: Sequence[Run], kept: bytes) -> list[Run]:
     result, page = [], 0
     for address, length in runs:
         count = length // PAGE_BYTES
-        for first, end in true_runs(kept[page : page + count]):
-            result.append((address + first * PAGE_BYTES, (end - first) * PAGE_BYTES))
+        result += marked_runs(address, kept[page : page + count])
         page += count
     return result

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +11,7 @@ from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
 from towline.pilot.image import baseline, layout, pages, procfs
+from towline.pilot.image.address_space import MappedFiles
 from towline.pilot.image.buffers import Buffer, spare_bytes
 from towline.pilot.image.capture import CapturedRank, Report, capture_rank, check_nothing_is_shared
 from towline.pilot.image.copies import Copies
@@ -27,6 +29,7 @@ from towline.pilot.parts import CannotCut, Frozen, NodeContext, RankSetup, Stdio
 from towline.protocol.base import Digest
 
 _THREADS = 64  # they mostly wait for a rank
+_DESCRIBING_THREADS = 2  # more would only queue for the interpreter, and the event loop with them
 _LINGER_POLL_S = 0.05
 _MEMORY_POLL_S = 0.25
 _Result = TypeVar("_Result")
@@ -68,6 +71,7 @@ class Processes:
         self._stable = StablePaths(context.run_dir, roots)
         self._copies = Copies(context.reader, context.cache_dir)
         self._threads = ThreadPoolExecutor(_THREADS, "image")
+        self._describing = ThreadPoolExecutor(_DESCRIBING_THREADS, "image")
         self._keeper = Keeper(context.run_dir, lambda: context.break_off("the ranks' parent process was killed"))
         self._patience = Patience()
         self._ranks: dict[int, _Rank] = {}
@@ -192,10 +196,11 @@ class Processes:
             if report.rank not in tops:
                 raise CannotCut(f"{procfs.name(orphan)} belongs to no rank. Leave TOWLINE_RANK as it is")
             tops[report.rank].append(orphan)
+        mapped = MappedFiles(self._roots)
         # Each must be done with its pipes before any process is released, so none is cancelled.
+        describe = functools.partial(asyncio.get_running_loop().run_in_executor, self._describing, capture_rank)
         captures = [
-            self._run(capture_rank, rank, tops[rank.rank], reports, parked, self._ranks[rank.rank].pids, self._roots)
-            for rank in ranks
+            describe(rank, tops[rank.rank], reports, parked, self._ranks[rank.rank].pids, mapped) for rank in ranks
         ]
         await to_the_end(*captures)
         check_nothing_is_shared(ranks)
@@ -246,3 +251,4 @@ class Processes:
         self.release()
         self._drop_kept_buffers()
         self._threads.shutdown(wait=False)
+        self._describing.shutdown(wait=False)

@@ -9,11 +9,7 @@ DELETED = b" (deleted)"
 _SYS_GETDENTS64, _SYS_KCMP = 217, 312
 _libc = ctypes.CDLL(None, use_errno=True)
 
-_REGION = re.compile(
-    rb"([0-9a-f]+)-([0-9a-f]+) (\S+) ([0-9a-f]+) (\w+):(\w+) (\d+) *([^\n]*)\n"
-    rb".*?\nAnonymous: *(\d+).*?\nSwap: *(\d+).*?\nVmFlags:([^\n]*)\n",
-    re.DOTALL,
-)
+_SMAPS_STEP_BYTES, _SMAPS_STEPS = 2048, 128
 
 
 class Region(NamedTuple):
@@ -21,15 +17,19 @@ class Region(NamedTuple):
     end: int
     permissions: bytes
     offset: int
-    device: int
+    device_numbers: bytes
     inode: int
     path: bytes
     own_bytes: int  # in pages that no file holds
-    flags: list[bytes]
+    flags: bytes  # two letters each, between spaces
 
     @property
     def size_bytes(self) -> int:
         return self.end - self.start
+
+    @property
+    def device(self) -> int:
+        return os.makedev(*(int(number, 16) for number in self.device_numbers.split(b":")))
 
 
 class Stat(NamedTuple):
@@ -50,8 +50,13 @@ class Stat(NamedTuple):
 
 
 def read(pid: int, name: str) -> bytes:
-    with open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
-        return file.readall()
+    fd, text = os.open(f"/proc/{pid}/{name}", os.O_RDONLY), b""
+    try:
+        while more := os.read(fd, 1 << 16):
+            text += more
+        return text
+    finally:
+        os.close(fd)
 
 
 def link(pid: int, name: str) -> bytes:
@@ -59,21 +64,34 @@ def link(pid: int, name: str) -> bytes:
 
 
 def regions(pid: int) -> list[Region]:
-    found = _REGION.findall(read(pid, "smaps"))
-    return [
-        Region(
-            int(start, 16),
-            int(end, 16),
-            permissions,
-            int(offset, 16),
-            os.makedev(int(major, 16), int(minor, 16)),
-            int(inode),
-            path,
-            (int(anonymous_kb) + int(swapped_kb)) << 10,
-            flags.split(),
-        )
-        for start, end, permissions, offset, major, minor, inode, path, anonymous_kb, swapped_kb, flags in found
-    ]
+    """This is on the path of every pause, for every rank, which is why it uses no regular expression."""
+    found = []
+    parts = _read_smaps(pid).split(b"\nVmFlags:")
+    counts = parts[0]
+    for part in parts[1:]:
+        flags, _, following = part.partition(b"\n")
+        span, permissions, offset, device, inode, *path = counts[: counts.index(b"\n")].split(None, 5)
+        start, end = span.split(b"-")
+        own_kb = 0
+        for key in (b"\nAnonymous:", b"\nSwap:"):
+            at = counts.rindex(key) + len(key)
+            own_kb += int(counts[at : counts.index(b"k", at)])
+        place = (int(start, 16), int(end, 16), permissions, int(offset, 16))
+        found.append(Region(*place, device, int(inode), b"".join(path), own_kb << 10, flags))
+        counts = following
+    return found
+
+
+def _read_smaps(pid: int) -> bytes:
+    """The kernel gives a page for each read, and threads would queue for the interpreter after each. One readv with
+    many small pieces makes it give all."""
+    space = memoryview(bytearray(_SMAPS_STEP_BYTES * _SMAPS_STEPS))
+    pieces = [space[at : at + _SMAPS_STEP_BYTES] for at in range(0, len(space), _SMAPS_STEP_BYTES)]
+    text = b""
+    with open(f"/proc/{pid}/smaps", "rb", buffering=0) as file:
+        while size := os.readv(file.fileno(), pieces):
+            text += space[:size]
+    return text
 
 
 def stat(pid: int) -> Stat:
