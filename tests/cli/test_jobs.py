@@ -22,7 +22,7 @@ def test_an_array_from_submission_to_removal(towline, tmp_path):
     assert towline("logs", "3").stdout == towline("logs", "-f", "last").stdout == "wind [bold]15\n"
     towline("fetch", "1,3", tmp_path / "out")
     assert (tmp_path / "out/3/wind").read_text() == "[bold]15\n"
-    assert "completed" in towline("history", "1").stdout
+    assert "output is durable" in towline("history", "1").stdout
     assert "gyre" in towline("status", "--watch").stdout
     assert "local" in towline("sites").stdout and "local" in towline("pilots", "--all").stdout
     assert json.loads(towline("rerun", "--failed", "1-3", "--json").stdout) == {"jobs": ["4"]}

@@ -58,7 +58,7 @@ def test_the_live_page_shows_a_jobs_story_and_needs_its_secret(towline, tmp_path
         wait_until(lambda: HOSTILE in text_of(browser, "jobs"))
         assert "local" in text_of(browser, "sites")
         browser.find_element(By.LINK_TEXT, "1").click()
-        assert "completed" in wait_until(lambda: text_of(browser, "story")).lower()
+        assert "output is durable" in wait_until(lambda: text_of(browser, "story"))
         assert browser.get_log("browser") == []
         with pytest.raises(urllib.error.HTTPError, match="403"):
             urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url[:-3] + "/overview")

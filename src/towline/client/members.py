@@ -102,6 +102,7 @@ def _member(job: Job, number: int | None, parameters: dict[str, str], examined: 
     spec = JobSpec(
         programs=programs,
         inputs=_NOT_STORED,
+        bundle=_NOT_STORED if resolver.bundle else None,
         input_path=str(directory),
         name=fill(job.name, values) or os.path.basename(programs[0].argv[0]),
         member=number,
