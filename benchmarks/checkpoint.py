@@ -8,6 +8,7 @@ includes page faults, and whatever storing the checkpoint in the background take
 
 import argparse
 import asyncio
+import itertools
 import statistics
 import subprocess
 import sys
@@ -38,7 +39,7 @@ def step_times(log):
 
 def steps_between(times, start_s, end_s):
     """The lengths of the steps that end in the window."""
-    return [end - start for start, end in zip(times, times[1:], strict=False) if start_s < end <= end_s]
+    return [end - start for start, end in itertools.pairwise(times) if start_s < end <= end_s]
 
 
 async def measure(directory, args):

@@ -197,12 +197,12 @@ class Processes:
                 raise CannotCut(f"{procfs.name(orphan)} belongs to no rank. Leave TOWLINE_RANK as it is")
             tops[report.rank].append(orphan)
         mapped = MappedFiles(self._roots)
+        jobs = (
+            functools.partial(capture_rank, rank, tops[rank.rank], reports, parked, self._ranks[rank.rank].pids, mapped)
+            for rank in ranks
+        )
         # Each must be done with its pipes before any process is released, so none is cancelled.
-        describe = functools.partial(asyncio.get_running_loop().run_in_executor, self._describing, capture_rank)
-        captures = [
-            describe(rank, tops[rank.rank], reports, parked, self._ranks[rank.rank].pids, mapped) for rank in ranks
-        ]
-        await to_the_end(*captures)
+        await to_the_end(*(asyncio.wrap_future(self._describing.submit(job)) for job in jobs))
         check_nothing_is_shared(ranks)
 
     async def _copy_to_buffers(self, ranks: Sequence[CapturedRank], buffers: dict[int, Buffer]) -> None:
