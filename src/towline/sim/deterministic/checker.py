@@ -118,7 +118,8 @@ class Checker:
     def swept(self, site: str, deleted: set[Digest]) -> None:
         for job, root in self._needed() if deleted else ():
             gone = deleted.intersection(self._stores.contents[root].chunks)
-            require(not gone or site not in self._holders.get(root, ()), f"{site} collected data of job {job}")
+            useless = root in self._stores.destroyed and root in self._stores.missing(root)  # its manifest is gone
+            require(not gone or useless or site not in self._holders.get(root, ()), f"{site} collected data of {job}")
         for gang in self._world.gangs.values() if deleted else ():
             run = self.jobs[gang.launch.incarnation.job].run
             if run and run.incarnation == gang.launch.incarnation and run.is_live and gang.shared in deleted:

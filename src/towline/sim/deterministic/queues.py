@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Literal
 
 from towline.protocol.base import Endpoint
 from towline.protocol.providers import Listed, PilotRequest
+from towline.sim.deterministic.checker import require
 from towline.sim.deterministic.nodes import Node
 from towline.site.events import PollResult, SubmitResult
 
@@ -36,6 +37,7 @@ class Queue:
         return [allocation for allocation in self.allocations if allocation.state == "running"]
 
     def submit(self, request: PilotRequest) -> SubmitResult:
+        require(request.nodes > 0, f"pilot {request.id} was submitted with no nodes")
         down = self._kernel.now_s < self.down_until_s
         if not down or self._kernel.chance(0.5):  # a call that times out may have been accepted
             allocation = Allocation(request)
