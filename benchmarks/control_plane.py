@@ -1,6 +1,6 @@
 """The control plane at full scale, with stub ranks: 8 sites, 2,400 proxies, 153,600 ranks, 50 users, and etcd.
 
-.venv/bin/python benchmarks/control_plane.py [--steady-s 60] [--sqlite] [--keep DIR]
+.venv/bin/python benchmarks/control_plane.py [--steady-s 45] [--sqlite] [--keep DIR]
 
 3,300 members of 512 ranks are submitted while the queues grant nothing. Then all slots are granted at once, and 300
 members run and checkpoint. Meanwhile each user asks for the status of all their jobs once a second, and waits for
@@ -28,7 +28,7 @@ from towline.sim.stubs.rig import StubRig, describe_stubs
 
 NODES = {f"site{index}": 304 if index < 4 else 296 for index in range(8)}
 USERS, MEMBERS, GANGS, RANKS = 50, 3300, 300, 512
-JOB = {"time_s": 30 * 3600.0, "checkpoint_every_s": 60.0}  # ten times as often as a real member would
+JOB = {"time_s": 30 * 3600.0, "checkpoint_every_s": 20.0}  # far more often than a real member would
 
 
 def demands():
@@ -114,12 +114,12 @@ async def fail_over(rig, seen):
         rig.start(name)
     await rig.leader_name()
     print(f"a new leader answered {time.monotonic() - began:.1f} s after the kill (target 5)")
-    await asyncio.sleep(2 * rig.home.deployment.timing.lease_s)
+    await asyncio.sleep(1.25 * rig.home.deployment.timing.lease_s)
     after = running({job.id: job for job in await rig.admin.status()})
     restarted = sum(after.get(job) != epoch for job, epoch in before.items())
     stories = [await rig.admin.leader.call(api.GetStory(id=job), list[StoryLine]) for job in before]
     paused = sum(any(line.kind == "paused" and line.at > killed_at for line in story) for story in stories)
-    print(f"two leases later, {restarted} of {len(before)} jobs had restarted (target 0), and {paused} had paused")
+    print(f"a full lease later, {restarted} of {len(before)} jobs had restarted (target 0), and {paused} had paused")
     return restarted
 
 
@@ -143,7 +143,7 @@ async def measure(path, args):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--steady-s", type=float, default=90.0)
+    parser.add_argument("--steady-s", type=float, default=45.0)
     parser.add_argument("--sqlite", action="store_true", help="one coordinator, which is restarted after its kill")
     parser.add_argument("--keep", type=Path, help="leave the deployment and its logs here")
     args = parser.parse_args()

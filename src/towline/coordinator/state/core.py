@@ -125,7 +125,6 @@ class Coordinator:
 
     def collected(self, site: str, result: Collected | StoreError) -> None:
         self._history.check_store(result)
-        self._retention.collected(site)
         self._upkeep.collected(site, result)
 
     @property

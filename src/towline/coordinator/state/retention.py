@@ -3,9 +3,6 @@
 Collection cannot race a commit or a restore, because whatever may yet be needed is always covered: by an upload's or
 an incarnation's hold while it is written, by its root from the moment that it is reported, and by a pin while a user
 reads it. The list is given to a store only after the state that it was read from is committed.
-
-A site reads a root's manifests, which may lie at another site, to learn which of its own chunks to keep. A later cut
-may need those chunks. So no site lets go of a root while another site's collection may still be reading it.
 """
 
 from collections.abc import Iterable, Iterator
@@ -50,8 +47,6 @@ class Retention:
         # Stored instants mean nothing on this clock, so each upload and pin gets its full time again.
         self._upload_ends_s = dict.fromkeys(ledger.uploads, context.now_s + UPLOAD_S)
         self._pin_ends_s = {root: context.now_s + pin.for_s for root, pin in ledger.pins.items()}
-        self._marking: dict[str, dict[Digest, list[str]]] = {}  # the live roots of each collection under way
-        self._owed: set[str] = set()  # sites whose collections have made others keep a root for longer
 
     def open_upload(self, user: str, name: str) -> None:
         uploads = self._ledger.uploads
@@ -108,20 +103,9 @@ class Retention:
                 note(run.stored_root, run.stored_sites)
         for root in [root for root in ledger.copies if root not in live and root not in ended]:
             ledger.copies.drop(root)
-        self._marking[site] = dict(live)
-        for other, roots in self._marking.items():
-            for root in [root for root in roots if root not in self._marking[site]]:
-                note(root, roots[root])
-                self._owed.add(other)
         copies = self._context.deployment.copies  # a stray part of a damaged root may be what its repair needs
         kept = {root: sites for root, sites in ended.items() if site in sites or len(sites) < copies} | live
         return Keep(roots=[Stored(root=root, sites=sites) for root, sites in kept.items()], holds=holds)
-
-    def collected(self, site: str) -> None:
-        self._marking.pop(site, None)
-        if site in self._owed:
-            self._owed.remove(site)
-            self._context.garbage_marks += 1
 
     def tick(self) -> None:
         now_s = self._context.now_s

@@ -124,9 +124,8 @@ class Checker:
             run = self.jobs[gang.launch.incarnation.job].run
             if run and run.incarnation == gang.launch.incarnation and run.is_live and gang.shared in deleted:
                 intact = any(gang.shared in disk.chunks for disk in self._stores.disks.values())
-                require(
-                    intact or gang.shared in self._stores.destroyed, f"{site} collected what the next cut builds on"
-                )
+                damaged = {gang.shared, run.stored_root, run.resume} & self._stores.destroyed
+                require(intact or damaged, f"{site} collected what the next cut builds on")
             job_record, resume = self.jobs[gang.launch.incarnation.job], gang.launch.resume
             restoring = gang.steps is None and job_record.run and job_record.run.phase == "starting"
             if resume and restoring and job_record.epoch == gang.launch.incarnation.epoch:

@@ -11,7 +11,7 @@ from towline.protocol.api import Request
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.site import SiteHello, SiteNews, SiteOrders
-from towline.protocol.store import Keep
+from towline.protocol.store import Collected, Keep
 from towline.sim.deterministic.kernel import End, Host
 
 if TYPE_CHECKING:
@@ -185,7 +185,7 @@ class Leader:
                 usage = stores.usage(site, self.host.site)
                 self._report(lambda state: state.probed(site, usage))
             case do.Collect(site):
-                self.host.soon(self._ask_what_to_keep, site, stores.begin_collection(site))
+                self._collect(site)
             case do.AnswerSubmission(ticket, answer):
                 for reply in self._answers.pop(ticket, ()):
                     reply(answer)
@@ -196,17 +196,36 @@ class Leader:
         error = self._world.stores.make_durable(root, site, self.host.site)
         self._report(lambda state: state.copied(ticket, error))
 
-    def _ask_what_to_keep(self, site: str, recording: set[Digest]) -> None:
-        if not self.leads:
-            return
-        with contextlib.suppress(Refusal):
-            keep = self._now().keep(site)
-            took_s = self._kernel.random.expovariate(self._kernel.random.choice([3.0, 3.0, 0.2]))
-            self._once_committed(lambda: self._kernel.nature.after(took_s, self._sweep, site, recording, keep))
+    def _collect(self, site: str) -> None:
+        """The steps of `StoreAdmin.collect`."""
+        stores, draw = self._world.stores, self._kernel.random
+        recording = stores.begin_collection(site)
 
-    def _sweep(self, site: str, recording: set[Digest], keep: Keep) -> None:
+        def mark(keep: Keep) -> None:
+            marked, unread = stores.mark(site, keep)
+
+            def sweep_unless_outdated(now: Keep) -> None:
+                if unread.issubset(stored.root for stored in now.roots):
+                    self._sweep(site, recording, keep, marked)
+                else:
+                    self._report(lambda state: state.collected(site, Collected()))
+
+            if unread:
+                self.host.soon(self._ask_what_to_keep, site, 0.0, sweep_unless_outdated)
+            else:
+                self._kernel.nature.soon(self._sweep, site, recording, keep, marked)
+
+        self.host.soon(self._ask_what_to_keep, site, draw.expovariate(draw.choice([3.0, 3.0, 0.2])), mark)
+
+    def _ask_what_to_keep(self, site: str, used_in_s: float, then: Callable[[Keep], None]) -> None:
+        if self.leads:
+            with contextlib.suppress(Refusal):
+                keep = self._now().keep(site)
+                self._once_committed(lambda: self._kernel.nature.after(used_in_s, then, keep))
+
+    def _sweep(self, site: str, recording: set[Digest], keep: Keep, marked: set[Digest]) -> None:
         before = set(self._world.stores.disks[site].chunks)
-        result = self._world.stores.sweep(site, recording, keep)
+        result = self._world.stores.sweep(site, recording, keep, marked)
         self._world.checker.swept(site, before.difference(self._world.stores.disks[site].chunks))
         self._report(lambda state: state.collected(site, result))
 

@@ -89,19 +89,25 @@ class Stores:
         self.disks[site].recordings = [*self.disks[site].recordings[-7:], recording]
         return recording
 
-    def sweep(self, site: str, recording: set[Digest], keep: Keep) -> Collected | StoreError:
+    def mark(self, site: str, keep: Keep) -> tuple[set[Digest], set[Digest]]:
+        """Returns the chunks to spare, and the roots that should have been readable and were not.
+
+        A site learns what a root reaches from its manifest, and looks elsewhere for that only if the root names it.
+        """
+        here, anywhere = self.disks[site].chunks, {chunk for disk in self.disks.values() for chunk in disk.chunks}
+        known = [each.root for each in keep.roots if each.root in (anywhere if site in each.sites else here)]
+        unread = {each.root for each in keep.roots if site in each.sites and each.root not in anywhere}
+        return {chunk for root in known for chunk in self.contents[root].chunks}, unread
+
+    def sweep(self, site: str, recording: set[Digest], keep: Keep, marked: set[Digest]) -> Collected | StoreError:
         disk = self.disks[site]
         if not any(recording is other for other in disk.recordings):
             return StoreError("the collection was interrupted")
         disk.recordings = [other for other in disk.recordings if other is not recording]
-        # A site learns what a root reaches from its manifest, and looks elsewhere for that only if it is named.
-        anywhere = {chunk for other in self.disks.values() for chunk in other.chunks}
-        known = [each.root for each in keep.roots if each.root in (anywhere if site in each.sites else disk.chunks)]
-        spared = recording.union(*(self.contents[root].chunks for root in known))
         first_cuts = {(hold.name, hold.epoch): hold.cut for hold in keep.holds}
         for chunk, holds in list(disk.chunks.items()):
             held = any(hold.cut >= first_cuts.get((hold.name, hold.epoch), 1 << 62) for hold in holds)
-            if chunk not in spared and not held:
+            if chunk not in marked and chunk not in recording and not held:
                 del disk.chunks[chunk]
         expected = [stored.root for stored in keep.roots if site in stored.sites]
         return Collected(incomplete=[root for root in expected if not self.is_whole(root, site)])
