@@ -87,6 +87,8 @@ class Machines:
         self._serials = itertools.count()
         self.files.hosts.write_text("127.0.0.1 localhost\n")
         asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._reap)
+        # Building many machines at once ends more tools than the loop can note, and one SIGCHLD reaps them all.
+        signal.set_wakeup_fd(signal.set_wakeup_fd(-1), warn_on_full_buffer=False)
 
     def add(self, site: str, name: str, address: str, bytes_s: float | None = None) -> Machine:
         machine = self.by_name[name] = Machine(site, name, self.wan.attach(site, address))
