@@ -202,3 +202,13 @@ def test_an_agent_with_an_empty_disk_learns_its_pilots_before_it_speaks():
     rig.order(request("queued"))
     assert {id: pilot.state for id, pilot in rig.pilots.items()} == {"running": "running", "queued": "queued"}
     assert rig.submitted == ["running", "queued"]
+
+
+def test_a_pilot_that_was_found_starting_is_first_reported_when_it_runs():
+    rig = Rig()
+    rig.queue["found"] = Listed(id="found", state="running", nodes=1, ends_in_s=500)
+    rig.advance(POLL_S)
+    assert not rig.pilots
+    rig.join(("found", 0))
+    rig.advance(0.01)
+    assert rig.pilots["found"].state == "running" and rig.pilots["found"].ends_in_s <= 500

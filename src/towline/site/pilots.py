@@ -113,7 +113,8 @@ class Pilots:
         pilot.listed, pilot.misses = listed, 0
         if not pilot.request.nodes:
             pilot.request = PilotRequest(id=pilot.id, nodes=listed.nodes)
-            self._on_change(pilot)
+            if listed.state == "queued":  # one that is starting would be cancelled as a surplus request
+                self._on_change(pilot)
         if listed.state == "running":
             if pilot.starting_at_s is None:
                 pilot.starting_at_s = now_s
