@@ -39,7 +39,8 @@ class _Display:
                 for line in story[told:]:
                     if line.kind not in _QUIET_KINDS:
                         elapsed_s = time.monotonic() - self._started_s
-                        self._console.print(views.plain(f"{elapsed_s:5.1f} s  member {job.member}: {line.text}"))
+                        text = f"{elapsed_s:5.1f} s  member {job.member}  {line.kind:<9}  {line.text}"
+                        self._console.print(views.plain(text, "" if line.kind == "placed" else "dim"))
         self._live.update(views.job_list(jobs), refresh=True)
 
 

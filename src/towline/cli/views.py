@@ -138,7 +138,8 @@ def job_details(job: JobStatus) -> RenderableType:
 
 
 def story(lines: Sequence[StoryLine]) -> Table:
-    return table(("WHEN", "EPOCH", "WHAT"), [(_clock(line.at), line.epoch or "", line.text) for line in lines])
+    rows = [(_clock(line.at), line.epoch or "", line.kind, line.text) for line in lines]
+    return table(("WHEN", "EPOCH", "WHAT", ""), rows)
 
 
 def site_list(sites: Sequence[SiteStatus]) -> Table:

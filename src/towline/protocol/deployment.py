@@ -80,6 +80,7 @@ class SiteConfig(Config):
     node_limit: Count = 1
     max_nodes_per_pilot: Count = 1
     max_pilots: Count = 100  # queued or running
+    max_queued_pilots: Count | None = None  # of those, how many may wait in the queue at once
     wall_limit_s: Positive | None = None
     kill_after_term_s: float = 0.0
     notice_s: float = 0.0

@@ -84,9 +84,9 @@ async function showJobPage() {
   byId("job-title").replaceChildren(
     `Job ${id}: ${status.name} (${status.user}), ${status.ranks} ranks, `, element("span", status.state, {className: status.state}));
   byId("job-reason").textContent = status.reason ?? "";
-  fillTable("story", ["When", "Epoch", "What"], story?.map(line => [clock(line.at - timeline.origin), line.epoch ?? "", line.text])
+  fillTable("story", ["When", "Epoch", "What", ""], story?.map(line => [clock(line.at - timeline.origin), line.epoch ?? "", line.kind, line.text])
     ?? (runsByJob.get(id) ?? []).map(run => [
-      clock(run.start_s), run.epoch,
+      clock(run.start_s), run.epoch, "ran",
       `${placement(run)} for ${duration((run.end_s ?? timeline.now_s) - run.start_s)}, ${run.checkpoints_s.length} checkpoints. ${run.end}`,
     ]));
 }
