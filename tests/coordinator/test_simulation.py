@@ -10,6 +10,7 @@ from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.runs import Runs
 from towline.coordinator.state.submissions import Submissions
 from towline.protocol.store import Keep
+from towline.sim.deterministic import replicas
 from towline.sim.deterministic.checker import Breach
 from towline.sim.deterministic.replicas import Leader
 from towline.sim.deterministic.world import World
@@ -57,6 +58,7 @@ BROKEN_BUILDS = {
         (Leader, "_once_committed", lambda self, then: (then(), self._wake())),
         "not stored|was denied",
     ),
+    "reads with no lease": ((replicas, "READ_LEASE_S", 1e9), "backwards|was denied"),
     "forgets keys": ((Submissions, "known", forget_keys), "was acknowledged, but"),
     "waits for no lease": ((Agents, "fences", lambda self, site: {}), "lease"),
     "believes the queue": ((Runs, "pilot_ended", trust_the_queue), "lease"),

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, TypeVar
@@ -10,6 +11,7 @@ from typing import Any, TypeVar
 from towline.coordinator.control.api import Deposed, Term
 from towline.coordinator.metrics import COMMIT_SECONDS, EVENTS
 from towline.coordinator.state import instructions as do
+from towline.coordinator.state.bulletin import FIRST_SILENCE_S, READ_LEASE_S
 from towline.coordinator.state.core import Coordinator
 from towline.coordinator.stores import StoreErrands
 from towline.host.clock import now_s
@@ -30,13 +32,16 @@ T = TypeVar("T")
 
 
 class Leader:
-    def __init__(self, network: Network, term: Term, state: Coordinator) -> None:
+    def __init__(self, network: Network, term: Term, state: Coordinator, began_s: float) -> None:
         self.term = term
         self.agents: dict[str, Channel] = {}  # the one connection of each site
         self.next_term_above = 0
         self._state = state
         self._revision = state.ledger.meta.revision  # as committed
         self._stores = StoreErrands(StoreAdmin(network, term.number, lambda: self._revision), self)
+        self._has_rivals = len(network.deployment.coordinators) > 1  # else the lock on its disk keeps others out
+        self._silent_until_s = began_s + FIRST_SILENCE_S * self._has_rivals
+        self._confirmed_s = -math.inf if self._has_rivals else math.inf  # when the last confirmation was asked for
         self._loop = asyncio.get_running_loop()
         self._over: asyncio.Future[None] = self._loop.create_future()
         self._wake = asyncio.Event()
@@ -47,7 +52,8 @@ class Leader:
 
     async def run(self) -> None:
         """Ends by raising: Deposed, or whatever went wrong."""
-        tasks = [asyncio.ensure_future(work) for work in (self._pump(), self.term.ended(), self._over)]
+        works = (self._pump(), self._renew_read_lease(), self.term.ended(), self._over)
+        tasks = [asyncio.ensure_future(work) for work in works]
         try:
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             done.pop().result()
@@ -91,6 +97,11 @@ class Leader:
             self._wake.set()
             await future
 
+    async def confirmed(self) -> None:
+        """Returns once what was just read from the bulletin is known to be the newest."""
+        if now_s() >= self._confirmed_s + READ_LEASE_S:
+            await self.committed()
+
     async def wait_for_room(self) -> None:
         while self._state.ledger.changed_rows > MAX_UNSEALED_ROWS:
             await self.committed()
@@ -128,6 +139,13 @@ class Leader:
         finally:
             self._waiting.discard(future)
 
+    async def _renew_read_lease(self) -> None:
+        while True:
+            asked_s = now_s()
+            await self.term.confirm()
+            self._confirmed_s = max(self._confirmed_s, asked_s)
+            await asyncio.sleep(READ_LEASE_S / 10 if self._has_rivals else 3600)
+
     async def _pump(self) -> None:
         while not self._over.done():
             self._wake.clear()
@@ -143,9 +161,12 @@ class Leader:
             if now_s() - began_s > SLOW_BATCH_S:
                 times = {"seal_s": round(sealed_s - began_s, 3), "commit_s": round(now_s() - sealed_s, 3)}
                 log.info("a batch was slow", extra={"records": len(batch.changes), **times})
+            if now_s() < self._silent_until_s:
+                await asyncio.sleep(self._silent_until_s - now_s() + 0.001)
             self._revision = batch.revision
+            self._state.bulletin.publish(batch)
             _resolve(barrier)
-            for job in [*batch.changed_jobs, None] if batch.changed_jobs else ():
+            for job in [*batch.statuses, None] if batch.statuses else ():
                 _resolve(self._watchers.get(job, ()))
             await asyncio.sleep(0)  # so that a Welcome leaves before the orders that follow from its hello
             for instruction in batch.instructions:

@@ -85,7 +85,7 @@ class Replica:
             state = Coordinator(self._network.deployment, term.number, records, now_s(), time.time())
             log.info("leading", extra={"term": term.number, "records": len(records), "load_s": now_s() - began_s})
             del records
-            self._leader = Leader(self._network, term, state)
+            self._leader = Leader(self._network, term, state, began_s)
             await self._leader.run()
         finally:
             self._next_term_above = self._leader.next_term_above if self._leader else 0
@@ -133,20 +133,24 @@ async def _once_committed(leader: Leader, answer: object) -> object:
 
 
 async def _ask(leader: Leader, who: Identity, request: api.Request) -> Any:
-    await leader.wait_for_room()
+    if not isinstance(request, _READS):
+        await leader.wait_for_room()
     try:
         answer = (leader.read if isinstance(request, _READS) else leader.apply)(lambda state: state.ask(who, request))
     except Refusal as refusal:
         answer = refusal
     if isinstance(answer, Deferred):
         return await leader.submitted(answer.ticket)
+    if isinstance(request, api.GetJobs | api.AwaitChange) and not isinstance(answer, Refusal):
+        await leader.confirmed()
+        return answer
     return await _once_committed(leader, answer)
 
 
 async def _await_change(leader: Leader, who: Identity, request: api.AwaitChange) -> Any:
     until_s = now_s() + min(MAX_WAIT_S, request.wait_s)
     while now_s() < until_s:
-        names = leader.read(lambda state: state.desk.unchanged(who, request))
+        names = leader.read(lambda state: state.bulletin.to_watch(who, request))
         if names is None:
             break
         await leader.changed(names, until_s - now_s())

@@ -77,6 +77,6 @@ class Context:
     def seal(self) -> Batch:
         instructions = [*(SendOrders(site, orders) for site, orders in self._orders.items()), *self._instructions]
         changes = self.ledger.take_changes()
-        batch = Batch(changes, self.ledger.meta.revision, instructions, list(self._changed_jobs))
+        batch = Batch(changes, self.ledger.meta.revision, instructions, self.sequence, dict(self._changed_jobs))
         self._instructions, self._orders, self._changed_jobs = [], {}, {}
         return batch

@@ -2,12 +2,14 @@
 
 The driver sets the time with `at`, passes on whatever has happened, and calls `seal` for the next Batch: after
 events, and at `wake_at_s`. What a method returns is a reply, which the driver holds back until the next batch is
-committed. If a commit fails, the driver throws this object away, and the next term builds one from the records.
+committed; only the bulletin may be read sooner. The driver gives each committed batch to `bulletin.publish`. If a
+commit fails, it throws this object away, and the next term builds one from the records.
 """
 
 from collections.abc import Mapping
 
 from towline.coordinator.state.agents import Agents
+from towline.coordinator.state.bulletin import Bulletin
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.desk import Desk
@@ -59,10 +61,10 @@ class Coordinator:
         self._pilots = Pilots(context, self._lifecycle.runs.pilot_ended)
         self._submissions = Submissions(context, custody, self._retention)
         self.views = Views(context, agents, custody, self._lifecycle, self._traffic)
-        self.desk = Desk(
-            context, agents, custody, self._retention, self._submissions, self._lifecycle.outcomes, self.views
-        )
         self._lifecycle.inherit()
+        self.bulletin = Bulletin(context, self.views)
+        outcomes = self._lifecycle.outcomes
+        self._desk = Desk(context, agents, custody, self._retention, self._submissions, outcomes, self.views, self.bulletin)
         self._tick_s = min(MAX_TICK_S, deployment.timing.lease_s / 10)
         self._ticked_s = now_s - self._tick_s
         # Plans made before the agents have reported would take their sites for lost.
@@ -78,7 +80,7 @@ class Coordinator:
             self._history.accept_loss()
             return None
         self._history.require_current()
-        return self.desk.answer(who, request)
+        return self._desk.answer(who, request)
 
     def hello(self, agent: Identity, hello: SiteHello) -> Welcome:
         site = agent.site
@@ -139,6 +141,11 @@ class Coordinator:
         return min(tick_at_s, max(plan_at_s, self._plan_from_s))
 
     def seal(self) -> Batch:
+        batch = self._advance()
+        self.bulletin.draft(batch)
+        return batch
+
+    def _advance(self) -> Batch:
         context = self.context
         if self._history.is_halted:
             self._submissions.refuse_all(Refusal("the coordinator has halted", "not_leader"))

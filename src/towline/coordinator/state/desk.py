@@ -1,9 +1,10 @@
-"""Users' requests. A job that is someone else's is refused exactly like one that does not exist."""
+"""Users' requests."""
 
 from dataclasses import dataclass
 
 from towline.coordinator.state.admission import MAX_JOBS_PER_REQUEST, check_key, check_sites
 from towline.coordinator.state.agents import Agents
+from towline.coordinator.state.bulletin import Bulletin
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.outcomes import Outcomes
@@ -33,6 +34,7 @@ class Desk:
     submissions: Submissions
     outcomes: Outcomes
     views: Views
+    bulletin: Bulletin
 
     def answer(self, who: Identity, request: api.Request) -> object:
         """Raises Refusal before it changes anything. AwaitChange is answered at once: waiting is the caller's job."""
@@ -53,9 +55,9 @@ class Desk:
                 specs = [self.context.ledger.specs[job.id] for job in self._ended(who, request.ids, "run again")]
                 return _jobs_or_later(self.submissions.submit(who.name, request.key, specs, None))
             case api.GetJobs():
-                return [self.views.status(job) for job in self._find(who, request.ids)]
+                return self.bulletin.statuses(self.bulletin.find(who, request.ids))
             case api.AwaitChange():
-                return self._changes(who, request)
+                return self.bulletin.changes(who, request)
             case api.GetStory():
                 return read_story(self.context.ledger, self._find_one(who, request.id))
             case api.Explain():
@@ -81,36 +83,17 @@ class Desk:
                 return self.views.timeline(who, request.last_s)
         return None
 
-    def unchanged(self, who: Identity, request: api.AwaitChange) -> list[JobId] | None:
-        """The jobs to watch (empty: all), or None if the request can be answered now."""
-        try:
-            jobs = self._find(who, request.ids)
-        except Refusal:
-            return None
-        if not request.since or self._changed_since(jobs, request.since):
-            return None
-        return list(dict.fromkeys(job.id for job in jobs)) if request.ids else []
-
-    def _find(self, who: Identity, ids: list[JobId]) -> list[Job]:
-        if not ids:
-            return [job for job in self.context.ledger.jobs.values() if who.may_see(job.user)]
-        return [self._find_one(who, name) for name in dict.fromkeys(ids)]
-
     def _find_one(self, who: Identity, name: JobId) -> Job:
-        jobs = self.context.ledger.jobs
-        if name == "last":
-            if job := next((job for job in reversed(jobs.values()) if job.user == who.name), None):
-                return job
-            raise Refusal("you have no jobs", "unknown_job")
-        if name not in jobs or not who.may_see(jobs[name].user):
-            raise Refusal(f"you have no job {name[:80]}", "unknown_job")
-        return jobs[name]
+        return self._named(who, [name])[0]
 
     def _named(self, who: Identity, ids: list[JobId]) -> list[Job]:
-        """For a change, an empty list must not mean every job."""
+        """Here an empty list does not mean every job."""
         if len(ids) > MAX_JOBS_PER_REQUEST:
             raise Refusal(f"name at most {MAX_JOBS_PER_REQUEST:,} jobs at a time", "invalid")
-        return list({job.id: job for job in self._find(who, ids)}.values()) if ids else []
+        jobs, names = self.context.ledger.jobs, self.bulletin.find(who, ids) if ids else []
+        if removed := next((name for name in names if name not in jobs), None):
+            raise Refusal(f"you have no job {removed}", "unknown_job")
+        return [jobs[name] for name in names]
 
     def _ended(self, who: Identity, ids: list[JobId], verb: str) -> list[Job]:
         jobs = self._named(who, ids)
@@ -145,18 +128,6 @@ class Desk:
             return not storage[site].reachable, storage[site].usage.full, site not in request.sites
 
         return api.UploadPlan(hold=name, sites=sorted(storage, key=rank), jobs=jobs or [])
-
-    def _changes(self, who: Identity, request: api.AwaitChange) -> api.Changes:
-        jobs = self._changed_since(self._find(who, request.ids), request.since)
-        cursor = f"{self.context.term}:{self.context.sequence}"
-        return api.Changes(cursor=cursor, jobs=[self.views.status(job) for job in jobs])
-
-    def _changed_since(self, jobs: list[Job], cursor: str) -> list[Job]:
-        term, _, sequence = cursor.partition(":")
-        if term != str(self.context.term) or not sequence.isdecimal() or len(sequence) > 20:
-            return jobs
-        seen = int(sequence)
-        return [job for job in jobs if self.context.changed_in.get(job.id, 0) > seen]
 
     def _drain(self, who: Identity, request: api.Drain) -> None:
         if who.role != "admin":

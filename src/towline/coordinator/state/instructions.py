@@ -7,6 +7,7 @@ it are committed and the term is confirmed. So nobody ever sees the effect of so
 from dataclasses import dataclass
 
 from towline.protocol.base import Digest, JobId, Refusal
+from towline.protocol.jobs import JobStatus
 from towline.protocol.orders import Order
 from towline.protocol.site import ReleasePilot, RequestPilot
 
@@ -81,4 +82,5 @@ class Batch:
     changes: dict[str, bytes | None]
     revision: int
     instructions: list[Instruction]
-    changed_jobs: list[JobId]
+    sequence: int
+    statuses: dict[JobId, JobStatus | None]  # of the jobs that it changes; None for one that it removes

@@ -30,6 +30,10 @@ def require(holds: object, promise: str) -> None:
         raise Breach(promise)
 
 
+def _advancement(status: JobStatus) -> tuple[bool, int, int]:
+    return status.state in ENDED, len(status.incarnations), len(status.checkpoints)
+
+
 class Checker:
     def __init__(self, world: "World") -> None:
         self._world, self._stores = world, world.stores
@@ -38,6 +42,7 @@ class Checker:
         self._specs: dict[JobId, JobSpec] = {}
         self._holders: dict[Digest, list[str]] = {}
         self._counted: dict[JobId, list[Digest]] = {}  # every checkpoint that has ever counted
+        self._public: dict[JobId, tuple[bool, int, int]] = {}  # the most that any user may have been told
         self._resumes: dict[tuple[JobId, int], Digest | None] = {}
 
     def committed(self, changes: Mapping[str, bytes | None]) -> None:
@@ -139,6 +144,14 @@ class Checker:
         else:
             own = [job.id for job in self.jobs.values() if job.user == user.identity.name]
             require(answer == own and len(own) == len(user.specs), f"{answer} was acknowledged, but {own} is stored")
+
+    def published(self, statuses: Mapping[JobId, JobStatus | None]) -> None:
+        self._public.update((name, _advancement(status)) for name, status in statuses.items() if status)
+
+    def shown(self, answer: object) -> None:
+        """At the instant at which a leader answers without asking its quorum."""
+        for status in answer if isinstance(answer, list) else ():
+            require(_advancement(status) >= self._public.get(status.id, (False, 0, 0)), f"a user saw job {status.id} go backwards")
 
     def saw(self, answer: list[JobStatus] | Refusal) -> None:
         require(not isinstance(answer, Refusal), f"an acknowledged job was denied: {answer}")

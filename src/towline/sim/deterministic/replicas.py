@@ -5,9 +5,10 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from towline.coordinator.state import instructions as do
+from towline.coordinator.state.bulletin import FIRST_SILENCE_S, READ_LEASE_S
 from towline.coordinator.state.core import Coordinator
 from towline.coordinator.state.desk import Deferred
-from towline.protocol.api import Request
+from towline.protocol.api import GetJobs, Request
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.site import SiteHello, SiteNews, SiteOrders
@@ -57,6 +58,8 @@ class Leader:
         self._answers: dict[int, list[Callable[[object], None]]] = {}
         self._committing = self._wanted = False
         self._timer_s = 0.0
+        self._silent_until_s = self.host.now_s + FIRST_SILENCE_S
+        self._confirmed_s = float("-inf")
         self._wake()
 
     @property
@@ -79,6 +82,9 @@ class Leader:
         if isinstance(answer, Deferred):
             self._answers.setdefault(answer.ticket, []).append(reply)
             self._wake()
+        elif isinstance(request, GetJobs) and self.host.now_s < self._confirmed_s + READ_LEASE_S:
+            self._world.checker.shown(answer)
+            reply(answer)
         else:
             self._once_committed(lambda: reply(answer))
 
@@ -135,8 +141,10 @@ class Leader:
         if batch.changes or batch.instructions or barrier:
             self._committing = True
             # The write is on its way even if this host now dies.
+            self._sealed_s = self.host.now_s
             self._kernel.nature.soon(self._write, batch, barrier, self.host.life)
         else:
+            self.state.bulletin.publish(batch)
             self._rest()
 
     def _write(self, batch: do.Batch, barrier: list[Callable[[], None]], life: int) -> None:
@@ -157,6 +165,11 @@ class Leader:
             return
         if not current:
             return self.step_down()
+        if self.host.now_s < self._silent_until_s:
+            return self.host.after(FIRST_SILENCE_S / 4, self._written, batch, barrier, current)
+        self._confirmed_s = self._sealed_s
+        self.state.bulletin.publish(batch)
+        self._world.checker.published(batch.statuses)
         for then in barrier:
             then()
         for instruction in batch.instructions:

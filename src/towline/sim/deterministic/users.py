@@ -16,7 +16,7 @@ if TYPE_CHECKING:
     from towline.sim.deterministic.world import World
 
 RETRY_S = 6.0
-WATCH_S = 15.0
+WATCH_S = 3.0
 
 
 @dataclass

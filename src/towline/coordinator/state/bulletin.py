@@ -1,0 +1,87 @@
+"""Jobs' statuses as last committed, so that reading them never waits for a disk.
+
+A deposed leader must not show them, or a user could be told that an acknowledged job does not exist. So they are
+shown only for READ_LEASE_S after the term was last confirmed, and a new leader lets nothing out for that long.
+"""
+
+from towline.coordinator.state.agents import CLOCK_DRIFT
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.instructions import Batch
+from towline.coordinator.state.views import Views
+from towline.protocol import api
+from towline.protocol.base import JobId, Refusal
+from towline.protocol.identity import Identity
+from towline.protocol.jobs import JobStatus
+
+READ_LEASE_S = 1.0
+FIRST_SILENCE_S = READ_LEASE_S * CLOCK_DRIFT
+
+
+class Bulletin:
+    def __init__(self, context: Context, views: Views) -> None:
+        self._context = context
+        self._views = views
+        self._sequence = 0
+        self._statuses: dict[JobId, JobStatus] = {}
+        self._changed_in: dict[JobId, int] = {}
+        self._of_user: dict[str, dict[JobId, None]] = {}
+        self._post({name: views.status(job) for name, job in context.ledger.jobs.items()})
+
+    def draft(self, batch: Batch) -> None:
+        jobs = self._context.ledger.jobs
+        batch.statuses = {name: self._views.status(jobs[name]) if name in jobs else None for name in batch.statuses}
+
+    def publish(self, batch: Batch) -> None:
+        self._sequence = batch.sequence
+        self._post(batch.statuses)
+
+    def find(self, who: Identity, ids: list[JobId]) -> list[JobId]:
+        """Someone else's job is refused exactly like one that does not exist. No ids: all that the caller may see."""
+        own = self._of_user.get(who.name, {})
+        visible = self._statuses if who.role == "admin" else own
+        if "last" in ids and not own:
+            raise Refusal("you have no jobs", "unknown_job")
+        names = [next(reversed(own)) if name == "last" else name for name in ids]
+        for name in names:
+            if name not in visible:
+                raise Refusal(f"you have no job {name[:80]}", "unknown_job")
+        return list(dict.fromkeys(names) or visible)
+
+    def statuses(self, names: list[JobId]) -> list[JobStatus]:
+        """A job with nothing uncommitted is described afresh, since its reason may change with no commit."""
+        jobs, changed_in = self._context.ledger.jobs, self._context.changed_in
+        return [
+            self._views.status(jobs[name])
+            if name in jobs and changed_in.get(name, 0) <= self._sequence
+            else self._statuses[name]
+            for name in names
+        ]
+
+    def changed_since(self, names: list[JobId], cursor: str) -> list[JobId]:
+        term, _, sequence = cursor.partition(":")
+        if term != str(self._context.term) or not sequence.isdecimal() or len(sequence) > 20:
+            return names
+        seen = int(sequence)
+        return [name for name in names if self._changed_in[name] > seen]
+
+    def changes(self, who: Identity, request: api.AwaitChange) -> api.Changes:
+        names = self.changed_since(self.find(who, request.ids), request.since)
+        return api.Changes(cursor=f"{self._context.term}:{self._sequence}", jobs=self.statuses(names))
+
+    def to_watch(self, who: Identity, request: api.AwaitChange) -> list[JobId] | None:
+        """The jobs to wait for (empty: any), or None if the request can be answered now."""
+        try:
+            names = self.find(who, request.ids)
+        except Refusal:
+            return None
+        if not request.since or self.changed_since(names, request.since):
+            return None
+        return names if request.ids else []
+
+    def _post(self, statuses: dict[JobId, JobStatus | None]) -> None:
+        for name, status in statuses.items():
+            if status:
+                self._statuses[name], self._changed_in[name] = status, self._sequence
+                self._of_user.setdefault(status.user, {})[name] = None
+            elif removed := self._statuses.pop(name, None):
+                del self._changed_in[name], self._of_user[removed.user][name]
