@@ -149,7 +149,7 @@ def test_a_pinned_checkpoint_outlives_newer_ones_and_a_failover_until_the_pin_en
     scene = Scene()
     job = scene.submit(steps=300)
     scene.until_checkpoints(job, 1)
-    root = scene.status(job).snapshot.root
+    root = scene.record(job).kept[0].root
     scene.ask(api.Pin(id=job, root=root, for_s=100))
     scene.faults.strike("election")
     scene.wait(90)

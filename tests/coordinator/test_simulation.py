@@ -64,7 +64,7 @@ BROKEN_BUILDS = {
     "believes the queue": ((Runs, "pilot_ended", trust_the_queue), "lease"),
     "counts one copy": (after(Custody, "__init__", lambda self, _: setattr(self, "_needed", 1)), "whole only at"),
     "resumes from an older checkpoint": ((Runs, "place", resume_from_the_oldest), "skipped a checkpoint"),
-    "keeps no holds": (after(Retention, "keep", lambda _, keep: Keep(roots=keep.roots, holds=[])), "refused|not ended"),
+    "keeps no holds": (after(Retention, "keep", lambda _, keep: Keep(roots=keep.roots, holds=[])), "collected|refused"),
     "collects too much": (
         after(Retention, "keep", lambda _, keep: Keep(roots=keep.roots[1:], holds=keep.holds)),
         "collected",

@@ -99,7 +99,7 @@ class Leader:
 
     async def confirmed(self) -> None:
         """Returns once what was just read from the bulletin is known to be the newest."""
-        if now_s() >= self._confirmed_s + READ_LEASE_S:
+        if not self._silent_until_s <= now_s() < self._confirmed_s + READ_LEASE_S:
             await self.committed()
 
     async def wait_for_room(self) -> None:

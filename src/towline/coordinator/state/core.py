@@ -64,7 +64,9 @@ class Coordinator:
         self._lifecycle.inherit()
         self.bulletin = Bulletin(context, self.views)
         outcomes = self._lifecycle.outcomes
-        self._desk = Desk(context, agents, custody, self._retention, self._submissions, outcomes, self.views, self.bulletin)
+        self._desk = Desk(
+            context, agents, custody, self._retention, self._submissions, outcomes, self.views, self.bulletin
+        )
         self._tick_s = min(MAX_TICK_S, deployment.timing.lease_s / 10)
         self._ticked_s = now_s - self._tick_s
         # Plans made before the agents have reported would take their sites for lost.

@@ -151,7 +151,10 @@ class Checker:
     def shown(self, answer: object) -> None:
         """At the instant at which a leader answers without asking its quorum."""
         for status in answer if isinstance(answer, list) else ():
-            require(_advancement(status) >= self._public.get(status.id, (False, 0, 0)), f"a user saw job {status.id} go backwards")
+            require(
+                _advancement(status) >= self._public.get(status.id, (False, 0, 0)),
+                f"a user saw job {status.id} go backwards",
+            )
 
     def saw(self, answer: list[JobStatus] | Refusal) -> None:
         require(not isinstance(answer, Refusal), f"an acknowledged job was denied: {answer}")

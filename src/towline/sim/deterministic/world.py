@@ -140,8 +140,8 @@ class World:
             self.kernel.random.choice(able).campaign()
 
     def find_leader(self, site: str | None) -> Leader | None:
-        """Any that believes that it leads."""
-        leaders = [replica.leader for replica in self.replicas if replica.leader]
+        """Any that believes that it leads, and can finish a handshake."""
+        leaders = [replica.leader for replica in self.replicas if replica.leader and not replica.host.frozen]
         leaders = [leader for leader in leaders if site is None or self.kernel.joined(site, leader.host.site)]
         return self.kernel.random.choice(leaders) if leaders else None
 
