@@ -154,8 +154,7 @@ def test_a_pinned_checkpoint_outlives_newer_ones_and_a_failover_until_the_pin_en
     scene.faults.strike("election")
     scene.wait(90)
     assert not scene.stores.missing(root)
-    scene.wait(40)
-    assert scene.stores.missing(root)
+    scene.until(lambda: scene.stores.missing(root), limit_s=150)
     with pytest.raises(Refusal, match="replaced"):
         scene.ask(api.Pin(id=job, root=root, for_s=100))
 

@@ -86,7 +86,8 @@ class Checker:
             *(each.root for each in job.candidates),
             *([job.ending.root] if job.ending and job.ending.root else []),
         ]:
-            require(not self._stores.missing(root) or self._was_damaged(root), f"job {job.id} had a cut collected")
+            intact = not self._stores.missing(root) or self._was_damaged(root)
+            require(intact or self._lost_a_manifest(job), f"job {job.id} had a cut collected")
         if job.run and job.epoch > old.epoch:
             self._judge_new_epoch(job)
         if job.output and not old.output:
@@ -129,7 +130,7 @@ class Checker:
             run = self.jobs[gang.launch.incarnation.job].run
             if run and run.incarnation == gang.launch.incarnation and run.is_live and gang.shared in deleted:
                 intact = any(gang.shared in disk.chunks for disk in self._stores.disks.values())
-                damaged = {gang.shared, run.stored_root, run.resume} & self._stores.destroyed
+                damaged = gang.shared in self._stores.destroyed or self._lost_a_manifest(self.jobs[run.incarnation.job])
                 require(intact or damaged, f"{site} collected what the next cut builds on")
             job_record, resume = self.jobs[gang.launch.incarnation.job], gang.launch.resume
             restoring = gang.steps is None and job_record.run and job_record.run.phase == "starting"
@@ -222,6 +223,14 @@ class Checker:
             if stores.is_whole(root, site) or stores.disks[site].damaged_at_s >= stores.contents[root].made_at_s
         ]
         require(len(sites) >= self._copies, f"{what} counted while whole only at {sites}")
+
+    def _lost_a_manifest(self, job: Job) -> bool:
+        """Then no store can tell which chunks the incarnation's later cuts name. They are found out, and never count."""
+        contents, resume = self._stores.contents, self._resumes[job.id, job.epoch]
+        return any(
+            root == resume or (contents[root].job, contents[root].epoch) == (job.id, job.epoch)
+            for root in self._stores.destroyed.intersection(contents)
+        )
 
     def _was_damaged(self, root: Digest) -> bool:
         return not self._stores.destroyed.isdisjoint(self._stores.contents[root].chunks)
