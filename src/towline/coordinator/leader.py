@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import math
-import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, TypeVar
 
@@ -76,7 +75,7 @@ class Leader:
         """What it returns may not be committed yet."""
         if self._over.done():
             raise not_leader()
-        return look(self._state.at(now_s(), time.time()))
+        return look(self._state.at(now_s()))
 
     def apply(self, change: Callable[[Coordinator], T]) -> T:
         """A change that fails half way ends the term, so that the state is built afresh from what was committed."""

@@ -21,7 +21,7 @@ class Context:
         self.ledger = ledger
         self.scheduler = scheduler
         self.now_s = now_s  # never steps back; every lease and time-out is on this clock
-        self.unix_s = unix_s
+        self._unix_offset_s = unix_s - now_s
         self.scheduler_has_news = True
         self.due: dict[JobId, None] = {}  # jobs to look at before the batch is sealed
         self.garbage_marks = 0  # grows whenever stored data stops being needed
@@ -31,6 +31,15 @@ class Context:
         self._instructions: list[Instruction] = []
         self._orders: dict[str, list[SiteOrder]] = {}
         self._tickets = 0
+
+    @property
+    def unix_s(self) -> float:
+        """The wall clock is read once a term, so that a step in it bends no duration."""
+        return self.now_s + self._unix_offset_s
+
+    def inherited_age_s(self, since_at: float) -> float:
+        """At the start of a term. It leaves out the time since the last commit, as this host's clock may differ."""
+        return max(0.0, self.ledger.meta.committed_at - since_at)
 
     @property
     def repeat_s(self) -> float:
@@ -76,7 +85,7 @@ class Context:
 
     def seal(self) -> Batch:
         instructions = [*(SendOrders(site, orders) for site, orders in self._orders.items()), *self._instructions]
-        changes = self.ledger.take_changes()
+        changes = self.ledger.take_changes(self.unix_s)
         batch = Batch(changes, self.ledger.meta.revision, instructions, self.sequence, dict(self._changed_jobs))
         self._instructions, self._orders, self._changed_jobs = [], {}, {}
         return batch

@@ -73,8 +73,8 @@ class Coordinator:
         self._plan_from_s = now_s + deployment.timing.lease_s / 2
         self._unfinished = False
 
-    def at(self, now_s: float, unix_s: float) -> "Coordinator":
-        self.context.now_s, self.context.unix_s = now_s, unix_s
+    def at(self, now_s: float) -> "Coordinator":
+        self.context.now_s = now_s
         return self
 
     def ask(self, who: Identity, request: Request) -> object:

@@ -63,14 +63,14 @@ class Ledger:
     def changed_rows(self) -> int:
         return sum(len(table.changed) for table in self._tables.values())
 
-    def take_changes(self) -> dict[str, bytes | None]:
+    def take_changes(self, unix_s: float) -> dict[str, bytes | None]:
         changes: dict[str, bytes | None] = {}
         for table in self._tables.values():
             for key in table.changed:
                 changes[f"{table.name}/{key}"] = encode(table[key]) if key in table else None
             table.changed.clear()
         if changes or encode(self.meta) != self._stored_meta:
-            self.meta.revision += 1
+            self.meta.revision, self.meta.committed_at = self.meta.revision + 1, unix_s
             changes[META_KEY] = self._stored_meta = encode(self.meta)
         return changes
 

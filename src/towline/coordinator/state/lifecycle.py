@@ -52,7 +52,7 @@ class Lifecycle:
         for job in jobs:
             if job.outcome is None:
                 event = describe(job.id, job.user, context.ledger.specs[job.id])
-                event.age_s = max(0.0, context.unix_s - job.submitted_at)
+                event.age_s = context.inherited_age_s(job.submitted_at)
                 event.cpu_flags, event.progress_s, event.state_bytes = job.cpu_flags, job.progress_s, job.state_bytes
                 event.checkpoint_sites = self._custody.holders(job.kept[-1].root) if job.kept else []
                 context.tell(event)

@@ -129,8 +129,8 @@ class Pilots:
         self._ordered_s[name] = self._context.now_s
 
     def _as_of_now(self, pilot: Pilot) -> PilotNews:
-        """A guess from the wall clock, which the agent's hello will replace."""
-        unix_s = self._context.unix_s
-        age_s = max(0.0, unix_s - (pilot.started_at or pilot.requested_at))
+        """A guess, which the agent's hello will replace."""
+        unix_s = self._context.ledger.meta.committed_at
+        age_s = self._context.inherited_age_s(pilot.started_at or pilot.requested_at)
         ends_in_s = None if pilot.deadline_at is None else max(0.0, pilot.deadline_at - unix_s)
         return msgspec.structs.replace(pilot.news, age_s=age_s, ends_in_s=ends_in_s)

@@ -15,6 +15,7 @@ Outcome = Literal["completed", "failed", "cancelled"]
 class Meta(Record):
     version: int = RECORDS_VERSION
     revision: int = 0  # counts commits
+    committed_at: float = 0.0
     next_job: int = 1
     lease_s: float = 0.0  # the longest that a lease granted so far may last
     behind: str | None = None  # the evidence that these records are older than what a site has seen

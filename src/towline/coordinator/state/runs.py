@@ -55,7 +55,7 @@ class Runs:
         if job.outcome is None:
             shares = [events.Share(node.pilot, node.node, node.ranks) for node in run.nodes]
             since_at = run.counted_at[-1] if run.counted_at else run.started_at or run.placed_at
-            age_s = max(0.0, context.unix_s - since_at)
+            age_s = context.inherited_age_s(since_at)
             context.tell(events.JobFound(job=job.id, shares=shares, started=run.started_at is not None, age_s=age_s))
         if run.phase == "stopping":
             self._fence(active)

@@ -225,7 +225,7 @@ class Checker:
         require(len(sites) >= self._copies, f"{what} counted while whole only at {sites}")
 
     def _lost_a_manifest(self, job: Job) -> bool:
-        """Then no store can tell which chunks the incarnation's later cuts name. They are found out, and never count."""
+        """Then no store can tell which chunks the incarnation's later cuts name. Such cuts never count."""
         contents, resume = self._stores.contents, self._resumes[job.id, job.epoch]
         return any(
             root == resume or (contents[root].job, contents[root].epoch) == (job.id, job.epoch)

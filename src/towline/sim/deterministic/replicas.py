@@ -52,7 +52,8 @@ class Leader:
     def __init__(self, replica: Replica, term: int) -> None:
         self._replica, self._world, self.host, self.term = replica, replica.world, replica.host, term
         self._kernel = self._world.kernel
-        self.state = Coordinator(self._world.deployment, term, self._world.control.records, *self._clocks())
+        unix_s = self._kernel.now_s + replica.wall_offset_s
+        self.state = Coordinator(self._world.deployment, term, self._world.control.records, self.host.now_s, unix_s)
         self._agents: dict[str, tuple[End, Agent]] = {}
         self._barrier: list[Callable[[], None]] = []
         self._answers: dict[int, list[Callable[[object], None]]] = {}
@@ -121,11 +122,8 @@ class Leader:
             self._now().agent_left(site)
             self._wake()
 
-    def _clocks(self) -> tuple[float, float]:
-        return self.host.now_s, self._kernel.now_s + self._replica.wall_offset_s
-
     def _now(self) -> Coordinator:
-        return self.state.at(*self._clocks())
+        return self.state.at(self.host.now_s)
 
     def _once_committed(self, then: Callable[[], None]) -> None:
         self._barrier.append(then)
