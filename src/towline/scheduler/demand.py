@@ -132,11 +132,21 @@ class Demand:
             options = splits(ranks, most) if forced else [{site: ranks} for site in most if most[site] >= ranks]
         run_s = min(job.left_s(self._state.now_s), *(site.life_s for site in job.per_node), 86400.0)
 
+        impatience = 1 + (self._state.now_s - job.waiting_since_s) / max(run_s, 1.0)
+
         def finish_s(split: dict[Site, int]) -> float:
-            lacking = [site for site in split if site.running_slots < job.footprint(site, split[site])]
-            return max((self._waits_s[site] for site in lacking), default=0.0) + run_s * costs.slowdown(job, split)
+            wait_s = max(self._gathering_s(site, job.footprint(site, ranks)) for site, ranks in split.items())
+            return impatience * wait_s + run_s * costs.slowdown(job, split)
 
         return min(options, key=finish_s, default={})
+
+    def _gathering_s(self, site: Site, slots: float) -> float:
+        """The wait until a site has so many slots at once: longer if its first pilots expire before the last start."""
+        missing_nodes = (slots - site.running_slots) / site.config.slots_per_node
+        if missing_nodes <= 0:
+            return 0.0
+        pilots = math.ceil(slots / site.config.slots_per_node / site.config.max_nodes_per_pilot)
+        return self._waits_s[site] * (1 + (pilots - 1) * site.waits.typical_s / site.life_s)
 
     def _find_stopgap(self, job: Job) -> None:
         """Asks a quick site for slots when the job's own site is silent, or its successor is late."""

@@ -128,6 +128,8 @@ class Provisioning:
         if self._state.now_s < site.retry_at_s:
             return
         allowed = config.max_pilots - len(site.queued) - len(site.running) + len(leaving)
+        if config.max_queued_pilots is not None:
+            allowed = min(allowed, config.max_queued_pilots - len(site.queued))
         cannot_start = [pilot for pilot in queued if pilot.id in site.queued and pilot.node_count > room]
         if (fillers or short) and len(cannot_start) == len(site.queued):
             missing = max(missing, short)
@@ -184,6 +186,8 @@ class Provisioning:
         """The size of the usual gang, or a multiple if the site takes too few requests for that."""
         generations = 1 if site.life_s == math.inf else 3
         gangs = math.ceil(max(generations * wanted, wanted + ahead) / site.config.max_pilots / gang_nodes)
+        if self._is_slow(site) and site.config.max_queued_pilots:
+            gangs = max(gangs, math.ceil(ahead / site.config.max_queued_pilots / gang_nodes))
         return max(1, min(gang_nodes * gangs, site.config.max_nodes_per_pilot, wanted))
 
     def _sizes(self, site: Site, size: int, counts_at_most: int, missing: int, wanted: int) -> Iterator[int]:

@@ -250,6 +250,11 @@ class Trace(Part, kw_only=True):
                 raise ValueError(f"`links` has no entry between {one} and {other}")
         if any(pilot.end_s <= pilot.start_s for pilot in self.initial_pilots):
             raise ValueError("an initial pilot's end_s is not after its start_s")
+        for name, site in sites.items():
+            own = [pilot for pilot in self.initial_pilots if pilot.site == name]
+            changes = sorted(change for p in own for change in ((p.start_s, p.nodes), (p.end_s, -p.nodes)))
+            if max(itertools.accumulate(nodes for _, nodes in changes), default=0) > site.node_limit:
+                raise ValueError(f"the initial pilots at {name} hold more nodes at once than its node_limit")
 
     def site(self, name: str) -> Site:
         return next(site for site in self.sites if site.name == name)

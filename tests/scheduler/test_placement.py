@@ -1,0 +1,124 @@
+import pytest
+
+from tests.support.scheduling import Bench, ended, only, site
+from towline.protocol.base import Incarnation
+from towline.protocol.orders import Profile
+from towline.scheduler import events
+from towline.scheduler.instructions import PlaceJob, RefuseJob, RequestPilot, StopJob
+
+GB = 10**9
+
+
+def test_one_local_site_starts_a_job_with_no_time_passing():
+    bench = Bench(here=site(slots_per_node=8))
+    (request,) = bench.submit("1", 4)
+    assert (request.nodes, request.wall_s) == (1, None)
+    (place,) = bench.grant([request])
+    assert [share.ranks for share in place.shares] == [[0, 1, 2, 3]]
+
+
+def test_small_jobs_share_a_node_and_leave_the_other_whole():
+    bench = Bench(a=site(slots_per_node=4, node_limit=2))
+    bench.tell(bench.running("a", "x"), bench.running("a", "y"))
+    places = only(PlaceJob, bench.submit("1", 1) + bench.submit("2", 3) + bench.submit("3", 4))
+    first, second, third = ([share.pilot for share in place.shares] for place in places)
+    assert first == second != third
+
+
+@pytest.mark.parametrize("need", [{"cores_per_rank": 3}, {"memory_per_rank_bytes": 7 * GB}])
+def test_cores_and_memory_limit_the_ranks_on_a_node(need):
+    bench = Bench(a=site(slots_per_node=8, node_limit=4, max_nodes_per_pilot=4, memory_per_node_bytes=16 * GB))
+    (place,) = only(PlaceJob, bench.grant(bench.submit("1", 6, **need), memory_bytes=16 * GB))
+    assert [len(share.ranks) for share in place.shares] == [2, 2, 2]
+
+
+def test_free_slots_that_a_job_cannot_use_do_not_stop_a_request():
+    bench = Bench(a=site(slots_per_node=4, node_limit=3))
+    bench.tell(bench.running("a", "x"), bench.running("a", "y"))
+    bench.submit("1", 3), bench.submit("2", 3)
+    assert only(PlaceJob, bench.grant(bench.submit("3", 1, cores_per_rank=2)))
+
+
+def test_a_job_keeps_to_its_allowed_sites():
+    bench = Bench(a=site(slots_per_node=4), b=site(slots_per_node=4))
+    bench.tell(bench.running("a", "idle"))
+    assert [(type(order), order.site) for order in bench.submit("1", 2, sites=["b"])] == [(RequestPilot, "b")]
+
+
+@pytest.mark.parametrize(
+    ("job", "words"),
+    [
+        ({"ranks": 13}, "needs 13 ranks at once, and its sites together hold 12 (a 8, b 4)"),
+        ({"ranks": 5, "sites": ["b"]}, "together hold 4"),
+        ({"ranks": 1, "sites": ["c"]}, "no site named 'c'"),
+        ({"ranks": 1, "cores_per_rank": 5}, "needs 5 cores, and the largest node has 4"),
+        ({"ranks": 1, "memory_per_rank_bytes": 3 * GB, "sites": ["b"]}, "3 GB of memory"),
+    ],
+)
+def test_a_job_that_can_never_fit_gets_a_reason_and_causes_no_pilots(job, words):
+    bench = Bench(a=site(slots_per_node=4, node_limit=2), b=site(slots_per_node=4, memory_per_node_bytes=2 * GB))
+    (refusal,) = bench.submit("1", **job) + bench.wait(3600)
+    assert isinstance(refusal, RefuseJob) and words in refusal.reason
+
+
+def test_a_job_is_refused_once_the_nodes_turn_out_too_small():
+    bench = Bench(a=site(slots_per_node=4))
+    orders = bench.grant(bench.submit("1", 1, memory_per_rank_bytes=8 * GB), memory_bytes=4 * GB)
+    assert "8 GB" in only(RefuseJob, orders)[0].reason
+
+
+def test_a_cpu_that_lacks_a_feature_is_never_given_the_job():
+    bench = Bench(new=site(slots_per_node=2), old=site(slots_per_node=2))
+    bench.tell(bench.running("new", "x", cpu_flags=["avx2", "sse2"]))
+    (place,) = bench.submit("1", 2)
+    assert place.cpu_flags == ["avx2", "sse2"]
+    bench.tell(events.JobStarted(job="1"), bench.running("old", "y", cpu_flags=["sse2"]))
+    orders = bench.tell(ended("new", "x", "lost")) + bench.tell(events.JobVacated(job="1")) + bench.wait(3600)
+    assert not only(PlaceJob, orders)
+    assert {request.site for request in only(RequestPilot, orders)} == {"new"}
+
+
+def test_the_baseline_is_what_all_allowed_sites_have():
+    bench = Bench(new=site(slots_per_node=2), old=site(slots_per_node=2, cpu_flags=["sse2"]))
+    bench.tell(bench.running("new", "x", cpu_flags=["avx2", "sse2"]))
+    assert bench.submit("1", 2)[0].cpu_flags == ["sse2"]
+
+
+def test_a_gang_takes_pilots_whose_deadlines_are_close():
+    bench = Bench(a=site(slots_per_node=2, node_limit=4, wall_limit_s=40_000))
+    lives_s = {"short1": 9000, "long1": 39_000, "short2": 9100, "long2": 38_000}
+    bench.tell(*(bench.running("a", name, ends_in_s=life_s) for name, life_s in lives_s.items()))
+    gangs = [{share.pilot for share in only(PlaceJob, bench.submit(job, 4))[0].shares} for job in "12"]
+    assert gangs == [{"long1", "long2"}, {"short1", "short2"}]
+
+
+def test_heavy_neighbours_are_kept_at_one_site():
+    bench = Bench(a=site(slots_per_node=4), b=site(slots_per_node=4))
+    bench.grant(bench.submit("1", 8))
+    pairs = [(rank, rank + 2, 10**6) for rank in range(6)] + [(0, 1, 10)]
+    profile = Profile(incarnation=Incarnation("1", 1), pairs=pairs)
+    bench.tell(events.JobStarted(job="1"), events.JobProfiled(job="1", profile=profile))
+    (place,) = only(PlaceJob, bench.tell(events.JobVacated(job="1")))
+    assert [share.ranks for share in place.shares] == [[0, 2, 4, 6], [1, 3, 5, 7]]
+
+
+def test_a_job_at_a_silent_site_is_restarted_only_when_there_is_room_elsewhere():
+    bench = Bench(a=site(slots_per_node=2), b=site(slots_per_node=2))
+    bench.tell(bench.running("a", "x"))
+    bench.submit("1", 2)
+    bench.tell(events.JobStarted(job="1"), events.SiteChanged(site="a", reachable=False))
+    assert bench.wait(60) == []
+    orders = bench.wait(600)
+    assert [(type(order), order.site) for order in orders] == [(RequestPilot, "b")]
+    assert only(StopJob, bench.grant(orders))
+    assert bench.tell(events.JobVacated(job="1"))[0].shares[0].pilot == orders[0].pilot
+
+
+def test_a_new_leader_keeps_running_jobs_and_stops_those_whose_pilots_are_gone():
+    bench = Bench(a=site(slots_per_node=2, node_limit=2))
+    news = [bench.running("a", "x")]
+    for job, pilot in (("1", "x"), ("2", "gone")):
+        news.append(events.JobSubmitted(job=job, user="ada", ranks=2))
+        news.append(events.JobFound(job=job, shares=[events.Share(pilot, 0, [0, 1])], started=True))
+    orders = bench.tell(*news)
+    assert [order.job for order in only(StopJob, orders)] == ["2"] and not only(PlaceJob, orders)

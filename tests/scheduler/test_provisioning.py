@@ -1,0 +1,106 @@
+import msgspec
+import pytest
+
+from tests.support import traces
+from tests.support.scheduling import Bench, ended, only, site
+from tests.support.traces import HOUR_S, member, trace
+from towline.scheduler import events
+from towline.scheduler.instructions import CutJob, PlaceJob, ReleasePilot, RequestPilot
+from towline.sim.simulate import simulate, site_configs
+
+
+def test_an_idle_pilot_ends_on_time_and_says_why_it_is_held():
+    bench = Bench(a=site(slots_per_node=2))
+    (request,) = bench.submit("1", 2)
+    bench.grant([request])
+    assert bench.scheduler.pilot_reason(bench.now_s, request.pilot) == "runs job 1"
+    bench.tell(events.JobEnded(job="1"), events.JobVacated(job="1"))
+    assert bench.wait(180) == []
+    assert bench.scheduler.pilot_reason(bench.now_s, request.pilot) == "idle: released in 2 min"
+    assert [order.pilot for order in only(ReleasePilot, bench.wait(150))] == [request.pilot]
+    bench.wait(60)
+    assert bench.scheduler.wake_at_s is None
+
+
+def test_cancelling_a_waiting_job_cancels_its_requests():
+    bench = Bench(a=site(slots_per_node=2, node_limit=4, wall_limit_s=40_000, queue_wait_s=HOUR_S))
+    requested = {order.pilot for order in bench.submit("1", 8)}
+    assert {order.pilot for order in only(ReleasePilot, bench.tell(events.JobEnded(job="1")))} == requested
+
+
+def test_a_pilot_that_vanishes_from_the_queue_is_replaced():
+    bench = Bench(a=site())
+    (request,) = bench.submit("1", 1)
+    assert len(only(RequestPilot, bench.tell(ended("a", request.pilot, "lost")) + bench.wait(60))) == 1
+
+
+def test_a_queue_that_never_answers_causes_no_flood():
+    bench = Bench(a=site(node_limit=50, wall_limit_s=40_000))
+    orders = bench.submit("1", 1) + bench.wait(48 * HOUR_S)
+    assert len(only(RequestPilot, orders)) <= 12 and not only(ReleasePilot, orders)
+
+
+@pytest.mark.parametrize("end", ["refused", "lost"])
+def test_a_queue_that_drops_every_request_is_asked_ever_more_rarely(end):
+    bench = Bench(a=site(node_limit=10))
+    bench.scheduler.tell(bench.now_s, events.JobSubmitted(job="1", user="ada", ranks=10))
+    orders = bench.wait(10 * HOUR_S, lambda order: ended("a", order.pilot, end, "invalid account"))
+    assert len(only(RequestPilot, orders)) < 60
+    assert "invalid account" in bench.scheduler.reason("1")
+
+
+def test_another_site_is_asked_when_the_first_is_late_and_the_first_request_keeps_its_place():
+    bench = Bench(east=site(queue_wait_s=2), west=site(queue_wait_s=5))
+    orders = bench.submit("1", 1) + bench.wait(HOUR_S / 20)
+    assert [(type(order), order.site) for order in orders] == [(RequestPilot, "east"), (RequestPilot, "west")]
+    assert [order.site for order in only(ReleasePilot, bench.grant(orders[1:]))] == ["east"]
+
+
+def test_draining_moves_jobs_away_and_releases_the_pilots():
+    bench = Bench(a=site(), b=site())
+    bench.tell(bench.running("a", "x"))
+    bench.submit("1", 1)
+    orders = bench.tell(events.JobStarted(job="1"), events.SiteChanged(site="a", reachable=True, drained=True))
+    assert only(CutJob, orders)[0].stay_parked
+    bench.grant(orders)
+    bench.tell(events.CutStored(job="1", cut=1, sites=["a"]))
+    assert [order.pilot for order in bench.tell(events.JobVacated(job="1"))] == ["x"]
+    assert only(PlaceJob, bench.tell(events.CutCommitted(job="1", cut=1, sites=["a", "b"])))
+
+
+def test_at_most_so_many_requests_wait_at_once():
+    slow = trace([traces.site("a", 40, wall_s=12 * HOUR_S, wait_s=(HOUR_S, 5 * HOUR_S))], [member(i, 4, 15 * HOUR_S) for i in range(40)])
+    sites = {"a": msgspec.structs.replace(site_configs(slow)["a"], max_queued_pilots=7)}
+    outcome = simulate(slow, sites=sites)
+    assert outcome.most_queued == {"a": 7} and outcome.summary.makespan_s < 20 * HOUR_S
+
+
+def test_successors_arrive_before_deadlines_although_the_queue_takes_hours():
+    batch = traces.site("a", 20, wall_s=12 * HOUR_S, wait_s=(HOUR_S, 9 * HOUR_S))
+    outcome = simulate(trace([batch], [member(1, 8, 60 * HOUR_S)]))
+    gaps_s = [each.gap_s for each in outcome.members[0].interruptions]
+    assert len(gaps_s) >= 4 and max(gaps_s) < 60
+    assert outcome.summary.goodput > 0.9
+
+
+@pytest.mark.parametrize("guess_s", [None, 5])
+def test_queue_waits_are_learned_when_the_first_guess_is_missing_or_wrong(guess_s):
+    batch = trace([traces.site("a", 20, wall_s=6 * HOUR_S, wait_s=(HOUR_S, 3 * HOUR_S))], [member(1, 8, 60 * HOUR_S)])
+    outcome = simulate(batch, sites={"a": msgspec.structs.replace(site_configs(batch)["a"], queue_wait_s=guess_s)})
+    assert sum(each.gap_s for each in outcome.members[0].interruptions) < HOUR_S
+
+
+def test_the_pool_starts_a_job_and_hands_it_to_a_batch_site():
+    sites = [traces.site("pool", 4), traces.site("batch", 8, wall_s=48 * HOUR_S, wait_s=(HOUR_S, 2 * HOUR_S))]
+    summary = simulate(trace(sites, [member(1, 8, 20 * HOUR_S)])).summary
+    assert summary.makespan_s < 20.1 * HOUR_S and summary.pool_slot_hours < 8 * 2.5
+
+
+def test_the_pool_keeps_to_its_budget_and_the_job_ends_elsewhere():
+    sites = [traces.site("pool", 4), traces.site("batch", 8, wall_s=48 * HOUR_S, wait_s=(8 * HOUR_S, 9 * HOUR_S))]
+    whole = trace(sites, [member(1, 8, 20 * HOUR_S)])
+    configs = site_configs(whole)
+    configs["pool"] = msgspec.structs.replace(configs["pool"], budget_slot_hours=24)
+    outcome = simulate(whole, sites=configs)
+    assert 22 < outcome.summary.pool_slot_hours <= 24 and outcome.summary.completed == 1
+    assert not any(each.redone_s for each in outcome.members[0].interruptions)

@@ -1,0 +1,101 @@
+"""The simulator charges what the trace's rules say, checked against sums done by hand."""
+
+import msgspec
+import pytest
+
+from tests.support.traces import HOUR_S, member, random_trace, site, trace
+from towline.protocol.timeline import Timeline
+from towline.scheduler import Scheduler
+from towline.sim import simulate as simulator
+from towline.sim.model.flows import Flow, Pipe, share_fairly
+from towline.sim.simulate import simulate
+
+
+def test_flows_share_pipes_max_min_fairly():
+    wide, narrow = Pipe(10), Pipe(2)
+    flows = [Flow({wide: 1, narrow: 1}, 1), Flow({wide: 1}, 1, most_bytes_s=1), Flow({wide: 1}, 1), Flow({wide: 1}, 1)]
+    share_fairly(flows)
+    assert [flow.bytes_s for flow in flows] == [2, 1, 3.5, 3.5]
+
+
+def test_goodput_counts_every_granted_slot():
+    summary = simulate(trace([site("pool", 1, wait_s=(100, 100))], [member(1, 3, 1000)])).summary
+    assert 1100 < summary.makespan_s < 1110
+    assert summary.goodput == pytest.approx(3 * 1000 / (4 * (summary.makespan_s - 100)), abs=0.001)
+    assert summary.pool_slot_hours == pytest.approx(4 * 1005 / 3600, abs=0.02)
+
+
+@pytest.mark.parametrize(("sent_bytes", "slowdown"), [(1e3, 1 + 4 * 10 / 2 / 40), (1e8, 3)])
+def test_spanning_costs_latency_or_bandwidth(sent_bytes, slowdown):
+    wide = member(1, 8, HOUR_S, exchanges_per_step=4, sent_bytes_per_rank_step=sent_bytes, state_bytes_per_rank=1)
+    summary = simulate(trace([site("a", 1), site("b", 1)], [wide])).summary
+    assert summary.makespan_s == pytest.approx(slowdown * HOUR_S, rel=0.02)
+    assert summary.wan_bytes == pytest.approx(0.3 * 8 * sent_bytes * HOUR_S / 0.04, rel=0.01)
+
+
+def test_an_unwarned_kill_costs_a_lease_a_queue_wait_and_the_work_since_the_last_cut():
+    pool = site("pool", 1, wait_s=(50, 50), preemption={"bursts": [{"at_s": 1000, "pilots": 1}]})
+    outcome = simulate(trace([pool], [member(1, 4, 2000)]))
+    (loss,) = outcome.members[0].interruptions
+    assert loss.redone_s > 0 and loss.gap_s > 50
+    assert outcome.summary.makespan_s > 50 + 2000 + loss.redone_s + loss.gap_s
+
+
+def test_a_restart_waits_for_the_second_copy():
+    sites = [site("a", 1, wall_s=HOUR_S, wait_s=(1, 1), uplink_bytes_s=1e7), site("b", 1, slots=1, wait_s=(1e6, 1e6))]
+    outcome = simulate(trace(sites, [member(1, 4, 1.2 * HOUR_S, state_bytes_per_rank=2.5e8)]))
+    assert outcome.members[0].interruptions[0].gap_s > 1e9 / 1e7
+
+
+@pytest.mark.parametrize("fault", [{"kind": "coordinator_crash"}, {"kind": "site_cut_off", "site": "a"}])
+def test_ranks_stand_still_without_a_lease(fault):
+    whole = trace([site("a", 1)], [member(1, 4, 2000)], faults=[fault | {"at_s": 500, "duration_s": 600}])
+    outcome = simulate(whole)
+    assert outcome.summary.makespan_s > 2000 + 580 and not outcome.members[0].interruptions
+
+
+def test_each_way_to_end():
+    members = [
+        member("good", 1, 100),
+        member("bad", 1, 100, fails_after_run_s=50),
+        member("cancelled", 1, 1000, cancel_s=200),
+        member("huge", 99, 100, unplaceable=True),
+        member("endless", 1, 5000),
+    ]
+    outcome = simulate(trace([site("a", 1)], members, horizon_s=2000))
+    summary = outcome.summary
+    assert (summary.completed, summary.failed, summary.cancelled, summary.unfinished) == (1, 2, 1, 1)
+    assert outcome.ended_wrongly == ["endless"] and summary.makespan_s == 2000
+
+
+def test_the_policy_cannot_see_the_future(monkeypatch):
+    class Recorded(Scheduler):
+        def decide(self, now_s):
+            orders = super().decide(now_s)
+            heard.extend(orders if now_s < 5000 else [])
+            return orders
+
+    monkeypatch.setitem(simulator.POLICIES, "towline", Recorded)
+    records = []
+    for run_s, bursts in ((6000, []), (9000, [{"at_s": 5001, "fraction_of_pilots": 1}])):
+        heard = []
+        sites = [site("a", 4, wall_s=2000), site("pool", 4, preemption={"per_pilot_hour": 1, "bursts": bursts})]
+        simulate(trace(sites, [member(i, 8, run_s, requested_s=9000) for i in range(3)]))
+        records.append(heard)
+    assert len(records[0]) > 50 and records[0] == records[1]
+
+
+def test_a_seed_repeats_a_run_and_the_timeline_agrees_with_the_summary():
+    whole = random_trace(3, most_members=6)
+    outcome = simulate(whole, seed=7, timeline=True)
+    assert outcome.summary == simulate(whole, seed=7).summary != simulate(whole, seed=8).summary
+    timeline = msgspec.json.decode(msgspec.json.encode(outcome.timeline), type=Timeline)
+    granted = sum(pilot.slots * ((pilot.end_s or timeline.now_s) - pilot.start_s) for pilot in timeline.pilots)
+    assert outcome.summary.goodput == pytest.approx(sum(m.ranks * m.run_s for m in whole.members) / granted, abs=1e-3)
+
+
+def test_chained_jobs_queue_anew_after_each_wall_limit_and_pilots_do_not():
+    batch = site("a", 4, wall_s=10 * HOUR_S, wait_s=(2 * HOUR_S, 2 * HOUR_S))
+    whole = trace([batch], [member(1, 8, 25 * HOUR_S)])
+    hours = {policy: simulate(whole, policy=policy).summary.makespan_s / HOUR_S for policy in simulator.POLICIES}
+    assert hours == pytest.approx({"chained": 25 + 3 * 2, "no-migration": 25 + 2, "towline": 25 + 2}, abs=0.2)
