@@ -105,7 +105,7 @@ class Provisioning:
         config = site.config
         staying = [p for p in site.running.values() if not p.retiring and p not in leaving]
         held = sum(pilot.node_count for pilot in staying)
-        room = site.node_limit - held
+        room = max(site.node_limit - held, 0)
         wanted = math.ceil(site.wanted_slots / config.slots_per_node - 1e-6)
         short = min(max(wanted - held, math.ceil(need.missing_slots / config.slots_per_node), 0), room)
         ahead = self._nodes_ahead(site, need, staying, wanted) if site.open else 0
