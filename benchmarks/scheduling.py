@@ -1,0 +1,214 @@
+"""The scheduler's figures, on a simulated clock.
+
+python -m benchmarks.scheduling traces [NAME ...] [--policies towline chained no-migration] [--seeds 5] [--queued 150]
+python -m benchmarks.scheduling variants     the ensemble with other limits, rates and first guesses
+python -m benchmarks.scheduling random       seeded random traces, against the better of the other policies
+python -m benchmarks.scheduling pilot-size   one node, one member, or the scheduler's choice
+python -m benchmarks.scheduling scale        the cost of a pass at 1, 3 and 10 times the ensemble's size
+"""
+
+import argparse
+import copy
+import statistics
+import time
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from tests.support.traces import HOUR_S, random_trace
+from towline.sim.simulate import simulate, site_configs
+from towline.sim.trace import LognormalWait, load_trace
+
+TRACES = Path(__file__).parent / "traces"
+
+
+def measure(trace, seed, policy="towline", **told):
+    """`told` changes what the policy is told of every batch site."""
+    sites = {
+        name: msgspec.structs.replace(config, **told) if config.kind == "batch" else config
+        for name, config in site_configs(trace).items()
+    }
+    began_s = time.process_time()
+    outcome = simulate(trace, seed, policy, sites=sites)
+    waits_s = defaultdict(list)
+    for job in outcome.members:
+        if job.first_start_s is not None:
+            waits_s[job.member.user].append(job.first_start_s - job.member.submit_s)
+    at_limits = [[each for each in job.interruptions if _is_at_wall_limit(each)] for job in outcome.members]
+    return msgspec.structs.asdict(outcome.summary) | {
+        "wrong": len(outcome.ended_wrongly),
+        "cpu_s": time.process_time() - began_s,
+        "waits_s": waits_s,
+        "lost_at_limits_s": max(sum(each.redone_s + each.on_pilots_s for each in own) for own in at_limits),
+        "decisions_s": sorted(outcome.decision_times_s),
+    }
+
+
+def _is_at_wall_limit(interruption):
+    return "wall limit" in interruption.cause or "expired" in interruption.cause
+
+
+def show(label, runs):
+    def mean(key):
+        return statistics.mean(run[key] for run in runs)
+
+    hours = " ".join(f"{run['makespan_s'] / HOUR_S:.2f}" for run in runs)
+    wrong = sum(run["wrong"] for run in runs)
+    print(
+        f"{label}: makespan {mean('makespan_s') / HOUR_S:.2f} h ({hours}), goodput {mean('goodput'):.3f}, "
+        f"mean completion {mean('mean_completion_s') / HOUR_S:.2f} h, pool {mean('pool_slot_hours'):,.0f} slot-h, "
+        f"WAN {mean('wan_bytes') / 1e12:,.0f} TB, {mean('pilot_requests'):,.0f} requests, "
+        f"at most {max(run['cpu_s'] for run in runs):.0f} s a run" + (f"; {wrong} MEMBERS ENDED WRONGLY" if wrong else ""),
+        flush=True,
+    )
+
+
+def start(pool, args, trace, policy="towline", **told):
+    return [pool.submit(measure, trace, seed, policy, **told) for seed in range(1, args.seeds + 1)]
+
+
+def traces(pool, args):
+    loaded = {name: load_trace(TRACES / f"{name}.json") for name in args.names}
+    started = {
+        (name, policy): start(pool, args, trace, policy, max_queued_pilots=args.queued)
+        for name, trace in loaded.items()
+        for policy in args.policies
+    }
+    for (name, policy), futures in started.items():
+        runs = [future.result() for future in futures]
+        show(f"{name}, {policy}", runs)
+        over = statistics.mean(run["makespan_s"] for run in runs) / loaded[name].summary["makespan_lower_bound_s"]
+        print(f"  {over:.3f} x the bound; most lost to wall limits {max(r['lost_at_limits_s'] for r in runs):.0f} s")
+        users = sorted(runs[0]["waits_s"].items(), key=lambda item: -len(item[1]))
+        for user, waits_s in users if args.waits else ():
+            median_h, longest_h = statistics.median(waits_s) / HOUR_S, max(waits_s) / HOUR_S
+            print(f"  {user}: {len(waits_s)} members first start after {median_h:.2f} h (median), {longest_h:.2f} h (max)")
+
+
+def ensemble_variants():
+    base = load_trace(TRACES / "ensemble.json")
+
+    def variant(change):
+        trace = copy.deepcopy(base)
+        change(trace, *trace.sites)
+        return trace
+
+    def fewer_nodes(trace, *sites):
+        for site in sites:
+            site.node_limit = site.node_limit * 3 // 4
+
+    def more_nodes(trace, *sites):
+        for site in sites:
+            site.node_limit *= 2
+
+    def riskier(trace, *sites):
+        for site in sites:
+            site.preemption.per_pilot_hour *= 3
+            site.preemption.no_notice_probability *= 3
+            site.crashes_per_node_hour *= 3
+
+    def slow_links(trace, *sites):
+        for link in trace.links:
+            link.bytes_s /= 4
+
+    def long_tails(trace, kestrel, marlin, pool):
+        for site in (kestrel, marlin):
+            site.queue_wait = LognormalWait(median_s=site.queue_wait.median_s, sigma=1.0)
+            site.wall_limit_s /= 2
+
+    def few_requests(trace, kestrel, marlin, pool):
+        kestrel.max_pilots_queued_or_running = marlin.max_pilots_queued_or_running = 60
+
+    changes = (fewer_nodes, more_nodes, riskier, slow_links, long_tails, few_requests)
+    cases = {change.__name__.replace("_", " "): (variant(change), {}) for change in changes}
+    return cases | {"no first guesses": (base, {"queue_wait_s": None, "preemptions_per_pilot_hour": None})}
+
+
+def variants(pool, args):
+    started = {
+        f"{name}, {policy}": start(pool, args, trace, policy, **told)
+        for name, (trace, told) in ensemble_variants().items()
+        for policy in ("towline", "no-migration")
+    }
+    for label, futures in started.items():
+        show(label, [future.result() for future in futures])
+
+
+def _against_the_others(seed):
+    runs = {policy: measure(random_trace(seed), seed, policy) for policy in ("towline", "no-migration", "chained")}
+    ours = runs.pop("towline")
+    best_s = min((run["makespan_s"] for run in runs.values() if not run["wrong"]), default=None)
+    return ours["wrong"], best_s and ours["makespan_s"] / best_s
+
+
+def random_traces(pool, args):
+    results = list(pool.map(_against_the_others, range(args.first, args.first + args.count)))
+    ratios = sorted(ratio for _, ratio in results if ratio)
+    print(f"{len(results)} traces, {sum(wrong for wrong, _ in results)} members ended wrongly")
+    print(f"{len(ratios)} can be run without migration. Makespan over the better such policy:")
+    print(f"  geometric mean {statistics.geometric_mean(ratios):.3f}, best {ratios[0]:.2f}, worst {ratios[-1]:.3f}")
+    print("  " + ", ".join(f"{sum(r > limit for r in ratios)} above {limit}" for limit in (1.0, 1.005, 1.02, 1.05)))
+
+
+def pilot_size(pool, args):
+    trace = load_trace(TRACES / "ensemble.json")
+    unlimited = copy.deepcopy(trace)
+    for site in unlimited.sites:
+        site.max_pilots_queued_or_running *= 8
+    started = {
+        "one node": start(pool, args, trace, max_nodes_per_pilot=1),
+        "one node, with 8 times the requests allowed": start(pool, args, unlimited, max_nodes_per_pilot=1),
+        "one member": start(pool, args, trace, max_nodes_per_pilot=8),
+        "the scheduler's choice": start(pool, args, trace),
+    }
+    for label, futures in started.items():
+        show(label, [future.result() for future in futures])
+
+
+def _scaled(factor, queued):
+    trace = load_trace(TRACES / "ensemble.json")
+    trace.horizon_s, trace.faults = 4 * HOUR_S, []
+    trace.members = [
+        msgspec.structs.replace(trace.members[0], id=str(index), user=f"u{index % 50 if queued else 0}")
+        for index in range((300 + queued) * factor)
+    ]
+    for site in trace.sites:
+        for name in ("node_limit", "max_pilots_queued_or_running", "uplink_bytes_s", "storage_bytes_s"):
+            setattr(site, name, getattr(site, name) * factor)
+    for link in trace.links:
+        link.bytes_s *= factor
+    times_s = measure(trace, 1)["decisions_s"]
+    return (
+        f"{300 * factor} running, {queued * factor} queued: {len(times_s)} decisions, "
+        f"median {1e3 * statistics.median(times_s):.2f} ms, p99 {1e3 * times_s[int(0.99 * len(times_s))]:.0f} ms, "
+        f"longest {1e3 * times_s[-1]:.0f} ms, {sum(times_s) / trace.horizon_s:.1%} of a core"
+    )
+
+
+def scale(pool, args):
+    for future in [pool.submit(partial(_scaled, factor, queued)) for queued in (0, 3000) for factor in (1, 3, 10)]:
+        print(future.result(), flush=True)
+
+
+def main():
+    commands = {"traces": traces, "variants": variants, "random": random_traces, "pilot-size": pilot_size, "scale": scale}
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("command", choices=commands)
+    parser.add_argument("names", nargs="*", default=["ensemble", "storm", "fragmented", "mixed"])
+    parser.add_argument("--policies", nargs="+", default=["towline"])
+    parser.add_argument("--seeds", type=int, default=5)
+    parser.add_argument("--queued", type=int, help="the most requests that may wait at once at a batch site")
+    parser.add_argument("--waits", action="store_true", help="list the waits of each user, for the first seed")
+    parser.add_argument("--first", type=int, default=10_000, help="the first seed of the random traces")
+    parser.add_argument("--count", type=int, default=300)
+    parser.add_argument("--processes", type=int, default=5)
+    args = parser.parse_args()
+    with ProcessPoolExecutor(args.processes) as pool:
+        commands[args.command](pool, args)
+
+
+if __name__ == "__main__":
+    main()
