@@ -59,7 +59,9 @@ def main():
     floor_s = (args.ranks * args.megabytes << 20) / (args.link_mb_s * 1e6)
     with tempfile.TemporaryDirectory(dir=args.directory) as scratch:
         took = list(measure(args, Path(scratch), floor_s))
-    print(f"durable after {', '.join(f'{s:.2f}' for s in took)} s; floor {floor_s:.2f} s; worst {max(took) / floor_s:.2f} x")
+    print(
+        f"durable after {', '.join(f'{s:.2f}' for s in took)} s; floor {floor_s:.2f} s; worst {max(took) / floor_s:.2f} x"
+    )
 
 
 if __name__ == "__main__":

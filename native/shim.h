@@ -28,8 +28,9 @@ struct node_page *shim_page(void);
 /* Returns once the lease is good. Call it before delivering a message or changing a file. */
 void shim_await_lease(void);
 
-/* What this kernel calls the process that the program knows as `pid`. The two differ after a restore. */
-int shim_host_pid(int pid);
+/* After a restore the program knows processes by other ids than this kernel does. Returns `path`, or if that lies
+ * below /proc/PID, this kernel's name for it in `room`. */
+const char *shim_host_path(const char *path, char room[128]);
 
 /* The calling thread is not parked between these two; they nest. A cut waits for shim_leave, so what lies
  * between may wait for this node's proxy, but never for the program or for another rank. */

@@ -36,8 +36,8 @@ static int spawn(typeof(posix_spawn) *start, pid_t *pid, const char *path, const
     pid_t child = 0;
     shim_enter();
     host.__sd = *HOST_SIGNALS(&host.__sd), host.__ss = *HOST_SIGNALS(&host.__ss);
-    host.__pgrp = shim_host_pid(host.__pgrp);
-    int error = start(&child, path, actions, &host, argv, env);
+    host.__pgrp = host_pid(host.__pgrp);
+    int error = start(&child, path, actions, &host, argv, PINNED(env));
     if (pid && !error) *pid = program_pid(child);
     shim_leave();
     return error;

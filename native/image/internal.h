@@ -98,6 +98,14 @@ void restore_signals(unsigned long mask);
 /* pids.c */
 void load_pids(void);
 int program_pid(int pid);
+int host_pid(int pid);
+
+/* environment.c */
+enum { MAX_PINS = 24 };
+void set_up_pins(const char *list);
+size_t room_for_pins(char *const *env);
+char *const *with_pins(char *const *env, void *room);
+#define PINNED(env) with_pins(env, __builtin_alloca(room_for_pins(env))) /* a child of vfork may not allocate */
 
 /* threads.c */
 void note_revived(struct thread *thread);

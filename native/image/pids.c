@@ -28,33 +28,41 @@ int program_pid(int pid) {
 }
 
 /* Also takes a negative id, which names a process group. */
-int shim_host_pid(int pid) {
-    if (pid < -1) return -shim_host_pid(-pid);
+int host_pid(int pid) {
+    if (pid < -1) return -host_pid(-pid);
     if (pid <= 0) return pid;
     for (int i = 0; i < table.count; i++)
         if (table.pair[i].program == pid) return table.pair[i].host;
     return pid >> HOST_PID_BITS == table.generation ? pid & (NOBODY - 1) : NOBODY;
 }
 
+const char *shim_host_path(const char *path, char room[128]) {
+    if (!table.generation || !path || strncmp(path, "/proc/", 6) || strnlen(path, 112) == 112) return path;
+    char *rest, *start = room + 16;
+    int pid = host_pid(strtol(path + 6, &rest, 10));
+    if (pid <= 0 || pid == NOBODY || (*rest && *rest != '/')) return path;
+    for (strcpy(start, rest); pid; pid /= 10) *--start = '0' + pid % 10;
+    return memcpy(start - 6, "/proc/", 6);
+}
+
 /* No handler of the program runs in between either, since one might leave by longjmp. */
 #define ATOMICALLY(call) ({ unsigned long mask = block_signals(); int result = (call); restore_signals(mask); result; })
-#define HOST shim_host_pid
 
 EXPORT pid_t getpid(void) { return ATOMICALLY(program_pid(SYS(getpid))); }
 EXPORT pid_t getppid(void) { return ATOMICALLY(program_pid(SYS(getppid))); }
-EXPORT pid_t getpgid(pid_t pid) { return ATOMICALLY(program_pid(NEXT(getpgid)(HOST(pid)))); }
+EXPORT pid_t getpgid(pid_t pid) { return ATOMICALLY(program_pid(NEXT(getpgid)(host_pid(pid)))); }
 EXPORT pid_t getpgrp(void) { return getpgid(0); }
-EXPORT pid_t getsid(pid_t pid) { return ATOMICALLY(program_pid(NEXT(getsid)(HOST(pid)))); }
+EXPORT pid_t getsid(pid_t pid) { return ATOMICALLY(program_pid(NEXT(getsid)(host_pid(pid)))); }
 EXPORT pid_t setsid(void) { return ATOMICALLY(program_pid(NEXT(setsid)())); }
-EXPORT int setpgid(pid_t pid, pid_t group) { return ATOMICALLY(NEXT(setpgid)(HOST(pid), HOST(group))); }
-EXPORT int kill(pid_t pid, int signal) { return ATOMICALLY(NEXT(kill)(HOST(pid), host_signal(signal))); }
+EXPORT int setpgid(pid_t pid, pid_t group) { return ATOMICALLY(NEXT(setpgid)(host_pid(pid), host_pid(group))); }
+EXPORT int kill(pid_t pid, int signal) { return ATOMICALLY(NEXT(kill)(host_pid(pid), host_signal(signal))); }
 EXPORT int killpg(pid_t group, int signal) { return kill(-group, signal); }
 EXPORT int sigqueue(pid_t pid, int signal, union sigval value) {
-    return ATOMICALLY(NEXT(sigqueue)(HOST(pid), host_signal(signal), value));
+    return ATOMICALLY(NEXT(sigqueue)(host_pid(pid), host_signal(signal), value));
 }
 
 /* These also take thread ids, which are the host's. */
-static int host_task(int id) { return HOST(id) == NOBODY && !SYS(tgkill, SYS(getpid), id, 0) ? id : HOST(id); }
+static int host_task(int id) { return host_pid(id) == NOBODY && !SYS(tgkill, SYS(getpid), id, 0) ? id : host_pid(id); }
 EXPORT int sched_getaffinity(pid_t id, size_t size, cpu_set_t *set) {
     return ATOMICALLY(NEXT_AT(sched_getaffinity, "GLIBC_2.3.4")(host_task(id), size, set));
 }
@@ -65,7 +73,7 @@ EXPORT int sched_setaffinity(pid_t id, size_t size, const cpu_set_t *set) {
 /* ---- waiting ---- */
 
 static long collect(idtype_t type, id_t id, siginfo_t *info, int options, struct rusage *usage) {
-    long error = SYS(waitid, type, type == P_PID || type == P_PGID ? HOST(id) : id, info, options, usage);
+    long error = SYS(waitid, type, type == P_PID || type == P_PGID ? host_pid(id) : id, info, options, usage);
     info->si_pid = program_pid(info->si_pid);
     if (info->si_code != CLD_EXITED) info->si_status = program_signal(info->si_status);
     return error;

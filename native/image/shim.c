@@ -152,6 +152,7 @@ __attribute__((constructor)) static void set_up(int argc, char **argv, char **en
     map_page();
     if (!page) return;
     load_pids();
+    set_up_pins(variable(env, "TOWLINE_PINNED="));
     set_up_clocks();
     set_up_resuming();
     set_up_signals();

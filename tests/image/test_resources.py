@@ -87,6 +87,10 @@ SURVIVORS = {
         cat = subprocess.Popen(['cat'], stdin=-1, stdout=-1, start_new_session=True); cat.stdin.write(b'hi')""",
         "assert os.getsid(cat.pid) == cat.pid and cat.communicate()[0] == b'hi' and zombie.wait() == -15",
     ),
+    "a child with an environment of its own": (
+        "child = subprocess.Popen(['/bin/sh', '-c', 'read x; echo $LD_PRELOAD'], stdin=-1, stdout=-1, env={})",
+        "assert b'libtowline-image' in child.communicate()[0]",
+    ),
     "system and popen": (
         """
         libc = ctypes.CDLL(None); libc.popen.restype = ctypes.c_void_p; statuses = []
@@ -127,12 +131,14 @@ REFUSED = {
     "blocked signal pending": """
         signal.pthread_sigmask(0, [signal.SIGPROF]); signal.raise_signal(signal.SIGPROF)
         threading.Thread(target=signal.pause, daemon=True).start()""",
-    "does not load Towline's library": "p = subprocess.Popen(['sleep', '100'], env={}, stdout=-3, stderr=-3)",
+    "does not load Towline's library": "p = subprocess.Popen('./idle')",
 }
 
 
 @pytest.mark.parametrize("cause", REFUSED)
 async def test_is_refused_and_runs_on(job, cause):
+    if "idle" in REFUSED[cause]:
+        build("idle.c", job.inputs, "-static")
     await start_python(job, REFUSED[cause], "os.close(1); os.kill(0, signal.SIGKILL)")
     with pytest.raises(CannotCut, match=f"{cause}.*--checkpoint files") as refusal:
         await job.cut()

@@ -94,8 +94,8 @@ def _give_up_on(running: list[int], waited_s: float) -> None:
             has_shim = int(status[b"SigCgt"], 16) & layout.signal_bit(layout.PARK_SIGNAL)
             if not has_shim and age_s > _LIMIT_WITHOUT_SHIM_S and not _loads_shim(pid):
                 raise CannotCut(
-                    f"the job runs {procfs.name(pid)}, which does not load Towline's library: it is linked statically"
-                    " or was started without LD_PRELOAD. Link it dynamically and keep the environment"
+                    f"the job runs {procfs.name(pid)}, which does not load Towline's library: it is linked"
+                    " statically, or is setuid. Link it dynamically"
                 )
             if waited_s > _LIMIT_S:
                 raise CannotCut(

@@ -4,15 +4,18 @@ A process keeps its environment, its library search path and `$0` for life, whil
 differ from node to node. So it is given paths through the run directory, which it holds as a fixed descriptor.
 """
 
+import itertools
 import os
-import sys
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Protocol
 
 from towline.host.native import NATIVE_DIR
+from towline.pilot.fabric.environment import library_dirs
 from towline.pilot.image.layout import RUN_DIR
 from towline.pilot.image.records import CannotRestore, Place
+
+_OUR_LIBRARIES = (f"{RUN_DIR}/native", f"{RUN_DIR}/lib")
 
 
 class LazyFiles(Protocol):
@@ -60,8 +63,8 @@ class StablePaths:
     def __init__(self, run_dir: Path, roots: Mapping[str, Path]) -> None:
         targets = {"native": NATIVE_DIR, **{f"root-{name}": path for name, path in roots.items()}}
         self._trees = {str(run_dir): RUN_DIR} | {str(path): f"{RUN_DIR}/{name}" for name, path in targets.items()}
-        # Only the directory itself, which holds MPICH. Below it lie Python's packages, which are the site's affair.
-        self._libraries = str(Path(sys.prefix, "lib"))
+        # Only MPICH's directory itself. Below it may lie Python's packages, which are the site's affair.
+        self._libraries = str(library_dirs()[-1])
         for name, path in (*targets.items(), ("lib", Path(self._libraries))):
             (run_dir / name).symlink_to(path.absolute())
 
@@ -73,8 +76,14 @@ class StablePaths:
                 return stable + path[len(directory) :]
         return path
 
-    def of_environment(self, env: Mapping[str, str]) -> dict[str, str]:
-        return {name: ":".join(map(self.of_path, value.split(":"))) for name, value in env.items()}
+    def of_environment(self, env: Mapping[str, str], pinned: Mapping[str, str]) -> dict[str, str]:
+        """Every descendant gets `pinned` and Towline's libraries, whatever it is given (native/image/environment.c)."""
+        env = {name: ":".join(map(self.of_path, value.split(":"))) for name, value in env.items()}
+        pins = dict(pinned)
+        for name in ("LD_PRELOAD", "LD_LIBRARY_PATH"):
+            paths = env.get(name, "").split(":")
+            pins[name] = ":".join(itertools.takewhile(lambda path: path.startswith(_OUR_LIBRARIES), paths))
+        return env | {"TOWLINE_PINNED": ";".join(f"{name}={value}" for name, value in pins.items() if value)}
 
     def of_executable(self, executable: Path, cwd: Path) -> str:
         return f"./{executable.relative_to(cwd)}" if executable.is_relative_to(cwd) else self.of_path(str(executable))

@@ -92,8 +92,8 @@ class Processes:
     async def spawn(
         self, rank: int, executable: Path, argv: Sequence[str], env: Mapping[str, str], cwd: Path, stdio: Stdio
     ) -> None:
-        path, env = self._stable.of_executable(executable, cwd), self._stable.of_environment(env)
-        pid, ending = await self._keeper.spawn(path, argv, env, cwd, _fds(stdio))
+        env = self._stable.of_environment(env, self.rank_setup(rank).env)
+        pid, ending = await self._keeper.spawn(self._stable.of_executable(executable, cwd), argv, env, cwd, _fds(stdio))
         flags = baseline.flags_in_use(self._context.launch.cpu_flags)
         self._adopt(rank, _Rank(pid, ending, _identities(stdio), flags))
 

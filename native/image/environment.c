@@ -1,0 +1,55 @@
+/* Scripts overwrite LD_LIBRARY_PATH, and programs start children with an environment of their own. Such a child would
+ * run on another MPI or outside the checkpoints, so each exec puts back the variables that TOWLINE_PINNED lists. */
+#include "internal.h"
+
+static char whole[4096] = "TOWLINE_PINNED=", split[sizeof whole], *pins[MAX_PINS];
+
+/* `list` is NAME=VALUE entries, separated by semicolons. */
+void set_up_pins(const char *list) {
+    if (!list || strlen(whole) + strlen(list) >= sizeof whole) return;
+    char *rest = strcpy(split, list);
+    pins[0] = strcat(whole, list);
+    for (int i = 1; i < MAX_PINS - 1; i++) pins[i] = strsep(&rest, ";");
+}
+
+static int is_search_path(const char *entry) {
+    return !strncmp(entry, "LD_PRELOAD=", 11) || !strncmp(entry, "LD_LIBRARY_PATH=", 16);
+}
+
+size_t room_for_pins(char *const *env) {
+    size_t size = MAX_PINS * sizeof *env + sizeof whole;
+    for (; env && *env; env++) size += sizeof *env + (is_search_path(*env) ? strlen(*env) : 0);
+    return size;
+}
+
+/* A missing variable is added, and a search path is made to start with ours. The result lies in `room`. */
+char *const *with_pins(char *const *env, void *room) {
+    char **result = room;
+    size_t count = 0;
+    for (; env && env[count]; count++) result[count] = env[count];
+    char *text = (char *)(result + count + MAX_PINS);
+    for (char **pin = pins; *pin; pin++) {
+        size_t name = strcspn(*pin, "=") + 1, at = 0;
+        while (at < count && strncmp(result[at], *pin, name)) at++;
+        if (at == count || (is_search_path(*pin) && !result[at][name])) {
+            result[at == count ? count++ : at] = *pin;
+        } else if (is_search_path(*pin) && strncmp(result[at], *pin, strlen(*pin))) {
+            const char *theirs = result[at] + name;
+            result[at] = text;
+            text = stpcpy(stpcpy(stpcpy(text, *pin), ":"), theirs) + 1;
+        }
+    }
+    result[count] = 0;
+    return result;
+}
+
+EXPORT int execve(const char *path, char *const argv[], char *const env[]) {
+    return NEXT(execve)(path, argv, PINNED(env));
+}
+
+EXPORT int execvpe(const char *name, char *const argv[], char *const env[]) {
+    return NEXT(execvpe)(name, argv, PINNED(env));
+}
+
+EXPORT int execv(const char *path, char *const argv[]) { return execve(path, argv, environ); }
+EXPORT int execvp(const char *name, char *const argv[]) { return execvpe(name, argv, environ); }
