@@ -59,9 +59,8 @@ def main():
     floor_s = (args.ranks * args.megabytes << 20) / (args.link_mb_s * 1e6)
     with tempfile.TemporaryDirectory(dir=args.directory) as scratch:
         took = list(measure(args, Path(scratch), floor_s))
-    print(
-        f"durable after {', '.join(f'{s:.2f}' for s in took)} s; floor {floor_s:.2f} s; worst {max(took) / floor_s:.2f} x"
-    )
+    listed = ", ".join(f"{took_s:.2f}" for took_s in took)
+    print(f"durable after {listed} s; floor {floor_s:.2f} s; worst {max(took) / floor_s:.2f} x")
 
 
 if __name__ == "__main__":

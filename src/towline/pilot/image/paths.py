@@ -63,14 +63,15 @@ class StablePaths:
     def __init__(self, run_dir: Path, roots: Mapping[str, Path]) -> None:
         targets = {"native": NATIVE_DIR, **{f"root-{name}": path for name, path in roots.items()}}
         self._trees = {str(run_dir): RUN_DIR} | {str(path): f"{RUN_DIR}/{name}" for name, path in targets.items()}
-        # Only MPICH's directory itself. Below it may lie Python's packages, which are the site's affair.
-        self._libraries = str(library_dirs()[-1])
-        for name, path in (*targets.items(), ("lib", Path(self._libraries))):
+        # Only MPICH's directories themselves. Below them may lie Python's packages, which are the site's affair.
+        libraries = {f"lib{number}": path for number, path in enumerate(library_dirs())}
+        self._libraries = {str(path): f"{RUN_DIR}/{name}" for name, path in libraries.items()}
+        for name, path in (targets | libraries).items():
             (run_dir / name).symlink_to(path.absolute())
 
     def of_path(self, path: str) -> str:
-        if path == self._libraries:
-            return f"{RUN_DIR}/lib"
+        if path in self._libraries:
+            return self._libraries[path]
         for directory, stable in self._trees.items():
             if f"{path}/".startswith(f"{directory}/"):
                 return stable + path[len(directory) :]
