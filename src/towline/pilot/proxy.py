@@ -1,6 +1,7 @@
 """The daemon on one node of a pilot: it takes its agent's orders, and keeps the reports that answer them."""
 
 import asyncio
+import gc
 import logging
 import secrets
 from dataclasses import dataclass
@@ -23,6 +24,7 @@ from towline.protocol.snapshot import Follow, Printed
 log = logging.getLogger(__name__)
 
 MAX_TOMBSTONES = 10_000
+_COLLECT_AFTER_S = 1.0
 
 
 @dataclass
@@ -135,7 +137,7 @@ class Proxy:
         elif not tenant.stopping:
             tenant.stopping = self._tasks.start(self._evict(incarnation, tenant))
             self._stops.add(tenant.stopping)
-            tenant.stopping.add_done_callback(self._stops.discard)
+            tenant.stopping.add_done_callback(self._evicted)
 
     async def _evict(self, incarnation: Incarnation, tenant: Tenant) -> None:
         if tenant.lead:
@@ -145,6 +147,11 @@ class Proxy:
         self._forget(incarnation)
         log.info("stopped", extra=tenant.member.facts)
         await tenant.member.clean_up()
+
+    def _evicted(self, stopping: asyncio.Task[None]) -> None:
+        self._stops.discard(stopping)
+        # The parts refer to each other, so their mappings would stay until a full collection, which may be hours off.
+        asyncio.get_running_loop().call_later(_COLLECT_AFTER_S, gc.collect)
 
     def _forget(self, incarnation: Incarnation) -> None:
         self._reports.pop(incarnation, None)
