@@ -61,7 +61,8 @@ def show(label, runs):
         f"{label}: makespan {mean('makespan_s') / HOUR_S:.2f} h ({hours}), goodput {mean('goodput'):.3f}, "
         f"mean completion {mean('mean_completion_s') / HOUR_S:.2f} h, pool {mean('pool_slot_hours'):,.0f} slot-h, "
         f"WAN {mean('wan_bytes') / 1e12:,.0f} TB, {mean('pilot_requests'):,.0f} requests, "
-        f"at most {max(run['cpu_s'] for run in runs):.0f} s a run" + (f"; {wrong} MEMBERS ENDED WRONGLY" if wrong else ""),
+        f"at most {max(run['cpu_s'] for run in runs):.0f} s a run"
+        + (f"; {wrong} MEMBERS ENDED WRONGLY" if wrong else ""),
         flush=True,
     )
 
@@ -85,7 +86,9 @@ def traces(pool, args):
         users = sorted(runs[0]["waits_s"].items(), key=lambda item: -len(item[1]))
         for user, waits_s in users if args.waits else ():
             median_h, longest_h = statistics.median(waits_s) / HOUR_S, max(waits_s) / HOUR_S
-            print(f"  {user}: {len(waits_s)} members first start after {median_h:.2f} h (median), {longest_h:.2f} h (max)")
+            print(
+                f"  {user}: {len(waits_s)} members first start after {median_h:.2f} h (median), {longest_h:.2f} h (max)"
+            )
 
 
 def ensemble_variants():
@@ -194,7 +197,13 @@ def scale(pool, args):
 
 
 def main():
-    commands = {"traces": traces, "variants": variants, "random": random_traces, "pilot-size": pilot_size, "scale": scale}
+    commands = {
+        "traces": traces,
+        "variants": variants,
+        "random": random_traces,
+        "pilot-size": pilot_size,
+        "scale": scale,
+    }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("command", choices=commands)
     parser.add_argument("names", nargs="*", default=["ensemble", "storm", "fragmented", "mixed"])

@@ -32,6 +32,8 @@ def test_no_start_time_is_invented():
 
 def test_closed_sites_are_named():
     bench = Bench(a=site(), b=site(), pool=site(budget_slot_hours=0))
-    bench.tell(events.SiteChanged(site="a", reachable=False), events.SiteChanged(site="b", reachable=True, drained=True))
+    bench.tell(
+        events.SiteChanged(site="a", reachable=False), events.SiteChanged(site="b", reachable=True, drained=True)
+    )
     assert bench.submit("1", 1) == []
     assert bench.scheduler.reason("1") == "a is out of reach; b is drained; pool has spent its budget of 0 slot-hours"

@@ -108,7 +108,7 @@ def test_a_job_at_a_silent_site_is_restarted_only_when_there_is_room_elsewhere()
     bench.submit("1", 2)
     bench.tell(events.JobStarted(job="1"), events.SiteChanged(site="a", reachable=False))
     assert bench.wait(60) == []
-    orders = bench.wait(600)
+    orders = bench.wait(200)
     assert [(type(order), order.site) for order in orders] == [(RequestPilot, "b")]
     assert only(StopJob, bench.grant(orders))
     assert bench.tell(events.JobVacated(job="1"))[0].shares[0].pilot == orders[0].pilot

@@ -69,7 +69,10 @@ def test_draining_moves_jobs_away_and_releases_the_pilots():
 
 
 def test_at_most_so_many_requests_wait_at_once():
-    slow = trace([traces.site("a", 40, wall_s=12 * HOUR_S, wait_s=(HOUR_S, 5 * HOUR_S))], [member(i, 4, 15 * HOUR_S) for i in range(40)])
+    slow = trace(
+        [traces.site("a", 40, wall_s=12 * HOUR_S, wait_s=(HOUR_S, 5 * HOUR_S))],
+        [member(i, 4, 15 * HOUR_S) for i in range(40)],
+    )
     sites = {"a": msgspec.structs.replace(site_configs(slow)["a"], max_queued_pilots=7)}
     outcome = simulate(slow, sites=sites)
     assert outcome.most_queued == {"a": 7} and outcome.summary.makespan_s < 20 * HOUR_S

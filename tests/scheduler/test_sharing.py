@@ -2,7 +2,8 @@
 
 import itertools
 
-from tests.support.scheduling import Bench, site as config
+from tests.support.scheduling import Bench
+from tests.support.scheduling import site as config
 from tests.support.traces import HOUR_S, member, site, trace
 from towline.scheduler import events
 from towline.sim.simulate import simulate

@@ -26,7 +26,9 @@ def check_books(state):
             for node, ranks in gang.parts:
                 taken[node] += ranks * job.spec.cores_per_rank
         assert (job in state.placed) == (job.gang is not None)
-        assert not job.claim or all(other.gang and not other.counted_slots or other.claim for other in job.claim.displaced)
+        assert not job.claim or all(
+            (other.gang and not other.counted_slots) or other.claim for other in job.claim.displaced
+        )
     for user in state.users.values():
         assert user.slots == sum(job.counted_slots for job in user.jobs)
     for site in state.sites.values():

@@ -27,6 +27,7 @@ class Checkpoints:
         self._state = state
         self._due: list[tuple[float, int, Job]] = []
         self._overdue: dict[Job, None] = {}
+        self._written_at_s = dict.fromkeys(state.sites.values(), -math.inf)  # when the cuts under way should be
         self._stretch: dict[Site, float] = {}
         self._outflows_bytes_s: dict[Site, float] = {}
         self._least_copy_interval_s: dict[Site, float] = {}
@@ -34,6 +35,9 @@ class Checkpoints:
     @property
     def wake_at_s(self) -> float:
         retries_s = [job.no_cut_before_s for job in self._state.departing if job.no_cut_before_s > self._state.now_s]
+        retries_s += [
+            at_s for at_s in self._written_at_s.values() if at_s > self._state.now_s and self._state.departing
+        ]
         return min([self._due[0][0] if self._due else math.inf, *retries_s])
 
     def measure_load(self) -> None:
@@ -115,7 +119,9 @@ class Checkpoints:
         state = self._state
         for job in self._in_rescue_order([job for job in state.departing if self._can_cut(job)]):
             assert job.gang and job.departure
-            if not _has_room(writing, job):
+            # The next job is parked and frozen while the last one's bytes are still on their way.
+            is_next = all(writing[site] < 1.999 and state.now_s >= self._written_at_s[site] for site in job.gang.sites)
+            if not (is_next or _has_room(writing, job)):
                 continue
             targets = self._targets(job, list(job.gang.sites))
             link_is_free = self._is_free(job, list(job.gang.sites), targets)
@@ -161,19 +167,23 @@ class Checkpoints:
             return targets if self._is_free(job, sources, targets[:1], copies=1) else []
         if job.spec.checkpoint_every_s is None:
             least_s = max(self._least_copy_interval_s.get(site, 0.0) for site in sources)
-            if self._state.now_s - job.last_copy_s < least_s:
+            age_s = self._state.now_s - job.last_copy_s
+            if age_s < least_s or job.copying:
                 return []
-        targets = self._targets(job, sources)
-        wanted = job.spec.checkpoint_every_s is not None or (
-            not job.copying and self._is_free(job, sources, targets) and not self._state.uncopied
-        )
-        return targets if wanted else []
+            if any(other.held and other.held.sites[0] in sources for other in self._state.uncopied):
+                return []  # restarts go first
+            if age_s < 2 * least_s and not self._is_free(job, sources, self._targets(job, sources)):
+                return []
+        return self._targets(job, sources)
 
     def _cut(self, job: Job, copy_to: list[Site], why: str) -> None:
         state = self._state
         assert job.gang
         job.cutting = Cut(job.done_s(state.now_s), list(job.gang.sites), state.now_s, job.departure is not None)
         job.cut_due_s = math.inf
+        for site, ranks in job.gang.sites.items():
+            takes_s = job.state_bytes * ranks / job.spec.ranks / site.storage_bytes_s
+            self._written_at_s[site] = max(self._written_at_s[site], state.now_s) + takes_s
         self._begin_copy(job, job.cutting, copy_to)
         self.set_pace(job)
         state.refile(job)
@@ -202,7 +212,7 @@ class Checkpoints:
                 state.changed = True
             else:
                 wait_s = queued_s.get(source, 0.0) + job.state_bytes / self._outflows_bytes_s.get(source, math.inf)
-                if job.checkpoint_sites and cut.progress_s - job.saved_s < wait_s:
+                if job.checkpoint_sites and not cut.inherited and cut.progress_s - job.saved_s < wait_s:
                     self.abandon_held(job)
                 else:
                     queued_s[source] = wait_s
@@ -246,7 +256,7 @@ class Checkpoints:
         if any(cut.number == event.cut for cut in [*job.copying, *filter(None, [job.held])]):
             return
         # One that was not asked for comes from before a failover, at a moment that is not known.
-        cut = job.cutting or Cut((job.saved_s + job.done_s(state.now_s)) / 2, [], state.now_s)
+        cut = job.cutting or Cut((job.saved_s + job.done_s(state.now_s)) / 2, [], state.now_s, inherited=True)
         job.cutting, job.failed_cuts, job.last_cut_s = None, 0, cut.since_s
         cut.number, cut.since_s = event.cut, state.now_s
         cut.sites = [state.sites[name] for name in event.sites if name in state.sites] or cut.sites

@@ -46,7 +46,30 @@ def copy_s(job: Job, site: Site) -> float:
 def move_s(job: Job, sites: dict[Site, int]) -> float:
     """How long the job stands still in a planned move."""
     launch_s = max(job.launch_s or 0.0, GUESSED_LAUNCH_S + ideal_store_s(job, sites))
-    return store_s(job, sites) + max(copy_s(job, site) for site in sites) + launch_s
+    if len(sites) == 1:
+        return store_s(job, sites) + copy_s(job, next(iter(sites))) + launch_s
+    return store_s(job, sites) + _gather_and_scatter_s(job, sites) + launch_s
+
+
+def _gather_and_scatter_s(job: Job, sites: dict[Site, int]) -> float:
+    """A spanning job's parts are gathered at its two largest sites, and the others read theirs back from there."""
+    holders = sorted(sites, key=sites.__getitem__)[-2:]
+    gather_s = scatter_s = 0.0
+    for site, ranks in sites.items():
+        part_bytes = job.state_bytes * ranks / job.spec.ranks
+        rates = [site.links[holder].bytes_s for holder in holders if holder is not site]
+        gather_s = max(gather_s, part_bytes / min(rates))
+        scatter_s = max(scatter_s, 0.0 if site in holders else part_bytes / max(rates))
+    return LATENCY_S + gather_s + scatter_s
+
+
+def span_cost(job: Job, sites: dict[Site, int]) -> float:
+    """Wall time per second of progress: slower steps, and a move each time that any of its many pilots is lost."""
+    losses_per_s = 0.0
+    for site, ranks in sites.items():
+        pilot_nodes = site.running_nodes / len(site.running) if site.running else site.config.max_nodes_per_pilot
+        losses_per_s += math.ceil(ranks / (job.per_node.get(site) or 1) / pilot_nodes) * site.losses.per_s
+    return slowdown(job, sites) * math.exp(min(losses_per_s * move_s(job, sites), 5.0))
 
 
 def usual_move_s(job: Job) -> float:
@@ -132,6 +155,8 @@ def careful_interval_s(job: Job, gang: Gang, now_s: float) -> float:
 def risk(job: Job, gang: Gang) -> float:
     """The share of its time that the job can expect to lose to preemptions and crashes on this gang."""
     one_move_s, redone_s = usual_move_s(job), best_interval_s(job, gang) / 2
+    if len(gang.sites) > 1:
+        one_move_s = move_s(job, gang.sites)
     return sum(p.site.losses.per_s * one_move_s + p.site.surprises.per_s * redone_s for p in gang.pilots)
 
 

@@ -136,7 +136,7 @@ class Demand:
 
         def finish_s(split: dict[Site, int]) -> float:
             wait_s = max(self._gathering_s(site, job.footprint(site, ranks)) for site, ranks in split.items())
-            return impatience * wait_s + run_s * costs.slowdown(job, split)
+            return impatience * wait_s + run_s * costs.span_cost(job, split)
 
         return min(options, key=finish_s, default={})
 

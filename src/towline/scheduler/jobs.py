@@ -59,6 +59,7 @@ class Cut:
     sites: list[Site]
     since_s: float  # when it was asked for, and later when its copy began
     parked: bool = False
+    inherited: bool = False  # from an earlier leader, so that its progress is a guess
     number: int = 0
     copy_to: list[Site] = field(default_factory=list)
     link_bytes: dict[Link, float] = field(default_factory=dict)

@@ -43,9 +43,11 @@ class Placement:
         users = [user for user in state.users.values() if user.seekers]
         reserved = [job for user in users for job in user.seekers if job.reserved_s is not None]
         for job in sorted(reserved, key=lambda job: (-job.slots, job.order)):
-            if self._is_ready(job) and not self._take_free(job) and self._needs_others_slots(job):
+            if any(other.spec.priority > job.spec.priority for other in queue.queue_of(job.user, state.now_s)[:1]):
+                job.reserved_s = None
+            elif self._is_ready(job) and not self._take_free(job) and self._needs_others_slots(job):
                 self._displace(job, queue.borrowers(state, job), "it was in slots reserved for job", at_once=True)
-        self._reserved = {job: None for job in reserved if not job.claim}
+        self._reserved = {job: None for job in reserved if job.reserved_s is not None and not job.claim}
 
         turns = [
             (user.slots, min(job.order for job in user.seekers), iter(queue.queue_of(user, state.now_s)), user)
@@ -82,7 +84,7 @@ class Placement:
         if job.held and job.phase != "running":
             outage_s = max((now_s - site.silent_since_s for site in job.held.sites if not site.reachable), default=0.0)
             waited_s = max(outage_s, now_s - job.waiting_since_s - 4 * queue.turn_s(job))
-            if waited_s < max(job.held.progress_s - job.saved_s, 1e-3):
+            if waited_s < max(job.held.progress_s - job.saved_s, self._state.timing.patience_s):
                 return False
         return now_s >= job.retry_at_s and job in job.user.seekers
 

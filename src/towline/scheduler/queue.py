@@ -71,10 +71,12 @@ def borrowers(state: State, job: Job) -> list[Job]:
     if job.reserved_s is None:
         return []
     is_widest = must_span(job)
+    # A job that spans sites needs so much of each that it reaches further back the longer it has held on.
+    since_s = job.reserved_s - (state.now_s - job.reserved_s) * is_widest
     found = [
         other
         for other in state.placed
-        if other.placed_s >= job.reserved_s
+        if other.placed_s >= since_s
         and other.slots < job.slots
         and (other.backfilled or is_widest)
         and not (other.reserved_s is not None and must_span(other))

@@ -7,7 +7,7 @@ from towline.scheduler.jobs import Job
 from towline.scheduler.sites import Site
 
 WORST_CHOSEN_SLOWDOWN = 1.6  # a job that one site could hold does not span at a higher cost than this
-WORST_FORCED_SLOWDOWN = 1.8  # times that of the best sites, for a job that has to span
+WORST_FORCED_SLOWDOWN = 1.6  # times that of the best sites, for a job that has to span
 LINK_BUDGET = 0.6  # of a link, for the messages of jobs that could do without it
 REGRET = 1.25  # a job that is this much slower than it would have agreed to be gives its slots up
 
@@ -25,14 +25,18 @@ def worst_slowdown(job: Job, waited_s: float, now_s: float) -> float:
     """A job that has to span holds out for good sites, but not for longer than they would save it."""
     if not must_span(job):
         return WORST_CHOSEN_SLOWDOWN
-    best = min((costs.slowdown(job, split) for split in splits(job.spec.ranks, limits(job))), default=math.inf)
+    best = min((costs.span_cost(job, split) for split in splits(job.spec.ranks, limits(job))), default=math.inf)
     run_s = min(job.left_s(now_s), max(job.done_s(now_s), 20 * costs.usual_move_s(job), (job.spec.time_s or 0.0)))
     return WORST_FORCED_SLOWDOWN * best + waited_s / max(run_s, 1.0)
 
 
+def _cost(job: Job, sites: dict[Site, int]) -> float:
+    return costs.span_cost(job, sites) if must_span(job) else costs.slowdown(job, sites)
+
+
 def is_worth_spanning(job: Job, sites: dict[Site, int], now_s: float) -> bool:
     slowdown = costs.slowdown(job, sites)
-    if slowdown > worst_slowdown(job, now_s - job.waiting_since_s, now_s):
+    if _cost(job, sites) > worst_slowdown(job, now_s - job.waiting_since_s, now_s):
         return False
     return must_span(job) or all(
         link.messages_bytes_s + load / slowdown <= LINK_BUDGET * link.bytes_s
@@ -43,7 +47,7 @@ def is_worth_spanning(job: Job, sites: dict[Site, int], now_s: float) -> bool:
 def is_regretted(job: Job, sites: dict[Site, int], now_s: float) -> bool:
     """Whether the job's own profile has shown that it should not have been started across these sites."""
     waited_s = max(job.placed_s - job.waiting_since_s, 0.0)
-    return costs.slowdown(job, sites) > REGRET * worst_slowdown(job, waited_s, now_s)
+    return _cost(job, sites) > REGRET * worst_slowdown(job, waited_s, now_s)
 
 
 def splits(ranks: int, room: dict[Site, int]) -> list[dict[Site, int]]:
