@@ -5,6 +5,8 @@ import pytest
 from tests.support.scene import Scene
 from towline.protocol import api
 from towline.protocol.base import Refusal
+from towline.protocol.orders import Broken
+from towline.sim.deterministic.gangs import Gang
 
 
 def test_an_undisturbed_job_keeps_two_checkpoints_and_then_only_its_output():
@@ -318,3 +320,31 @@ def test_a_failover_in_the_middle_of_a_move_leaves_no_job_parked():
     scene.faults.strike("election")
     scene.settle()
     assert scene.record(job).outcome == "completed"
+
+
+def test_a_restore_that_keeps_failing_on_healthy_pilots_fails_the_job(monkeypatch):
+    scene = Scene()
+    job = scene.submit()
+    scene.until_checkpoints(job, 1)
+
+    def fail_to_restore(gang, lead):
+        lead.report(Broken(incarnation=gang.launch.incarnation, reason="no room for its memory", cause="restore"))
+
+    monkeypatch.setattr(Gang, "_restore", fail_to_restore)
+    scene.kill_pilots()
+    scene.until(lambda: scene.record(job).outcome)
+    status = scene.status(job)
+    assert (status.state, len(status.incarnations)) == ("failed", 4)
+    assert status.reason == "it went wrong 3 times in a row on healthy pilots: no room for its memory"
+
+
+def test_a_job_whose_cuts_fail_says_so_while_it_lasts():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=200)
+    scene.until_checkpoints(job, 1)
+    scene.faults.strike("storage_full", "b", 40)
+    scene.wait(30)
+    assert scene.status(job).reason == "its last cut failed: its store takes no writes"
+    scene.until_checkpoints(job, len(scene.record(job).checkpoints) + 2)
+    assert scene.status(job).reason is None
+    assert scene.story(job).count("cut failed") == 1

@@ -203,5 +203,5 @@ def _resolve(futures: Iterable[asyncio.Future[None]]) -> None:
             future.set_result(None)
 
 
-def not_leader() -> Refusal:
-    return Refusal("this coordinator does not lead", NOT_LEADER)
+def not_leader(why: str = "its term has ended") -> Refusal:
+    return Refusal(f"this coordinator does not lead: {why}", NOT_LEADER)

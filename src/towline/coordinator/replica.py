@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 MAX_WAIT_S = 60.0
 CANCEL_WAIT_S = 2.0
 REST_S = 0.2
+MAX_PLAN_PAUSE_S = 60.0
 
 _AgentMessage = SiteHello | RenewLease | SiteNews
 _READS = (api.GetJobs, api.AwaitChange, api.GetStory, api.Explain, api.GetSites, api.GetPilots, api.GetTimeline)
@@ -36,17 +37,25 @@ class Replica:
         self._control = control
         self._leader: Leader | None = None
         self._next_term_above = 0
+        self._plan_after_s = 0.0
+        self._problem = ""
 
     async def campaign_forever(self) -> None:
         while True:
+            began_s = now_s()
             try:
                 await self._lead()
             except Deposed as reason:
-                log.warning("not leading: %s", reason)
+                if self._problem != str(reason):
+                    log.warning("not leading: %s", reason)
+                self._problem, self._plan_after_s = str(reason), 0.0
             except Refusal:
                 raise
             except Exception:
                 log.exception("the term ended in an error; the state will be loaded again")
+                # If planning is what fails, leases and requests are still served between the tries.
+                recurs = now_s() - began_s < self._plan_after_s + MAX_PLAN_PAUSE_S
+                self._plan_after_s = min(2 * self._plan_after_s + 1, MAX_PLAN_PAUSE_S) if recurs else 0.0
             await asyncio.sleep(REST_S)
 
     async def on_link(self, link: Link) -> None:
@@ -82,10 +91,13 @@ class Replica:
         try:
             began_s = now_s()
             records = await term.load()
-            state = Coordinator(self._network.deployment, term.number, records, now_s(), time.time())
+            state = Coordinator(
+                self._network.deployment, term.number, records, now_s(), time.time(), self._plan_after_s
+            )
             log.info("leading", extra={"term": term.number, "records": len(records), "load_s": now_s() - began_s})
             del records
             self._leader = Leader(self._network, term, state, began_s)
+            self._problem = ""
             await self._leader.run()
         finally:
             self._next_term_above = self._leader.next_term_above if self._leader else 0
@@ -94,7 +106,11 @@ class Replica:
 
     def _leading(self) -> Leader:
         if self._leader is None:
-            raise not_leader()
+            lone = len(self._network.deployment.coordinators) == 1
+            waiting = (
+                "it waits for the stores that mirror its records" if lone else "another does, or there is no quorum"
+            )
+            raise not_leader(self._problem if lone and self._problem else waiting)
         return self._leader
 
     def _hear_agent(self, channel: Channel, message: _AgentMessage) -> object:

@@ -60,6 +60,8 @@ class Checkpoints:
             return
         context = self._context
         announced = self._answered(job, run, report.cut)
+        if active := self._runs.active.get(job.id):
+            active.cut_problem = None
         run.stored_cut, run.stored_root, run.stored_sites = report.cut, report.root, report.sites
         for candidate in list(job.candidates):
             if not candidate.copy_to or self._progress_of(job, candidate).overdue:
@@ -94,7 +96,11 @@ class Checkpoints:
             if self._answered(job, run, report.cut):
                 self._context.tell(events.CutFailed(job=job.id, lasting=report.lasting))
             run.stay_parked &= report.cut < run.asked_cut
-            self._context.narrate(job, "cut failed", report.reason)
+            active = self._runs.active[job.id]
+            if active.cut_problem != report.reason:
+                self._context.narrate(job, "cut failed", report.reason)
+            active.cut_problem = report.reason
+            self._context.save(job)
 
     def drop_candidates(self, job: Job) -> None:
         self._asked.pop(job.id, None)

@@ -45,10 +45,10 @@ class Coordinator:
         records: Mapping[str, bytes],
         now_s: float,
         unix_s: float,
-        scheduler: Scheduler | None = None,
+        plan_after_s: float = 0.0,
     ) -> None:
         """`now_s` must be read after the term began, since earlier leaders' leases are counted from it."""
-        scheduler = scheduler or Scheduler(deployment.sites, deployment.links, deployment.timing, f"t{term}-")
+        scheduler = Scheduler(deployment.sites, deployment.links, deployment.timing, f"t{term}-")
         self.ledger = Ledger(records)
         self.context = context = Context(deployment, term, self.ledger, scheduler, now_s, unix_s)
         self._history = History(context)
@@ -70,7 +70,8 @@ class Coordinator:
         self._tick_s = min(MAX_TICK_S, deployment.timing.lease_s / 10)
         self._ticked_s = now_s - self._tick_s
         # Plans made before the agents have reported would take their sites for lost.
-        self._plan_from_s = now_s + deployment.timing.lease_s / 2
+        self._plan_from_s = now_s + max(plan_after_s, deployment.timing.lease_s / 2)
+        self._no_plan_before_s = now_s + plan_after_s
         self._unfinished = False
 
     def at(self, now_s: float) -> "Coordinator":
@@ -95,7 +96,7 @@ class Coordinator:
         self._lifecycle.runs.greet(site, hello.incarnations)
         self._take_reports(agent, hello.reports)
         if all(presence.greeted for presence in self._agents.sites.values()):
-            self._plan_from_s = min(self._plan_from_s, self.context.now_s)
+            self._plan_from_s = self._no_plan_before_s
         return Welcome(term=self.context.term)
 
     def renew(self, agent: Identity) -> SiteLease:

@@ -38,6 +38,7 @@ class Active:
     stalled_s: float = 0.0
     silent_site: str | None = None
     profile: Profile | None = None
+    cut_problem: str | None = None  # why its last cut failed
 
 
 class Runs:

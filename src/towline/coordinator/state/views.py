@@ -43,6 +43,8 @@ class Views:
             return "paused", active.stalled
         if active.run.phase == "starting":
             return "starting", None
+        if active.cut_problem:
+            return "running", f"its last cut failed: {active.cut_problem}"
         trouble = lifecycle.checkpoints.trouble(job)
         return "running", trouble and f"no checkpoint can count: {trouble}"
 
