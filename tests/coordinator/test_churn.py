@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -58,6 +59,10 @@ async def use(user, record, draw, storm):
         await asyncio.sleep(draw.uniform(0, 0.2))
 
 
+def sockets(directory, names):
+    return [name for name in names if Path(directory, name).is_socket()]
+
+
 async def strike(rig, draw):
     backups = {}
     for fault in FAULTS * ROUNDS:
@@ -74,7 +79,7 @@ async def strike(rig, draw):
         if name.startswith("coordinator"):
             disk = rig.home.resolve(rig.home.deployment.coordinators[rig.services[name].index].path)
             if name not in backups:
-                backups[name] = shutil.copytree(disk, disk.with_suffix(".backup"))
+                backups[name] = shutil.copytree(disk, disk.with_suffix(".backup"), ignore=sockets)
             if fault != "kill":
                 shutil.rmtree(disk)
             if fault == "older disk":

@@ -338,13 +338,22 @@ def test_a_restore_that_keeps_failing_on_healthy_pilots_fails_the_job(monkeypatc
     assert status.reason == "it went wrong 3 times in a row on healthy pilots: no room for its memory"
 
 
-def test_a_job_whose_cuts_fail_says_so_while_it_lasts():
+def test_a_job_that_cannot_be_checkpointed_for_now_says_so_while_it_lasts():
     scene = Scene("ab", compute="b")
     job = scene.submit(steps=200)
     scene.until_checkpoints(job, 1)
     scene.faults.strike("storage_full", "b", 40)
     scene.wait(30)
-    assert scene.status(job).reason == "its last cut failed: its store takes no writes"
+    assert scene.status(job).reason == "no checkpoint can count: the storage at b is full"
     scene.until_checkpoints(job, len(scene.record(job).checkpoints) + 2)
     assert scene.status(job).reason is None
+
+
+def test_a_job_whose_cuts_keep_failing_says_so_once(monkeypatch):
+    monkeypatch.setattr(Gang, "_store", lambda gang, cut: None)
+    scene = Scene()
+    job = scene.submit(steps=200)
+    scene.wait(60)
+    assert scene.record(job).run.answered_cut > 1
+    assert scene.status(job).reason == "its last cut failed: its store takes no writes"
     assert scene.story(job).count("cut failed") == 1

@@ -74,6 +74,7 @@ class Scene(World):
         return self.checker.jobs[job]
 
     def status(self, job):
+        self.ask(api.GetSites())  # which, unlike a status, waits for the commit under way
         return self.ask(api.GetJobs(ids=[job]))[0]
 
     def story(self, job):

@@ -70,6 +70,13 @@ class Custody:
     def any_reachable(self, sites: Sequence[str]) -> bool:
         return any(site in self.storage and self.storage[site].reachable for site in sites)
 
+    def hindrance(self, sources: Sequence[str]) -> str | None:
+        """Why nothing written at these sites could become durable now."""
+        unfit = {site: each.problem for site, each in self.storage.items() if not each.reachable or each.usage.full}
+        if len(self.storage) - len(unfit) >= self._needed:
+            unfit = {site: problem for site, problem in unfit.items() if site in sources}
+        return "; ".join(filter(None, unfit.values())) or None
+
     def begin(
         self, root: Digest, sources: Sequence[str], prefer: Sequence[str], on_change: Callable[[], None]
     ) -> Copying:

@@ -104,8 +104,6 @@ class Desk:
 
     def _remove(self, who: Identity, ids: list[JobId]) -> None:
         ledger = self.context.ledger
-        if "last" in ids:  # sent again, it would remove another job
-            raise Refusal("name the jobs to remove by their ids", "invalid")
 
         def is_removed(name: JobId) -> bool:
             return name not in ledger.jobs and name.isdecimal() and len(name) < 20 and int(name) < ledger.meta.next_job

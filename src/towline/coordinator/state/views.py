@@ -45,7 +45,7 @@ class Views:
             return "starting", None
         if active.cut_problem:
             return "running", f"its last cut failed: {active.cut_problem}"
-        trouble = lifecycle.checkpoints.trouble(job)
+        trouble = lifecycle.checkpoints.trouble(job) or self._custody.hindrance(active.sites)
         return "running", trouble and f"no checkpoint can count: {trouble}"
 
     def status(self, job: Job) -> JobStatus:
