@@ -1,5 +1,5 @@
 /* The file `fabric.node`, shared by the ranks of one node, their proxy and its router. The proxy lays it out and
- * chooses every limit in it. Mirrored in pilot/router/node_file.py. */
+ * chooses every limit in it. Mirrored in pilot/router/node_file.py. A change needs a new in_flight.VERSION. */
 #ifndef TOWLINE_FABRIC_NODE_H
 #define TOWLINE_FABRIC_NODE_H
 #include <stdatomic.h>

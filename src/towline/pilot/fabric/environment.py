@@ -42,11 +42,12 @@ TOPOLOGY = f"""<?xml version="1.0" encoding="UTF-8"?>
 
 
 @functools.cache
-def library_dirs() -> tuple[Path, Path]:
-    """Where a program finds libmpich.so.12 and libmpi.so.12."""
+def library_dirs() -> tuple[Path, ...]:
+    """Where a program finds libmpich.so.12, libmpi.so.12, and the libraries that came with that."""
     for file in importlib.metadata.files("mpich") or ():
         if file.name == _LIBMPI:
-            return NATIVE_DIR / "abi", Path(file.locate()).parent.resolve()
+            wheel = Path(file.locate()).parent.resolve()
+            return NATIVE_DIR / "abi", wheel, wheel / "mpich"
     raise FileNotFoundError(f"the Python package mpich is installed without {_LIBMPI}")
 
 
