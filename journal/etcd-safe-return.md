@@ -26,6 +26,9 @@ The price: after two replicas have stopped, all three must be present. A cold st
   The wrong guess was that raising `--max-request-bytes` was enough. A 20 MB commit succeeded, and every member then failed to
   start; the test of the prototype's loss found it, since it writes 20 MB to make a member lag. Large commits are now staged in
   4 MB parts, and take effect with one small write.
+- **Longer runs of random faults found two more,** both stalls and neither a loss. gRPC swallowed a cancellation, which left a
+  joining replica waiting on dead peers. And a member killed between its promotion and hearing of it cannot be started alone
+  (`removed all voters`); no write rests on such a disk, so it now counts as empty.
 - **Any certificate of the authority opens etcd's client port,** a user's too, and `aetcd` has no TLS. So clients use a Unix
   socket, peers must present a name that only coordinators' certificates have, and replicas admit each other over Towline's
   own connections.

@@ -61,6 +61,9 @@ class Puller:
     async def pull(self, digests: Sequence[Digest], sources: Sequence[str], hold: Hold | None) -> None:
         failed: dict[Server, StoreError] = {}
         missing = await self._missing(digests, hold)
+        # A share that another server here took in part, before it filled up, must not be stored twice.
+        beside, _ = await self._fleet.locate(missing, self._fleet.responsive(self._site))
+        missing = [digest for digest in missing if digest not in beside]
         while missing:
             groups = await self._plan(missing, sources, failed)
 

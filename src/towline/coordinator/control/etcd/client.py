@@ -95,9 +95,11 @@ class Etcd:
         except grpc.aio.AioRpcError as error:
             raise EtcdError(error.details()) from None
         except asyncio.CancelledError:
-            if (task := asyncio.current_task()) and task.cancelling():
-                raise
             raise EtcdError("etcd has stopped") from None  # closing the channel cancels its calls
+        finally:
+            # gRPC swallows a cancellation that arrives just as the call ends.
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise asyncio.CancelledError
 
     async def retry(self, attempt: Callable[[], Awaitable[T]], limit_s: float) -> T:
         """A request that meets a change of etcd's leader is dropped without a word."""

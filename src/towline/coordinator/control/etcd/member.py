@@ -28,6 +28,7 @@ from towline.net.network import Network
 from towline.protocol.base import Refusal
 
 _START_LIMIT_S = 20.0
+_FIRST_VOTE_LIMIT_S = 5.0
 _STUCK_S = 30.0
 _COMPLAIN_EVERY_S = 10.0
 
@@ -125,7 +126,7 @@ class Member:
                 await channel.call(Promote())
             except Refusal as refusal:
                 raise EtcdError(str(refusal)) from None
-        await etcd.retry(etcd.barrier, _START_LIMIT_S)
+        await etcd.retry(etcd.barrier, _FIRST_VOTE_LIMIT_S)
         return etcd
 
     async def _found(self, stack: contextlib.AsyncExitStack, salvage: Salvage) -> Etcd:

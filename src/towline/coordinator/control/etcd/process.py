@@ -20,6 +20,7 @@ from towline.protocol.base import Refusal
 # etcd wants a socket's name in the form of host:port.
 _CLIENT_SOCKET, _PRIVATE_PEER_SOCKET = "client:0", "peer:0"
 _ONLY_IN_COORDINATOR_CERTIFICATES = "127.0.0.1"
+_MEMBER_LOG, _SOLO_LOG = "etcd.log", "salvage.log"
 _MAX_LOG_BYTES = 16 << 20
 _DIE_WITH_PARENT = """
 import ctypes, os, signal, sys
@@ -42,6 +43,11 @@ def find_etcd() -> str:
     if not (program := shutil.which("etcd")):
         raise Refusal("several coordinators need the program etcd on PATH (Debian and Ubuntu: etcd-server)")
     return program
+
+
+def was_only_a_learner(directory: Path) -> bool:
+    """Whether that is why the last run alone failed: it drops every other member, and then has no voter left."""
+    return b"panic: removed all voters" in (directory / _SOLO_LOG).read_bytes()
 
 
 def _peer_options(peering: Peering | None) -> dict[str, object]:
@@ -88,9 +94,9 @@ async def running_etcd(directory: Path, data: str, peering: Peering | None) -> A
         "logger": "zap",
         "log-level": "warn",
     }
-    log = directory / "etcd.log"
-    if log.exists() and log.stat().st_size > _MAX_LOG_BYTES:
-        log.replace(directory / "etcd.old.log")
+    log = directory / (_MEMBER_LOG if peering else _SOLO_LOG)
+    if log.exists() and (not peering or log.stat().st_size > _MAX_LOG_BYTES):
+        log.replace(log.with_suffix(".old"))
     for name in (_CLIENT_SOCKET, _PRIVATE_PEER_SOCKET):
         (directory / name).unlink(missing_ok=True)
     command = [find_etcd(), *(f"--{key}={value}" for key, value in options.items())]

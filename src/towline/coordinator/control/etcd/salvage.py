@@ -18,7 +18,7 @@ import msgspec
 from blake3 import blake3
 
 from towline.coordinator.control.etcd.client import EtcdError, Position
-from towline.coordinator.control.etcd.process import running_etcd
+from towline.coordinator.control.etcd.process import running_etcd, was_only_a_learner
 from towline.coordinator.control.etcd.writes import settled_head
 from towline.host.disk import replace_file, sync_directory
 from towline.protocol.base import Refusal
@@ -82,7 +82,12 @@ class ReplicaDisk:
         if not any(self._unread.glob("member/wal/*.wal")):  # etcd would take it for a new member's
             raise EtcdError("its log is missing")
         async with running_etcd(self.directory, _UNREAD, None) as etcd:
-            position = await etcd.retry(lambda: settled_head(etcd), _READ_LIMIT_S)
+            try:
+                position = await etcd.retry(lambda: settled_head(etcd), _READ_LIMIT_S)
+            except EtcdError:
+                if was_only_a_learner(self.directory):
+                    return Salvage()  # no write was acknowledged on the strength of this disk
+                raise
             return Salvage(position or Position(), await etcd.records())
 
     async def retire_member(self) -> tuple[Salvage, bool]:
