@@ -25,10 +25,22 @@ which cross the WAN: about five round trips with TCP's own. Connections are long
   second handshake. A port that is not a member's gets a ClientHello and nothing else.
 - **Outbound-only sites** use the same trick in reverse: their gateways dial spare connections, on which the other side later
   starts a handshake. Two closed sites meet through a third.
-- **A cut link** needs no routing protocol: the first gateway races the target site's gateways and then other sites', half a
-  second apart, and tries last for 5 s whichever lost.
+- **A cut link** needs no routing protocol: the first gateway races the target site's gateways and then other sites',
+  and tries last for 5 s whichever lost.
 - **Clients** are members too, so the command line needs no HTTP API and reaches an outbound-only site's coordinator.
 - **P-256, not Ed25519,** because the same certificates serve etcd, whose gRPC client does not offer Ed25519 by default.
+
+## What failed: racing whole requests
+
+The first version raced complete relay requests, half a second apart, at both the caller and the first gateway. It passed every
+test on 32 cores. On two cores the demo failed in three runs of four, with no checkpoint ever reaching a second site: the stores
+opened a burst of connections, handshakes took over half a second, and each dial became up to 2 x 4 x 2 attempts, which made
+the handshakes slower still. All then timed out and were retried. The first guess was a fault in the lab's network; `ss` in
+the gateways' namespaces showed queues of unread ClientHellos instead.
+
+Now only the first half of one hop's handshake is raced, which is enough to show that a gateway is awake, and the request goes to
+the winner alone. The stagger follows how long answers have been taking, and a process has four dials at most under way to one
+endpoint, each with its full time limit.
 
 ## Pumps: a thread for each direction, or epoll
 

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from towline.embedded import describe_local
-from towline.net import sockets
+from towline.net import handshake, sockets
 from towline.net.handshake import Request, Unreachable
 from towline.net.network import Network
 from towline.protocol.base import Endpoint
@@ -98,3 +98,27 @@ async def test_random_bytes_never_pass_for_a_handshake(sites):
             await loop.sock_sendall(sock, draw.choice([b"", len(junk).to_bytes(2, "big")]) + junk)
     assert await sites.round_trip(sites.network("proxy", "b")) == b"hello"
     assert len(sites.callers) == 1
+
+
+async def test_slow_gateways_do_not_multiply_a_burst_of_dials(sites, monkeypatch):
+    answer, requests = handshake.answer, []
+
+    async def slow_answer(sock, credential):
+        await asyncio.sleep(0.6)
+        caller = await answer(sock, credential)
+        requests.append(caller.request.kind)
+        return caller
+
+    monkeypatch.setattr(handshake, "answer", slow_answer)
+    await sites.start_gateways("a", "b", "c")
+    network = sites.network("proxy", "a")
+    assert await asyncio.gather(*(sites.round_trip(network) for _ in range(8))) == [b"hello"] * 8
+    assert len(sites.callers) == 8
+    assert requests.count("relay") <= 3 * 8  # one for each gateway on the way, and a detour has three
+
+
+async def test_a_frozen_gateway_is_passed_over(sites):
+    await sites.start_gateways("a", "b", indexes=[1])
+    doors = [sites.home.deployment.sites[name].gateways[0].address for name in "ab"]
+    with sockets.bind(doors[0], sites.home.path), sockets.bind(doors[1], sites.home.path):  # they accept, and no more
+        assert await sites.round_trip(sites.network("proxy", "a"), via=0) == b"hello"

@@ -103,6 +103,14 @@ def drain(site: str, undo: bool) -> None:
     note(f"{site} is in use again" if undo else f"{site} is draining. `towline sites` shows when it is empty")
 
 
+@click.command("accept-loss")
+def accept_loss() -> None:
+    """Go on with out-of-date records, accepting that what they lack is lost."""
+    with connect() as client:
+        client.accept_loss()
+    note("the coordinator goes on with the records that it has")
+
+
 @click.command()
 @click.argument("shell", type=click.Choice(["bash", "zsh", "fish"]))
 @click.pass_context

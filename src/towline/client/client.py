@@ -125,7 +125,12 @@ class Client:
 
     def remove(self, ids: Sequence[JobId]) -> None:
         """Forgets ended jobs, and deletes their data."""
-        self._call(api.Remove(ids=list(ids)), type(None))
+        named = [self.status(job).id if job == "last" else job for job in ids]  # a retry must not take a second job
+        self._call(api.Remove(ids=named), type(None))
+
+    def accept_loss(self) -> None:
+        """Lets a coordinator go on whose records are older than the sites have seen. What they lack is lost."""
+        self._call(api.AcceptLoss(), type(None))
 
     def story(self, job: JobId) -> list[StoryLine]:
         return self._call(api.GetStory(id=job), list[StoryLine])

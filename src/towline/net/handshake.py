@@ -17,6 +17,7 @@ import msgspec
 
 from towline.host.home import Home
 from towline.net.link import Link
+from towline.net.sockets import closed_on_error
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.identity import Identity
 
@@ -130,15 +131,29 @@ class _Tls:
         return data
 
 
-async def call(sock: socket.socket, credential: Credential, request: Request) -> Link:
-    tls = _Tls(sock, credential.calling, server=False)
-    peer = await tls.negotiate()
-    key = secrets.token_bytes(_KEY_BYTES)
-    await tls.write(Greeting(WIRE_VERSION, key, request))
-    answer = await tls.read(Answer)
-    if answer.refusal is not None:
-        raise (Unreachable if answer.final else ConnectionError)(answer.refusal)
-    return Link(sock, peer, key, answer.key)
+class Callee:
+    """An end that has shown who it is, and that it is awake, but has not yet been asked for anything."""
+
+    def __init__(self, tls: _Tls, peer: Identity) -> None:
+        self._tls, self._peer = tls, peer
+
+    async def ask(self, request: Request) -> Link:
+        with closed_on_error(self._tls.sock) as sock:
+            key = secrets.token_bytes(_KEY_BYTES)
+            await self._tls.write(Greeting(WIRE_VERSION, key, request))
+            answer = await self._tls.read(Answer)
+            if answer.refusal is not None:
+                raise (Unreachable if answer.final else ConnectionError)(answer.refusal)
+            return Link(sock, self._peer, key, answer.key)
+
+    def close(self) -> None:
+        self._tls.sock.close()
+
+
+async def call(sock: socket.socket, credential: Credential) -> Callee:
+    with closed_on_error(sock):
+        tls = _Tls(sock, credential.calling, server=False)
+        return Callee(tls, await tls.negotiate())
 
 
 class Caller:

@@ -5,25 +5,25 @@ gateway that they can reach. Either way the handshake runs from end to end, so g
 """
 
 import asyncio
-import functools
 import inspect
 import itertools
 import secrets
 import socket
+import weakref
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from towline.host.home import Home
 from towline.net import handshake, sockets
-from towline.net.handshake import Credential, Request
+from towline.net.handshake import Callee, Credential, Request
+from towline.net.hops import Hops
 from towline.net.link import Link
 from towline.net.listener import Listener
-from towline.net.race import first_success
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.identity import Identity, Role
 
 DIAL_LIMIT_S = 10.0
-STAGGER_S = 0.5
+_DIALS_AT_ONCE = 4  # to one endpoint. Under a burst, some must finish rather than all time out.
 T = TypeVar("T")
 
 
@@ -38,6 +38,8 @@ class Network:
         self.credential = Credential(home, identity)
         self.silence_s = max(3.0, self.deployment.timing.lease_s / 2)
         self._turns = itertools.count(secrets.randbelow(1024))
+        self._gateways = Hops(self.call)
+        self._turnstiles: weakref.WeakValueDictionary[Endpoint, asyncio.Semaphore] = weakref.WeakValueDictionary()
 
     def gateway_count(self, site: str) -> int:
         """How many different values of `via` lead to `site` by different gateways."""
@@ -52,16 +54,16 @@ class Network:
         ConnectionRefusedError comes only from a direct dial, and so shows that nothing listens there.
         """
         via = next(self._turns) if via is None else via
+        turnstile = self._turnstiles.setdefault(endpoint, asyncio.Semaphore(_DIALS_AT_ONCE))
         try:
-            async with asyncio.timeout(timeout_s):
+            async with asyncio.timeout(timeout_s) as limit, turnstile:
+                limit.reschedule(asyncio.get_running_loop().time() + timeout_s)
                 if entries := self._entries(endpoint.site, via):
-                    request = Request("relay", endpoint, via)
-                    attempts = [functools.partial(self.open, entry, request) for entry in entries]
-                    sock = (await first_success(attempts, STAGGER_S, Link.close)).sock
+                    sock = (await self._gateways.relay(entries, Request("relay", endpoint, via))).sock
+                    callee = await handshake.call(sock, self.credential)
                 else:
-                    sock = await sockets.connect(endpoint.address, self.home.path)
-                with sockets.closed_on_error(sock):
-                    link = await handshake.call(sock, self.credential, Request())
+                    callee = await self.call(endpoint.address)
+                link = await callee.ask(Request())
         except TimeoutError:
             raise TimeoutError(f"no answer from {endpoint.address} at {endpoint.site}") from None
         if link.peer.site != endpoint.site or role not in (None, link.peer.role):
@@ -70,10 +72,12 @@ class Network:
         link.silence_s = self.silence_s
         return link
 
+    async def call(self, address: str) -> Callee:
+        return await handshake.call(await sockets.connect(address, self.home.path), self.credential)
+
     async def open(self, address: str, request: Request) -> Link:
         """One hop: a direct connection and its handshake."""
-        with sockets.closed_on_error(await sockets.connect(address, self.home.path)) as sock:
-            return await handshake.call(sock, self.credential, request)
+        return await (await self.call(address)).ask(request)
 
     async def listen(self, address: str, on_link: Callable[[Link], object]) -> Listener:
         """`on_link` gets each authenticated caller, and may be a coroutine function. Port 0 picks a free one."""

@@ -4,8 +4,6 @@ import asyncio
 from collections.abc import Callable, Coroutine, Iterable
 from typing import TypeVar
 
-from towline.net.handshake import Unreachable
-
 T = TypeVar("T")
 
 
@@ -34,8 +32,6 @@ async def first_success(
                 running.remove(task)
                 try:
                     return task.result()
-                except Unreachable:
-                    raise
                 except OSError as error:
                     failure = error
     finally:

@@ -6,20 +6,18 @@
 """
 
 import asyncio
-import functools
 import itertools
 import logging
 import os
 import socket
 
-from towline.host.clock import now_s
 from towline.host.home import Home
 from towline.net import handshake, sockets
-from towline.net.handshake import Caller, Request, Unreachable
+from towline.net.handshake import Callee, Caller, Request, Unreachable
+from towline.net.hops import Hops
 from towline.net.link import Link
 from towline.net.listener import Listener
-from towline.net.network import DIAL_LIMIT_S, STAGGER_S, Network, rotated
-from towline.net.race import first_success
+from towline.net.network import DIAL_LIMIT_S, Network, rotated
 from towline.protocol.base import Endpoint
 from towline.protocol.identity import Identity
 from towline.site.gateway.pump import Pump
@@ -28,7 +26,7 @@ from towline.site.gateway.spares import SPARE_LIFE_S, SPARES_PER_PEER, Spares
 log = logging.getLogger(__name__)
 
 _MAX_PUMPS = 4
-_SHUN_S = 5.0  # how long a gateway that did not answer is tried last
+_REDIAL_S = 0.5
 Hop = tuple[str, int]  # a site, and the index of one of its gateways
 
 
@@ -39,7 +37,7 @@ class Gateway:
         self._config = self._sites[site].gateways[index]
         self._pumps = itertools.cycle([Pump() for _ in range(min(_MAX_PUMPS, len(os.sched_getaffinity(0))))])
         self._spares = Spares()
-        self._shunned_until_s: dict[Hop, float] = {}
+        self._hops = Hops(self._call)
 
     async def run(self) -> None:
         config = self._config
@@ -74,7 +72,9 @@ class Gateway:
                 onward = await self._reach(request.target, request, detours=peer.role != "gateway")
         except OSError as error:
             reason = str(error) or f"no answer from {request.target.site}"
-            return await caller.refuse(reason, final=isinstance(error, Unreachable))
+            # A sibling gateway would try the same routes, so only a caller that has other sites to try is told to.
+            has_others = peer.role == "gateway" or peer.site != self._site
+            return await caller.refuse(reason, final=isinstance(error, Unreachable) or not has_others)
         with sockets.closed_on_error(onward.sock):
             next(self._pumps).join((await caller.welcome()).sock, onward.sock)
 
@@ -91,19 +91,13 @@ class Gateway:
             for index, gateway in rotated(list(enumerate(self._sites[name].gateways)), request.via)
             if gateway.public or self._config.public
         ]
-        hops.sort(key=lambda hop: self._shunned_until_s.get(hop, 0.0) > now_s())
-        return await first_success([functools.partial(self._hop, hop, request) for hop in hops], STAGGER_S, Link.close)
+        return await self._hops.relay(hops, request)
 
-    async def _hop(self, hop: Hop, request: Request) -> Link:
+    async def _call(self, hop: Hop) -> Callee:
         site, index = hop
-        try:
-            if public := self._sites[site].gateways[index].public:
-                return await self._network.open(public, request)
-            with sockets.closed_on_error(await self._spares.take(site, index)) as sock:
-                return await handshake.call(sock, self._network.credential, request)
-        except asyncio.CancelledError:  # a later route won
-            self._shunned_until_s[hop] = now_s() + _SHUN_S
-            raise
+        if public := self._sites[site].gateways[index].public:
+            return await self._network.call(public)
+        return await handshake.call(await self._spares.take(site, index), self._network.credential)
 
     def _peers_to_dial(self) -> list[str]:
         if self._config.public:
@@ -123,7 +117,7 @@ class Gateway:
                 continue
             except OSError as error:
                 log.debug("no spare connection to %s: %s", address, error)
-                await asyncio.sleep(STAGGER_S)
+                await asyncio.sleep(_REDIAL_S)
             else:
                 tasks.create_task(self._serve_spare(caller, sock))
 

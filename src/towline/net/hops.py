@@ -1,0 +1,52 @@
+"""Chooses among the gateways that could take a connection one hop further.
+
+Only the first half of the handshake is raced, and the request goes to the winner alone. If requests were raced, each
+slow hop would multiply the work of the next, and a busy site would never recover.
+"""
+
+import functools
+from collections.abc import Awaitable, Callable, Hashable, Sequence
+from typing import Generic, TypeVar
+
+from towline.host.clock import now_s
+from towline.net.handshake import Callee, Request, Unreachable
+from towline.net.link import Link
+from towline.net.race import first_success
+
+_LEAST_STAGGER_S, _MOST_STAGGER_S = 0.25, 1.0
+_SHUN_S = 5.0
+H = TypeVar("H", bound=Hashable)
+
+
+class Hops(Generic[H]):
+    def __init__(self, call: Callable[[H], Awaitable[Callee]]) -> None:
+        self._call = call
+        self._usual_s = 0.0  # how long a gateway takes to answer
+        self._shunned_until_s: dict[H, float] = {}
+
+    async def relay(self, hops: Sequence[H], request: Request) -> Link:
+        """Tries them in order, but last those that have lately let us down."""
+        left = sorted(hops, key=lambda hop: self._shunned_until_s.get(hop, 0.0) > now_s())
+        while True:
+            stagger_s = min(max(4 * self._usual_s, _LEAST_STAGGER_S), _MOST_STAGGER_S)
+            attempts = [functools.partial(self._wake, hop) for hop in left]
+            hop, callee = await first_success(attempts, stagger_s, lambda late: late[1].close())
+            self._shun(left[: left.index(hop)])
+            left.remove(hop)
+            try:
+                return await callee.ask(request)
+            except Unreachable:
+                raise
+            except BaseException as error:
+                self._shun([hop])
+                if not (left and isinstance(error, OSError)):
+                    raise
+
+    async def _wake(self, hop: H) -> tuple[H, Callee]:
+        started_s = now_s()
+        callee = await self._call(hop)
+        self._usual_s += (now_s() - started_s - self._usual_s) / 4
+        return hop, callee
+
+    def _shun(self, hops: Sequence[H]) -> None:
+        self._shunned_until_s.update(dict.fromkeys(hops, now_s() + _SHUN_S))
