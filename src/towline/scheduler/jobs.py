@@ -74,7 +74,7 @@ class User:
     queue: list[Job] | None = None  # the seekers in order, until they change
     slots: int = 0  # held or claimed by jobs that are staying
     horizon_s: float = 0.0  # how long all its work would take on its share of the slots
-    longest_s: float = 0.0  # the most run time that any of its jobs has left
+    longest_s: float = 0.0  # the run time left to those of its jobs that will end last
     profiles: dict[int, Profile] = field(default_factory=dict)  # by rank count: a first guess for similar jobs
 
 

@@ -12,7 +12,8 @@ from towline.scheduler.spanning import is_regretted, must_span
 from towline.scheduler.state import State
 
 SPARSE = 0.5  # a pilot with no more than this share in use is worth emptying
-TRADE_WITHIN = 1.5
+TRADE_WITHIN = 0.1
+TRADE_LEAD = 1.0
 PAYBACK = 3  # a move by choice must win back this many times its cost
 
 
@@ -170,14 +171,14 @@ def trade_places(state: State) -> None:
             if job.gang and job.speed == 1 and (slack_s := job.slack_s(now_s)) < 0.25 * user.longest_s:
                 peers.setdefault(job.shape, []).append((slack_s, costs.risk(job, job.gang), job))
         for group in peers.values():
-            group.sort(key=lambda peer: peer[0])
+            group.sort(key=lambda peer: -peer[2].left_s(now_s))
             for slack_s, risk, behind in group:
                 turn_s = queue.turn_s(behind)
                 if slack_s > TRADE_WITHIN * turn_s:
                     break
                 least_gain = PAYBACK * costs.usual_move_s(behind) / max(behind.left_s(now_s), 1.0)
-                for other_slack_s, other_risk, ahead in reversed(group):
-                    if other_slack_s < slack_s + turn_s:
+                for _, other_risk, ahead in reversed(group):
+                    if ahead.left_s(now_s) > behind.left_s(now_s) - TRADE_LEAD * turn_s:
                         break
                     if other_risk < min(risk / 2, risk - least_gain) and _trade(state, behind, ahead, busy):
                         busy = busy_sites(state)

@@ -168,11 +168,14 @@ class Placement:
     def launch(self) -> None:
         """Turns each claim whose slots are clear and whose checkpoint counts into an incarnation."""
         state = self._state
+        in_rescue = state.sites_in_rescue() if state.claiming else set()
         for job in list(state.claiming):
             claim = job.claim
             assert claim
             if not all(site.open for site in claim.gang.sites) or any(p.retiring for p in claim.gang.pilots):
                 state.drop_claim(job)
+            elif not in_rescue.isdisjoint(claim.gang.sites) and job.state_bytes > claim.gang.main_site.storage_bytes_s:
+                continue  # its restore would take the bandwidth that saves them
             elif not (job.gang or claim.displaced or job.copying) and not self._awaits_copy(job):
                 self._launch(job, claim)
 

@@ -12,6 +12,8 @@ from towline.scheduler.jobs import Job, User
 from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
 
+BEHIND_QUANTILE = 0.6
+LUCK_TO_COME = 0.03  # of the run time that is left
 TURNS_PER_JOB = 300  # at most
 MOVES_PER_TURN = 15  # a job runs for this many times the cost of a move before it is moved for another's sake
 
@@ -26,7 +28,9 @@ def update_horizons(state: State) -> None:
         share = min(demands[user], unshared / (len(demands) - index))
         unshared -= share
         known = [(left_s, job.slots) for job in user.jobs if (left_s := job.left_s(now_s)) < math.inf]
-        user.longest_s = max((left_s for left_s, _ in known), default=0.0)
+        # One member that is far behind must not make the rest careless: their own bad luck is still to come.
+        lefts_s = sorted(left_s for left_s, _ in known) or [0.0]
+        user.longest_s = max(lefts_s[int(BEHIND_QUANTILE * len(lefts_s))], (1 - LUCK_TO_COME) * lefts_s[-1])
         work_slot_s = sum(left_s * slots for left_s, slots in known)
         all_work_slot_s += work_slot_s
         user.horizon_s = work_slot_s / max(share, 1.0)

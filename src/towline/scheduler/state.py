@@ -56,6 +56,11 @@ class State:
         """Whether a request has waited its turn there, and is held only by our own node limit."""
         return self.now_s - site.blocked_at_s < self.timing.patience_s
 
+    def sites_in_rescue(self) -> set[Site]:
+        """Where jobs under notice still wait for their turn at the storage."""
+        waiting = [job.gang for job in self.departing if job.gang and not job.cutting and not job.failed_cuts]
+        return {pilot.site for gang in waiting for pilot in gang.pilots if pilot.warned}
+
     def refile(self, job: Job) -> None:
         """Brings the indexes up to date with a job's phase, claim and departure."""
         user = job.user
