@@ -23,6 +23,7 @@ from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.identity import Identity, Role
 
 DIAL_LIMIT_S = 10.0
+STAGGER_S = 0.5  # for callers that race daemons which stand in for each other
 _DIALS_AT_ONCE = 4  # to one endpoint. Under a burst, some must finish rather than all time out.
 T = TypeVar("T")
 
