@@ -26,6 +26,7 @@ class _Chores:
     rested_at_s: float = 0.0
     audit_at_s: float = 0.0
     garbage_marks: int = 0
+    vanished_bytes: int = 0  # by how much more it has shrunk than collection explains
 
 
 class Upkeep:
@@ -44,7 +45,10 @@ class Upkeep:
         if isinstance(result, Usage) and result.servers_up:
             storage.usage, storage.down_since_s = result, None
             storage.problem = result.problem or (f"the storage at {site} is full" if result.full else None)
-            shrunk = result.stored_bytes < before.stored_bytes and chores.collecting_since_s is None
+            chores.vanished_bytes += max(0, before.stored_bytes - result.stored_bytes)
+            shrunk = False
+            if chores.collecting_since_s is None:
+                shrunk, chores.vanished_bytes = chores.vanished_bytes > 0, 0
             if not was_reachable or shrunk or result.servers_up > before.servers_up:
                 chores.audit_at_s = 0.0  # a server may have come back with less than it had
         else:
@@ -71,6 +75,7 @@ class Upkeep:
             chores.audit_at_s = 0.0
             context.instruct(Log("storage", f"could not collect at {site}: {result}"))
             return
+        chores.vanished_bytes -= result.freed_bytes
         for root in result.incomplete:
             if site in (holders := self._custody.holders(root)):
                 context.instruct(Log("storage", f"the copy of {root[:12]} at {site} is damaged or gone"))

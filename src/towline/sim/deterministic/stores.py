@@ -104,13 +104,15 @@ class Stores:
         if not any(recording is other for other in disk.recordings):
             return StoreError("the collection was interrupted")
         disk.recordings = [other for other in disk.recordings if other is not recording]
+        before = len(disk.chunks)
         first_cuts = {(hold.name, hold.epoch): hold.cut for hold in keep.holds}
         for chunk, holds in list(disk.chunks.items()):
             held = any(hold.cut >= first_cuts.get((hold.name, hold.epoch), 1 << 62) for hold in holds)
             if chunk not in marked and chunk not in recording and not held:
                 del disk.chunks[chunk]
         expected = [stored.root for stored in keep.roots if site in stored.sites]
-        return Collected(incomplete=[root for root in expected if not self.is_whole(root, site)])
+        incomplete = [root for root in expected if not self.is_whole(root, site)]
+        return Collected(freed_bytes=before - len(disk.chunks), incomplete=incomplete)
 
     def damage(self, site: str, share: float) -> None:
         disk = self.disks[site]
