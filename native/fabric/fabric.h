@@ -45,7 +45,6 @@ struct op { /* a send, a receive, or a message that has begun to arrive */
     char *buffer;
     size_t room, size, moved;
     uint64_t ticket; /* the op at the other end */
-    uint64_t fence;
     int peer, kind, error;
     bool owns_buffer, matched;
 };

@@ -6,11 +6,12 @@
  * - DATA and MPICH's own UNTAGGED messages need no match by the program, and share a second, bulk window.
  * An OFFER also makes the receiver widen that peer's window, so steady traffic soon needs no handshake. */
 #include "fabric.h"
+#include "files/stamp.h"
 #include <rdma/fabric.h>
 #include <rdma/fi_errno.h>
 #include <string.h>
 
-enum kind { EAGER, UNTAGGED, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS };
+enum kind { EAGER, UNTAGGED, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP };
 enum { OVERHEAD_BYTES = 256 }; /* charged for each message, so that empty ones are bounded too */
 
 struct frame {
@@ -34,6 +35,7 @@ static struct peer {
     int next_busy;
     int64_t credit, bulk_credit; /* ours, for sending */
     int64_t window, owed, bulk_owed;
+    struct files_stamp stamp; /* the last that it was sent */
 } *peers;
 
 static struct queue posted[2], unexpected[2], completed; /* indexed by whether they are tagged */
@@ -83,7 +85,13 @@ static bool start_frame(int rank) {
         peer->owed = peer->bulk_owed = peer->owes_now = 0;
         return true;
     }
-    if (!op || (op->fence && op->fence > shim_page()->files_settled)) return false;
+    if (!op) return false;
+    struct files_stamp stamp = files_stamp && is_remote(rank) ? files_stamp() : peer->stamp;
+    if (memcmp(&stamp, &peer->stamp, sizeof stamp)) {
+        peer->stamp = stamp;
+        peer->out = (struct cursor){{stamp.epoch, stamp.node, stamp.changes, stamp.batches, .kind = STAMP}};
+        return true;
+    }
     if (socket_is_offered(rank)) {
         peer->out = (struct cursor){{.kind = SOCKET_FOLLOWS, .data = node->epoch}};
         return true;
@@ -137,7 +145,6 @@ static bool pump(int rank) {
 void message_send(const struct op *send) {
     struct op *op = copy_of(send);
     op->kind = op->flags & FI_TAGGED ? EAGER : UNTAGGED;
-    op->fence = is_remote(op->peer) ? shim_page()->files_changed : 0;
     if (!(op->flags & FI_COMPLETION)) { /* the caller reuses its buffer at once */
         own_buffer(op);
         memcpy(op->buffer, send->buffer, op->size);
@@ -239,8 +246,11 @@ static void frame_begins(int rank) {
     case SOCKET_FOLLOWS:
         socket_follows(rank, frame->data);
         break;
+    case STAMP:
+        if (files_await) files_await((struct files_stamp){frame->tag, frame->data, frame->size, frame->ticket});
+        break;
     case TAKE:
-        op->kind = DATA, op->ticket = frame->data, op->fence = 0;
+        op->kind = DATA, op->ticket = frame->data;
         push(op->size ? &peer->sends : &completed, op);
         mark_busy(rank);
         break;
@@ -327,17 +337,10 @@ size_t messages_copied(void) { return queued_copies; }
 struct op *completion_peek(void) { return completed.head; }
 void completion_drop(void) { give_back(pull(&completed, &completed.head), sizeof(struct op)); }
 
-/* The counts of file changes start again, and the changes themselves are all in the checkpoint. */
-static void lift_fences(void) {
-    for (int rank = first_busy; rank >= 0; rank = peers[rank].next_busy)
-        for (struct op *op = peers[rank].sends.head; op; op = op->next) op->fence = 0;
-}
-
 void messages_open(void) {
     limits = node->limits;
     peers = take(node->ranks * sizeof *peers);
     for (int rank = 0; rank < node->ranks; rank++)
         peers[rank] = (struct peer){
             .credit = limits.first_window_bytes, .window = limits.first_window_bytes, .bulk_credit = limits.bulk_bytes};
-    shim_on_restore(lift_fences);
 }

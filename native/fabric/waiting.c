@@ -55,7 +55,7 @@ void progress(void) {
         end_idling();
     } else if (idle_ns <= node->spin_ns || threads > 1) {
         if (!node->own_cores || empty_polls % (POLLS_PER_LOOK * LOOKS_PER_YIELD_ON_OWN_CORE) == 0) SYS(sched_yield);
-    } else if (messages_are_held_up()) { /* nobody rings when a ring has room again, or when files have settled */
+    } else if (messages_are_held_up()) { /* nobody rings when a ring has room again */
         carriers_sleep(MIN(MAX(idle_ns / 4, SHORTEST_RETRY_NS), LONGEST_RETRY_NS));
     } else {
         carriers_sleep(MIN(MAX(idle_ns, SHORTEST_NAP_NS), LONGEST_NAP_NS));

@@ -7,13 +7,13 @@
 #include <stdatomic.h>
 #include <stdint.h>
 
-enum { SLOTS = 1 << 20, MAX_FILES = 750000, LOG_BYTES = 8 << 20, BLOCK_BYTES = 1 << 16 };
+enum { SLOTS = 1 << 20, MAX_FILES = 750000, LOG_BYTES = 8 << 20, BLOCK_BYTES = 1 << 16, MAX_NODES = 1 << 14 };
 enum { NO_TOKEN, SHARED_TOKEN, EXCLUSIVE_TOKEN };
 enum { BELL_OFF, BELL_IF_URGENT, BELL_ALWAYS };
 enum {
     STALE = 1,   /* some of its content is not on this node */
     FOREIGN = 2, /* another node may have written to it without saying so yet */
-    QUIET = 4,   /* the other nodes know that of this one, so a write holds no message back */
+    QUIET = 4,   /* the other nodes know that of this one, so no message waits for a write */
     SOLE = 8,    /* and this node may append without the token */
     OUTSIDE = 16 /* not one of the job's files, but it may be written */
 };
@@ -43,6 +43,7 @@ struct board {
     _Atomic int64_t tenure, cut, epoch; /* no value recurs within a job; `cut` is 0 while none is being stored */
     _Atomic uint64_t next_id, files, probes, alone, watching;
     int64_t small_bytes; /* what is written below this offset of a file travels with the log */
+    _Atomic uint64_t node, changes, batches_begun, batches_applied, changes_applied[MAX_NODES]; /* see stamp.h */
     char root[4096];
     _Alignas(4096) char log[LOG_BYTES];
     struct entry entries[SLOTS];

@@ -11,9 +11,10 @@ struct board *board;
 
 static void sleep_ns(long duration_ns) { SYS(nanosleep, &((struct timespec){0, duration_ns})); }
 
+void back_off(int tries) { tries < YIELDS ? (void)SYS(sched_yield) : sleep_ns(50000); }
+
 static void acquire(struct lock *lock) {
-    for (int tries = 1; lock->wanted || !board_try_lock(lock, tries % YIELDS == 0); tries++)
-        tries < YIELDS ? (void)SYS(sched_yield) : sleep_ns(50000);
+    for (int tries = 1; lock->wanted || !board_try_lock(lock, tries % YIELDS == 0); tries++) back_off(tries);
 }
 
 void hold(struct call *call, struct lock *lock) {
@@ -140,9 +141,9 @@ void record(struct call *call, struct entry *entry, struct record what, const ch
     uint64_t at = put_in_log(board->log_head, &what, sizeof what);
     board->log_head = put_in_log(put_in_log(at, first, what.first_bytes), second, what.second_bytes);
     board->log_lock.owner = 0;
-    int fenced = !board->alone && !(what.kind >= WROTE && what.kind <= RESIZED && entry->flags & QUIET);
-    if (fenced && shim_page()) shim_page()->files_changed++;
-    int urgent = fenced || at - board->log_tail > RING_ABOVE_BYTES;
+    int awaited = !board->alone && !(what.kind >= WROTE && what.kind <= RESIZED && entry->flags & QUIET);
+    if (awaited) board->changes++;
+    int urgent = awaited || at - board->log_tail > RING_ABOVE_BYTES;
     if (board->bell >= (urgent ? BELL_IF_URGENT : BELL_ALWAYS)) call->ring |= atomic_exchange(&board->bell, BELL_OFF);
 }
 

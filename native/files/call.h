@@ -50,6 +50,7 @@ extern struct board *board;
 
 /* call.c */
 long run(struct call *call, long (*handler)(struct call *));
+void back_off(int tries);
 long perform(struct call *call);
 void hold(struct call *call, struct lock *lock);
 long need(struct call *call, struct request request);

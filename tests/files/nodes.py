@@ -27,28 +27,43 @@ from towline.store.tree_out import write_tree
 PUPPET = Path(__file__).with_name("puppet.py")
 
 
-class Puppet:
-    """Answers, like a message, count as received only once the node's fence lets them pass."""
+class Stamps:
+    """Makes the test's commands and their answers count as messages, as native/files/stamp.h describes."""
 
-    def __init__(self, process, page=None):
-        self.process, self.page = process, page
+    def __init__(self):
+        self.changes, self.batches = {}, 0
+
+    def take(self, header):
+        self.changes[header.node] = header.changes
+        self.batches = max(self.batches, header.batches_begun)
+
+    async def await_at(self, header):
+        changes, batches = dict(self.changes), self.batches
+        changes.pop(header.node, None)
+        while header.batches_applied < batches or any(header.changes_applied[n] < c for n, c in changes.items()):
+            await asyncio.sleep(0.001)
+
+
+class Puppet:
+    def __init__(self, process, stamps=None, header=None):
+        self.process, self.stamps, self.header = process, stamps, header
 
     @classmethod
-    async def start(cls, cwd, env=None, page=None):
+    async def start(cls, cwd, env=None, *stamping):
         pipe = asyncio.subprocess.PIPE
         command = [sys.executable, "-S", "-B", PUPPET]
-        return cls(await asyncio.create_subprocess_exec(*command, cwd=cwd, env=env, stdin=pipe, stdout=pipe), page)
+        return cls(await asyncio.create_subprocess_exec(*command, cwd=cwd, env=env, stdin=pipe, stdout=pipe), *stamping)
 
     async def attempt(self, code, **variables):
         """The value of an expression, or the exception that it raised."""
+        if self.stamps:
+            await self.stamps.await_at(self.header)
         request = pickle.dumps((code, variables))
         self.process.stdin.write(struct.pack("q", len(request)) + request)
         (size,) = struct.unpack("q", await self.process.stdout.readexactly(8))
         result = pickle.loads(await self.process.stdout.readexactly(size))
-        if self.page:
-            changed = self.page.files_changed
-            while self.page.files_settled < changed:
-                await asyncio.sleep(0.001)
+        if self.stamps:
+            self.stamps.take(self.header)
         return result
 
     async def __call__(self, code, **variables):
@@ -152,7 +167,7 @@ class Job:
         """Ends the running incarnation. Returns one process on each node."""
         await self.stop()
         self.epoch += 1
-        self.switch = Switch(delay_s)
+        self.switch, self._stamps = Switch(delay_s), Stamps()
         spec = JobSpec(programs=[], inputs=await TreeUploader(self.store).put_directory(self.inputs), env=env or {})
         places = [Assignment(pilot="p", node=n, endpoint=Endpoint("a", ""), ranks=[n]) for n in range(nodes)]
         launch = Launch(incarnation=Incarnation("1", self.epoch), user="u", spec=spec, nodes=places, input_sites=[])
@@ -176,8 +191,12 @@ class Job:
         run_dir = str(self.path / f"e{self.epoch}n{node}")
         return {"PATH": os.environ["PATH"], "LD_PRELOAD": preload, "TOWLINE_RUN_DIR": run_dir, **setup.env}
 
+    def header(self, node):
+        return self.spaces[node]._replica.board.header
+
     async def process(self, node):
-        self.puppets.append(await Puppet.start(self.spaces[node].cwd, self.environment(node), self.pages[node]))
+        stamping = self._stamps, self.header(node)
+        self.puppets.append(await Puppet.start(self.spaces[node].cwd, self.environment(node), *stamping))
         return self.puppets[-1]
 
     async def freeze(self):

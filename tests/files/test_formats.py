@@ -56,3 +56,12 @@ async def test_results_equal_those_of_one_machine(tmp_path, source):
         assert exited.failure is None
         assert await rig.printed(exited) == expected
         assert contents(await rig.fetch(exited)) == contents(stock)
+
+
+@pytest.mark.parametrize("sites", ["aaa", "abc"])
+async def test_a_message_never_overtakes_a_file_that_its_sender_has_seen(tmp_path, sites):
+    (inputs := tmp_path / "inputs").mkdir()
+    subprocess.run(["mpicc.mpich", PROGRAMS / "relay.c", "-o", inputs / "relay"], check=True)
+    async with Rig(tmp_path / "rig", sorted(set(sites))) as rig:
+        run = rig.launch(await rig.spec(3, "./relay", "150", inputs=inputs), await rig.add_nodes(*sites))
+        assert await rig.printed(await run.report(Exited)) == "missed 0\n" * 3

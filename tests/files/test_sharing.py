@@ -151,13 +151,13 @@ with open('log', 'ab', buffering=0) as log:
     assert (await job.fetch() / "log").read_text().splitlines() == lines
 
 
-async def test_a_private_log_holds_no_message_back_yet_is_seen_at_once(job):
+async def test_a_private_log_makes_no_message_wait_yet_is_seen_at_once(job):
     _, a, b = await job.start(3)
     for _ in range(3):
         await a.shell("echo early >> log")
-    changed = job.pages[1].files_changed
+    changed = job.header(1).changes
     await a("log = open('log', 'a', buffering=1); [log.write('later\\n') for _ in range(50)]")
-    assert job.pages[1].files_changed == changed
+    assert job.header(1).changes == changed
     assert await b("os.path.getsize('log')") == 53 * 6
     await a("log.write('last\\n')")
     assert await b("Path('log').read_text()") == "early\n" * 3 + "later\n" * 50 + "last\n"

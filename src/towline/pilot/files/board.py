@@ -15,11 +15,11 @@ from typing import Final
 
 from towline.host.native import NATIVE_DIR
 
-SLOTS, MAX_FILES, LOG_BYTES, BLOCK_BYTES = 1 << 20, 750_000, 8 << 20, 1 << 16
+SLOTS, MAX_FILES, LOG_BYTES, BLOCK_BYTES, MAX_NODES = 1 << 20, 750_000, 8 << 20, 1 << 16, 1 << 14
 STALE, FOREIGN, QUIET, SOLE, OUTSIDE = 1, 2, 4, 8, 16
 CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED = range(8)
 
-_LOG_AT: Final = 8192
+_LOG_AT: Final = 8192 + 8 * MAX_NODES
 _ENTRIES_AT: Final = _LOG_AT + LOG_BYTES
 _RECORD = struct.Struct("HHIQqqqQ")
 _SPINS = 50
@@ -111,6 +111,8 @@ class _Header(ctypes.Structure):
         *((name, c_uint64) for name in ("log_head", "log_tail", "bell", "token", "token_uses")),
         *((name, c_int64) for name in ("tenure", "cut", "epoch")),
         *((name, c_uint64) for name in ("next_id", "files", "probes", "alone", "watching", "small_bytes")),
+        *((name, c_uint64) for name in ("node", "changes", "batches_begun", "batches_applied")),
+        ("changes_applied", c_uint64 * MAX_NODES),
         ("root", c_char * 4096),
     )
 

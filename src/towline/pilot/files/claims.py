@@ -1,4 +1,4 @@
-"""Lets a node write to a file again and again, as to a log, without holding a message back each time.
+"""Lets a node write to a file again and again, as to a log, without a message waiting for each write.
 
 The node claims the file, once. Any use of it on another node then first recalls the claim, which brings the writes
 with it. A file that has been recalled is not claimed again: each write to it is made known at once.
@@ -26,7 +26,7 @@ class Claims:
         self._released = Signal()
 
     def on_written(self, file_id: int, appended: bool) -> None:
-        """Comes in the drain that found the write, so the claim travels with it, behind the same fence."""
+        """Comes in the drain that found the write, so the claim travels with it, and messages wait for both."""
         if file_id in self._contended or self._releasing.locked():
             return
         if file_id not in self._own:

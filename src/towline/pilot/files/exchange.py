@@ -1,10 +1,9 @@
-"""Keeps this node's replica in step with the others, and moves the fence that holds messages back until it is."""
+"""Keeps this node's replica in step with the others, and shows how far it has got to the ranks (native/files/stamp.h)."""
 
 import asyncio
 import itertools
 from collections import deque
 from collections.abc import Awaitable, Callable, Container, Iterable
-from dataclasses import dataclass
 
 from towline.net.link import Link
 from towline.pilot.files.board import Bell
@@ -26,14 +25,9 @@ from towline.pilot.parts import NodeContext
 _PURPOSE = "files"
 _BATCH_CHANGES = 256  # of at most 16 KiB each
 _MAX_UNSETTLED_BYTES = 4 << 20  # beyond this the log is left to fill, and processes wait
+_BATCHES_PER_REPORT = 16
 _CHANGES_PER_TURN = 32  # of the lock on names, and of the event loop
 _URGENT_PACE_S, _ALONE_PACE_S, _QUIET_PACE_S = 0.001, 0.02, 1.0
-
-
-@dataclass
-class _Unsettled:
-    size_bytes: int
-    fence: int = 0  # where the fence moves once this batch has settled
 
 
 class Exchange:
@@ -49,8 +43,10 @@ class Exchange:
         self._inbox: asyncio.Queue[Note] = asyncio.Queue()  # bounded by every node's _MAX_UNSETTLED_BYTES
         self._rung = asyncio.Event()
         self._unconfirmed: deque[list[Change]] = deque()
-        self._unsettled: deque[_Unsettled] = deque()
-        self._sent = self._applied = self._unsettled_bytes = 0
+        self._header = replica.board.header
+        self._header.node = self.node
+        self._unsettled: deque[int] = deque()  # the size of each batch
+        self._sent = self._count_sent = self._unsettled_bytes = 0
         self._progress = Signal()
         self._wires: dict[int, Wire] = {}
         self._hub: Hub | None = None
@@ -93,7 +89,7 @@ class Exchange:
         self._rung.set()
 
     async def _watch_log(self) -> None:
-        """Sleeps until a process rings. While changes keep coming, only those that hold messages back may ring."""
+        """Sleeps until a process rings. While changes keep coming, only those that messages wait for may ring."""
         header, loop = self._replica.board.header, asyncio.get_running_loop()
         while True:
             await self._rung.wait()
@@ -115,22 +111,19 @@ class Exchange:
 
     def flush(self, *more: Change) -> bool:
         """Sends all that has been logged so far, then `more`. Returns whether there was anything."""
-        fence = self._context.page.files_changed  # read first: a process counts a change after it has logged it
+        count = self._header.changes  # read first: a process counts a change after it has logged it
         self._replica.drain()
         changes, self._replica.outbox = [*self._replica.outbox, *more], []
-        if self.nodes == 1:
-            return bool(changes)
-        for at in range(0, len(changes), _BATCH_CHANGES):
-            self._unconfirmed.append(batch := changes[at : at + _BATCH_CHANGES])
-            encoded = encode_changes(batch)
-            self._unsettled.append(_Unsettled(len(encoded)))
-            self._unsettled_bytes += len(encoded)
-            self._sent += 1
-            self.send(Batch(self.node, encoded))
-        if self._unsettled:
-            self._unsettled[-1].fence = fence
-        else:
-            self._context.page.files_settled = fence
+        if self.nodes > 1 and (changes or count > self._count_sent):
+            for at in range(0, len(changes) or 1, _BATCH_CHANGES):
+                self._unconfirmed.append(batch := changes[at : at + _BATCH_CHANGES])
+                encoded = encode_changes(batch)
+                self._unsettled.append(len(encoded))
+                self._unsettled_bytes += len(encoded)
+                self._sent += 1
+                if at + _BATCH_CHANGES >= len(changes):
+                    self._count_sent = count
+                self.send(Batch(self.node, self._count_sent, encoded))
         return bool(changes)
 
     async def settle(self) -> None:
@@ -142,31 +135,30 @@ class Exchange:
     # Inwards.
 
     async def _read_inbox(self) -> None:
-        owes_word = False
+        header, unreported = self._header, 0
         while True:
-            if owes_word and (self._inbox.empty() or self._applied % 16 == 0):
-                self.send(Applied(self._applied))
-                owes_word = False
+            if unreported and (self._inbox.empty() or unreported >= _BATCHES_PER_REPORT):
+                self.send(Applied(header.batches_applied))
+                unreported = 0
             note = await self._inbox.get()
             if isinstance(note, Settled):
-                settled = self._unsettled.popleft()
-                self._unsettled_bytes -= settled.size_bytes
-                if settled.fence:
-                    self._context.page.files_settled = settled.fence
+                self._unsettled_bytes -= self._unsettled.popleft()
                 self._progress.notify()
-            elif not isinstance(note, Batch):
-                await self.on_note(note)
-            elif note.origin == self.node:
-                self._replica.confirm(self._unconfirmed.popleft())
-                self._applied += 1
-            else:
-                changes = decode_changes(note.changes)
-                await self._apply(changes, note.origin)
-                await self.after_batch(changes, note.origin)
-                self._applied += 1
-                owes_word = True
+            elif isinstance(note, Batch):
+                header.batches_begun += 1
+                if note.origin == self.node:
+                    self._replica.confirm(self._unconfirmed.popleft())
+                else:
+                    changes = decode_changes(note.changes)
+                    await self._apply(changes, note.origin)
+                    await self.after_batch(changes, note.origin)
+                    unreported += 1
+                header.changes_applied[note.origin] = note.count
+                header.batches_applied += 1
                 if self._replica.outbox:  # drained on the way
                     self.ring()
+            else:
+                await self.on_note(note)
 
     async def _apply(self, changes: Iterable[Change], origin: int) -> None:
         replica, rest = self._replica, iter(changes)

@@ -20,6 +20,7 @@ class Batch(_Note):
     """To the hub, and from there to every node. It returns to its sender without the changes."""
 
     origin: int
+    count: int  # of the sender's changes that messages wait for, up to and including these
     changes: bytes
 
 
@@ -88,7 +89,7 @@ class Hub:
                 self._batches += 1
                 self._unsettled[node].append(self._batches)
                 for other in self._nodes:
-                    self._send(other, Batch(node, b"" if other == node else note.changes))
+                    self._send(other, Batch(node, note.count, b"" if other == node else note.changes))
             case Applied():
                 self._applied[node] = note.batches
                 self._settle()
