@@ -28,7 +28,7 @@ enum {
 /* Mirrored in pilot/files/requests.py. */
 enum { RING, DRAIN, TOKEN, RECALL, FETCH, PRESERVE, LOCK, CLOSING, EXECUTE, WRITE_OUTSIDE, UNSEEN, UNSUPPORTED };
 enum { LOCK_EXCLUSIVE = 1, LOCK_WHOLE_FILE = 2 };
-enum { SHARED_MAPPING, SPECIAL_FILE };
+enum { SHARED_MAPPING, SPECIAL_FILE, NAMING_NAMELESS };
 struct request {
     int64_t kind;
     uint64_t id;

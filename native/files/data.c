@@ -112,7 +112,9 @@ static long change_by_fd(struct call *call, int kind, int64_t size) {
     struct entry *entry = entry_of_fd(fd, &status);
     if (!entry && kind == TOUCHED && S_ISDIR(status.st_mode)) return change_by_path(call, kind, fd, ".", 0, -1);
     if (!entry) {
-        if (!S_ISREG(status.st_mode) || !status.st_nlink || board_find(board, status.st_dev, status.st_ino)) return PASS;
+        if (!S_ISREG(status.st_mode) || !status.st_nlink) return PASS;
+        shim_await_lease();
+        if (board_find(board, status.st_dev, status.st_ino)) return PASS;
         return consent_for_path(call, (struct request){WRITE_OUTSIDE}, fd, "") ?: PASS;
     }
     long verdict = prepare_change(call);

@@ -140,6 +140,9 @@ long on_link(struct call *call) {
     if (new.status.st_mode) return -EEXIST;
     struct entry *entry = entry_of(&status);
     if (!entry || !new.parent) return entry || new.parent ? -EXDEV : outside(call, &new);
+    char kept[32];
+    if (!SYS(newfstatat, ROOT_FD, unlinked_path(kept, entry->id), &status, AT_SYMLINK_NOFOLLOW))
+        return need(call, (struct request){UNSUPPORTED, new.parent->id, .detail = NAMING_NAMELESS});
     if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: perform(call))) return result;
     record(call, entry, (struct record){LINKED, .a = new.parent->id}, new.name, "");
     return 0;

@@ -115,6 +115,7 @@ async def test_harmless_use_of_the_outside_fails_nothing(job, tmp_path):
     [
         ("__import__('mmap').mmap(os.open('f', os.O_RDWR), 0)", "mapped f for writing"),
         ("os.mkfifo('pipe')", "named pipe"),
+        ("os.link(f'/proc/self/fd/{os.open(\".\", os.O_TMPFILE | os.O_RDWR)}', 'g', src_dir_fd=0)", "O_TMPFILE"),
         ("open('../beside', 'w')", "../beside, which is outside"),
     ],
 )

@@ -5,7 +5,8 @@ import contextlib
 import os
 import stat
 
-from towline.pilot.files.replica import Replica, Unseen
+from towline.pilot.files.errors import Unseen
+from towline.pilot.files.replica import Replica
 
 _FILES_PER_TURN = 128
 

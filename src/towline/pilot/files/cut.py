@@ -16,8 +16,9 @@ from blake3 import blake3
 
 from towline.pilot.files.audit import audit
 from towline.pilot.files.disk import read_at, write_at
-from towline.pilot.files.model import TOPS, UNLINKED, AtNode, Fresh, InChunk, Inode
-from towline.pilot.files.replica import Replica, Unseen
+from towline.pilot.files.errors import CannotFollow, Unseen
+from towline.pilot.files.model import AtNode, Fresh, InChunk, Inode
+from towline.pilot.files.replica import Replica
 from towline.pilot.files.snapshot import PART_VERSION, Part
 from towline.pilot.files.spans import END, Spans
 from towline.pilot.parts import CannotCut
@@ -32,8 +33,8 @@ _FILES_PER_TURN = 256
 class Cuts:
     """All cuts that are frozen and not yet stored."""
 
-    def __init__(self, replica: Replica, *, leads: bool, on_unseen: Callable[[Unseen], None]) -> None:
-        self.replica, self.leads, self.on_unseen = replica, leads, on_unseen
+    def __init__(self, replica: Replica, *, leads: bool, on_error: Callable[[CannotFollow], None]) -> None:
+        self.replica, self.leads, self.on_error = replica, leads, on_error
         self.frozen: list[FrozenFiles] = []
 
     def freeze(self, unwanted: set[int]) -> "FrozenFiles":
@@ -118,8 +119,8 @@ class FrozenFiles:
             stored = await self._put(fresh, writer)
             self._stop_guarding()
             await audit(self._replica)
-        except Unseen as error:
-            self._cuts.on_unseen(error)
+        except CannotFollow as error:
+            self._cuts.on_error(error)
             raise CannotCut(str(error), lasting=not self._replica.board.names.torn) from None
         for file_id, extent in stored:
             part.extents.setdefault(file_id, []).append(extent)
@@ -135,7 +136,7 @@ class FrozenFiles:
         part, fresh, fingerprint = Part(PART_VERSION, b"", 0, {}), [], blake3()
         first_paths: dict[int, bytes] = {}
         for count, (path, inode) in enumerate(self._view.walk()):
-            if inode.id in self._unwanted and path.startswith(TOPS[UNLINKED]):
+            if inode.id in self._unwanted:
                 continue
             first_path = first_paths.setdefault(inode.id, path)
             data_bytes = 0

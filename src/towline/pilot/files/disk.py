@@ -1,33 +1,81 @@
-"""Whole reads and writes that keep the event loop free."""
+"""Opening, reading and writing the files of a directory that other processes change meanwhile."""
 
 import asyncio
+import errno
 import os
+import stat
 from collections.abc import Callable
 
+from towline.pilot.files.errors import CannotFollow, readable
+
 _IN_THREAD_ABOVE_BYTES = 256 << 10
+_MOVED = (errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP)
+_OBSTACLES = {
+    errno.EACCES: "is in a directory that its owner may not search",
+    errno.ETXTBSY: "was overwritten on one node while another was running it",
+    errno.ENAMETOOLONG: "has too long a path",
+}
+
+_Transfer = Callable[[int, list[memoryview], int], int]
+
+
+def open_if_same(at: int, path: bytes, flags: int, inode: int) -> int | None:
+    """Opens a file whatever its mode. None: the path no longer leads to that inode."""
+    flags |= os.O_NOATIME | os.O_NONBLOCK
+    try:
+        try:
+            fd = os.open(path, flags | os.O_NOFOLLOW, dir_fd=at)
+        except PermissionError:
+            fd = _open_despite_mode(at, path, flags)
+    except OSError as error:
+        if error.errno in _MOVED:
+            return None
+        if error.errno in _OBSTACLES:
+            raise CannotFollow(f"{readable(path)} {_OBSTACLES[error.errno]}") from None
+        raise
+    if os.fstat(fd).st_ino == inode:
+        return fd
+    os.close(fd)
+    return None
+
+
+def _open_despite_mode(at: int, path: bytes, flags: int) -> int:
+    handle = os.open(path, os.O_PATH | os.O_NOFOLLOW, dir_fd=at)
+    try:
+        same, mode = f"/proc/self/fd/{handle}", stat.S_IMODE(os.fstat(handle).st_mode)
+        os.chmod(same, mode | 0o600)
+        try:
+            return os.open(same, flags)
+        finally:
+            os.chmod(same, mode)
+    finally:
+        os.close(handle)
+
+
+def write_now(fd: int, data: bytes, offset: int) -> None:
+    _transfer(os.pwritev, fd, memoryview(data), offset)
 
 
 async def read_at(fd: int, into: memoryview, offset: int) -> None:
-    await _transfer(os.preadv, fd, into, offset)
+    """Raises EOFError if the file is too short."""
+    await _transfer_aside(os.preadv, fd, into, offset)
 
 
 async def write_at(fd: int, data: memoryview, offset: int) -> None:
-    await _transfer(os.pwritev, fd, data, offset)
+    await _transfer_aside(os.pwritev, fd, data, offset)
 
 
-async def _transfer(
-    call: Callable[[int, list[memoryview], int], int], fd: int, buffer: memoryview, offset: int
-) -> None:
-    def work() -> None:
-        done = 0
-        while done < len(buffer):
-            if not (moved := call(fd, [buffer[done:]], offset + done)):
-                raise EOFError
-            done += moved
+def _transfer(call: _Transfer, fd: int, buffer: memoryview, offset: int) -> None:
+    while buffer:
+        if not (moved := call(fd, [buffer], offset)):
+            raise EOFError
+        buffer, offset = buffer[moved:], offset + moved
 
+
+async def _transfer_aside(call: _Transfer, fd: int, buffer: memoryview, offset: int) -> None:
     if len(buffer) <= _IN_THREAD_ABOVE_BYTES:
-        return work()
-    running = asyncio.get_running_loop().run_in_executor(None, work)
+        return _transfer(call, fd, buffer, offset)
+    running = asyncio.get_running_loop().run_in_executor(None, _transfer, call, fd, buffer, offset)
     try:
         await asyncio.shield(running)
     except asyncio.CancelledError:

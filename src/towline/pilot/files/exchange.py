@@ -1,4 +1,4 @@
-"""Keeps this node's replica in step with the others, and shows how far it has got to the ranks (native/files/stamp.h)."""
+"""Keeps this node's replica in step with the others, and shows the ranks how far it is (native/files/stamp.h)."""
 
 import asyncio
 import itertools

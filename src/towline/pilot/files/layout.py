@@ -4,19 +4,16 @@ import stat
 
 from towline.pilot.files.board import MAX_FILES
 from towline.pilot.files.changes import Created, Linked
+from towline.pilot.files.errors import CannotFollow
 from towline.pilot.files.model import InChunk
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.snapshot import Listing
 from towline.store.tree import File, HardLink, Symlink
 
 
-class TooManyFiles(Exception):
-    pass
-
-
 def lay_out(replica: Replica, listing: Listing) -> None:
     if len(listing) > MAX_FILES:
-        raise TooManyFiles(f"the working directory has {len(listing):,} files, and the limit is {MAX_FILES:,}")
+        raise CannotFollow(f"the working directory has {len(listing):,} files, and the limit is {MAX_FILES:,}")
     model, ids = replica.model, {}
     directories = []
     for file_id, entry in listing:

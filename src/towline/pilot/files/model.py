@@ -130,8 +130,8 @@ class Model:
             inode.mode = stat.S_IFMT(inode.mode) | change.permissions
 
     def forget_unlinked(self, file_id: int) -> None:
-        if not self._unlink(UNLINKED, unlinked_name(file_id)).links:
-            del self.inodes[self.to_change(file_id).id]
+        self._unlink(UNLINKED, unlinked_name(file_id))
+        del self.inodes[self.to_change(file_id).id]
 
     def _link(self, file_id: int, parent: int, name: bytes) -> None:
         self.to_change(parent).children[name] = file_id

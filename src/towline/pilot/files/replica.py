@@ -26,25 +26,13 @@ from towline.pilot.files.changes import (
     Touched,
     Wrote,
 )
+from towline.pilot.files.disk import open_if_same, write_now
+from towline.pilot.files.errors import Unseen
 from towline.pilot.files.model import UNLINKED, AtNode, Fresh, Inode, Model, unlinked_name
 from towline.pilot.files.spans import END, Spans
 
 UNASKED = 0  # in `missing`; any other value is the number of the fetch that is under way
 _UNREAD_NS = 10**9  # a placeholder's access time lies this far before its mtime, so that the first read moves it
-
-
-def readable(path: bytes) -> str:
-    return path.removeprefix(b"work/").decode(errors="backslashreplace")
-
-
-class Unseen(Exception):
-    """A file was used in a way that passed the shim by. The text is for the job's owner."""
-
-    def __init__(self, path: bytes, deed: str) -> None:
-        super().__init__(
-            f"{readable(path)} was {deed} without going through the C library, so Towline could not follow it."
-            " The usual causes are a statically linked or Go program, a cleared LD_PRELOAD, and raw system calls."
-        )
 
 
 class Replica:
@@ -179,7 +167,7 @@ class Replica:
         if stat.S_ISREG(inode.mode):
             fd = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, stat.S_IMODE(inode.mode), dir_fd=at)
             try:
-                _write_small(fd, data, 0)
+                write_now(fd, data, 0)
                 os.utime(fd, ns=(inode.mtime_ns, inode.mtime_ns))
                 self.slots[inode.id] = self.board.add(status := os.fstat(fd), inode.id)
                 for start, end, _ in () if data else inode.sources.within():
@@ -221,7 +209,7 @@ class Replica:
                     if change.data and change.id not in self._unconfirmed:
                         await self.preserve(inode.id, change.start, change.end, fd)
                         self._warn_readers(inode.id)
-                        _write_small(fd, change.data, change.start)
+                        write_now(fd, change.data, change.start)
                         self.missing[inode.id].clear(change.start, change.end)
                 self._apply_before_own(change, origin)
                 self._conform(inode, fd, status)
@@ -267,9 +255,8 @@ class Replica:
         self._flag_missing(file_id)
 
     def forget_unlinked(self, file_id: int) -> None:
-        if len(self.model.inodes[file_id].links) == 1:
-            self.board.remove(self.slots.pop(file_id))
-            self.missing.pop(file_id, None)
+        self.board.remove(self.slots.pop(file_id))
+        self.missing.pop(file_id, None)
         os.unlink(self.model.path(UNLINKED, unlinked_name(file_id)), dir_fd=self.root_fd)
         self.model.forget_unlinked(file_id)
 
@@ -321,33 +308,4 @@ class Replica:
         return fd
 
     def _try_open(self, file_id: int, flags: int) -> int | None:
-        path, flags = self.model.path(file_id), flags | os.O_NOATIME | os.O_NOFOLLOW | os.O_NONBLOCK
-        try:
-            try:
-                fd = os.open(path, flags, dir_fd=self.root_fd)
-            except PermissionError:
-                fd = self._open_despite_mode(path, flags)
-        except (FileNotFoundError, NotADirectoryError, IsADirectoryError):
-            return None
-        if os.fstat(fd).st_ino == self.entry(file_id).inode:
-            return fd
-        os.close(fd)
-        return None
-
-    def _open_despite_mode(self, path: bytes, flags: int) -> int:
-        handle = os.open(path, os.O_PATH | os.O_NOFOLLOW, dir_fd=self.root_fd)
-        try:
-            same, mode = f"/proc/self/fd/{handle}", stat.S_IMODE(os.fstat(handle).st_mode)
-            os.chmod(same, mode | 0o600)
-            try:
-                return os.open(same, flags & ~os.O_NOFOLLOW)
-            finally:
-                os.chmod(same, mode)
-        finally:
-            os.close(handle)
-
-
-def _write_small(fd: int, data: bytes, offset: int) -> None:
-    while data:
-        done = os.pwrite(fd, data, offset)
-        data, offset = data[done:], offset + done
+        return open_if_same(self.root_fd, self.model.path(file_id), flags, self.entry(file_id).inode)

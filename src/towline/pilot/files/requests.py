@@ -19,10 +19,11 @@ from towline.pilot.files.board import MAX_FILES, OUTSIDE, Token
 from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
 from towline.pilot.files.cut import Cuts
+from towline.pilot.files.errors import Unseen, readable
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.markers import Markers
 from towline.pilot.files.outside import WRITABLE_VARIABLE, OutsidePolicy, Verdict, refusal
-from towline.pilot.files.replica import Replica, Unseen, readable
+from towline.pilot.files.replica import Replica
 from towline.pilot.files.tasks import Tasks
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.unobserved import reads_by_itself
@@ -45,6 +46,7 @@ _UNSUPPORTED = (
         "the program mapped {} for writing with MAP_SHARED, which Towline cannot follow. Use read and write.",
     ),
     (errno.EPERM, "the program made a named pipe or a device in {}, which can neither move nor span nodes."),
+    (errno.ENOENT, "the program linked a nameless (O_TMPFILE) file into {}. Use a temporary name, and rename it."),
 )
 
 

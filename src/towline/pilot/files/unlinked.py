@@ -66,7 +66,7 @@ class Unlinked:
                 self._exchange.ring()
 
     async def _is_open(self, file_id: int) -> bool:
-        if not self._replica.is_file(file_id) or len(self._replica.model.inodes[file_id].links) > 1:
+        if not self._replica.is_file(file_id):
             return False
         fd = await self._replica.open(file_id, os.O_RDONLY)
         try:
@@ -91,6 +91,5 @@ class Unlinked:
                 replica.forget_unlinked(file_id)
             del self._drops[file_id]
             self._dropped_here.discard(file_id)
-            if file_id not in replica.model.inodes:
-                self._on_forgotten(file_id)
+            self._on_forgotten(file_id)
             await asyncio.sleep(0)

@@ -1,7 +1,6 @@
 """The working directory as a part of an incarnation on one node. docs/files.md says how it works."""
 
 import asyncio
-import errno
 import logging
 import os
 from collections.abc import Mapping, Sequence
@@ -14,11 +13,12 @@ from towline.pilot.files.changes import Change, Claimed, Dropped, Linked, Recall
 from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
 from towline.pilot.files.cut import Cuts
+from towline.pilot.files.errors import CannotFollow, Unseen
 from towline.pilot.files.exchange import Exchange
-from towline.pilot.files.layout import TooManyFiles, lay_out
+from towline.pilot.files.layout import lay_out
 from towline.pilot.files.markers import Markers
 from towline.pilot.files.model import is_library
-from towline.pilot.files.replica import Replica, Unseen, readable
+from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
 from towline.pilot.files.snapshot import SHOWN_ROOT, get_listing
 from towline.pilot.files.tasks import Tasks
@@ -55,7 +55,7 @@ class Workspace:
         token = TokenHolder(replica, exchange, tasks)
         self._claims = Claims(replica, exchange)
         self._content = Content(context, replica, tasks)
-        self._cuts = Cuts(replica, leads=context.node == 0, on_unseen=self._on_error)
+        self._cuts = Cuts(replica, leads=context.node == 0, on_error=self._on_error)
         self._unlinked = Unlinked(replica, exchange, self._on_forgotten)
         self._markers = Markers(replica)
         self._requests = Requests(
@@ -75,7 +75,7 @@ class Workspace:
         self._laying_out = asyncio.get_running_loop().run_in_executor(None, lay_out, replica, listing)
         try:
             await asyncio.shield(self._laying_out)
-        except TooManyFiles as error:
+        except CannotFollow as error:
             self._context.fail(str(error))
             raise
         self._content.start()
@@ -182,10 +182,8 @@ class Workspace:
             return
         if isinstance(error, Unseen) and self._replica.board.names.torn:
             self._context.break_off("a process was killed while it changed a name in the working directory")
-        elif isinstance(error, Unseen):
+        elif isinstance(error, CannotFollow):
             self._context.fail(str(error))
-        elif isinstance(error, OSError) and error.errno == errno.ETXTBSY:
-            self._context.fail(f"{readable(error.filename)} was overwritten on one node while another was running it")
         else:
             log.error("the working directory failed", exc_info=error)
             self._context.break_off(f"the working directory failed: {error!r}")

@@ -1,0 +1,115 @@
+"""Seeded properties of the parts that need no process."""
+
+import itertools
+import random
+import shutil
+from collections import deque
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from towline.pilot.files.board import Token
+from towline.pilot.files.hub import Applied, Batch, Grant, Hub, Revoke, Settled, Want, Yield
+from towline.pilot.files.snapshot import combine, decode_part
+from towline.pilot.files.spans import Spans
+from towline.pilot.files.unobserved import reads_by_itself
+from towline.store.api import StoreError
+from towline.store.tree import check_tree
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_spans_behave_like_a_value_for_each_byte(seed):
+    rng, spans, plain = random.Random(seed), Spans(), [None] * 60
+    for _ in range(300):
+        start, end, value = *sorted(rng.choices(range(61), k=2)), rng.choice([None, 1, 2])
+        spans.clear(start, end) if value is None else spans.set(start, end, value)
+        plain[start:end] = [value] * (end - start)
+        found = spans.within()
+        assert {at: v for a, b, v in found for at in range(a, b)} == {at: v for at, v in enumerate(plain) if v}
+        assert all((one[1], one[2]) != (two[0], two[2]) for one, two in itertools.pairwise(found))
+        low, high = spans.gap_at(at := rng.randrange(60))
+        assert (low <= at < high) == (plain[at] is None) and not any(plain[low:high])
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_the_hub_never_grants_clashing_tokens_and_leaves_nobody_waiting(seed):
+    """Notes are delayed at random, in order for each node and direction."""
+    rng, nodes = random.Random(seed), range(4)
+    up, down = [deque() for _ in nodes], [deque() for _ in nodes]
+    hub = Hub(len(nodes), 1, lambda node, note: down[node].append(note))
+    held, asked = [Token.SHARED] * 4, [Token.NONE] * 4
+    seen, unsettled = [[] for _ in nodes], [deque() for _ in nodes]
+
+    def take(node, note):
+        if isinstance(note, Grant):
+            held[node], asked[node] = note.token, Token.NONE if asked[node] <= note.token else asked[node]
+            assert Token.EXCLUSIVE not in held or held.count(Token.NONE) == 3
+        elif isinstance(note, Revoke):
+            held[node] = Token.NONE
+            up[node].append(Yield())
+        elif isinstance(note, Settled):
+            batch = unsettled[node].popleft()
+            assert all(batch in batches for batches in seen)
+        else:
+            seen[node].append(note.count)
+            up[node].extend([Applied(len(seen[node]))] if note.origin != node else [])
+
+    step = 0
+    while (step := step + 1) < 1500 or any(up) or any(down):
+        node, chance = rng.choice(nodes), rng.random()
+        if chance < 0.05 and step < 1500 and max(held[node], asked[node]) < (token := Token(rng.choice([1, 2]))):
+            asked[node] = token
+            up[node].append(Want(token))
+        elif 0.05 < chance < 0.08 and step < 1500:
+            unsettled[node].append(step)
+            up[node].append(Batch(node, step, b""))
+        elif chance < 0.4 and up[node]:
+            hub.receive(node, up[node].popleft())
+        elif down[node]:
+            take(node, down[node].popleft())
+    assert not any(asked) and not any(unsettled)
+    assert all(batches == seen[0] for batches in seen)
+
+
+def damaged(data, rng):
+    data = bytearray(data)
+    for _ in range(rng.choice([1, 1, 2, 8])):
+        at = rng.randrange(len(data) or 1)
+        data[at : at + rng.choice([0, 1, 1, 9])] = rng.randbytes(rng.choice([0, 1, 1, 9]))
+    return bytes(data)
+
+
+@pytest.fixture
+async def payloads(job):
+    a, b = await job.start(2)
+    await a.shell("mkdir d; echo one > d/f; ln d/f hard; ln -s d soft")
+    await b.shell("echo two >> d/f")
+    return [await job.store.get_manifest(part) for part in (await job.cut())[1:]]
+
+
+async def test_a_damaged_part_is_refused_or_still_a_valid_tree(payloads):
+    rng, refused = random.Random(1), 0
+    for _ in range(3000):
+        try:
+            check_tree(entry for _, entry in combine([damaged(payloads[0], rng), payloads[1]]))
+        except StoreError:
+            refused += 1
+    assert refused > 1000
+
+
+async def test_a_missing_part_and_an_unknown_version_are_refused(payloads):
+    for part in payloads:
+        with pytest.raises(StoreError, match="invalid saved files"):
+            combine([part])
+    with pytest.raises(StoreError, match="version 2"):
+        decode_part(msgspec.msgpack.encode({"version": 2}))
+
+
+def test_a_damaged_program_is_judged_without_an_error(tmp_path):
+    rng, head = random.Random(1), Path(shutil.which("cat")).read_bytes()[:1000]
+    verdicts = set()
+    for _ in range(1000):
+        (tmp_path / "program").write_bytes(damaged(head[:128], rng) + head[128 : rng.randrange(1000)])
+        verdicts.add(reads_by_itself(bytes(tmp_path / "program")))
+    assert verdicts == {True, False}
