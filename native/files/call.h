@@ -71,6 +71,7 @@ void note_status(struct entry *entry, const struct stat *status);
 long change_by_path(struct call *call, int kind, int at, const char *path, int flags, int64_t size);
 long on_read(struct call *), on_write(struct call *), on_resize(struct call *), on_touch(struct call *);
 long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *), on_close(struct call *);
+long on_sync(struct call *);
 /* names.c */
 long on_open(struct call *), on_make(struct call *), on_link(struct call *), on_unlink(struct call *);
 long on_rename(struct call *), on_execute(struct call *);

@@ -171,6 +171,12 @@ long on_bypass(struct call *call) {
     return number == SYS_ioctl ? -EOPNOTSUPP : number == SYS_copy_file_range ? -EXDEV : -EINVAL;
 }
 
+/* This node's disk is never read after a crash: checkpoints are what lasts. */
+long on_sync(struct call *call) {
+    struct stat status;
+    return !SYS(fstat, call->arg[0], &status) && entry_of(&status) ? 0 : PASS;
+}
+
 /* Only while the proxy waits for a file to be written. */
 long on_close(struct call *call) {
     struct stat status;

@@ -18,7 +18,8 @@ enum { CANCELS = 1 << 16, VERSIONED = 1 << 17 }; /* a cancellation point; one wh
 #define WAITS(name) {#name, SYS_##name | CANCELS}
 static const struct { const char *name; int32_t code; } functions[] = {
     WAITS(open), WAITS(openat), WAITS(creat), WAITS(read), WAITS(write), WAITS(pread64), WAITS(pwrite64), WAITS(readv),
-    WAITS(writev), WAITS(preadv), WAITS(pwritev), WAITS(fcntl), WAITS(splice), {"preadv2", PREADV2}, {"pwritev2", PWRITEV2},
+    WAITS(writev), WAITS(preadv), WAITS(pwritev), WAITS(fcntl), WAITS(splice), WAITS(fsync), WAITS(fdatasync),
+    {"preadv2", PREADV2}, {"pwritev2", PWRITEV2},
     {"__open64_nocancel", SYS_open}, {"__read_nocancel", SYS_read}, {"__write_nocancel", SYS_write},
     {"__pread64_nocancel", SYS_pread64}, {"__close_nocancel", SYS_close}, SAME(close), SAME(close_range), SAME(dup2),
     SAME(dup3), SAME(lseek), SAME(mmap), SAME(flock), SAME(ioctl), SAME(sendfile), SAME(copy_file_range), SAME(truncate),
@@ -66,7 +67,6 @@ static long close_around_root(struct call *call) {
 }
 
 static long dispatch(struct call *call) {
-    to_at_form(call);
     int first = call->arg[0], second = call->arg[1], third = call->arg[2];
     switch (call->number) {
     case SYS_read: case SYS_pread64: case SYS_readv: case SYS_preadv: case SYS_preadv2: return run(call, on_read);
@@ -86,6 +86,7 @@ static long dispatch(struct call *call) {
     case SYS_execve: case SYS_execveat: return run(call, on_execute);
     case SYS_lseek: return third >= SEEK_END ? run(call, on_seek) : PASS;
     case SYS_mmap: return call->arg[3] & MAP_ANONYMOUS ? PASS : run(call, on_map);
+    case SYS_fsync: case SYS_fdatasync: return run(call, on_sync);
     case SYS_flock: return run(call, on_lock);
     case SYS_fcntl:
         if (second == F_SETFD && first == ROOT_FD) return 0;
@@ -103,6 +104,11 @@ static long dispatch(struct call *call) {
 }
 
 static long make_call(struct call *call, int cancels) {
+    char room[128];
+    to_at_form(call);
+    long number = call->number;
+    if (number == SYS_openat || number == SYS_newfstatat || number == SYS_statx || number == SYS_readlinkat)
+        call->arg[1] = call->arg[1] ? (long)shim_host_path((char *)call->arg[1], room) : 0;
     long result = dispatch(call);
     if (result != PASS) return result;
     if (!cancels || __libc_single_threaded) return perform(call);
