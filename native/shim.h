@@ -9,11 +9,9 @@
 #define EXPORT __attribute__((visibility("default")))
 
 /* The file `node.page` in the run directory, shared by the proxy and all ranks of one incarnation on one
- * node. Mirrored in pilot/page.py. Each field has a cache line to itself. */
+ * node. Mirrored in pilot/page.py. */
 struct node_page {
     _Alignas(64) _Atomic int64_t lease_until_ns; /* on CLOCK_BOOTTIME; the proxy writes it */
-    _Alignas(64) _Atomic uint64_t files_changed; /* counts changes to files that other nodes must see */
-    _Alignas(64) _Atomic uint64_t files_settled; /* how many of those the other nodes now see */
 };
 
 #pragma GCC visibility push(default)

@@ -1,6 +1,6 @@
 TARGETS += $(OUT)/libtowline-fabric.so $(OUT)/abi/libmpich.so.12
 
-$(OUT)/libtowline-fabric.so: $(wildcard fabric/*.c fabric/*.h) $(OUT)/libtowline-image.so
+$(OUT)/libtowline-fabric.so: $(wildcard fabric/*.c fabric/*.h) files/stamp.h $(OUT)/libtowline-image.so
 	$(CC) $(CFLAGS) $(SHARED) -flto -fvisibility=hidden -ftls-model=initial-exec -o $@ $(filter %.c,$^) \
 		-L$(OUT) -ltowline-image -Wl,-rpath,'$$ORIGIN' -ldl -lpthread
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import random
-import struct
 import sys
 
 import pytest
@@ -97,19 +96,6 @@ async def test_nothing_is_delivered_without_a_lease(tmp_path, programs, stop):
         mesh.contexts[0].page.lease_until(now_s())
         assert await _stands_still(mesh)
         mesh.contexts[0].page.lease_until(now_s() + 3600)
-        await mesh.rounds(2)
-        await mesh.finish()
-
-
-@pytest.mark.parametrize("layout", [ONE_SITE, TWO_SITES], ids=["one site", "two sites"])
-async def test_messages_wait_for_changed_files(tmp_path, programs, stop, layout):
-    async with Mesh(tmp_path, spec_of(4, programs / "chatter", env=stop), layout) as mesh:
-        await mesh.rounds(30)
-        with open(mesh.contexts[1].run_dir / "node.page", "r+b", 0) as page:
-            page.seek(64)
-            page.write(struct.pack("q", 1))
-        assert await _stands_still(mesh)
-        mesh.contexts[1].page.files_settled = 1
         await mesh.rounds(2)
         await mesh.finish()
 

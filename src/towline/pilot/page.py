@@ -6,12 +6,10 @@ from pathlib import Path
 
 from towline.host.clock import now_s
 
-_LEASE_UNTIL, _FILES_CHANGED, _FILES_SETTLED = 0, 8, 16  # in 64-bit words
+_LEASE_UNTIL = 0  # in 64-bit words
 
 
 class NodePage:
-    """A message may leave the node only once `files_settled` has reached what `files_changed` was at its sending."""
-
     def __init__(self, run_dir: Path) -> None:
         fd = os.open(run_dir / "node.page", os.O_RDWR | os.O_CREAT, 0o600)
         try:
@@ -26,15 +24,3 @@ class NodePage:
     @property
     def leased(self) -> bool:
         return now_s() * 1e9 < self._words[_LEASE_UNTIL]
-
-    @property
-    def files_changed(self) -> int:
-        return self._words[_FILES_CHANGED]
-
-    @property
-    def files_settled(self) -> int:
-        return self._words[_FILES_SETTLED]
-
-    @files_settled.setter
-    def files_settled(self, count: int) -> None:
-        self._words[_FILES_SETTLED] = count
