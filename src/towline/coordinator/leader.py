@@ -143,7 +143,7 @@ class Leader:
             asked_s = now_s()
             await self.term.confirm()
             self._confirmed_s = max(self._confirmed_s, asked_s)
-            await asyncio.sleep(READ_LEASE_S / 10 if self._has_rivals else 3600)
+            await asyncio.sleep(READ_LEASE_S / 5 if self._has_rivals else 3600)
 
     async def _pump(self) -> None:
         while not self._over.done():

@@ -13,7 +13,7 @@ from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobStatus
 
-READ_LEASE_S = 1.0
+READ_LEASE_S = 0.5  # about as long as a large state takes to load, which it overlaps
 FIRST_SILENCE_S = READ_LEASE_S * CLOCK_DRIFT
 
 
