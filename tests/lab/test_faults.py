@@ -1,6 +1,7 @@
 """Each fault really strikes, and a job that runs through it still gives the right answer."""
 
 import json
+import shutil
 import time
 
 import pytest
@@ -8,10 +9,12 @@ import pytest
 from tests.support.halo import halo_job
 from tests.support.lab import site, start_lab, trace, wait_until  # noqa: F401
 from towline.client import Client
+from towline.lab.network import TOOL_PATH
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Timing
 
 TIMING = Timing(lease_s=4, patience_s=30, idle_pilot_s=30)
+TC = shutil.which("tc", path=TOOL_PATH)
 ONE_NODE = {"node_limit": 1, "max_nodes_per_pilot": 1}
 
 
@@ -137,11 +140,22 @@ def test_the_faults_of_a_trace_strike_and_end(run):
     wait_until(lambda: any(each.problem for each in job.client.sites()), what="the full disk to show")
     lab.heal()
     lab.fault("slow_gateway", site="a", factor=0.01)
-    assert "tbf" in "".join(lab.run_at("a", ["tc", "qdisc"], f"gateway-a-{index}").stdout for index in (0, 1))
+    assert "tbf" in "".join(lab.run_at("a", [TC, "qdisc"], f"gateway-a-{index}").stdout for index in (0, 1))
     lab.fault("clock_step", site="b", offset_s=-86400)
     lab.fault("kill", daemon="agent-b-0", duration_s=0)
     wait_until(lambda: json.loads(log_of(lab, "agent-b-0").splitlines()[-1])["at"] < time.time() - 80000)
     assert job.finish() == 1
+
+
+@pytest.mark.parametrize("kind", ["submit_times_out", "queue_hides"])
+def test_a_queue_that_misbehaves_is_asked_once(start_lab, tmp_path, kind):  # noqa: F811
+    lab = start_lab(trace(site("a", wait_s=(2, 2), slots_per_node=4, **ONE_NODE)), timing=TIMING)
+    lab.fault(kind, site="a")
+    job = Running(lab, tmp_path, run_s=6)
+    with job.client:
+        lab.fault("queue_down", site="a")
+        assert job.finish() == 1
+    assert sum(event["event"] == "queued" for event in lab.events()) == 1
 
 
 def test_a_fault_that_cannot_be_carried_out_says_why(start_lab):  # noqa: F811
