@@ -13,7 +13,7 @@
 #include <unistd.h>
 
 enum { MAX_SOCKETS = 32, RECORDS_PER_READ = 64, NODE_RECORD_BYTES = 32 << 10, STAGING_BYTES = 16 << 10 };
-enum { ROUTER = -1 };
+enum { OUTBOUND = -1, INBOUND = -2 }; /* the router's halves */
 
 struct node *node;
 struct mailbox *own;
@@ -112,7 +112,7 @@ bool is_remote(int peer) { return !routes[peer].mailbox; }
 static void wake(_Atomic uint64_t *sleeps, int who) {
     atomic_thread_fence(memory_order_seq_cst);
     if (!*sleeps || !atomic_exchange(sleeps, 0)) return;
-    struct sockaddr_un address = path_of(who == ROUTER ? "bell.router" : "bell.", who);
+    struct sockaddr_un address = path_of(who == OUTBOUND ? "bell.outbound" : who == INBOUND ? "bell.inbound" : "bell.", who);
     SYS(sendto, BELL, "", 0, MSG_DONTWAIT, &address, sizeof address);
 }
 
@@ -152,7 +152,7 @@ static bool ring_read(enum ring_name name) {
         stream_read(record->peer, record->bytes, record->length);
         _Atomic uint64_t *consumed = &own->rings[name].consumed;
         atomic_store_explicit(consumed, *consumed + span_of(record->length), memory_order_release);
-        if (name == FROM_ROUTER) own->peers[record->peer].pieces++, wake(&own->router_wants_room, ROUTER);
+        if (name == FROM_ROUTER) own->peers[record->peer].pieces++, wake(&own->router_wants_room, INBOUND);
         if (completion_peek()) return true; /* the program may now post the receive for what comes next */
     }
     return count;
@@ -175,7 +175,7 @@ size_t carrier_write(int peer, const struct iovec pieces[2]) {
     } else if (!route->writes_socket) {
         length = ring_write(own, TO_ROUTER, &router_consumed, peer, node->ring_bytes / 4, pieces);
         own->peers[peer].pieces += length > 0;
-        wake(&node->router_sleeps, ROUTER);
+        wake(&node->router_sleeps, OUTBOUND);
     } else {
         struct msghdr message = {.msg_iov = (struct iovec *)pieces, .msg_iovlen = 2};
         length = SYS(sendmsg, route->socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);

@@ -8,9 +8,10 @@ from collections import deque
 
 import pytest
 
+from towline.pilot.router.inbound import Deliveries
 from towline.pilot.router.node_file import Limits, NodeFile
-from towline.pilot.router.post import Post
-from towline.pilot.router.trunk import NUMBER, Lane, Receiver, Sender
+from towline.pilot.router.packets import NUMBER
+from towline.pilot.router.trunk import Lane, Receiver, Sender
 from towline.pilot.router.wire import MAX_FRAME_BYTES, Wire
 
 KEYS = (bytes(32), bytes([1]) * 32)
@@ -144,13 +145,10 @@ def test_a_sealed_wire_yields_nothing_that_was_not_sent(seed):
 
 
 @pytest.fixture
-def post(tmp_path, monkeypatch):
+def post(tmp_path):
     """The router of node 0, which has rank 0. Rank 1 is on node 1, and rank 2 on node 2."""
-    monkeypatch.chdir(tmp_path)
     file = NodeFile.create(tmp_path, 1, 3, [0], 4096, Limits(*[1] * 8), own_cores=False, spin_s=0)
-    post = Post([0, 1, 2])
-    with post.bell:
-        yield post, file.mailboxes[0].from_router
+    return Deliveries(file.mailboxes, [0, 1, 2]), file.mailboxes[0].from_router
 
 
 def test_streams_keep_their_order_through_a_ring_that_overflows(post):
@@ -163,7 +161,7 @@ def test_streams_keep_their_order_through_a_ring_that_overflows(post):
         while ring.has_records and (chance.random() < 0.4 or len(sent[1]) > 400_000):
             for peer, piece in ring.records(consume=True):
                 got[peer] += piece
-            post.flush()
+            post.refill()
     assert got == sent
 
 

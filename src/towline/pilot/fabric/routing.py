@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import logging
 import os
@@ -19,8 +20,11 @@ from towline.protocol.base import Message
 _PURPOSE = "fabric-lane"
 _FIRST_RETRY_S, _LAST_RETRY_S = 0.02, 1.0
 _ROOM_RETRY_S = 0.002
+_END_LIMIT_S = 1.0
 # Without these the allocator hands each packet's memory back to the kernel, and faults it in again for the next.
 _ALLOCATOR = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(64 << 20)}
+
+_Half = control.Control[control.ToProxy]
 
 log = logging.getLogger(__name__)
 
@@ -36,27 +40,31 @@ class Routing:
         self._ended = False
         self.unreachable: list[int] = []
         (context.run_dir / control.ROUTES).write_bytes(msgspec.msgpack.encode(routes))
-        ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        with theirs:
+        pairs = [socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(2)]
+        with pairs[0][1], pairs[1][1]:
+            fds = [theirs.fileno() for _, theirs in pairs]
             self._process = subprocess.Popen(
-                [sys.executable, "-m", "towline.pilot.router"],
-                stdin=theirs.fileno(),
+                [sys.executable, "-m", "towline.pilot.router", *map(str, fds)],
+                stdin=subprocess.DEVNULL,
+                pass_fds=fds,
                 cwd=context.run_dir,
                 env=os.environ | _ALLOCATOR,
             )
-        ours.setblocking(False)
-        self._control: control.Control[control.ToProxy] = control.Control(
-            ours, msgspec.msgpack.Decoder(control.ToProxy)
-        )
-        self._loop.add_reader(ours, self._listen)
-        context.peers.listen(_PURPOSE, self._hand_over)
+        self._outbound, self._inbound = (self._attend(ours) for ours, _ in pairs)
+        context.peers.listen(_PURPOSE, functools.partial(self._hand_over, self._inbound, 0))
+
+    def _attend(self, sock: socket.socket) -> _Half:
+        sock.setblocking(False)
+        half: _Half = control.Control(sock, msgspec.msgpack.Decoder(control.ToProxy))
+        self._loop.add_reader(sock, self._listen, half)
+        return half
 
     async def settle(self) -> None:
-        await self._ask(control.Settle(ticket=next(self._tickets)))
+        await self._ask(self._outbound, control.Settle(ticket=next(self._tickets)))
 
     async def held(self, ranks: list[int]) -> dict[int, bytes]:
         """The records that have reached this node and that its ranks have not read. They stay where they are."""
-        await self._ask(control.CopyHeld(ticket=next(self._tickets)))
+        await self._ask(self._inbound, control.CopyHeld(ticket=next(self._tickets)))
         held = {}
         for rank in ranks:
             path = self._context.run_dir / f"held.{rank}"
@@ -66,40 +74,42 @@ class Routing:
 
     async def close(self) -> None:
         self._end()
+        ending = asyncio.to_thread(self._process.wait, _END_LIMIT_S)  # it ends when it is hung up on
+        await asyncio.gather(*self._dials, ending, return_exceptions=True)
         self._process.kill()
-        await asyncio.gather(*self._dials, asyncio.to_thread(self._process.wait), return_exceptions=True)
 
     def _end(self) -> None:
         if self._ended:
             return
         self._ended = True
-        self._loop.remove_reader(self._control.sock)
-        self._control.sock.close()
+        for half in (self._outbound, self._inbound):
+            self._loop.remove_reader(half.sock)
+            half.sock.close()
         for dial in self._dials:
             dial.cancel()
         for answer in self._answers.values():
             if not answer.done():
                 answer.set_exception(CannotCut("the router has ended"))
 
-    async def _send(self, message: Message, *fds: int) -> None:
+    async def _send(self, half: _Half, message: Message, *fds: int) -> None:
         while not self._ended:
             with contextlib.suppress(BlockingIOError, ConnectionError):  # `_listen` is about to learn of the latter
-                return self._control.send(message, fds)
+                return half.send(message, fds)
             await asyncio.sleep(_ROOM_RETRY_S)
 
-    async def _ask(self, request: control.Settle | control.CopyHeld) -> None:
+    async def _ask(self, half: _Half, request: control.Settle | control.CopyHeld) -> None:
         if self._ended:
             raise CannotCut("the router has ended")
         answer = self._answers[request.ticket] = self._loop.create_future()
         try:
-            await self._send(request)
+            await self._send(half, request)
             await answer
         finally:
             del self._answers[request.ticket]
 
-    def _listen(self) -> None:
+    def _listen(self, half: _Half) -> None:
         try:
-            message, _ = self._control.receive()
+            message, _ = half.receive()
         except BlockingIOError:
             return
         except (EOFError, ConnectionError):
@@ -126,13 +136,13 @@ class Routing:
             except OSError as error:
                 log.debug("cannot reach node %d: %r", node, error)
             else:
-                return await self._hand_over(node, link, via)
+                return await self._hand_over(self._outbound, via, node, link)
             await asyncio.sleep(delay_s)
             delay_s = min(2 * delay_s, _LAST_RETRY_S)
 
-    async def _hand_over(self, node: int, link: Link, via: int | None = None) -> None:
+    async def _hand_over(self, half: _Half, via: int, node: int, link: Link) -> None:
         keys = (link.send_key, link.receive_key) if node in self._far else None
         with link.sock:
             await self._send(
-                control.NewLane(node=node, via=via, keys=keys, silence_s=link.silence_s), link.sock.fileno()
+                half, control.NewLane(node=node, via=via, keys=keys, silence_s=link.silence_s), link.sock.fileno()
             )

@@ -1,1 +1,1 @@
-"""The proxy's process for messages between nodes, kept apart so that storing a checkpoint never delays one."""
+"""The proxy's processes for messages between nodes, kept apart so that storing a checkpoint never delays one."""

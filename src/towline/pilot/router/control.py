@@ -1,4 +1,4 @@
-"""What a proxy and its router say to each other, one message to a packet of a Unix socket."""
+"""What a proxy and the two halves of its router say to each other, one message to a packet of a Unix socket."""
 
 import socket
 from collections.abc import Sequence
@@ -19,10 +19,10 @@ class Routes(Record):
 
 
 class NewLane(Message):
-    """Comes with the socket. `via` None: the other node dialled, and sends on it. No keys: inside the site."""
+    """Comes with the socket, on which the node that dialled sends. No keys: inside the site."""
 
     node: int
-    via: int | None
+    via: int  # as in the Dial that asked for it
     keys: tuple[bytes, bytes] | None  # to send, and to receive
     silence_s: float
 
@@ -54,7 +54,8 @@ class Unreachable(Message):
     nodes: list[int]
 
 
-ToRouter = NewLane | Settle | CopyHeld
+ToOutbound = NewLane | Settle
+ToInbound = NewLane | CopyHeld
 ToProxy = Done | Dial | Unreachable
 Incoming = TypeVar("Incoming")
 

@@ -6,12 +6,11 @@ dies or falls behind go again on another. The receiver puts them in order and dr
 of its own: the ranks' credits bound what can be in flight.
 """
 
-import struct
 from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
-NUMBER = struct.Struct("<Q")  # opens each packet
+from towline.pilot.router.packets import NUMBER
 
 _NOMINAL_LANE_BYTES_S = 200e6  # weighs a lane's load against its delay
 _OVERDUE_FACTOR, _OVERDUE_MARGIN_S = 2.0, 0.010

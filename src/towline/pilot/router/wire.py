@@ -12,7 +12,7 @@ MAX_FRAME_BYTES = 384 << 10  # a packet that is not yet worth sending, and the l
 _LENGTH = struct.Struct("<I")
 _MAX_WIRE_BYTES = _LENGTH.size + MAX_FRAME_BYTES + TAG_BYTES
 
-# One thread uses all wires, and one frame at a time, so these stay in its cache.
+# One thread uses all of a process's wires, and one frame at a time, so these stay in its cache.
 _sealed = memoryview(bytearray(_MAX_WIRE_BYTES))
 _opened = memoryview(bytearray(MAX_FRAME_BYTES))
 

@@ -1,0 +1,106 @@
+"""The router's receiving half: puts packets in order, and their records in the ranks' rings."""
+
+import contextlib
+from collections import defaultdict, deque
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+
+from towline.pilot.router import control
+from towline.pilot.router.loop import Loop
+from towline.pilot.router.node_file import Mailbox, NodeFile, memory_fence, pack_record
+from towline.pilot.router.packets import NUMBER, records_in
+from towline.pilot.router.trunk import Receiver
+from towline.pilot.router.wire import Wire
+
+
+class Deliveries:
+    """Takes all that it is given. What a ring has no room for waits here, bounded by the receiver's credits."""
+
+    def __init__(self, mailboxes: Mapping[int, Mailbox], node_of: Sequence[int]) -> None:
+        self._mailboxes = mailboxes
+        self._node_of = node_of
+        self._overflow: dict[int, deque[tuple[int, memoryview]]] = {}
+        self._served: set[int] = set()
+
+    def deliver(self, node: int, contents: memoryview) -> None:
+        """Raises ValueError for records that `node` cannot have sent."""
+        for sender, receiver, data in records_in(contents):
+            if receiver not in self._mailboxes or node not in self._node_of[sender : sender + 1]:
+                raise ValueError(f"node {node} sent a record from rank {sender} to rank {receiver}")
+            if receiver not in self._overflow:
+                data = data[self._mailboxes[receiver].from_router.write(sender, data) :]
+                self._served.add(receiver)
+            if data:
+                self._overflow.setdefault(receiver, deque()).append((sender, memoryview(bytes(data))))
+
+    def refill(self) -> None:
+        """Moves overflow into rings that have room again."""
+        for receiver, waiting in list(self._overflow.items()):
+            mailbox = self._mailboxes[receiver]
+            mailbox.ask_for_room()
+            memory_fence()
+            while waiting:
+                sender, data = waiting[0]
+                if written := mailbox.from_router.write(sender, data):
+                    self._served.add(receiver)
+                if written < len(data):
+                    waiting[0] = sender, data[written:]
+                    break
+                waiting.popleft()
+            else:
+                del self._overflow[receiver]
+
+    def sleepers(self) -> list[int]:
+        """The ranks that have something new, and must be woken for it."""
+        memory_fence()
+        served, self._served = self._served, set()
+        return [rank for rank in served if self._mailboxes[rank].claim_wake_up()]
+
+    def unread(self, rank: int) -> Iterator[tuple[int, memoryview]]:
+        yield from self._mailboxes[rank].from_router.records(consume=False)
+        yield from self._overflow.get(rank, ())
+
+
+class Inbound(Loop[control.ToInbound]):
+    def __init__(self, proxy: control.Control[control.ToInbound], routes: control.Routes) -> None:
+        super().__init__(proxy, "bell.inbound")
+        self._mailboxes = NodeFile(Path()).mailboxes
+        self._deliveries = Deliveries(self._mailboxes, routes.node_of)
+        self._receivers: dict[int, Receiver] = defaultdict(Receiver)
+        self._node_at: dict[Wire, int] = {}
+        self._counts: dict[Wire, int] = {}
+
+    def run(self) -> None:
+        while True:
+            self._handle(self._wait(-1))
+            self._serve_ranks()
+
+    def _serve_ranks(self) -> None:
+        self._deliveries.refill()
+        for rank in self._deliveries.sleepers():
+            with contextlib.suppress(OSError):  # it has exited, or its bell is ringing already
+                self._bell.sendto(b"", f"bell.{rank}")
+        self._flush()
+
+    def _obey(self, order: control.ToInbound, fds: list[int]) -> None:
+        if isinstance(order, control.NewLane):
+            wire = self._open(order, fds[0])
+            self._node_at[wire], self._counts[wire] = order.node, 0
+            return
+        for rank in self._mailboxes:
+            with open(f"held.{rank}", "wb") as file:
+                file.writelines(pack_record(*record) for record in self._deliveries.unread(rank))
+        self._proxy.send(control.Done(ticket=order.ticket))
+
+    def _read(self, wire: Wire) -> None:
+        node, before = self._node_at[wire], self._counts[wire]
+        for packet in wire.read():
+            for contents in self._receivers[node].accept(packet):
+                self._deliveries.deliver(node, contents)
+            self._counts[wire] += 1
+        if self._counts[wire] > before:
+            self._queue(wire, NUMBER.pack(self._counts[wire]))
+            self._serve_ranks()
+
+    def _forget(self, wire: Wire) -> None:
+        del self._node_at[wire], self._counts[wire]
