@@ -57,6 +57,9 @@ EXPORT pid_t setsid(void) { return ATOMICALLY(program_pid(NEXT(setsid)())); }
 EXPORT int setpgid(pid_t pid, pid_t group) { return ATOMICALLY(NEXT(setpgid)(host_pid(pid), host_pid(group))); }
 EXPORT int kill(pid_t pid, int signal) { return ATOMICALLY(NEXT(kill)(host_pid(pid), host_signal(signal))); }
 EXPORT int killpg(pid_t group, int signal) { return kill(-group, signal); }
+EXPORT int tgkill(pid_t pid, pid_t tid, int signal) {
+    return ATOMICALLY(syscall(SYS_tgkill, host_pid(pid), tid, host_signal(signal)));
+}
 EXPORT int sigqueue(pid_t pid, int signal, union sigval value) {
     return ATOMICALLY(NEXT(sigqueue)(host_pid(pid), host_signal(signal), value));
 }

@@ -8,7 +8,7 @@
 #include <sys/socket.h>
 
 /* Mirrored in puppet.py. A number from 0 up is a system call. */
-enum { OP_SEND = -1, OP_RECEIVE = -2, OP_CALL = -3, OP_TAKE_FD = -4, OP_MOVE_CHANNEL = -5, OP_FORK = -6, OP_COPY = -7 };
+enum { OP_SHOW_FD = -8, OP_COPY, OP_FORK, OP_MOVE_CHANNEL, OP_TAKE_FD, OP_CALL, OP_RECEIVE, OP_SEND };
 struct op { long number, arg[6], wants_reply; };
 
 /* Sends or receives exactly `length` bytes; false at the end of the stream or on an error. */
@@ -25,14 +25,13 @@ static inline long move_fd(long fd, long to, long flags) {
     return result;
 }
 
-/* Receives a descriptor, and gives it the number `to` unless that is negative. */
-static inline long take_fd(long channel, long to, long flags) {
-    char byte;
-    struct { struct cmsghdr header; int fd; } control = {.fd = -1};
+/* Sends `fd`, or receives one. Returns its number here. */
+static inline long transfer_fd(long call, long channel, int fd) {
+    char byte = 0;
+    struct { struct cmsghdr header; int fd; } control = {{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS}, fd};
     struct iovec part = {&byte, 1};
     struct msghdr message = {0, 0, &part, 1, &control, sizeof control};
-    if (SYS(recvmsg, channel, &message) != 1 || control.fd < 0) return -EMFILE;
-    return to < 0 ? control.fd : move_fd(control.fd, to, flags);
+    return raw_syscall(call, channel, (long)&message, MSG_NOSIGNAL, 0, 0, 0) == 1 && control.fd >= 0 ? control.fd : -EMFILE;
 }
 
 /* Pages that the program could not read either, past the end of a mapped file, are stepped over. */
@@ -53,7 +52,11 @@ static inline void serve(long channel) {
         case OP_SEND: if (!transfer(SYS_sendto, channel, (void *)a[0], a[1])) return; break;
         case OP_RECEIVE: if (!transfer(SYS_recvfrom, channel, (void *)a[0], a[1])) return; break;
         case OP_CALL: ((void (*)(long, long))a[0])(a[1], channel); break;
-        case OP_TAKE_FD: result = take_fd(channel, a[0], a[1]); break;
+        case OP_SHOW_FD: if (transfer_fd(SYS_sendmsg, channel, a[0]) < 0) return; break;
+        case OP_TAKE_FD: /* as number a[0], unless that is negative */
+            result = transfer_fd(SYS_recvmsg, channel, -1);
+            if (result >= 0 && a[0] >= 0) result = move_fd(result, a[0], a[1]);
+            break;
         case OP_MOVE_CHANNEL: channel = move_fd(channel, a[0], 0); break;
         case OP_COPY: result = copy_out(a[0], a[1], a[2], a[3]); break;
         case OP_FORK: /* the child goes on with descriptor a[0] as its channel */

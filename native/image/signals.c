@@ -81,8 +81,8 @@ EXPORT int sigaction(int signal, const struct sigaction *wanted, struct sigactio
     if (!shim_active()) return NEXT(sigaction)(signal, wanted, old);
     if (signal < 1 || signal >= FIRST_STAND_IN) return errno = EINVAL, -1;
     struct sigaction before = program_actions[signal], action = wanted ? *wanted : before;
-    int shared = signal == SIGSEGV && cpuid_masked;
-    /* Not otherwise: a child of vfork resets its handlers while it shares this table with its parent. */
+    /* A child of vfork, which is in a no-cut section, resets its handlers while it shares this table with its parent. */
+    int shared = signal == SIGSEGV && cpuid_masked && !no_cut_depth;
     if (wanted && (shared || (action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN))) {
         program_actions[signal] = action;
         action.sa_sigaction = deliver;

@@ -1,5 +1,6 @@
 """What a process may hold at a cut comes back whole; anything else is refused with its cause."""
 
+import socket
 import subprocess
 import sys
 import textwrap
@@ -7,7 +8,7 @@ import textwrap
 import pytest
 
 from tests.image.node import build
-from towline.pilot.image import refusals
+from towline.pilot.image import refusals, sockets
 from towline.pilot.image.records import CannotRestore
 from towline.pilot.parts import CannotCut
 
@@ -91,6 +92,28 @@ SURVIVORS = {
         "child = subprocess.Popen(['/bin/sh', '-c', 'read x; echo $LD_PRELOAD'], stdin=-1, stdout=-1, env={})",
         "assert b'libtowline-image' in child.communicate()[0]",
     ),
+    "socket pairs": (
+        """
+        a, b = socket.socketpair(); a.send(b'1' * 100000); b.send(b'2'); b.shutdown(socket.SHUT_WR)
+        c, d = socket.socketpair(); d.send(b'3'); d.close(); b.setblocking(False)""",
+        """
+        a.send(b'4'); assert b.recv(200000) == b'1' * 100000 + b'4' and not os.get_blocking(b.fileno())
+        assert [a.recv(9), a.recv(9), c.recv(9), c.recv(9)] == [b'2', b'', b'3', b'']""",
+    ),
+    "an event loop": (
+        """
+        import asyncio; loop = asyncio.new_event_loop()
+        runner = threading.Thread(target=loop.run_forever); runner.start()""",
+        "loop.call_soon_threadsafe(loop.stop); runner.join()",
+    ),
+    "a pool of workers with shared memory": (
+        """
+        import multiprocessing as mp; counter = mp.Value('i', 5); plain = mmap.mmap(-1, 8192); plain[5000] = 1
+        def count(n):
+            with counter.get_lock(): counter.value += n; plain[5000] += 1
+        pool = mp.get_context('fork').Pool(2); pool.map(count, [1, 2])""",
+        "pool.map(count, range(10)); pool.close(); pool.join(); assert (counter.value, plain[5000]) == (53, 13)",
+    ),
     "system and popen": (
         """
         libc = ctypes.CDLL(None); libc.popen.restype = ctypes.c_void_p; statuses = []
@@ -125,7 +148,9 @@ REFUSED = {
     "inotify": "ctypes.CDLL(None).inotify_init()",
     "named pipe": "os.mkfifo('../p'); os.open('../p', os.O_RDWR)",
     "open for writing, outside": "f = open('../outside', 'w')",
-    "share memory": "m = mmap.mmap(-1, 4096)\nif not os.fork(): signal.pause()",
+    "other end no checkpoint": """
+        server = socket.socket(socket.AF_UNIX); server.bind('../s'); server.listen()
+        client = socket.socket(socket.AF_UNIX); client.connect('../s')""",
     "shares memory through": "f = open('../m', 'w+b'); f.truncate(4096); m = mmap.mmap(f.fileno(), 0)",
     "half-way through listing": "[open(f'{n:0200}', 'w') for n in range(400)]; next(i := os.scandir())",
     "blocked signal pending": """
@@ -152,6 +177,27 @@ async def test_a_handler_that_bypasses_the_shield_is_refused_for_good(job):
     with pytest.raises(CannotCut, match="the batch queue's would reach it") as refusal:
         await job.cut()
     assert refusal.value.lasting
+
+
+async def test_ranks_that_share_memory_are_refused(job):
+    (shared := job.directory / "m").write_text("x")
+    await job.start(sys.executable, "-c", f"{PREAMBLE}m = mmap.mmap(os.open('{shared}', 2), 0){PAUSE}", ranks=2)
+    for rank in range(2):
+        await job.until_printed("ready", rank)
+    shared.unlink()
+    with pytest.raises(CannotCut, match="shares memory with another rank"):
+        await job.cut()
+
+
+async def test_a_connection_to_a_host_service_comes_back_closed(job, tmp_path_factory, monkeypatch):
+    path = str(tmp_path_factory.mktemp("s") / "nss")
+    monkeypatch.setattr(sockets, "HOST_SERVICES", (path,))
+    with socket.create_server(path, family=socket.AF_UNIX):
+        await start_python(job, f"s = socket.socket(socket.AF_UNIX); s.connect('{path}')", "print(s.recv(1))")
+        await job.move()
+        await job.move()
+        job.go_on()
+        assert await job.output() == "ready\nb''\n"
 
 
 async def test_an_obstacle_that_stays_becomes_lasting(job, monkeypatch):

@@ -82,7 +82,7 @@ class AddressSpace:
         self.mappings: list[Mapping] = []
         self.batches: list[Batch] = []
         self.unreadable: list[Mapping] = []  # with pages to save, so they must be opened up for the copy
-        self.shared: list[Region] = []  # writable, and saved as this process's own: nobody else may have them
+        self.shared: list[tuple[Region, Mapping]] = []  # views of files that have no name
         self.outside_files: dict[bytes, os.stat_result] = {}
         self._files = files
         self._filling: dict[bool, Batch] = {}
@@ -115,11 +115,11 @@ class AddressSpace:
             mapping.source, mapping.offset = self._files.place(region), region.offset
             if mapping.source and not mapping.source.root:
                 self.outside_files[region.path] = self._files.status[region.path]
-            if is_shared and (mapping.opened_for_writing or (mapping.source and mapping.source.root)):
+            if is_shared and (not mapping.source or mapping.source.root):
                 mapping.flags ^= mmap.MAP_PRIVATE | mmap.MAP_SHARED
             if not mapping.source:
-                if mapping.opened_for_writing:
-                    self.shared.append(region)
+                if is_shared:
+                    self.shared.append((region, mapping))
                 return everything if mapping.protection or is_shared or region.own_bytes else []
             if mapping.opened_for_writing and not mapping.source.root:
                 raise Unsupported(

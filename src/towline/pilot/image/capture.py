@@ -6,7 +6,7 @@ import resource
 import signal
 import struct
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from towline.pilot.image import layout, procfs
@@ -94,7 +94,11 @@ def capture_rank(
         except Unsupported as error:
             raise CannotCut(f"rank {captured.rank} ({procfs.name(pid)}) {error}", lasting=error.lasting) from None
         captured.processes.append(CapturedProcess(puppet, space, process.state))
-    image.files, image.pipes = captured.files.files, captured.files.pipes
+    try:
+        captured.files.sockets.match()
+    except Unsupported as error:
+        raise CannotCut(f"rank {captured.rank} {error}") from None
+    image.files, image.pipes, image.sockets = captured.files.files, captured.files.pipes, captured.files.sockets.ends
 
 
 def _capture_process(
@@ -119,6 +123,9 @@ def _capture_process(
         raise Unsupported("has a thread that leaves a blocked signal pending. Let the thread take the signal")
     if os.stat(f"/proc/{pid}/cwd").st_nlink == 0:
         raise Unsupported("has removed its current directory. Change to another first")
+    for region, mapping in space.shared:
+        file = (region.device, region.inode)
+        mapping.unnamed = files.number_unnamed(file, region.path, writable=mapping.opened_for_writing)
     return ProcessState(
         resume_address=report.resume,
         layout=[*map(found.field, (26, 27, 45, 46, 47)), report.brk, *map(found.field, (28, 48, 49, 50, 51))],
@@ -128,7 +135,7 @@ def _capture_process(
         limits={limit: resource.prlimit(pid, limit)[0] for limit in _LIMITS},
         pending_signals=[n for n in range(1, signal.NSIG) if (pending | own_pending) & layout.signal_bit(n)],
         timers=_capture_timers(puppet, report),
-        descriptors=files.note(pid, report),
+        descriptors=files.note(puppet, report),
         mappings=space.mappings,
     )
 
@@ -155,18 +162,11 @@ def _capture_timers(puppet: Puppet, report: Report) -> list[Timer]:
     return sorted(timers, key=lambda timer: timer.id)
 
 
-def check_nothing_is_shared(ranks: Iterable[CapturedRank]) -> None:
-    """What an image saves as its own would come back as two things if it could be reached in two ways."""
-    ways: Counter[tuple[int, int]] = Counter()
-    names: dict[tuple[int, int], bytes] = {}
+def check_nothing_is_shared(ranks: Sequence[CapturedRank]) -> None:
+    """Ranks may be restored on different nodes, each with its own copy of a file that has no name."""
+    holders = Counter(file for captured in ranks for file in captured.files.unnamed_numbers)
     for captured in ranks:
-        ways.update(captured.files.unnamed_numbers.keys())
-        for process in captured.processes:
-            # mprotect splits a mapping, but leaves its parts at one distance from the start of the file.
-            views = {((r.device, r.inode), r.start - r.offset) for r in process.space.shared}
-            ways.update(memory for memory, _ in views)
-            names |= {(r.device, r.inode): r.path for r in process.space.shared}
-    for memory, count in ways.items():
-        if count > 1:
-            name = os.fsdecode(names.get(memory, b"a deleted file").removesuffix(procfs.DELETED))
-            raise CannotCut(f"the job's processes share memory ({name}). Use threads or MPI's windows instead")
+        for file, path in captured.files.written_unnamed.items():
+            if holders[file] > 1:
+                name = os.fsdecode(path.removesuffix(procfs.DELETED))
+                raise CannotCut(f"rank {captured.rank} shares memory with another rank ({name}). Use MPI's windows")

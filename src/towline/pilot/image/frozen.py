@@ -78,9 +78,9 @@ class FrozenImages:
     async def _store_rank(self, writer: Writer, captured: CapturedRank, copies: dict[bytes, FileCopy]) -> Digest:
         image = captured.image
         image.copies = [copies[path] for path in captured.outside_files]
-        image.unnamed = [await put_file(writer, file) for file in captured.files.unnamed]
+        image.unnamed = [await put_file(writer, file) if file else None for file in captured.files.unnamed]
         chunks = {stored.chunk for process in captured.processes for stored in process.state.pages}
-        chunks.update(*image.unnamed, *(copy.chunks or () for copy in image.copies))
+        chunks.update(*filter(None, image.unnamed), *(copy.chunks or () for copy in image.copies))
         return await writer.put_manifest(msgspec.msgpack.encode(image), chunks=sorted(chunks))
 
     def discard(self) -> None:

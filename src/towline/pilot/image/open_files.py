@@ -15,8 +15,10 @@ import msgspec
 
 from towline.pilot.image import procfs
 from towline.pilot.image.paths import Roots
+from towline.pilot.image.puppet import Puppet
 from towline.pilot.image.records import Descriptor, Lock, OpenFile, Pipe, Place
 from towline.pilot.image.refusals import Unsupported
+from towline.pilot.image.sockets import Sockets
 
 Identity = tuple[int, int]  # device and inode
 
@@ -35,8 +37,10 @@ class OpenFiles:
     def __init__(self, stdio: Sequence[Identity], roots: Roots, writable: Sequence[bytes], spill_dir: Path) -> None:
         self.files: list[OpenFile] = []
         self.pipes: list[Pipe] = []
-        self.unnamed: list[BinaryIO] = []
+        self.sockets = Sockets()
+        self.unnamed: list[BinaryIO | None] = []
         self.unnamed_numbers: dict[Identity, int] = {}
+        self.written_unnamed: dict[Identity, bytes] = {}  # with what they were called
         self.outside_files: dict[bytes, os.stat_result] = {}
         self._stdio = stdio
         self.roots = roots
@@ -46,13 +50,23 @@ class OpenFiles:
         self._seen: dict[Identity, list[tuple[int, int, int]]] = {}  # pid, descriptor, index in `files`
 
     def close(self) -> None:
-        for file in self.unnamed:
+        self.sockets.close()
+        for file in filter(None, self.unnamed):
             file.close()
 
-    def note(self, pid: int, hidden: Container[int]) -> list[Descriptor]:
-        return [self._note_one(pid, fd) for fd in procfs.descriptors(pid) if fd not in hidden]
+    def number_unnamed(self, file: Identity, path: bytes, *, writable: bool) -> int:
+        if writable:
+            self.written_unnamed[file] = path
+        if file not in self.unnamed_numbers:
+            self.unnamed_numbers[file] = len(self.unnamed)
+            self.unnamed.append(None)
+        return self.unnamed_numbers[file]
 
-    def _note_one(self, pid: int, fd: int) -> Descriptor:
+    def note(self, puppet: Puppet, hidden: Container[int]) -> list[Descriptor]:
+        return [self._note_one(puppet, fd) for fd in procfs.descriptors(puppet.pid) if fd not in hidden]
+
+    def _note_one(self, puppet: Puppet, fd: int) -> Descriptor:
+        pid = puppet.pid
         found = os.stat(f"/proc/{pid}/fd/{fd}")
         info = procfs.read(pid, f"fdinfo/{fd}")
         _, offset, _, octal_flags = info.split(maxsplit=4)[:4]
@@ -61,12 +75,13 @@ class OpenFiles:
         index = next((index for *other, index in seen if procfs.same_open_file(pid, fd, *other)), len(self.files))
         if index == len(self.files):
             file = OpenFile(kind="path", flags=flags & ~os.O_CLOEXEC, offset=int(offset))
-            self._classify(file, pid, fd, found, info)
+            self._classify(file, puppet, fd, found, info)
             self.files.append(file)
             seen.append((pid, fd, index))
         return Descriptor(fd, index, bool(flags & os.O_CLOEXEC), self._locks(self.files[index], info))
 
-    def _classify(self, file: OpenFile, pid: int, fd: int, found: os.stat_result, info: bytes) -> None:
+    def _classify(self, file: OpenFile, puppet: Puppet, fd: int, found: os.stat_result, info: bytes) -> None:
+        pid = puppet.pid
         path, handle = procfs.link(pid, f"fd/{fd}"), f"/proc/{pid}/fd/{fd}"
         place = self.roots.place(path)
         if path in _PLAIN_DEVICES:
@@ -92,9 +107,8 @@ class OpenFiles:
             file.kind = "epoll"
             file.watches = [(int(fd), int(events, 16), int(data, 16)) for fd, events, data in _WATCH.findall(info)]
         elif stat.S_ISSOCK(found.st_mode):
-            raise Unsupported(
-                "holds a socket, whose other end no checkpoint can save. Communicate through MPI or files"
-            )
+            with puppet.session():
+                file.kind, file.number = "socket", self.sockets.add(puppet.borrow(fd))
         else:
             kind = "the named pipe " if stat.S_ISFIFO(found.st_mode) else ""
             raise Unsupported(f"has {kind}{os.fsdecode(path)} open, which no checkpoint can hold. Run without it")
@@ -103,9 +117,10 @@ class OpenFiles:
         if path.endswith(procfs.DELETED) and not (os.path.exists(path) and os.path.samestat(os.stat(path), found)):
             file.place = self.roots.place_of_unlinked(*identity(found))
             if not file.place:
-                file.kind, file.number = "unnamed", self.unnamed_numbers.setdefault(identity(found), len(self.unnamed))
-                if file.number == len(self.unnamed):
-                    self._spill(handle)
+                writable = file.flags & os.O_ACCMODE != os.O_RDONLY
+                file.kind, file.number = "unnamed", self.number_unnamed(identity(found), path, writable=writable)
+                if not self.unnamed[file.number]:
+                    self._spill(handle, file.number)
             return
         file.place = self.roots.place(path)
         if file.place.root or (path + b"/").startswith(self._writable):
@@ -118,9 +133,8 @@ class OpenFiles:
         file.kind = "copy"
         self.outside_files[path] = found
 
-    def _spill(self, handle: str) -> None:
-        copy = tempfile.TemporaryFile(dir=self._spill_dir)  # noqa: SIM115
-        self.unnamed.append(copy)
+    def _spill(self, handle: str, number: int) -> None:
+        copy = self.unnamed[number] = tempfile.TemporaryFile(dir=self._spill_dir)  # noqa: SIM115
         with open(handle, "rb") as original:
             shutil.copyfileobj(original, copy, 1 << 20)
         copy.seek(0)

@@ -17,6 +17,7 @@ _RESULT = struct.Struct("q")
 class Call(IntEnum):
     """x86-64 system calls, and below zero the puppet's own operations."""
 
+    SHOW_FD = -8
     COPY = -7
     FORK = -6
     MOVE_CHANNEL = -5
@@ -119,6 +120,15 @@ class Puppet:
             self.flush()
             self._channel.sendall(data)
         return address
+
+    def borrow(self, fd: int) -> int:
+        """A copy of the process's descriptor, for the caller to close."""
+        self.post(Call.SHOW_FD, fd)
+        self.flush()
+        if not (fds := socket.recv_fds(self._channel, 1, 1)[1]):
+            raise ConnectionResetError(f"process {self.pid} did not hand over descriptor {fd}")
+        os.set_inheritable(fds[0], False)
+        return fds[0]
 
     def give(self, fd: int, number: int = -1, *, close_on_exec: bool = False) -> int:
         """Hands over a copy of `fd`, as `number` if one is given, and returns its number there."""

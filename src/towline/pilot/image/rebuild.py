@@ -89,7 +89,7 @@ def _write_path(puppet: Puppet, path: bytes) -> int:
     return puppet.write(SCRATCH_START, path + b"\0")
 
 
-def map_memory(puppet: Puppet, state: ProcessState, locate: Callable[[Place], bytes]) -> None:
+def map_memory(puppet: Puppet, state: ProcessState, locate: Callable[[Place], bytes], unnamed: Sequence[int]) -> None:
     """The puppet has no descriptors yet, so each file that it opens becomes number 0."""
     starts = [mapping.start for mapping in state.mappings]
     stored_bytes = [0] * len(starts)
@@ -98,7 +98,10 @@ def map_memory(puppet: Puppet, state: ProcessState, locate: Callable[[Place], by
     for mapping, filled_bytes in zip(state.mappings, stored_bytes, strict=True):
         place = (mapping.start, mapping.size_bytes, _READ_WRITE if mapping.filled else mapping.protection)
         flags = mapping.flags | _MAP_FIXED_NOREPLACE
-        if mapping.source:
+        if mapping.unnamed is not None:
+            puppet.post(Call.MMAP, *place, flags, puppet.give(unnamed[mapping.unnamed], 0), mapping.offset)
+            puppet.post(Call.CLOSE, 0)
+        elif mapping.source:
             access = os.O_RDWR if mapping.opened_for_writing else os.O_RDONLY
             puppet.post(Call.OPEN, _write_path(puppet, locate(mapping.source)), access)
             puppet.post(Call.MMAP, *place, flags, 0, mapping.offset)

@@ -6,7 +6,9 @@ import msgspec
 
 from towline.protocol.base import Digest, Record, Refusal
 
-IMAGE_VERSION = 1
+# An image holds the libraries of the Towline that started the job, so this also counts changes to what any of native/
+# shares with the proxy.
+IMAGE_VERSION = 2
 
 
 class CannotRestore(Refusal):
@@ -40,6 +42,7 @@ class Mapping(msgspec.Struct, array_like=True):
     offset: int = 0
     filled: bool = False  # whether any stored pages belong here
     opened_for_writing: bool = False
+    unnamed: int | None = None  # shared memory: which of the rank's unnamed files
 
 
 class Pages(msgspec.Struct, array_like=True):
@@ -52,11 +55,11 @@ class Pages(msgspec.Struct, array_like=True):
 class OpenFile(Record):
     """An open file description, which several descriptors and processes may share."""
 
-    kind: Literal["stdio", "path", "copy", "kernel", "unnamed", "pipe", "eventfd", "epoll"]
+    kind: Literal["stdio", "path", "copy", "kernel", "unnamed", "pipe", "socket", "eventfd", "epoll"]
     flags: int
     offset: int = 0  # for a directory, -1 stands for its end
     place: Place | None = None
-    number: int = 0  # which of stdio, of the rank's pipes or of its unnamed files; the count of an eventfd
+    number: int = 0  # which of stdio, or of the rank's pipes, sockets or unnamed files; an eventfd's count
     watches: list[tuple[int, int, int]] = []  # epoll: descriptor, events, data
 
 
@@ -77,6 +80,12 @@ class Descriptor(msgspec.Struct, array_like=True):
 class Pipe(Record):
     capacity_bytes: int
     data: bytes
+
+
+class SocketEnd(Record):
+    peer: int | None = None  # None: the other end has hung up
+    data: bytes = b""  # yet to be read here
+    at_end: bool = False  # nothing can follow that
 
 
 class Timer(Record):
@@ -122,7 +131,9 @@ class RankImage(Record):
     processes: list[ProcessImage] = []  # parents before children, and the rank's first process first
     files: list[OpenFile] = []
     pipes: list[Pipe] = []
-    unnamed: list[list[Digest]] = []  # the contents of files that no directory lists
+    sockets: list[SocketEnd] = []
+    # The contents of files that no directory lists. None: only mappings reach it, and they have its pages.
+    unnamed: list[list[Digest] | None] = []
     copies: list[FileCopy] = []
 
 

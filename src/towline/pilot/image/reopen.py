@@ -17,6 +17,7 @@ from towline.pilot.image.layout import SCRATCH_START
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.puppet import Call, Puppet
 from towline.pilot.image.records import CannotRestore, Descriptor, Lock, OpenFile, Pipe, RankImage
+from towline.pilot.image.sockets import reconnect
 
 _ONLY_AT_FIRST_OPEN = os.O_CREAT | os.O_EXCL | os.O_TRUNC | os.O_TMPFILE | os.O_NOFOLLOW | os.O_ASYNC
 _EPOLL_CTL_ADD = 1
@@ -36,13 +37,18 @@ def reopen_all(
             users.setdefault(descriptor.file, []).append((puppet, descriptor))
     with contextlib.ExitStack() as stack:
         pipes = [stack.enter_context(_refill(pipe)) for pipe in image.pipes]
+        sockets = [stack.enter_context(end) for end in reconnect(image.sockets)]
         for index, file in enumerate(image.files):
             path = b""
             if file.kind == "pipe" or file.kind == "unnamed":
                 path = b"/proc/self/fd/%d" % (pipes if file.kind == "pipe" else unnamed)[file.number].fileno()
             elif file.place:
                 path = copies[file.place.path] if file.kind == "copy" else roots.path(file.place)
-            fd = _open(file, path, stdio, users[index][0][0].pid)
+            if file.kind == "socket":
+                fd = sockets[file.number].detach()
+                os.set_blocking(fd, not file.flags & os.O_NONBLOCK)
+            else:
+                fd = _open(file, path, stdio, users[index][0][0].pid)
             try:
                 for puppet, descriptor in users[index]:
                     puppet.give(fd, descriptor.number, close_on_exec=descriptor.close_on_exec)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import resource
 import socket
 import tempfile
@@ -94,26 +95,39 @@ class Restoration:
 
         found = await all_of(*map(self.copies.find, image.copies))
         copies = {copy.path: path for copy, path in zip(image.copies, found, strict=True)}
-        await all_of(*(self._restore_memory(puppets[known], state, copies) for known, state in states.items()))
         with contextlib.ExitStack() as stack:
-            unnamed: list[BinaryIO] = []
-            for chunks in image.unnamed:
-                unnamed.append(stack.enter_context(tempfile.TemporaryFile(dir=self.context.data_dir)))
-                await get_file(self.context.reader, chunks, unnamed[-1])
+            unnamed = [await self._restore_unnamed(image, number, stack) for number in range(len(image.unnamed))]
+            await all_of(*(self._restore_memory(puppets[known], states[known], copies, unnamed) for known in states))
             descriptors = [(puppets[known], state.descriptors) for known, state in states.items()]
             await self._run(reopen_all, image, descriptors, stdio, self.roots, copies, unnamed)
         for known, state in states.items():
             await self._run(rebuild.resume, puppets[known], state, self.roots.path(state.cwd), vdso)
         return pid, ending, pids
 
-    async def _restore_memory(self, puppet: Puppet, state: ProcessState, copies: dict[bytes, bytes]) -> None:
+    async def _restore_unnamed(self, image: RankImage, number: int, stack: contextlib.ExitStack) -> BinaryIO:
+        states = filter(None, (process.state for process in image.processes))
+        views = [mapping for state in states for mapping in state.mappings if mapping.unnamed == number]
+        file: BinaryIO
+        if views:
+            file = stack.enter_context(os.fdopen(os.memfd_create("shared"), "r+b"))
+        else:
+            file = stack.enter_context(tempfile.TemporaryFile(dir=self.context.data_dir))  # noqa: SIM115
+        if (chunks := image.unnamed[number]) is None:
+            file.truncate(max(view.offset + view.size_bytes for view in views))
+        else:
+            await get_file(self.context.reader, chunks, file)
+        return file
+
+    async def _restore_memory(
+        self, puppet: Puppet, state: ProcessState, copies: dict[bytes, bytes], unnamed: Sequence[BinaryIO]
+    ) -> None:
         def locate(place: Place) -> bytes:
             return self.roots.path(place) if place.root else copies[place.path]
 
         for place in {mapping.source for mapping in state.mappings if mapping.source and mapping.source.root}:
             await self.roots.materialize(place)
         rebuild.set_limits(puppet, state)
-        await self._run(rebuild.map_memory, puppet, state, locate)
+        await self._run(rebuild.map_memory, puppet, state, locate, [file.fileno() for file in unnamed])
         remaining = iter(state.pages)
 
         async def fill() -> None:
