@@ -127,3 +127,12 @@ async def test_a_job_that_cannot_be_cut_learns_so_unasked(rig):
     await rig.until(lambda: run.reports(Exited), patience_s=180)
     failure = (await run.report(Exited)).failure
     assert "cannot be checkpointed" in failure and "socket" in failure and "--checkpoint files" in failure
+
+
+async def test_a_launch_that_cannot_reach_a_node_says_so(two_sites):
+    rig = two_sites
+    spec, nodes = await rig.spec(2, "true"), await rig.add_nodes("a", "b")
+    rig.kill_daemons("gateway-b-0", "gateway-b-1")
+    run = rig.launch(spec, nodes)
+    await run.report(Stalled, lambda report: "at b is out of reach" in (report.reason or ""))
+    assert not run.reports(Started)

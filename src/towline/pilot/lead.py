@@ -51,6 +51,7 @@ class Lead:
         self._while_running = Tasks(own.crash)
         for node in self._gang.nodes:
             self._tasks.start(self._watch(node))
+        self._tasks.start(self._report_stalls())
         self._tasks.start(self._run())
 
     def order(self, order: TakeCut | Unpark) -> None:
@@ -90,7 +91,6 @@ class Lead:
             await self._cutter.begin(phase)
             if phase == first:
                 self._report(Started(incarnation=self._incarnation, launch_s=now_s() - launched_s))
-                self._tasks.start(self._report_stalls())
                 self._while_running.start(self._serve_cuts())
             if phase != first or not self._launch.resume:
                 self._checkpoints.plan_trials()
