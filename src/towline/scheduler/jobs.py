@@ -155,6 +155,14 @@ class Job:
         cuts = [*self.copying, self.held] if self.held else self.copying
         return max([self.saved_s, *(cut.progress_s for cut in cuts)])
 
+    @property
+    def can_store_here(self) -> bool:
+        return self.gang is not None and all(site.can_store(self.state_bytes) for site in self.gang.sites)
+
+    def bytes_at(self, site: Site) -> float:
+        """The part of its state that is on pilots there."""
+        return self.state_bytes * self.gang.sites[site] / self.spec.ranks if self.gang else 0.0
+
     def done_s(self, now_s: float) -> float:
         return self.progress_s + self.speed * (now_s - self.progress_at_s)
 

@@ -89,7 +89,7 @@ class Ledger:
             case events.CutStored():
                 self._checkpoints.stored(job, event)
             case events.CutCommitted():
-                self._checkpoints.committed(job, event)
+                self._checkpoints.copies.committed(job, event)
             case events.CutFailed():
                 self._checkpoints.failed(job, event)
 

@@ -3,7 +3,7 @@
 import math
 
 from towline.scheduler import costs, queue
-from towline.scheduler.checkpoints import outflow_bytes_s
+from towline.scheduler.copies import outflow_bytes_s
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Claim, Gang, Job
 from towline.scheduler.placement import busy_sites
@@ -28,8 +28,8 @@ def plan_deadlines(state: State) -> None:
         if deadline_s == math.inf or job.departure or not job.cuttable or gang is None:
             continue
         latest_s = job.leave_at_s = deadline_s - costs.usual_margin_s(job, gang, state.timing)
-        for site, ranks in gang.sites.items():
-            copy_s = job.state_bytes * ranks / job.spec.ranks / outflows_bytes_s[site]
+        for site in gang.sites:
+            copy_s = job.bytes_at(site) / outflows_bytes_s[site]
             free_until_s[site] = min(free_until_s[site], latest_s) - copy_s
             job.leave_at_s = min(job.leave_at_s, max(free_until_s[site], latest_s - site.life_s / 4))
         if job.leave_at_s > state.now_s:

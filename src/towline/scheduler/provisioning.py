@@ -10,7 +10,7 @@ import math
 from collections.abc import Iterator
 
 from towline.scheduler import costs
-from towline.scheduler.checkpoints import outflow_bytes_s
+from towline.scheduler.copies import outflow_bytes_s
 from towline.scheduler.demand import Demand, Need
 from towline.scheduler.instructions import RequestPilot
 from towline.scheduler.sites import Pilot, Site
