@@ -1,28 +1,18 @@
 /* The MPI calls that the fabric must know about. Each is wrapped under both of its names, since profilers and the
  * Fortran bindings call PMPI_ directly. */
 #include "fabric.h"
-#include <dlfcn.h>
 
 /* Every argument of these calls fits a word, and passing on more than the caller gave does no harm. */
 #define ARGS(T) T a, T b, T c, T d, T e, T f, T g, T h, T i, T j, T k, T l
-typedef int (*mpi_call)(ARGS(long));
 enum { MPI_COMM_WORLD = 0x44000000 };
 
-/* mpi4py loads MPICH into a scope of its own, where RTLD_NEXT does not look. */
-static mpi_call find(const char *name) {
-    void *call = dlsym(RTLD_NEXT, name), *library;
-    if (!call && (library = dlopen("libmpi.so.12", RTLD_LAZY | RTLD_NOLOAD))) call = dlsym(library, name);
-    if (!call) die("the program uses an MPI library other than MPICH: rebuild it with MPICH's compiler wrappers");
-    return call;
-}
-#define REAL(name) ({ static mpi_call real; real ? real : (real = find(#name)); })
 
 /* A blocking call that is missing here costs CPU time while it waits, and nothing else. */
 #define BLOCKS_AS(name) \
     EXPORT int name(ARGS(long)) { \
         bool outer = in_blocking_call; \
         in_blocking_call = true; \
-        int result = REAL(name)(ARGS()); \
+        int result = NEXT(name)(ARGS()); \
         in_blocking_call = outer; \
         note_call_end(); \
         return result; \
@@ -44,16 +34,16 @@ static bool running;
 
 #define STARTS(name) \
     EXPORT int name(ARGS(long)) { \
-        int result = REAL(name)(ARGS()); \
+        int result = NEXT(name)(ARGS()); \
         if (result) return result; \
-        if (!node) die("the program loaded an MPICH of its own: link it without an RPATH to that library"); \
+        if (!node) die("the program uses an MPI library other than MPICH: rebuild it with MPICH's compiler wrappers"); \
         running = true; \
         return meet(), 0; \
     }
 #define ENDS(name) \
     EXPORT int name(ARGS(long)) { \
         if (running) running = false, meet(); \
-        return REAL(name)(ARGS()); \
+        return NEXT(name)(ARGS()); \
     }
 STARTS(MPI_Init) STARTS(PMPI_Init) STARTS(MPI_Init_thread) STARTS(PMPI_Init_thread)
 ENDS(MPI_Finalize) ENDS(PMPI_Finalize)

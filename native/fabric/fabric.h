@@ -6,11 +6,14 @@
 #include "image/syscall.h"
 #include "node.h"
 #include "shim.h"
+#include <dlfcn.h>
 #include <stdbool.h>
 #include <sys/uio.h>
 
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
+/* The function that this library's own `name` hides. */
+#define NEXT(name) ({ static __typeof__(name) *next; next ? next : (next = dlsym(RTLD_NEXT, #name)); })
 
 /* pmi.c */
 _Noreturn void die(const char *cause);

@@ -2,7 +2,6 @@
  * the descriptor PMI_FD). An address is just the rank's number, so every answer is known in advance and is given here,
  * inside the process. No rank waits for another, and no launcher holds state that a checkpoint would miss. */
 #include "fabric.h"
-#include <dlfcn.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -13,8 +12,6 @@ enum { PMI_FD = 2000000001 }; /* as in the environment, and never a real descrip
 enum { MAX_LINE_BYTES = 1000 };
 static char answer[MAX_LINE_BYTES];
 
-/* libc's own, or the next preloaded library's. */
-#define NEXT(name) ({ static __typeof__(name) *next; next ? next : (next = dlsym(RTLD_NEXT, #name)); })
 #define ANSWER(...) (void)snprintf(answer, sizeof answer, __VA_ARGS__)
 
 static void complain(const char *cause) {

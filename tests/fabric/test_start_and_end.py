@@ -1,3 +1,5 @@
+import subprocess
+
 import msgspec
 import pytest
 
@@ -12,6 +14,16 @@ async def test_several_executables_share_one_world(tmp_path, programs):
     async with Mesh(tmp_path, spec, TWO_NODES) as mesh:
         assert await mesh.finish() == ["0 of 3\n", "1 of 3\n", "1 of 3\n"]
         assert mesh.fabrics[0].rank_exited(0) is None
+
+
+async def test_a_cxx_program_with_an_rpath_to_another_mpich(tmp_path):
+    source = """#include <mpi.h>
+        int main() { MPI::Init(); int n = MPI::COMM_WORLD.Get_size(); MPI::Finalize(); return n - 3; }"""
+    rpath = "-Wl,--disable-new-dtags,-rpath,/usr/lib/x86_64-linux-gnu"
+    (tmp_path / "a.cc").write_text(source)
+    subprocess.run(["mpicxx.mpich", "a.cc", rpath], cwd=tmp_path, check=True)
+    async with Mesh(tmp_path, spec_of(3, tmp_path / "a.out"), TWO_NODES) as mesh:
+        assert await mesh.finish() == [""] * 3
 
 
 async def test_sessions_without_mpi_init(tmp_path, programs):

@@ -56,6 +56,7 @@ def setup_for(spec: JobSpec, rank: int) -> RankSetup:
     program = next(index for index, end in enumerate(ends) if rank < end)
     return RankSetup(
         env=_SETTINGS | {"PMI_RANK": str(rank), "PMI_SIZE": str(spec.ranks), "TOWLINE_APPNUM": str(program)},
-        preload=[NATIVE_DIR / "libtowline-fabric.so"],
+        # Once MPICH is loaded under both of its names, no RPATH can bring in another.
+        preload=[NATIVE_DIR / "libtowline-fabric.so", NATIVE_DIR / "abi" / "libmpich.so.12"],
         library_dirs=list(library_dirs()),
     )
