@@ -1,11 +1,11 @@
 """How long a job stands still when it moves to another site that has free slots. The whole system runs, in a lab.
 
-.venv/bin/python -m benchmarks.move [--ranks 8] [--megabytes 128] [--link-mb-s 500] [planned kill crash]
+.venv/bin/python -m benchmarks.move [--ranks 8] [--nodes 1] [--megabytes 128] [--link-mb-s 500] [planned kill ...]
 
 The figure is the longest gap between two steps, on the program's own clock, less one step. `planned` is a preemption
 with notice; `kill` is unwarned; after a `crash` the death cannot be confirmed, so the lease must run out.
 The transfer time is the state over the link for a planned move. Otherwise the new site has a copy already, and it is
-the state over the node's own connection.
+the state over the nodes' own connections.
 """
 
 import argparse
@@ -20,17 +20,18 @@ from tests.support.lab import running_lab, site, trace, wait_until
 from towline.client import Client, Job
 from towline.protocol.deployment import Timing
 
-NODE_BYTES_S = 2.5e9
+NODE_BYTES_S, STORAGE_BYTES_S = 2.5e9, 4e9
 FAULTS = {"planned": "preempt_pilot", "kill": "kill_pilot", "crash": "crash_pilot"}
 
 
 def measure(kind, args, scratch):
     (shared := scratch / "shared").mkdir()
     log, link_bytes_s = shared / "steps", args.link_mb_s * 1e6
-    shape = {"slots_per_node": args.ranks, "node_limit": 1, "max_nodes_per_pilot": 1, "wall_limit_s": 3600}
-    speeds = {"uplink_bytes_s": link_bytes_s, "node_bytes_s": NODE_BYTES_S}
+    shape = {"slots_per_node": args.ranks // args.nodes, "node_limit": args.nodes, "max_nodes_per_pilot": args.nodes}
+    shape["wall_limit_s"] = 3600
+    speeds = {"uplink_bytes_s": link_bytes_s, "node_bytes_s": NODE_BYTES_S, "storage_bytes_s": STORAGE_BYTES_S}
     sites = [site(name, wait_s=(900, 900), notice_s=60.0, **shape, **speeds) for name in ("kestrel", "marlin")]
-    pilots = [{"site": each["name"], "nodes": 1, "start_s": 0, "end_s": 3600} for each in sites]
+    pilots = [{"site": each["name"], "nodes": args.nodes, "start_s": 0, "end_s": 3600} for each in sites]
     lab_trace = trace(*sites, rtt_ms=20, link_bytes_s=link_bytes_s, initial_pilots=pilots)
     job = Job(
         command=["./dirty", str(args.megabytes), str(log)],
@@ -65,6 +66,7 @@ def measure(kind, args, scratch):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--ranks", type=int, default=8)
+    parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--megabytes", type=int, default=128, help="of each rank")
     parser.add_argument("--link-mb-s", type=float, default=500)
     parser.add_argument("--verbose", action="store_true", help="show the job's history")
@@ -74,7 +76,9 @@ def main():
     for kind in args.kinds:
         with tempfile.TemporaryDirectory() as scratch:
             still_s = measure(kind, args, Path(scratch))
-        transfer_s = state_bytes / (args.link_mb_s * 1e6 if kind == "planned" else NODE_BYTES_S)
+        transfer_s = state_bytes / (
+            args.link_mb_s * 1e6 if kind == "planned" else min(args.nodes * NODE_BYTES_S, STORAGE_BYTES_S)
+        )
         allowed_s = 1.25 * transfer_s + 2 + (Timing().lease_s if kind == "crash" else 0)
         print(f"{kind}: still for {still_s:.2f} s; transfer {transfer_s:.2f} s, target {allowed_s:.2f} s", flush=True)
 
