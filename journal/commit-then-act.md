@@ -1,0 +1,37 @@
+# The coordinator commits, then acts
+
+**Problem.** Every promise has the form "nobody sees X until Y is stored", over a control store that is either a local fsync or
+two WAN round trips away. A launch storm is 300 epochs at once.
+
+| Design | Verdict |
+|---|---|
+| One compare-and-swap for each decision, awaited in its handler | Each handler has to cope with the state changing while it waits, and with an unknown outcome. At two 40 ms round trips each, 300 serial commits would take 24 s. Not built. |
+| Memory runs ahead; all output waits for one fenced batch (chosen) | The state is synchronous and pure, so the simulation drives the same code. A failed commit has one remedy: drop everything and load again. 300 placements were one commit of 601 records. |
+
+The fence is the term alone. The epoch needs no compare, because one writer holds all of a job's record: storing the next epoch and
+dropping the old one's uncounted cuts are the same write.
+
+Orders are level-triggered. The stored record says what should be true, and the order is repeated until a report shows it. So there
+is no outbox to store, and a failover, a reconnection and a lost message are one case.
+
+## Status must not wait for the disk
+
+At first a status request waited for the batch like everything else. With stub ranks at full scale (`benchmarks/control_plane.py`),
+the median was 5 ms, but p99 was 903 and 1,071 ms in two runs on a busy machine. I guessed at the scheduler's pass, or at encoding
+700 jobs for the largest user. Logging slow batches showed otherwise: sealing took under 0.1 s, and commits 0.2 to 0.8 s, while 300
+checkpoints made eight stores and three etcd members fsync on one disk.
+
+| Option | Verdict |
+|---|---|
+| Answer from memory at once | Shows `completed` before it is stored. The simulation's checker catches this as a broken build. |
+| Answer from the last committed statuses, with no check | A deposed leader takes back what its successor has said. Also caught as a broken build. |
+| The same, with a quorum read for each batch of requests | etcd's read goes through the loop that is waiting on the fsync, so I expected the same stall. Not built. |
+| The same, under a read lease (chosen) | A read costs no round trip. A new leader must stay silent for one read lease. |
+
+A read lease of 1 s took a failover at full scale from 2.8 to 3.7 s. Loading 10,000 records takes 0.5 s anyway, so the lease is
+0.5 s, and overlaps with that. `docs/performance/coordinator.md` has the current figures.
+
+## What a story costs
+
+A member makes hundreds of story lines, and a key for each would put a million keys into every failover's load. Lines are packed 16
+to a page, and pages stay encoded in memory until someone asks.
