@@ -13,12 +13,13 @@
 #include <unistd.h>
 
 enum { MAX_SOCKETS = 32, RECORDS_PER_READ = 64, NODE_RECORD_BYTES = 32 << 10, STAGING_BYTES = 16 << 10 };
+enum { PAUSES_BEFORE_SLEEP = 1000 };
 enum { OUTBOUND = -1, INBOUND = -2 }; /* the router's halves */
 
 struct node *node;
 struct mailbox *own;
 static size_t node_bytes;
-static int rank;
+static int rank, own_ring, rings_in_use;
 static bool has_saved; /* may have: the file has not been looked for yet */
 static uint64_t notices_seen, router_consumed;
 
@@ -62,6 +63,8 @@ static void *map_file(const char *path, size_t *size) {
 static void attach(void) {
     if (!(node = map_file(path_of("fabric.node", -1).sun_path, &node_bytes))) die("the proxy has gone");
     shim_exclude(node, node_bytes);
+    own_ring = FROM_NODE + node->mailbox_of[rank] % NODE_RINGS;
+    rings_in_use = FROM_NODE + MIN((node_bytes - node->first_mailbox_at) / node->mailbox_bytes, NODE_RINGS);
     if (!routes) routes = take(node->ranks * sizeof *routes);
     for (int peer = 0; peer < node->ranks; peer++) {
         int64_t index = node->mailbox_of[peer];
@@ -108,21 +111,23 @@ void tell_proxy(const char *what, long number) {
 
 bool is_remote(int peer) { return !routes[peer].mailbox; }
 
-/* The fence pairs with the sleeper's, so that it sees our record or we see its flag. */
+/* The fence pairs with the sleeper's, so that it sees our record or we see its flag. It stalls for a cache line's round
+ * trip, so ranks with cores of their own, which rarely sleep, go without and watch their rings a little longer. */
 static void wake(_Atomic uint64_t *sleeps, int who) {
-    atomic_thread_fence(memory_order_seq_cst);
+    if (who < 0 || !node->own_cores) atomic_thread_fence(memory_order_seq_cst);
+    atomic_signal_fence(memory_order_seq_cst);
     if (!*sleeps || !atomic_exchange(sleeps, 0)) return;
     struct sockaddr_un address = path_of(who == OUTBOUND ? "bell.outbound" : who == INBOUND ? "bell.inbound" : "bell.", who);
     SYS(sendto, BELL, "", 0, MSG_DONTWAIT, &address, sizeof address);
 }
 
-static struct record *record_at(struct mailbox *box, enum ring_name ring, uint64_t position) {
+static struct record *record_at(struct mailbox *box, int ring, uint64_t position) {
     return (void *)box + node->rings_at + ring * node->ring_bytes + (position & (node->ring_bytes - 1));
 }
 
 static size_t span_of(size_t length) { return (sizeof(struct record) + length + 63) & ~63UL; }
 
-static size_t ring_write(struct mailbox *box, enum ring_name name, uint64_t *consumed, int peer, size_t max_span,
+static size_t ring_write(struct mailbox *box, int name, uint64_t *consumed, int peer, size_t max_span,
                          const struct iovec pieces[2]) {
     struct ring *ring = &box->rings[name];
     size_t wanted = pieces[0].iov_len + pieces[1].iov_len, size = node->ring_bytes, span;
@@ -140,13 +145,13 @@ static size_t ring_write(struct mailbox *box, enum ring_name name, uint64_t *con
     return length;
 }
 
-static struct record *next_record(enum ring_name name) {
+static struct record *next_record(int name) {
     uint64_t at = atomic_load_explicit(&own->rings[name].consumed, memory_order_relaxed);
     struct record *record = record_at(own, name, at);
     return record->stamp == (at ^ node->salt) ? record : NULL;
 }
 
-static bool ring_read(enum ring_name name) {
+static bool ring_read(int name) {
     int count = 0;
     for (struct record *record; count < RECORDS_PER_READ && (record = next_record(name)); count++) {
         stream_read(record->peer, record->bytes, record->length);
@@ -170,7 +175,7 @@ size_t carrier_write(int peer, const struct iovec pieces[2]) {
     struct route *route = &routes[peer];
     long length;
     if (route->mailbox) {
-        length = ring_write(route->mailbox, FROM_NODE, &route->consumed, rank, NODE_RECORD_BYTES, pieces);
+        length = ring_write(route->mailbox, own_ring, &route->consumed, rank, NODE_RECORD_BYTES, pieces);
         wake(&route->mailbox->sleeps, peer);
     } else if (!route->writes_socket) {
         length = ring_write(own, TO_ROUTER, &router_consumed, peer, node->ring_bytes / 4, pieces);
@@ -274,9 +279,15 @@ bool carriers_read(void) {
         hear_bell();
         for (int i = 1; i < polled_count; i++) routes[polled_peers[i]].may_have_spill = true;
     }
-    bool any = ring_read(FROM_NODE);
-    any |= ring_read(FROM_ROUTER);
+    bool any = ring_read(FROM_ROUTER);
+    for (int name = FROM_NODE; name < rings_in_use; name++) any |= ring_read(name);
     return (polled_count > 1 && sockets_read()) || any;
+}
+
+static bool rings_are_empty(void) {
+    for (int name = 0; name < rings_in_use; name++)
+        if (name != TO_ROUTER && next_record(name)) return false;
+    return true;
 }
 
 void carriers_sleep(int64_t ns) {
@@ -285,7 +296,8 @@ void carriers_sleep(int64_t ns) {
     uint64_t epoch = node->epoch;
     memcpy(watched, polled, count * sizeof *watched);
     own->sleeps = 1;
-    if (!next_record(FROM_NODE) && !next_record(FROM_ROUTER)) {
+    for (int i = 0; node->own_cores && i < PAUSES_BEFORE_SLEEP; i++) __builtin_ia32_pause();
+    if (rings_are_empty()) {
         shim_leave();
         SYS(ppoll, watched, count, &((struct timespec){0, ns}), NULL);
         shim_enter();

@@ -36,7 +36,8 @@ struct record {
     char bytes[];
 };
 
-enum ring_name { FROM_NODE, FROM_ROUTER, TO_ROUTER, RINGS };
+/* The node's ranks take turns at the rings from FROM_NODE on. Two that share one pass its counter's line between them. */
+enum { FROM_ROUTER, TO_ROUTER, FROM_NODE, NODE_RINGS = 8, RINGS = FROM_NODE + NODE_RINGS };
 enum phase { BEFORE_MPI, IN_MPI, AFTER_MPI };
 
 struct mailbox {

@@ -43,6 +43,9 @@ void note_call_end(void) {
     if (exchange == ANSWERED) exchanges++, exchange = QUIET;
 }
 
+/* MPICH yields after every poll of some waits, which adds a system call to each message's latency. */
+EXPORT int sched_yield(void) { return in_blocking_call && threads == 1 ? 0 : SYS(sched_yield); }
+
 void progress(void) {
     bool moved = carriers_read();
     if (messages_write() || moved) return end_idling();

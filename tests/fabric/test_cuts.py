@@ -86,5 +86,5 @@ async def test_a_cut_does_not_wait_for_a_receiver_that_never_reads(tmp_path, pro
 async def test_an_unknown_format_is_refused(tmp_path):
     store = MemoryStore()
     manifest = await store.put_manifest(msgspec.msgpack.encode({"version": in_flight.VERSION + 1}))
-    with pytest.raises(ValueError, match="format 2"):
+    with pytest.raises(ValueError, match=f"format {in_flight.VERSION + 1}"):
         await in_flight.restore([manifest], store, tmp_path, {})

@@ -13,7 +13,7 @@ from towline.pilot.fabric.direct import DirectSockets
 from towline.pilot.fabric.routing import Routing
 from towline.pilot.parts import Frozen, NodeContext, RankSetup
 from towline.pilot.router.control import Routes
-from towline.pilot.router.node_file import Limits, Mailbox, NodeFile, Phase, pack_record
+from towline.pilot.router.node_file import RINGS, Limits, Mailbox, NodeFile, Phase, pack_record
 from towline.protocol.base import Digest, Record
 
 _KIB, _MIB = 1 << 10, 1 << 20
@@ -48,7 +48,7 @@ def _limits(ranks: int) -> Limits:
 def _ring_bytes(free_bytes: int, local_ranks: int) -> int:
     """A rank that touches a ring with no memory behind it dies, and a container's /dev/shm may be as small as 64 MB."""
     size = _MAX_RING_BYTES
-    while size > _MIN_RING_BYTES and 3 * size * local_ranks > free_bytes // 8:
+    while size > _MIN_RING_BYTES and RINGS * size * local_ranks > free_bytes // 4:
         size //= 2
     return size
 
@@ -167,7 +167,7 @@ class Fabric:
             # Oldest first: a stream goes from the saved file to a ring, and from the router's ring to a socket.
             saved = in_flight.saved_path(self._context.run_dir, rank)
             pieces = [saved.read_bytes() if saved.exists() else b"", held.get(rank, b""), spilled.get(rank, b"")]
-            pieces += (pack_record(peer, data) for peer, data in mailbox.from_node.records(consume=False))
+            pieces += (pack_record(*record) for ring in mailbox.from_node for record in ring.records(consume=False))
             records[rank] = b"".join(pieces)
         return in_flight.InFlight(records, {rank: mailbox.phase for rank, mailbox in self._mailboxes.items()})
 

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 NAME = "fabric.node"
+RINGS = 10  # in each mailbox
 
 _HEADER = struct.Struct("<17Q")
 _RECORD = struct.Struct("<QII")  # stamp, peer, length
@@ -23,7 +24,8 @@ _ALIGNMENT = 64
 # Positions in 64-bit words: in the file, and then in a mailbox.
 _ROUTER_SLEEPS, _MAILBOX_OF = 32, 48
 _SLEEPS, _NOTICES, _ROUTER_WANTS_ROOM, _PHASE, _EXCHANGES, _WAITED_NS = 0, 1, 2, 16, 17, 18
-_FIRST_RING, _RING_WORDS, _CONSUMED, _PEERS = 32, 32, 16, 128
+_FIRST_RING, _RING_WORDS, _CONSUMED = 32, 32, 16
+_PEERS = _FIRST_RING + RINGS * _RING_WORDS
 
 _fence_lock = threading.Lock()
 
@@ -110,13 +112,13 @@ class Mailbox:
     def __init__(self, memory: memoryview, ranks: int, rings_at: int, ring_bytes: int, salt: int) -> None:
         self._words = memory[:rings_at].cast("Q")
         self._ranks = ranks
-        self.from_node, self.from_router, self.to_router = (
+        self.from_router, self.to_router, *self.from_node = (
             Ring(
                 memory[rings_at + index * ring_bytes :][:ring_bytes],
                 self._words[_FIRST_RING + index * _RING_WORDS :],
                 salt,
             )
-            for index in range(3)
+            for index in range(RINGS)
         )
 
     def claim_wake_up(self) -> bool:
@@ -187,7 +189,7 @@ class NodeFile:
         """`ring_bytes` is a power of two. The file is sparse: a ring takes memory only once it is used."""
         first_at = _round_up(8 * (_MAILBOX_OF + ranks), mmap.PAGESIZE)
         rings_at = _round_up(8 * (_PEERS + 2 * ranks), mmap.PAGESIZE)
-        mailbox_bytes = rings_at + 3 * ring_bytes
+        mailbox_bytes = rings_at + RINGS * ring_bytes
         salt = secrets.randbits(64) | 1
         header = _HEADER.pack(
             salt, epoch, ranks, ring_bytes, first_at, mailbox_bytes, rings_at, own_cores, int(spin_s * 1e9), *limits
