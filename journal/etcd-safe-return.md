@@ -35,3 +35,7 @@ The price: after two replicas have stopped, all three must be present. A cold st
 - **Elections do not use etcd leases.** Their least lifetime is about 2 s, and etcd extends them when its own leader changes,
   which is the usual case here. A heartbeat key would tie elections to the slowest fsync. Replicas ask each other ten times a
   second instead; safety rests only on the compare-and-swap.
+- **gRPC's time limits are deadlines on Python's wall clock.** When the lab stepped that clock back, every call to the local member
+  failed at once. The replica took that for a cluster with no leader, stopped a healthy member, and could not read its own disk out.
+  It looked like a fault in re-admission, because another replica crashed in the same second; the clue was that the member stopped
+  exactly 30 s after the step. Calls are now limited with asyncio's timers.

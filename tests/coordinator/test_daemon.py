@@ -1,6 +1,7 @@
 """The coordinator as a process, with real stores, gateways and agents, and stub ranks."""
 
 import asyncio
+import resource
 import shutil
 import signal
 
@@ -226,3 +227,19 @@ async def test_replicas_fail_over_from_a_killed_and_from_a_frozen_leader_with_no
         status = await checkpointed_again(ann, job)
         assert (len(status.incarnations), status.checkpoints[: len(counted)]) == (1, counted)
         assert [status.id for status in await ann.status()] == [job, meanwhile]
+
+
+async def test_a_coordinator_whose_disk_takes_no_writes_says_so_and_loses_nothing(rig):
+    ann, pid = rig.user("ann"), rig.processes[LONE].pid
+    (job,) = await ann.submit("sleep 1000", 4, checkpoint_every_s=0.3)
+    request = await ann.upload("key", "sleep 0", 1)
+    await checkpointed_again(ann, job)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    ann.leader.patience_s = 2
+    with pytest.raises(ConnectionError, match=r"control\.sqlite: .*disk"):
+        await ann.leader.call(request, list[str])
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY, resource.RLIM_INFINITY))
+    ann.leader.patience_s = 30
+    (second,) = await ann.leader.call(request, list[str])
+    assert [status.id for status in await ann.status()] == [job, second]
+    assert len((await checkpointed_again(ann, job)).incarnations) == 1

@@ -3,14 +3,17 @@ import itertools
 import random
 import shutil
 import ssl
+import time
 
+import psutil
 import pytest
 
 from tests.coordinator.etcd.cluster import Cluster
 from towline.coordinator.control.api import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
-from towline.coordinator.control.etcd.client import Position
+from towline.coordinator.control.etcd.client import EtcdError, Position
 from towline.coordinator.control.etcd.member import choose_founder
 from towline.coordinator.control.etcd.peers import Standing
+from towline.coordinator.control.etcd.process import running_etcd
 from towline.net.sockets import split_address
 from towline.protocol.identity import Identity
 
@@ -182,3 +185,15 @@ async def churn(cluster, seed, faults, tmp_path):
 
 async def test_no_acknowledged_write_is_lost_under_random_faults(cluster, tmp_path):
     assert await churn(cluster, 1, 4, tmp_path) > 0
+
+
+@pytest.mark.parametrize("offset_s", [-3600, 3600])
+async def test_calls_to_etcd_do_not_depend_on_the_wall_clock(tmp_path, monkeypatch, offset_s):
+    real = time.time
+    monkeypatch.setattr(time, "time", lambda: real() + offset_s)
+    async with running_etcd(tmp_path, "data", None) as etcd, asyncio.timeout(30):
+        assert await etcd.retry(etcd.barrier, 10)
+        (process,) = [child for child in psutil.Process().children() if child.cwd() == str(tmp_path)]
+        process.suspend()
+        with pytest.raises(EtcdError):
+            await etcd.head()

@@ -88,10 +88,18 @@ class Etcd:
         await self._channel.close()
 
     async def _call(self, method: Any, request: object, limit_s: float = CALL_LIMIT_S) -> Any:
+        """gRPC's own time limits are deadlines on the wall clock, which may step."""
+        try:
+            async with asyncio.timeout(limit_s):
+                return await self._call_without_limit(method, request)
+        except TimeoutError:
+            raise EtcdError(f"etcd did not answer in {limit_s:g} s") from None
+
+    async def _call_without_limit(self, method: Any, request: object) -> Any:
         if not self.is_alive:
             raise EtcdError("etcd has stopped")
         try:
-            return await method(request, timeout=limit_s)
+            return await method(request)
         except grpc.aio.AioRpcError as error:
             raise EtcdError(error.details()) from None
         except asyncio.CancelledError:
