@@ -11,7 +11,7 @@ from towline.scheduler.jobs import Cut, Job
 from towline.scheduler.sites import Link, Site
 from towline.scheduler.state import State
 
-LINK_SHARE = 0.35  # of a site's links, for periodic copies
+LINK_SHARE = 0.25  # of a site's links, for periodic copies
 SHORT_S = 1.0  # a backlog this short holds nothing up
 
 
