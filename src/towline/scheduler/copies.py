@@ -11,7 +11,7 @@ from towline.scheduler.jobs import Cut, Job
 from towline.scheduler.sites import Link, Site
 from towline.scheduler.state import State
 
-LINK_SHARE = 0.25  # of a site's links, for periodic copies
+LINK_SHARE = 0.35  # of a site's links, for periodic copies
 SHORT_S = 1.0  # a backlog this short holds nothing up
 
 
@@ -41,7 +41,7 @@ class Copies:
                 return []
             if any(other.held and other.held.sites[0] in sources for other in self._state.uncopied):
                 return []  # restarts go first
-            if age_s < 2 * least_s and not self.is_free(job, sources, self.targets(job, sources)):
+            if age_s < 1.3 * least_s and not self.is_free(job, sources, self.targets(job, sources)):
                 return []
         return self.targets(job, sources)
 

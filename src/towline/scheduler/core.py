@@ -79,7 +79,6 @@ class Scheduler:
     def improve(self) -> None:
         moves.improve(self.state)
         moves.give_up_slow_spans(self.state)
-        moves.trade_places(self.state)
 
     @property
     def _placement_due_s(self) -> float:

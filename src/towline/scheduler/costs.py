@@ -14,6 +14,7 @@ GUESSED_CROSSING_SHARE = 0.3
 STORING_SLOWS_BY = 0.1  # hashing and sending an image takes cores from the ranks
 LATENCY_S = 0.25  # of a store or a copy, however small
 LONGEST_INTERVAL_S = 3600.0
+STORES_PER_INTERVAL = 8  # a job is not being stored for more of its time than one part in this
 PAID_PENALTY = 0.1
 HURRIED_PAID_PENALTY = 0.01
 UNWRITABLE_WORTH = 0.5
@@ -130,13 +131,16 @@ def slowdown(job: Job, sites: dict[Site, int]) -> float:
 def best_interval_s(job: Job, gang: Gang) -> float:
     """Young's interval between cuts, for the measured pause and the measured rate of losses that no notice covers."""
     surprises_s = sum(pilot.site.surprises.per_s for pilot in gang.pilots)
-    return min(_youngs_interval_s(job, gang, surprises_s), max(LONGEST_INTERVAL_S, 3 * store_s(job, gang.sites)))
+    return min(
+        _youngs_interval_s(job, gang, surprises_s),
+        max(LONGEST_INTERVAL_S, STORES_PER_INTERVAL * store_s(job, gang.sites)),
+    )
 
 
 def _youngs_interval_s(job: Job, gang: Gang, losses_per_s: float) -> float:
     one_store_s = store_s(job, gang.sites)
     cost_s = (job.pause_s or GUESSED_PAUSE_S) + STORING_SLOWS_BY * one_store_s
-    return max(math.sqrt(2 * cost_s / losses_per_s), 3 * one_store_s)
+    return max(math.sqrt(2 * cost_s / losses_per_s), STORES_PER_INTERVAL * one_store_s)
 
 
 def careful_interval_s(job: Job, gang: Gang, now_s: float) -> float:

@@ -12,8 +12,6 @@ from towline.scheduler.spanning import is_regretted, must_span
 from towline.scheduler.state import State
 
 SPARSE = 0.5  # a pilot with no more than this share in use is worth emptying
-TRADE_WITHIN = 0.1
-TRADE_LEAD = 1.0
 PAYBACK = 3  # a move by choice must win back this many times its cost
 
 
@@ -159,47 +157,6 @@ def give_up_slow_spans(state: State) -> None:
                 state.stop(job, why)
             else:
                 state.depart(job, why)
-
-
-def trade_places(state: State) -> None:
-    """Gives a user's members that are behind the safe slots of those that are ahead, so that bad luck is shared."""
-    now_s = state.now_s
-    busy = busy_sites(state)
-    for user in state.users.values():
-        peers: dict[tuple[object, ...], list[tuple[float, float, Job]]] = {}
-        for job in user.jobs if user.longest_s >= user.horizon_s else ():
-            if job.gang and job.speed == 1 and (slack_s := job.slack_s(now_s)) < 0.25 * user.longest_s:
-                peers.setdefault(job.shape, []).append((slack_s, costs.risk(job, job.gang), job))
-        for group in peers.values():
-            group.sort(key=lambda peer: -peer[2].left_s(now_s))
-            for slack_s, risk, behind in group:
-                turn_s = queue.turn_s(behind)
-                if slack_s > TRADE_WITHIN * turn_s:
-                    break
-                least_gain = PAYBACK * costs.usual_move_s(behind) / max(behind.left_s(now_s), 1.0)
-                for _, other_risk, ahead in reversed(group):
-                    if ahead.left_s(now_s) > behind.left_s(now_s) - TRADE_LEAD * turn_s:
-                        break
-                    if other_risk < min(risk / 2, risk - least_gain) and _trade(state, behind, ahead, busy):
-                        busy = busy_sites(state)
-                        break
-
-
-def _trade(state: State, behind: Job, ahead: Job, busy: set[Site]) -> bool:
-    now_s = state.now_s
-    for job in (behind, ahead):
-        if not (job.gang and queue.can_move(job, now_s) and busy.isdisjoint(job.gang.sites)):
-            return False
-        if job.leave_at_s - now_s < 4 * queue.turn_s(job) or any(pilot.retiring for pilot in job.gang.pilots):
-            return False
-    assert behind.gang and ahead.gang
-    for job, other, gang, why in (
-        (behind, ahead, ahead.gang, f"it was behind, and took the safer slots of job {ahead.id}"),
-        (ahead, behind, behind.gang, f"it had time in hand, and gave its safer slots to job {behind.id}"),
-    ):
-        state.depart(job, why, optional=True)
-        state.claim(job, Claim(Gang(gang.parts), [other], why))
-    return True
 
 
 def _successor_lead_s(job: Job, pilot: Pilot) -> float:
