@@ -16,7 +16,7 @@ from towline.scheduler.rescue import Writers, in_rescue_order
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 
-STORAGE_SHARE = 0.6  # of a site's storage bandwidth, for periodic cuts
+STORAGE_SHARE = 0.75  # of a site's storage bandwidth, for periodic cuts
 
 
 class Checkpoints:

@@ -19,7 +19,7 @@ PAID_PENALTY = 0.1
 HURRIED_PAID_PENALTY = 0.01
 UNWRITABLE_WORTH = 0.5
 WORST_LUCK = 4.0  # the unluckiest member of a large ensemble loses this many half-intervals more than the average
-SLACK_AT_RISK = 0.2  # in any one loss, since several may be to come
+SLACK_AT_RISK = 0.05  # in any one loss, since several may be to come
 
 
 def write_bytes_s(job: Job, site: Site, ranks: int) -> float:
