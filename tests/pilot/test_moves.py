@@ -10,7 +10,7 @@ from towline.net.credentials import issue
 from towline.net.network import Network
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
-from towline.protocol.orders import Exited, Stalled, Started, Unpark
+from towline.protocol.orders import Broken, Exited, Stalled, Started, Unpark
 from towline.protocol.snapshot import Follow, Printed
 
 COUNT = "for i in $(seq 60); do echo $PMI_RANK $i; echo $i >> log.$PMI_RANK; sleep 0.05; done"
@@ -88,7 +88,8 @@ async def test_a_restart_set_is_saved_only_when_whole(rig):
     i=$(cat a || echo 0); [ $i = $(cat b || echo 0) ] || exit 9
     while [ $i -lt 40 ]; do i=$((i + 1)); echo $i > a; sleep 0.05; echo $i > b; echo $i; : > whole.$i; done"""
     nodes = await rig.add_nodes("a", "a")
-    spec = await rig.spec(2, "sh", "-c", script, checkpoint="files", restart_marker="whole.*", before="echo set-up")
+    steps = {"before": "echo set-up", "after": "touch whole.at-last"}
+    spec = await rig.spec(2, "sh", "-c", script, checkpoint="files", restart_marker="whole.*", **steps)
     checkpoint = None
     for _ in range(3):
         run = rig.launch(spec, nodes, checkpoint)
@@ -136,3 +137,20 @@ async def test_a_launch_that_cannot_reach_a_node_says_so(two_sites):
     run = rig.launch(spec, nodes)
     await run.report(Stalled, lambda report: "at b is out of reach" in (report.reason or ""))
     assert not run.reports(Started)
+
+
+async def test_a_reader_of_live_output_cannot_break_a_job_whose_store_is_away(rig):
+    nodes, spec = await rig.add_nodes("a"), await rig.spec(1, "sh", "-c", "echo early; sleep 600")
+    run = rig.launch(spec, nodes)
+    await run.report(Started)
+    await follow(rig, run, {})
+    checkpoint = await run.cut()
+    await run.stop()
+    run = rig.launch(spec, nodes, checkpoint)
+    await run.report(Started)
+    rig.kill_daemons("store-a-0")
+    assert await follow(rig, run, {}) == []
+    rig.start_daemons("store-a-0")
+    while not (printed := await follow(rig, run, {})):
+        assert not run.reports(Broken)
+    assert printed[0].data == b"early\n"

@@ -14,6 +14,7 @@ from towline.pilot.gang import Gang
 from towline.pilot.member import FABRIC, FILES
 from towline.pilot.node_cut import site_to_write
 from towline.pilot.parts import CannotCut, Part
+from towline.pilot.restart_files import marker_of
 from towline.protocol import gang
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import Stored
@@ -73,10 +74,12 @@ class Cutter:
         self._attempt += 1
         attempt, started_s = self._attempt, now_s()
         async with asyncio.timeout(None if final else self._timing.patience_s):
-            standings = await self._gang.ask_all(gang.Park(attempt=attempt, final=final), dict[str, str])
+            standings = await self._gang.ask_all(gang.Park(attempt=attempt, final=final), gang.Standing)
+            if marker_of(self._gang.launch.spec) and not (final or any(node.at_marker for node in standings)):
+                raise CannotCut("the program has gone on since it wrote its restart marker")
             parts: dict[str, Part] = {FILES: self._gang.own.files, FABRIC: self._gang.own.fabric}
-            for name in standings[0]:
-                if not final and not parts[name].may_cut([standing[name] for standing in standings]):
+            for name in standings[0].parts:
+                if not final and not parts[name].may_cut([node.parts[name] for node in standings]):
                     raise CannotCut("some ranks are starting or finishing")
             await self._gang.ask_all(gang.Settle(attempt=attempt))
         await self._gang.ask_all(gang.Freeze(attempt=attempt, stay_parked=stay_parked))

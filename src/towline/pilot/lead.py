@@ -16,6 +16,7 @@ from towline.pilot.gang import Gang
 from towline.pilot.member import Member
 from towline.pilot.parts import CannotCut
 from towline.pilot.profile import profile_of
+from towline.pilot.restart_files import marker_of
 from towline.pilot.success import check_success
 from towline.pilot.tasks import Tasks, cancel_all
 from towline.protocol import gang
@@ -24,6 +25,7 @@ from towline.protocol.gang import Failure, NodeState
 from towline.protocol.jobs import Stored
 from towline.protocol.orders import Exited, Report, Stalled, Started, TakeCut, Unpark
 from towline.protocol.snapshot import Follow, Phase, Printed
+from towline.store.api import StoreError
 from towline.store.client import StoreClient
 
 log = logging.getLogger(__name__)
@@ -31,6 +33,7 @@ log = logging.getLogger(__name__)
 PHASES: tuple[Phase, ...] = ("before", "ranks", "after")
 FIRST_PROFILE_S, LAST_PROFILE_S = 2.0, 300.0
 MAX_FOLLOW_WAIT_S = 30.0
+MAX_FOLLOW_REPLY_BYTES = 32 << 20
 _FOLLOW_GATHER_S = 2.0
 _FINAL_RETRY_S = 1.0
 
@@ -71,7 +74,8 @@ class Lead:
         try:
             await self._run_phases()
         except Refusal:  # the node has either told its agent that it is broken, or is about to name the job's fault
-            await self._changes.until(lambda: self._failure)
+            if not await self._changes.until(lambda: self._failure, self._timing.patience_s):
+                raise
         await self._while_running.close()
         stored = await self._store_output()
         self._report(
@@ -106,7 +110,7 @@ class Lead:
         await self._changes.until(lambda: self._failure or all(state.finished == phase for state in self._states))
 
     async def _serve_cuts(self) -> None:
-        if self._spec.checkpoint == "files" and self._spec.restart_marker:
+        if marker_of(self._spec):
             await self._checkpoints.serve_markers(lambda: any(state.marked for state in self._states))
         else:
             self._fail(Failure(text=await self._checkpoints.serve_orders()))
@@ -172,7 +176,7 @@ class Lead:
             ranks = [*self._launch.nodes[node].ranks, -1, self._spec.ranks]
             seen = {rank: request.seen[rank] for rank in ranks if rank in request.seen}
             share = msgspec.structs.replace(request, seen=seen, wait_s=wait_s)
-            with contextlib.suppress(Refusal):
+            with contextlib.suppress(Refusal, StoreError):
                 return list(await self._gang.ask(node, share, list[Printed]))
             await asyncio.sleep(wait_s)
             return []
@@ -182,7 +186,9 @@ class Lead:
             await asyncio.wait(readers, timeout=wait_s + _FOLLOW_GATHER_S, return_when=until)
         finally:
             await cancel_all(readers)
-        return [printed for task in readers if not task.cancelled() for printed in task.result()]
+        pieces = [printed for task in readers if not task.cancelled() for printed in task.result()]
+        totals = itertools.accumulate(len(printed.data) for printed in pieces)
+        return [printed for printed, total in zip(pieces, totals, strict=True) if total <= MAX_FOLLOW_REPLY_BYTES]
 
     async def stop(self) -> None:
         await self._tasks.close()

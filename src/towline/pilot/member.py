@@ -24,6 +24,7 @@ from towline.pilot.node_cut import IMAGES, NodeCut, NodeCuts
 from towline.pilot.output import Output
 from towline.pilot.page import NodePage
 from towline.pilot.parts import CannotCut, NodeContext, Part
+from towline.pilot.restart_files import marker_of
 from towline.pilot.station import Station
 from towline.pilot.tasks import Tasks, together
 from towline.pilot.verdict import Ending, Loss, judge
@@ -146,6 +147,8 @@ class Member:
                 return await self._output.follow(request)
             case _:
                 answer = await self._cuts.step(request)
+                if isinstance(request, gang.EndCut) and self._state.marked and not self._cuts.busy:
+                    self._pass_marker_over()
                 if self._broken and not isinstance(request, gang.EndCut):
                     raise Refusal("the incarnation is broken", gang.PASSING)
                 return answer
@@ -194,8 +197,8 @@ class Member:
             self._crew.release()
         else:
             self._phase = phase
-            if phase == "ranks" and self._spec.checkpoint == "files" and self._spec.restart_marker:
-                self._watchers.start(self._watch_marker(self._spec.restart_marker))
+            if phase == "ranks" and (marker := marker_of(self._spec)):
+                self._watchers.start(self._watch_marker(marker))
             await self._crew.spawn(phase)
         self._watchers.start(self._watch_phase(phase))
         if phase == "ranks":
@@ -236,13 +239,19 @@ class Member:
         """Parks at once, before the program can begin to overwrite the restart set that it has just finished."""
         while True:
             await self.files.written(pattern)
-            if not self._cuts.busy:
+            if self._phase == "ranks" and not self._cuts.busy:
                 with contextlib.suppress(CannotCut):
                     await self._crew.park()
                 self._update(marked=True)
                 await self._changes.until(lambda: not self._state.marked)
             else:
                 self.files.pass_over()
+
+    def _pass_marker_over(self) -> None:
+        """The attempt that the marker called for may have failed before it reached this node."""
+        self.files.pass_over()
+        self._crew.release()
+        self._update(marked=False)
 
     async def _open_cut(self, park: gang.Park) -> NodeCut:
         if park.final:
@@ -251,8 +260,9 @@ class Member:
         parts: dict[str, Part] = {FILES: self.files}
         if imaged and self._phase == "ranks":
             parts[FABRIC] = self.fabric
+        at_marker = self._state.marked
         self._update(marked=False)
-        return NodeCut(parts, None if park.final else self._crew, self._output, imaged=imaged)
+        return NodeCut(parts, None if park.final else self._crew, self._output, imaged=imaged, at_marker=at_marker)
 
     async def _end_processes(self) -> None:
         for begun in self._begun.values():

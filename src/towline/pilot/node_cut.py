@@ -45,15 +45,19 @@ class CountingWriter:
 class NodeCut:
     """One attempt. `imaged`: the processes' memory is part of it. `crew` None: no process is left."""
 
-    def __init__(self, parts: Mapping[str, Part], crew: Crew | None, output: Output, *, imaged: bool) -> None:
+    def __init__(
+        self, parts: Mapping[str, Part], crew: Crew | None, output: Output, *, imaged: bool, at_marker: bool
+    ) -> None:
         self._parts, self._crew, self._output, self._imaged = parts, crew, output, imaged
+        self._at_marker = at_marker
         self._frozen: dict[str, Frozen] = {}
         self.parked = True
 
-    async def park(self) -> dict[str, str]:
+    async def park(self) -> gang.Standing:
         if self._crew:
             await self._crew.park()
-        return {name: part.standing() for name, part in self._parts.items()}
+        words = {name: part.standing() for name, part in self._parts.items()}
+        return gang.Standing(parts=words, at_marker=self._at_marker)
 
     async def settle(self) -> None:
         await together(part.settle() for part in self._parts.values())

@@ -7,6 +7,7 @@ checkpoint held, which stays in the store, followed by this incarnation's spool.
 import asyncio
 import fcntl
 import os
+import random
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 
@@ -183,11 +184,16 @@ class Output:
             ]
 
         await self._grown.until(unseen, request.wait_s)
-        streams = unseen()
-        return [
-            Printed(rank=rank, stderr=stderr, offset=offset, data=await spool.read(offset, REPLY_BYTES // len(streams)))
-            for rank, stderr, spool, offset in streams
-        ]
+        streams, reply, room_bytes = unseen(), [], REPLY_BYTES
+        if sum(spool.size_bytes - offset for _, _, spool, offset in streams) > room_bytes:
+            random.shuffle(streams)  # or the first ranks could crowd out the last for good
+        for rank, stderr, spool, offset in streams:
+            if room_bytes:
+                reply.append(
+                    Printed(rank=rank, stderr=stderr, offset=offset, data=await spool.read(offset, room_bytes))
+                )
+                room_bytes -= len(reply[-1].data)
+        return reply
 
     def close(self) -> None:
         for fd in list(self._pipes):

@@ -14,9 +14,14 @@ from pathlib import Path
 from towline.host.clock import now_s
 from towline.pilot.memory import family
 from towline.pilot.parts import CannotCut
+from towline.protocol.jobs import JobSpec
 
 LONGEST_WRITE_S = 300.0
 _LOOK_EVERY_S = 0.25
+
+
+def marker_of(spec: JobSpec) -> str | None:
+    return spec.restart_marker if spec.checkpoint == "files" else None
 
 
 class OpenFiles:

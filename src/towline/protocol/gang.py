@@ -75,10 +75,15 @@ class Search(Message):
 
 
 class Park(Message):
-    """-> dict[str, str]: each part's standing. `final`: kill what still runs, and cut only the files and the output."""
+    """-> Standing. `final`: kill what still runs, and cut only the files and the output."""
 
     attempt: int
     final: bool = False
+
+
+class Standing(Record):
+    parts: dict[str, str]  # by name: the part's word for `may_cut`
+    at_marker: bool  # the node's processes have not run since one of them wrote the restart marker
 
 
 class Settle(Message):
