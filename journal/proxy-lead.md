@@ -29,3 +29,12 @@ The exit status cannot tell the kernel's memory killer, a queue that kills a pil
 apart. Calling them all a lost pilot restarts a job that is out of memory for ever; calling them all a failure breaks the promise
 that losing a pilot uses no retry. So the proxy waits a second (if the queue is killing, it dies too), and then looks at the kernel's count of
 memory kills and at whether it was warned. What is left restarts the job, but is counted, so a program that kills itself still ends.
+
+# Restart files: cut at the marker, store on the order
+
+An order for a checkpoint often comes just before a deadline. Waiting then for the program's next restart set could miss it by
+hours. So the lead freezes the files at every marker, which only starts an undo log, and stores the newest capture when an order comes.
+
+Without a marker, a cut at an arbitrary instant catches a half-written restart file as often as the program is writing one. Waiting for
+a moment with no file open for writing would never end, because logs stay open. So only files that were opened recently count as unfinished. The first
+version kept that age by process and descriptor, and a shell's log looked new in every child that inherited it; it is now kept by path.
