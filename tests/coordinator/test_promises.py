@@ -357,3 +357,18 @@ def test_a_job_whose_cuts_keep_failing_says_so_once(monkeypatch):
     assert scene.record(job).run.answered_cut > 1
     assert scene.status(job).reason == "its last cut failed: its store takes no writes"
     assert scene.story(job).count("cut failed") == 1
+
+
+@pytest.mark.parametrize("queue_wait_s", [1.0, 100.0])
+def test_a_job_leaves_a_dead_pilot_that_an_agent_with_an_older_disk_has_submitted_again(queue_wait_s):
+    scene = Scene(compute="b", queue_wait_s=queue_wait_s)
+    job = scene.submit(steps=100)
+    scene.until_checkpoints(job, 1)
+    (agent,) = scene.agents["b"]
+    older = next(memory for memory in agent.saved if memory.pilots)
+    agent.host.crash()
+    scene.kill_pilots()
+    scene.wait(40)
+    agent.start(older)
+    scene.until(lambda: not scene.record(job).run.is_live or scene.record(job).epoch > 1, limit_s=40)
+    scene.settle()

@@ -6,7 +6,7 @@ import msgspec
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Pilot
-from towline.protocol.base import PilotId
+from towline.protocol.base import Endpoint, PilotId
 from towline.protocol.site import PilotNews, ReleasePilot, RequestPilot
 from towline.scheduler.events import PilotChanged
 
@@ -61,10 +61,15 @@ class Pilots:
                 self._send_order(pilot)
         if pilot is None or pilot.site != site:
             return
-        self._missing_s.pop(news.id, None)
         if news.state == "ended":
             self._end(pilot, news)
-        elif news.state == "running" or pilot.started_at is None:
+        elif pilot.started_at is not None and news.state == "queued":  # its proxies have yet to find a new agent
+            self._missing_s.setdefault(news.id, context.now_s)
+        elif pilot.started_at is not None and _endpoints(news) != _endpoints(pilot.news):
+            self._lose(pilot, "the queue has started it afresh")
+            self.update(site, news)
+        else:
+            self._missing_s.pop(news.id, None)
             if self._take_in(pilot, news):
                 self._pilots.put(news.id, pilot)
             if not pilot.released:
@@ -78,9 +83,10 @@ class Pilots:
                 self._send_order(self._pilots[name])
         for name, missing_s in list(self._missing_s.items()):
             if context.now_s >= missing_s + context.timing.patience_s:
-                news = msgspec.structs.replace(self._pilots[name].news, state="ended", end="lost", age_s=0.0)
-                news.detail = "the site's agent no longer knows it"
-                self._end(self._pilots[name], news)
+                self._lose(self._pilots[name], "the site's agent no longer knows it")
+
+    def _lose(self, pilot: Pilot, why: str) -> None:
+        self._end(pilot, msgspec.structs.replace(pilot.news, state="ended", end="lost", age_s=0.0, detail=why))
 
     def _take_in(self, pilot: Pilot, news: PilotNews) -> bool:
         """Returns whether anything worth storing has changed."""
@@ -134,3 +140,7 @@ class Pilots:
         age_s = self._context.inherited_age_s(pilot.started_at or pilot.requested_at)
         ends_in_s = None if pilot.deadline_at is None else max(0.0, pilot.deadline_at - unix_s)
         return msgspec.structs.replace(pilot.news, age_s=age_s, ends_in_s=ends_in_s)
+
+
+def _endpoints(news: PilotNews) -> list[Endpoint]:
+    return [node.endpoint for node in news.nodes]
