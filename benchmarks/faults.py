@@ -1,0 +1,54 @@
+"""Runs the promise checker's long campaigns on real processes. See docs/testing.md."""
+
+import argparse
+import concurrent.futures
+import shutil
+from collections import Counter
+from pathlib import Path
+
+from tests.promises import campaign
+from tests.promises.checker import judge
+from tests.promises.record import Record
+
+
+def verdict(record):
+    breaches = judge(record)
+    for breach in breaches:
+        print(f"BREACH {record.directory} promise {breach.promise} job {breach.job}: {breach.text}", flush=True)
+    return campaign.tally(record) + Counter(breaches=len(breaches))
+
+
+def one_lab(directory, seed, faults, coordinators):
+    counts = verdict(campaign.random_faults(directory / f"seed-{seed}", seed, faults, coordinators=coordinators))
+    if not counts["breaches"]:
+        shutil.rmtree(directory / f"seed-{seed}" / "lab" / "sites")
+    shutil.rmtree(directory / f"seed-{seed}" / "lab" / "lab" / "old-disks", ignore_errors=True)
+    return counts
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("what", choices=["random", "judge"])
+    parser.add_argument("directory", type=Path, help="for the records and logs")
+    parser.add_argument("--seed", type=int, default=1, help="the first lab's")
+    parser.add_argument("--labs", type=int, default=10)
+    parser.add_argument("--at-once", type=int, default=4)
+    parser.add_argument("--faults", type=int, default=100, help="in each lab")
+    parser.add_argument("--coordinators", type=int, default=3)
+    options = parser.parse_args()
+    directory = options.directory.resolve()
+    if options.what == "judge":
+        counts = [verdict(Record(path.parent)) for path in sorted(directory.glob("**/record.jsonl"))]
+    else:
+        with concurrent.futures.ProcessPoolExecutor(options.at_once, max_tasks_per_child=1) as pool:
+            seeds = range(options.seed, options.seed + options.labs)
+            labs = [pool.submit(one_lab, directory, seed, options.faults, options.coordinators) for seed in seeds]
+            counts = [lab.result() for lab in labs]
+    total = sum(counts, Counter())
+    for name, count in sorted({"breaches": 0, **total}.items()):
+        print(f"{count:>9,} {name}")
+    return 1 if total["breaches"] else 0
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())

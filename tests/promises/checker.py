@@ -1,0 +1,225 @@
+"""Judges a record against the five promises. It reads no log of the product's, and imports none of its code."""
+
+import itertools
+from collections import defaultdict
+from typing import NamedTuple
+
+from tests.promises.workload import digest, own_input
+
+ENDED = ("completed", "failed", "cancelled")
+LAUNCH_S = 10.0  # a gang that is placed has all started within this time, unless a fault strikes
+
+
+class Breach(NamedTuple):
+    promise: int  # 0: none of the five, but something that the manual says
+    job: str
+    text: str
+
+
+def judge(record):
+    breaches = [Breach(0, "", text) for text in _the_rest(record)]
+    for submission in record.all("submitting"):
+        job = _Job(record, submission)
+        rules = job.never_lost, job.ends_rightly, job.whole_gangs, job.never_split, job.messages, job.durable
+        for rule in (*rules, job.resumes_from_newest, job.right_output):
+            firsts = {}
+            for promise, text in rule():
+                firsts.setdefault(promise, text)
+            breaches += [Breach(promise, job.name, text) for promise, text in firsts.items()]
+    return breaches
+
+
+def _the_rest(record):
+    for text in {f"{error.what} raised {error.text}" for error in record.all("error") if not error.documented}:
+        yield f"the client's {text}"
+    for census in record.all("census"):
+        if census.ranks:
+            yield f"ranks live on after every job has ended: {census.ranks}"
+    filled = [event for event in record.lab_events if event.event == "fault" and "full" in event.kind]
+    for event in record.lab_events:
+        if event.event == "daemon exited" and not event.expected:
+            during = [fault for fault in filled if 0 <= event.at_s - fault.at_s <= (fault.duration_s or 1e9) + 5]
+            if not any(fault.targets[0] in event.daemon for fault in during):
+                yield f"{event.daemon} exited by itself with {event.status} at {event.at_s:.1f}"
+
+
+class _Job:
+    """Each rule yields the number of a promise, and how it was broken."""
+
+    def __init__(self, record, submission):
+        self.record, self.submission, self.name = record, submission, submission.job
+        self.seen = record.all("status", self.name)
+        self.last = self.seen[-1].status if self.seen else {"state": "unknown"}
+        self.removed_s = min((event.at_s for event in record.all("removing", self.name)), default=float("inf"))
+        notes = record.notes(self.name)
+        self.processes, self.gangs = list(notes.processes.values()), notes.gangs()
+
+    def never_lost(self):
+        acknowledgements = self.record.all("acknowledged", self.name)
+        ids = {id for each in acknowledgements for id in each.ids}
+        for listing in self.record.all("listed"):
+            listed = {id for name, id in listing.jobs if name == self.name}
+            ids |= listed
+            after_acknowledgement = acknowledgements and acknowledgements[0].at_s < listing.asked_s
+            if after_acknowledgement and not listed and listing.at_s < self.removed_s:
+                yield 1, f"it was acknowledged, but is not listed at {listing.at_s:.1f}"
+        if len(ids) > 1:
+            yield 1, f"one key made the jobs {sorted(ids)}"
+        for before, after in itertools.pairwise(self.seen):
+            old, new = before.status, after.status
+            if old["state"] in ENDED and new["state"] != old["state"]:
+                yield 1, f"it was {old['state']}, and then {new['state']} at {after.at_s:.1f}"
+            if old["state"] == "completed" and _root(old) != _root(new):
+                yield 4, f"its final output changed at {after.at_s:.1f}"
+            for promise, key, number in ((2, "incarnations", "epoch"), (4, "checkpoints", "number")):
+                if _newest(new, key, number) < _newest(old, key, number):
+                    yield promise, f"its {key} went back at {after.at_s:.1f}"
+
+    def ends_rightly(self):
+        state, reason = self.last["state"], self.last.get("reason")
+        if state not in ENDED:
+            yield 1, f"it is still {state} long after the last fault: {reason}"
+        if state == "cancelled" and not self.record.all("cancelling", self.name):
+            yield 1, "it is cancelled, but nobody asked for that"
+        if state == "failed" and not (reason and self._noted("f")):
+            yield 1, f"it failed through no fault of its own: {reason}"
+        if state == "completed" and self.submission.fail_at_step >= 0:
+            yield 1, "it completed, although a rank exits with 3"
+        for answer in self.record.all("cancel answered", self.name):
+            if state in ENDED and answer.state != state:
+                yield 1, f"cancel answered {answer.state}, but it ended {state}"
+        for process in self._noted("t"):
+            yield 0, f"the queue's signal reached {process}"
+
+    def _noted(self, kind):
+        return [process for process in self.processes if any(note.kind == kind for note in process.notes)]
+
+    def whole_gangs(self):
+        blows_s = [(event.at_s, event.at_s) for event in self.record.all("cancelling", self.name)]
+        for event in self.record.lab_events:
+            if event.event == "fault" or (event.event == "ended" and event.ending != "cancelled"):
+                blows_s.append((event.at_s, event.at_s + (getattr(event, "duration_s", 0) or 0)))
+        for process in self.processes:
+            early_s, late_s = process.born_s - LAUNCH_S, process.born_s + LAUNCH_S
+            started = {other.rank for other in self.processes if early_s < other.born_s < late_s}
+            struck = any(start_s < late_s and early_s < end_s for start_s, end_s in blows_s)
+            if len(started) < self.submission.ranks and not struck:
+                yield 2, f"{process} started in a gang of only {sorted(started)}"
+        for gang in self.gangs:
+            if len({process.rank for process in gang}) < len(gang):
+                yield 2, f"messages passed between incarnations: {', '.join(map(str, gang))}"
+
+    def never_split(self):
+        """A gang is live from its first note until it last asks for a message and gets one."""
+        lives = []
+        for gang in self.gangs:
+            if asked := [(note.began_s, str(process)) for process in gang for note in process.deliveries()[-1:]]:
+                lives.append((gang, *max(asked)))
+        for (old, until_s, last), (new, _, _) in itertools.combinations(lives, 2):
+            if until_s > new[0].born_s and {each.rank for each in old} & {each.rank for each in new}:
+                text = f"{last} got a message at {until_s:.3f}, though {new[0]} of a newer gang had started"
+                yield from ((2, text), (5, text))
+
+    def messages(self):
+        for gang in self.gangs:
+            histories = {process.rank: process.history() for process in gang}
+            sent = {rank: _by_peer(history, "s") for rank, history in histories.items()}
+            for process in gang:
+                if any(note.kind == "x" for note in process.notes):
+                    yield 3, f"{process} got a damaged message"
+                for peer, got in _by_peer(histories[process.rank], "rx").items():
+                    if len(set(got)) < len(got):
+                        yield 3, f"{process} got a message from rank {peer} twice"
+                    elif peer in sent and got != sent[peer][process.rank][: len(got)]:
+                        if set(got) - set(sent[peer][process.rank]):
+                            yield 2, f"{process} got a message that only another epoch's rank {peer} had sent"
+                        else:
+                            yield 3, f"{process} missed a message from rank {peer}, or got one out of order"
+
+    def _kept_until_s(self, audit):
+        """When the root was last known to be one that must be kept."""
+        shown = [each for each in self.seen if _root(each.status) == audit.root]
+        for each in self.seen:
+            if audit.what != "output" and each.status["state"] in ENDED:
+                return each.unchanged_until_s
+            if audit.what == "checkpoint" and _newest(each.status) >= _newest(shown[0].status) + 2:
+                return each.unchanged_until_s
+        return min(self.removed_s, self.record.all("listed")[-1].asked_s)
+
+    def _begun_s(self, audit):
+        """A time before the root's first byte was written. Two cuts may be on their way at once."""
+        earlier = [each for each in self.seen if each.at_s < audit.began_s and audit.what != "inputs"]
+        counted = [each.at_s for each in earlier if _newest(each.status) <= _newest(earlier[-1].status) - 3]
+        return max(counted, default=self.submission.at_s)
+
+    def durable(self):
+        for audit in self.record.all("audited", self.name):
+            if len(audit.sites) < 2 and audit.at_s < self._kept_until_s(audit):
+                since_s = self._begun_s(audit)
+                losses = self.record.all("destroyed")
+                excused = {loss.site for loss in losses if since_s < loss.at_s and loss.began_s < audit.at_s}
+                if len(excused | set(audit.sites)) < 2:
+                    text = f"its {audit.what} {audit.root[:8]} counted, but is whole only at {audit.sites}"
+                    yield 1 if audit.what == "inputs" else 4, f"{text} at {audit.at_s:.1f}"
+        for audit in self.record.all("audited at rest", self.name)[-1:]:
+            if len(audit.sites) < 2:
+                yield 4, f"long after the last fault, its {audit.what} is whole only at {audit.sites}"
+
+    def resumes_from_newest(self):
+        for audit in self.record.all("audited", self.name):
+            counted_s = min((each.at_s for each in self.seen if _root(each.status) == audit.root), default=0)
+            for process in self.processes:
+                behind = process.printed_bytes < audit.printed.get(str(process.rank), 0)
+                if behind and process.born_s > counted_s and process.deliveries():
+                    yield 4, f"{process} resumed from before {audit.root[:8]}, which had counted by {counted_s:.1f}"
+
+    def right_output(self):
+        if self.last["state"] != "completed":
+            return
+        shape, results = self.submission.shape, self.record.all("fetched", self.name)
+        [stock] = [each for each in self.record.all("stock") if each.shape == shape]
+        twins = [each.job for each in self.record.all("submitting") if each.shape == shape]
+        first = next((result for twin in twins for result in self.record.all("fetched", twin)), None)
+        if not results:
+            yield 4, "it completed, but its output could not be fetched"
+        for result in results:
+            if result.stdout != stock.stdout:
+                yield 4, "its stdout differs from that under stock mpiexec"
+            expected = stock.files | {"own": digest(own_input(self.name))}
+            if wrong := {name for name, _ in expected.items() ^ result.files.items()}:
+                yield 4, f"these files differ from those under stock mpiexec: {sorted(wrong)}"
+            if result.whole_stdout != first.whole_stdout:
+                yield 4, f"its reductions differ from those of {first.job}"
+            if any(followed.lines != result.lines for followed in self.record.all("followed", self.name)):
+                yield 0, "its live output differs from what was committed"
+            yield from self._one_true_run(result.orders)
+
+    def _one_true_run(self, orders):
+        """The committed list of each rank's messages is one that the rank really lived, and the lists agree."""
+        lived = {}
+        for process in self._noted("e"):
+            history = [note for note in process.history() if note.kind in "srx"]
+            text = "".join(f"{note.kind} {note.peer} {note.message[0]} {note.message[1]}\n" for note in history)
+            if orders.get(f"order.{process.rank}") == text:
+                lived[process.rank] = _by_peer(history, "s"), _by_peer(history, "r")
+        if missing := set(range(self.submission.ranks)) - set(lived):
+            yield 4, f"the files of ranks {sorted(missing)} tell of a run that did not happen"
+        for one, other in itertools.product(lived, repeat=2):
+            if lived[one][0][other] != lived[other][1][one]:
+                yield 3, f"rank {other} did not get just what rank {one} sent it, in order"
+
+
+def _by_peer(history, kinds):
+    messages = defaultdict(list)
+    for note in history:
+        if note.kind in kinds:
+            messages[note.peer].append(note.message)
+    return messages
+
+
+def _root(status):
+    return (status.get("snapshot") or {}).get("root")
+
+
+def _newest(status, key="checkpoints", number="number"):
+    return max((each[number] for each in status[key]), default=0)

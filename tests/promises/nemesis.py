@@ -1,0 +1,214 @@
+"""Strikes a stage with seeded random faults: blindly, or at a moment that it spots from outside.
+
+It stays within what Towline claims to survive, so it destroys a disk only when another site has all that counts.
+"""
+
+import contextlib
+import random
+import time
+
+from tests.promises.record import now_s
+from tests.promises.stage import SITES, TIMING, wait_for
+from tests.promises.users import ENDED
+from towline.client import Refusal
+
+PHASES = ("launch", "cut", "copy", "restore", "output")
+_LOOK_S = 4.0  # for a phase to come
+_REPAIR_S = 3 * TIMING.lease_s
+
+
+class Nemesis:
+    def __init__(self, stage, seed):
+        self._stage, self._lab, self._luck = stage, stage.lab, random.Random(seed)
+        self._daemons = [daemon.name for daemon in self._lab.state().daemons]
+        self._deck, self._copied = [], set()
+        self._storage_lost_s, self._replica_lost = 0.0, None
+
+    def strike(self):
+        """Deals from a shuffled deck, so that a short campaign meets every kind. Returns whether it hit anything."""
+        if not self._deck:
+            blind = [self._pilot] * 2 + [self._daemon] * 3 + [self._freeze, self._zombie, self._network, self._one_way]
+            blind += [self._leader, self._clock, self._fill, self._queue, self._cancel, self._cancel_at_the_end]
+            blind += [self._lose_storage, self._lose_replica, self._lose_agent_disk]
+            self._deck = blind + [lambda phase=phase: self._in_phase(phase) for phase in PHASES]
+            self._luck.shuffle(self._deck)
+        try:
+            label = self._deck.pop()()
+        except Refusal:  # its pilot has just ended
+            return False
+        if label:
+            self._stage.recorder.add("struck", label=label)
+        return bool(label)
+
+    def _while(self):
+        """Within the lease, just past it, or past the patience too."""
+        low, high = self._luck.choice([(0.1, 0.8), (0.1, 0.8), (0.8, 1.6), (1.8, 3.2)])
+        return TIMING.lease_s * self._luck.uniform(low, high)
+
+    def _fault(self, kind, **fields):
+        self._lab.fault(kind, **{"duration_s": self._while(), **fields})
+        return kind
+
+    def _one_of(self, kind, site=""):
+        return self._luck.choice([name for name in self._daemons if name.startswith(f"{kind}-{site}")])
+
+    def _busy_pilot(self):
+        return self._luck.choice([pilot.id for pilot in self._lab.busy()] or [""])
+
+    def _pilot(self):
+        kind = self._luck.choice(["expire_pilot", "preempt_pilot", "kill_pilot", "crash_pilot", "isolate_pilot"])
+        return self._fault(kind, pilot=self._busy_pilot())
+
+    def _freeze(self):
+        duration_s = TIMING.lease_s * self._luck.uniform(1.1, 4)
+        return self._fault("freeze_pilots", pilot=self._busy_pilot(), duration_s=duration_s)
+
+    def _zombie(self):
+        return self._fault("outlive_kill", pilot=self._busy_pilot(), duration_s=TIMING.lease_s * 4)
+
+    def _daemon(self):
+        kind = self._luck.choice(["kill", "lose_host", "freeze"])
+        daemon = self._one_of(self._luck.choice(["gateway", "agent", "agent", "store", "coordinator"]))
+        return f"{self._fault(kind, daemon=daemon)} {daemon.partition('-')[0]}"
+
+    def _leader(self):
+        return self._fault("coordinator_crash")
+
+    def _network(self):
+        one, other = self._luck.sample(SITES, 2)
+        kind = self._luck.choice(["site_cut_off", "site_cut_off", "link_cut", "slow_gateway"])
+        return self._fault(kind, site=one, source=one, to=other, factor=0.002)
+
+    def _one_way(self):
+        one, other = self._luck.sample(SITES, 2)
+        return "one-way " + self._fault("link_cut", source=one, to=other, one_way=True)
+
+    def _clock(self):
+        offset_s = self._luck.choice([-1, 1]) * 10 ** self._luck.uniform(0, 7)
+        return self._fault("clock_step", site=self._luck.choice(SITES), offset_s=offset_s, duration_s=0)
+
+    def _fill(self):
+        kind = self._luck.choice(["site", "store", "agent", "coordinator"])
+        if kind == "site":
+            return self._fault("storage_full", site=self._luck.choice(SITES))
+        return f"{self._fault('disk_full', daemon=self._one_of(kind))} {kind}"
+
+    def _queue(self):
+        kind = self._luck.choice(["queue_down", "queue_hides", "submit_times_out"])
+        return self._fault(kind, site=self._luck.choice(SITES))
+
+    def keep_old_disks(self):
+        for daemon in self._daemons:
+            if not daemon.startswith("gateway") and (daemon not in self._copied or self._luck.random() < 0.2):
+                self._lab.fault("copy_disk", daemon=daemon)
+                self._copied.add(daemon)
+
+    def _lose_disk(self, daemon):
+        kind = self._luck.choice(["wipe", "rewind"]) if daemon in self._copied else "wipe"
+        return f"{self._fault(kind, daemon=daemon, duration_s=self._luck.uniform(0, 2))} {daemon.partition('-')[0]}"
+
+    def _lose_agent_disk(self):
+        return self._lose_disk(self._one_of("agent"))
+
+    def _lose_storage(self):
+        site, users = self._luck.choice(SITES), self._stage.users
+        if now_s() < self._storage_lost_s + _REPAIR_S or not users.has_fresh_news():
+            return None
+        if not all(set(sites) - {site} for sites in users.audit(users.roots(), "audited before a loss")):
+            return None
+        began_s = now_s()
+        if self._luck.random() < 0.3:
+            label = self._fault("storage_lost", site=site, duration_s=1.0)
+        else:
+            label = self._lose_disk(self._one_of("store", site))
+        self._stage.recorder.add("destroyed", site=site, began_s=began_s)
+        self._storage_lost_s = now_s()
+        return label
+
+    def _lose_replica(self):
+        """One at a time, and as the manual says: only once the last has logged that it votes."""
+        if self._replica_lost:
+            log, size_bytes = self._replica_lost
+            if b"the etcd member votes" not in log.read_bytes()[size_bytes:]:
+                return None
+        daemon = self._one_of("coordinator")
+        label, log = self._lose_disk(daemon), self._lab.files.logs / f"{daemon}.log"
+        self._replica_lost = log, log.stat().st_size
+        return label
+
+    def _open_jobs(self):
+        users = self._stage.users
+        return [name for name, job in users.statuses.items() if job.state not in ENDED and name in users.ids]
+
+    def _cancel(self, job=None):
+        if job or (self._luck.random() < 0.5 and (job := self._luck.choice(self._open_jobs() or [None]))):
+            self._stage.cancels.append(self._stage.users.start(self._stage.users.cancel, job))
+            return "cancel"
+
+    def _cancel_at_the_end(self):
+        if found := self._spot("output"):
+            time.sleep(self._luck.uniform(0, 0.5) ** 2)
+            return f"{self._cancel(found[0])} at the end"
+
+    def _in_phase(self, phase):
+        if phase == "restore":
+            self._fault("kill_pilot", pilot=self._busy_pilot())
+        if not (found := self._spot(phase)):
+            return None
+        process = found[1]
+        site, victim = process.host.split("-")[1], self._luck.choice(["pilot"] * 3 + ["leader", "store", "agent"])
+        time.sleep(self._luck.uniform(0, 0.4 if phase == "output" else 0.1) ** 2)
+        if victim == "pilot":
+            self._fault(
+                self._luck.choice(["kill_pilot", "kill_pilot", "crash_pilot", "expire_pilot"]),
+                pilot=self._stage.pilot_of(process),
+            )
+        elif victim == "leader":
+            self._leader()
+        else:
+            for daemon in self._daemons:
+                if daemon.startswith(f"{victim}-{site}"):
+                    self._fault("kill", daemon=daemon, duration_s=self._luck.uniform(0, 2))
+        return f"{victim} in {phase}"
+
+    def _spot(self, phase):
+        """Waits for a job to be in that phase. Returns its name and one of its processes."""
+        since_s = now_s()
+
+        def is_in_phase(process):
+            if phase == "launch":
+                return process.born_s > since_s and not process.parent
+            if phase == "restore":
+                return process.born_s > since_s and process.parent
+            if phase == "output":
+                return process.notes[-1].kind == "e" and process.notes[-1].at_s > since_s
+            if process.notes[-1].at_s < now_s() - 0.5:
+                return False
+            return self._is_parked(process)
+
+        def look():
+            for job in self._open_jobs():
+                for process in filter(is_in_phase, self._stage.processes(job)):
+                    return job, process
+
+        found = wait_for(look, _LOOK_S, 0.005)
+        if found and phase == "copy":  # until a chunk of this cut has reached its second site
+            chunks = self._chunks()
+            arrived = wait_for(lambda: _at_two_sites(self._chunks() - chunks), _LOOK_S / 2, 0.005)
+            return found if arrived else None
+        return found
+
+    def _is_parked(self, process):
+        """It then sleeps in a signal handler, which the program itself never does."""
+        with contextlib.suppress(OSError):
+            status = (self._stage.proc / str(process.pid) / "status").read_text()
+            return "State:\tS" in status and "SigBlk:\t0000000000000000" not in status
+
+    def _chunks(self):
+        with contextlib.suppress(FileNotFoundError):
+            return {(path.parts[-5], path.stem) for path in self._lab.home.glob("sites/*/store-*/chunks/*/*")}
+        return set()
+
+
+def _at_two_sites(chunks):
+    return len({digest for _, digest in chunks}) < len(chunks)

@@ -1,0 +1,203 @@
+/* Uneven traffic, files of every kind and a SIGTERM catcher, with a note of all that the rank does.
+ *
+ * chatter SEED STEPS PAUSE_MS BALLAST_KB FAIL_AT_STEP. Notes go to the file $NOTES, which no restart rolls back;
+ * notes.py reads them. Only the lines that begin with `reduced`, and the files `order.*`, may differ by launcher.
+ */
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <mpi.h>
+#include <signal.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <sys/utsname.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { ROUND = 4, MAX_BURST = 4, MAX_WORDS = 1 << 16, MAX_RANKS = 64, VECTOR = 700 };
+typedef unsigned long word;
+struct header { long process, serial, sent_ns; word key; };
+
+static int rank, ranks;
+static word seed, state;
+static long printed_bytes;
+static const char *notes_path;
+static volatile sig_atomic_t told_to_stop;
+
+/* The witness must see the real pid and clock, and must not wait for a lease, so it asks the kernel itself. */
+static long kernel(long number, long a, long b, long c, long d) {
+    register long r10 __asm__("r10") = d;
+    __asm__ volatile("syscall" : "+a"(number) : "D"(a), "S"(b), "d"(c), "r"(r10) : "rcx", "r11", "memory");
+    return number;
+}
+
+static long now_ns(void) {
+    struct timespec now;
+    kernel(SYS_clock_gettime, CLOCK_BOOTTIME, (long)&now, 0, 0);
+    return now.tv_sec * 1000000000 + now.tv_nsec;
+}
+
+/* With signals blocked, no cut falls between a note and its serial number. Returns the note's identity. */
+static struct header note(char kind, long a, long b, long c, long d, long e) {
+    static long pid, process, serial;
+    word all = ~0UL, before;
+    char text[512], *end = text;
+    kernel(SYS_rt_sigprocmask, SIG_SETMASK, (long)&all, (long)&before, sizeof all);
+    long at_ns = now_ns(), real_pid = kernel(SYS_getpid, 0, 0, 0, 0);
+    if (real_pid != pid) {
+        struct utsname host;
+        long parent = process;
+        kernel(SYS_uname, (long)&host, 0, 0, 0);
+        pid = real_pid, process = at_ns * 64 + rank;
+        end += sprintf(end, "b %ld %ld %d %ld %ld %ld %ld %s\n", process, at_ns, rank, parent, serial, printed_bytes,
+                       pid, host.nodename);
+    }
+    end += sprintf(end, "%c %ld %ld %ld %ld %ld %ld %ld\n", kind, process, at_ns, a, b, c, d, e);
+    if (notes_path) {
+        long fd = kernel(SYS_open, (long)notes_path, O_WRONLY | O_APPEND | O_CREAT, 0600, 0);
+        if (kernel(SYS_write, fd, (long)text, end - text, 0) != end - text) abort();
+        kernel(SYS_close, fd, 0, 0, 0);
+    }
+    struct header identity = {process, serial++, at_ns};
+    kernel(SYS_rt_sigprocmask, SIG_SETMASK, (long)&before, 0, sizeof all);
+    return identity;
+}
+
+static void on_signal(int number) { told_to_stop = number; }
+
+static word mix(word x) {
+    x = (x ^ x >> 30) * 0xbf58476d1ce4e5b9 + 1;
+    x = (x ^ x >> 27) * 0x94d049bb133111eb;
+    return x ^ x >> 31;
+}
+
+static word draw(long a, long b, long c, long d) { return mix(mix(mix(mix(seed + a) + b) + c) + d); }
+
+/* Each rank talks to the next, one rank a round is flooded, and other pairs speak now and then. */
+static int burst(int step, int from, int to) {
+    word luck = draw(step, from, to, -1);
+    if (to == draw(step / ROUND, 0, 0, -2) % ranks) return 1 + luck % MAX_BURST;
+    return to == (from + 1) % ranks || luck % (2 * ranks) == 0;
+}
+
+static int words_in(word luck) { return (luck >> 8) % (luck % 16 == 0 ? MAX_WORDS : luck % 4 == 0 ? 2048 : 16); }
+
+static void say(const char *label, int step, word value) {
+    char line[96];
+    printed_bytes += sprintf(line, "%s rank %d step %d %016lx\n", label, rank, step, value);
+    fputs(line, stdout);
+    fflush(stdout);
+}
+
+static FILE *open_file(const char *name, int number, const char *mode) {
+    char path[64];
+    sprintf(path, "%s.%d", name, number);
+    FILE *file = fopen(path, mode);
+    if (!file) perror(path), exit(9);
+    return file;
+}
+
+static void exchange(int step, FILE *order, long pause_ms) {
+    static word inbox[MAX_WORDS + sizeof(struct header)];
+    MPI_Request requests[MAX_RANKS * MAX_BURST];
+    struct header *outbox[MAX_RANKS * MAX_BURST];
+    int sent = 0, expected = 0;
+    for (int peer = 0; peer < ranks; peer++) {
+        expected += burst(step, peer, rank);
+        for (int i = 0; i < burst(step, rank, peer); i++, sent++) {
+            int words = words_in(draw(step, rank, peer, i));
+            struct header *message = outbox[sent] = malloc(sizeof *message + words * sizeof(word));
+            *message = note('s', peer, 0, 0, 0, 0);
+            message->key = mix(state + sent) / MAX_WORDS * MAX_WORDS + words;
+            for (int at = 0; at < words; at++) ((word *)(message + 1))[at] = message->key * (at + 3);
+            fprintf(order, "s %d %ld %ld\n", peer, message->process, message->serial);
+            MPI_Isend(message, sizeof *message + words * sizeof(word), MPI_BYTE, peer, step % ROUND, MPI_COMM_WORLD,
+                      &requests[sent]);
+        }
+    }
+    usleep(draw(step, rank, 0, -3) % (pause_ms * 1500 + 1)); /* so that most cuts find messages in flight */
+    word sum = 0;
+    while (expected--) {
+        MPI_Status status;
+        struct header *message = (void *)inbox;
+        long began_ns = now_ns();
+        MPI_Recv(inbox, sizeof inbox, MPI_BYTE, MPI_ANY_SOURCE, step % ROUND, MPI_COMM_WORLD, &status);
+        int size, words = message->key % MAX_WORDS;
+        MPI_Get_count(&status, MPI_BYTE, &size);
+        int whole = size == sizeof *message + words * sizeof(word);
+        for (int at = 0; at < words; at++) whole &= ((word *)(message + 1))[at] == message->key * (at + 3);
+        note(whole ? 'r' : 'x', status.MPI_SOURCE, message->process, message->serial, message->sent_ns, began_ns);
+        fprintf(order, "r %d %ld %ld\n", status.MPI_SOURCE, message->process, message->serial);
+        sum += mix(message->key);
+    }
+    MPI_Status statuses[MAX_RANKS * MAX_BURST];
+    MPI_Waitall(sent, requests, statuses);
+    while (sent--) free(outbox[sent]);
+    state = mix(state + sum);
+}
+
+/* Terms of very different sizes, so that another order of addition gives other bits. */
+static void reduce(int round) {
+    static double terms[VECTOR], sums[VECTOR];
+    int count = round % 3 ? 3 : VECTOR;
+    word digest = 0, bits;
+    for (int i = 0; i < count; i++) terms[i] = (double)(long)mix(state + i) / (1 + (mix(state - i) >> mix(i) % 60));
+    MPI_Allreduce(terms, sums, count, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
+    for (int i = 0; i < count; i++) memcpy(&bits, &sums[i], sizeof bits), digest = mix(digest + bits);
+    say("reduced", round, digest);
+}
+
+/* One rank a round appends to a shared log and replaces a relay file; after the barrier, all read that. */
+static void pass_files(int round, FILE *records) {
+    char old[64], new[64];
+    fseek(records, round % 5 * sizeof state, SEEK_SET);
+    word earlier = 0;
+    if (fread(&earlier, sizeof earlier, 1, records)) state = mix(state + earlier);
+    fseek(records, round % 5 * sizeof state, SEEK_SET);
+    fwrite(&state, sizeof state, 1, records);
+    fflush(records);
+    if (rank == draw(round, 0, 0, -4) % ranks) {
+        FILE *log = open_file("log", 0, "a"), *draft = open_file("draft", rank, "w");
+        fprintf(log, "round %d by %d: %016lx\n", round, rank, state), fclose(log);
+        fprintf(draft, "%lx\n", state), fclose(draft);
+        sprintf(old, "draft.%d", rank), sprintf(new, "relay.%d", round);
+        if (rename(old, new)) perror(new), exit(9);
+        sprintf(old, "relay.%d", round - 3);
+        if (round >= 3 && unlink(old)) perror(old), exit(9);
+    }
+    MPI_Barrier(MPI_COMM_WORLD);
+    FILE *relay = open_file("relay", round, "r");
+    if (fscanf(relay, "%lx", &earlier) == 1) state = mix(state + earlier);
+    fclose(relay);
+}
+
+int main(int argc, char **argv) {
+    seed = atol(argv[1]), notes_path = getenv("NOTES"), rank = atoi(getenv("PMI_RANK"));
+    int steps = atoi(argv[2]), pause_ms = atoi(argv[3]), ballast_words = atoi(argv[4]) * 128, fail_at = atoi(argv[5]);
+    signal(SIGTERM, on_signal), signal(SIGUSR1, on_signal);
+    note('i', 0, 0, 0, 0, 0);
+    MPI_Init(&argc, &argv);
+    MPI_Comm_size(MPI_COMM_WORLD, &ranks);
+    word *ballast = calloc(ballast_words, sizeof(word));
+    FILE *input = open_file("input", 0, "r"), *order = open_file("order", rank, "w");
+    FILE *records = open_file("records", rank, "w+");
+    if (fscanf(input, "%lx", &state) != 1) exit(9);
+    state += rank;
+    for (int step = 0; step < steps && !told_to_stop; step++) {
+        if (step == fail_at && rank == ranks - 1) note('f', 0, 0, 0, 0, 0), exit(3);
+        exchange(step, order, pause_ms);
+        for (int at = step % 61; at < ballast_words; at += 61) state += ballast[at], ballast[at] = mix(state + at);
+        say("state", step, state);
+        if (step % ROUND == ROUND - 1) reduce(step / ROUND), pass_files(step / ROUND, records);
+    }
+    if (told_to_stop) return note('t', told_to_stop, 0, 0, 0, 0), 0; /* as a polite model would */
+    int stray;
+    MPI_Barrier(MPI_COMM_WORLD);
+    MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_COMM_WORLD, &stray, MPI_STATUS_IGNORE);
+    say("strays", steps, stray);
+    fclose(order), fclose(records);
+    note('e', 0, 0, 0, 0, 0);
+    return MPI_Finalize();
+}

@@ -1,0 +1,79 @@
+"""A lab with users and a record: what every campaign is played on."""
+
+import concurrent.futures
+import contextlib
+import time
+from pathlib import Path
+
+from tests.promises.notes import Notes
+from tests.promises.record import Recorder, now_s
+from tests.promises.users import Users
+from tests.promises.workload import Workload
+from tests.support.lab import running_lab, site, trace
+from towline.protocol.deployment import Timing
+
+TIMING = Timing(lease_s=4.0, patience_s=8.0, idle_pilot_s=10.0, orphan_s=60.0)
+SITES = ("kestrel", "marlin", "pool")
+
+
+def three_sites(**shape):
+    shape = {"slots_per_node": 3, "node_limit": 2, **shape}
+    return trace(site("kestrel", **shape), site("marlin", **shape), site("pool", kind="on_demand", **shape))
+
+
+def wait_for(condition, timeout_s, every_s=0.05):
+    """Returns the condition's first true value, or its last false one."""
+    give_up_s = now_s() + timeout_s
+    while not (value := condition()) and now_s() < give_up_s:
+        time.sleep(every_s)
+    return value
+
+
+class Stage:
+    def __init__(self, lab, recorder, workload, users):
+        self.lab, self.recorder, self.workload, self.users = lab, recorder, workload, users
+        self.proc = Path(f"/proc/{lab.pid()}/root/proc")
+        self.cancels, self._notes = [], {}
+
+    def processes(self, job):
+        """All that the job has had, oldest first."""
+        return list(self._notes.setdefault(job, Notes(self.recorder.notes / job)).read().processes.values())
+
+    def pilot_of(self, process):
+        started = [event for event in self.lab.events() if process.host in event.get("machines", ())]
+        return started[-1]["pilot"]
+
+    def live_ranks(self):
+        found = []
+        for path in self.proc.glob("[0-9]*/stat"):
+            with contextlib.suppress(OSError):
+                if "(chatter)" in (text := path.read_text()) and ") Z " not in text:
+                    found.append(int(path.parent.name))
+        return found
+
+    def come_to_rest(self, tasks, within_s):
+        """Ends all faults, lets the users finish, and records what is then alive and on disk."""
+        self.lab.heal()
+        self.recorder.add("healed")
+        users = self.users
+        if concurrent.futures.wait(tasks + self.cancels, timeout=within_s).not_done:
+            return
+        self.recorder.add("finished")
+        wait_for(lambda: all(len(sites) > 1 for sites in users.audit(users.roots(), "audited at rest")), within_s, 2)
+        completed = [name for name, job in users.statuses.items() if job.state == "completed"]
+        concurrent.futures.wait([users.start(users.fetch, name) for name in completed], timeout=within_s)
+        wait_for(lambda: not self.live_ranks(), within_s)
+        self.recorder.add("census", ranks=self.live_ranks())
+
+
+@contextlib.contextmanager
+def staged(directory, shapes, lab_trace=None, **options):
+    """`options` are the lab's. By default it has three coordinators over etcd, and standby agents."""
+    recorder = Recorder(directory)
+    workload = Workload(recorder)
+    for shape in {shape.name: shape for shape in shapes}.values():
+        workload.record_stock_run(shape)
+    options = {"coordinators": 3, "agents": 2, "timing": TIMING, "shared": [str(recorder.notes)], **options}
+    with running_lab(directory / "lab", lab_trace or three_sites(), **options) as lab:
+        with contextlib.closing(Users(lab.home, recorder, workload)) as users:
+            yield Stage(lab, recorder, workload, users)

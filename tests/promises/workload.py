@@ -1,0 +1,82 @@
+"""The jobs of a campaign, and what stock `mpiexec` makes of them."""
+
+import hashlib
+import random
+import shutil
+import subprocess
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from tests.support.scenario import stock_run
+from towline.client import Job
+
+
+@dataclass(frozen=True)
+class Shape:
+    ranks: int
+    seed: int
+    steps: int = 100
+    pause_ms: int = 80
+    ballast_kb: int = 256
+    fail_at_step: int = -1
+    checkpoint_every: str = "2s"
+
+    @property
+    def name(self):
+        """Shapes of one name give one result."""
+        return f"{self.ranks}-{self.seed}-{self.steps}-{self.ballast_kb}"
+
+    @property
+    def command(self):
+        return ["./chatter", *map(str, (self.seed, self.steps, self.pause_ms, self.ballast_kb, self.fail_at_step))]
+
+    def hurried(self):
+        return replace(self, pause_ms=0)
+
+
+class Workload:
+    def __init__(self, recorder):
+        self._recorder, self._inputs = recorder, recorder.directory / "inputs"
+        self._inputs.mkdir()
+        (self._inputs / "input.0").write_text("5eed\n")
+        source = Path(__file__).with_name("programs") / "chatter.c"
+        subprocess.run(["mpicc.mpich", "-O2", source, "-o", self._inputs / "chatter"], check=True)
+
+    def record_stock_run(self, shape):
+        stdout, files = stock_run(self._inputs, shape.ranks, shape.hurried().command)
+        self._recorder.add("stock", shape=shape.name, **summary(stdout, files))
+
+    def job(self, name, shape):
+        """Each has an input of its own, so that no earlier job's copies can stand in for it."""
+        inputs = shutil.copytree(self._inputs, self._recorder.directory / "submitted" / name)
+        (inputs / "own").write_bytes(own_input(name))
+        notes = self._recorder.notes
+        return Job(
+            command=shape.command,
+            ranks=shape.ranks,
+            name=name,
+            key=name,
+            input=str(inputs),
+            checkpoint_every=shape.checkpoint_every,
+            env={"NOTES": str(notes / name), "TOWLINE_WRITABLE": str(notes)},
+        )
+
+
+def own_input(name):
+    return random.Random(name).randbytes(200_000)
+
+
+def digest(data):
+    return hashlib.sha256(data).hexdigest()[:16]
+
+
+def summary(stdout, files):
+    """A result, in parts: what any launcher gives, what is Towline's own, and what is free to vary."""
+    lines = stdout.splitlines(keepends=True)
+    return {
+        "stdout": digest("".join(line for line in lines if not line.startswith("reduced")).encode()),
+        "whole_stdout": digest(stdout.encode()),
+        "lines": digest("".join(sorted(lines)).encode()),
+        "files": {name: digest(data) for name, data in files.items() if not name.startswith("order.")},
+        "orders": {name: data.decode(errors="replace") for name, data in files.items() if name.startswith("order.")},
+    }
