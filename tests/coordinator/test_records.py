@@ -141,3 +141,34 @@ def test_the_largest_submission_fits_one_commit_and_its_removal_leaves_no_record
     assert max(map(len, commits)) < MAX_COMMIT_KEYS / 2
     assert max(sum(len(value or b"") for value in commit.values()) for commit in commits) < MAX_COMMIT_BYTES / 2
     assert {key for key in set(scene.control.records) - before if "pilot" not in key} == set()
+
+
+ODD_VALUES = {
+    "time_s": [None, 5e-324, 1e-9, 1.0, 1e9, 1.7e308, math.inf, -1.0],
+    "checkpoint_every_s": [None, 5e-324, 1e-9, 2.0, 1e9, 1.7e308],
+    "priority": [0, -(10**6), 10**6, 2**63 - 1],
+    "cores_per_rank": [1, 1, 2, 3, 2**63 - 1],
+    "memory_per_rank_bytes": [None, 1, 2**63 - 1],
+    "sites": [[], ["a"], ["b", "b"], ["c", "a"]],
+    "member": [None, -1, 2**63 - 1],
+}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_odd_values_are_refused_or_run_and_upset_no_other_job(seed):
+    scene, draw = Scene(wall_limit_s=40.0), random.Random(seed)
+    job = scene.submit(steps=30)
+    spec = msgspec.structs.replace(
+        scene.users[0].specs[0], programs=[Program(ranks=1, argv=["c", "8", "-1"], executable="c")]
+    )
+    accepted = []
+    for number in range(40):
+        change = {name: draw.choice(ODD_VALUES[name]) for name in draw.sample(list(ODD_VALUES), 2)}
+        request = api.Submit(key=str(number), specs=[msgspec.structs.replace(spec, **change)], uploaded_to="a")
+        with contextlib.suppress(Refusal):
+            accepted += scene.ask(request)
+            assert scene.ask(api.Explain(id=accepted[-1]))
+    scene.faults.strike("election")
+    scene.until(lambda: all(scene.record(each).outcome for each in [job, *accepted]), limit_s=1000, step_s=1)
+    assert len(accepted) > 10
+    assert {scene.record(each).outcome for each in [job, *accepted]} == {"completed"}

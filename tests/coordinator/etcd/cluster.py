@@ -3,39 +3,19 @@
 import asyncio
 import contextlib
 import json
-import secrets
 import shutil
-import socket
 import sys
 from pathlib import Path
 
 import psutil
 
-from towline.embedded import describe_local
-from towline.net.credentials import issue_all
-from towline.protocol.deployment import CoordinatorConfig
+from towline.protocol.deployment import Timing
+from towline.sim.stubs.rig import describe_stubs
 
 
 class Cluster:
     def __init__(self, path):
-        self.home = describe_local(path, ["a", "b", "c"])
-        host = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}.{1 + secrets.randbelow(250)}"
-        with contextlib.ExitStack() as stack:  # a host of its own, so that no other test takes these ports
-            ports = [stack.enter_context(socket.create_server((host, 0))).getsockname()[1] for _ in range(6)]
-        self.home.deployment.coordinators = [
-            CoordinatorConfig(
-                site=site,
-                address=f"unix:run/coordinator-{site}",
-                path=f"coordinator-{site}",
-                etcd_peer=f"{host}:{ports.pop()}",
-                etcd_client=f"{host}:{ports.pop()}",
-            )
-            for site in "abc"
-        ]
-        self.home.save(self.home.deployment)
-        for credential in self.home.credentials.glob("coordinator-*"):
-            credential.unlink()
-        issue_all(self.home)
+        self.home = describe_stubs(path, dict.fromkeys("abc", 1), 1, 3, Timing())
         self.processes, self.paused, self._asking = {}, set(), {}
 
     def disk(self, index):
