@@ -10,6 +10,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from towline.host.clock import now_s
 from towline.host.cpu import missing_flags
 from towline.net.channel import Channel
 from towline.net.link import Link
@@ -38,6 +39,7 @@ from towline.store.api import StoreError
 log = logging.getLogger(__name__)
 
 FILES, FABRIC = "files", "fabric"
+MARKER_GAP_S = 2.0  # each capture stops all ranks for a few round trips
 
 
 class Member:
@@ -237,9 +239,11 @@ class Member:
 
     async def _watch_marker(self, pattern: str) -> None:
         """Parks at once, before the program can begin to overwrite the restart set that it has just finished."""
+        heeded_s = -MARKER_GAP_S
         while True:
             await self.files.written(pattern)
-            if self._phase == "ranks" and not self._cuts.busy:
+            if self._phase == "ranks" and not self._cuts.busy and now_s() - heeded_s >= MARKER_GAP_S:
+                heeded_s = now_s()
                 with contextlib.suppress(CannotCut):
                     await self._crew.park()
                 self._update(marked=True)

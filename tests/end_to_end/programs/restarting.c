@@ -1,0 +1,31 @@
+/* restarting STEPS: a model with restart files of its own. It overwrites them every tenth step, and then writes `whole`. */
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+int main(int argc, char **argv) {
+    int rank, step = 0, step_ms = getenv("STEP_MS") ? atoi(getenv("STEP_MS")) : 0;
+    char name[32];
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    unsigned state = rank + 1, total;
+    snprintf(name, sizeof name, "restart.%d", rank);
+    FILE *file = fopen(name, "r");
+    if (file && (fscanf(file, "%d %u", &step, &state) != 2 || fclose(file))) MPI_Abort(MPI_COMM_WORLD, 9);
+    while (step < atoi(argv[1])) {
+        MPI_Allreduce(&state, &total, 1, MPI_UNSIGNED, MPI_SUM, MPI_COMM_WORLD);
+        state = state * 2654435761u + total + step++;
+        if (step % 10) continue;
+        file = fopen(name, "w");
+        if (step_ms && access(getenv("HURRY"), F_OK)) usleep(1000 * step_ms); /* most of the time, the set is torn */
+        fprintf(file, "%d %u\n", step, state);
+        fclose(file);
+        printf("rank %d step %d: %u\n", rank, step, state);
+        fflush(stdout);
+        MPI_Barrier(MPI_COMM_WORLD);
+        if (rank == 0) fclose(fopen("whole", "w"));
+    }
+    MPI_Finalize();
+    if (rank == 0) puts("NORMAL END");
+}
