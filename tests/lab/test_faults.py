@@ -7,7 +7,7 @@ import time
 import pytest
 
 from tests.support.halo import halo_job
-from tests.support.lab import site, start_lab, trace, wait_until  # noqa: F401
+from tests.support.lab import site, trace, wait_until
 from towline.client import Client
 from towline.lab.network import TOOL_PATH
 from towline.protocol.base import Refusal
@@ -46,7 +46,7 @@ class Running:
 
 
 @pytest.fixture
-def run(start_lab, tmp_path):  # noqa: F811
+def run(start_lab, tmp_path):
     started = []
 
     def start(run_s, **options):
@@ -148,7 +148,7 @@ def test_the_faults_of_a_trace_strike_and_end(run):
 
 
 @pytest.mark.parametrize("kind", ["submit_times_out", "queue_hides"])
-def test_a_queue_that_misbehaves_is_asked_once(start_lab, tmp_path, kind):  # noqa: F811
+def test_a_queue_that_misbehaves_is_asked_once(start_lab, tmp_path, kind):
     lab = start_lab(trace(site("a", wait_s=(2, 2), slots_per_node=4, **ONE_NODE)), timing=TIMING)
     lab.fault(kind, site="a")
     job = Running(lab, tmp_path, run_s=6)
@@ -158,7 +158,7 @@ def test_a_queue_that_misbehaves_is_asked_once(start_lab, tmp_path, kind):  # no
     assert sum(event["event"] == "queued" for event in lab.events()) == 1
 
 
-def test_a_fault_that_cannot_be_carried_out_says_why(start_lab):  # noqa: F811
+def test_a_fault_that_cannot_be_carried_out_says_why(start_lab):
     lab = start_lab(start=["gateway"])
     for words, kind, fields in (
         ("the kinds are", "meteor", {}),
@@ -175,7 +175,7 @@ def test_a_fault_that_cannot_be_carried_out_says_why(start_lab):  # noqa: F811
     assert not lab.state().faults
 
 
-def test_members_are_submitted_failed_refused_and_cancelled_as_the_trace_says(start_lab):  # noqa: F811
+def test_members_are_submitted_failed_refused_and_cancelled_as_the_trace_says(start_lab):
     shape = {"ranks": 2, "run_s": 1, "requested_s": 2, "step_ms": 50, "state_bytes_per_rank": 1e5}
     fates = {
         "plain": {"ranks": 3, "exchanges_per_step": 2.5},

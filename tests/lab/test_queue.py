@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from tests.support.lab import site, start_lab, trace, wait_until  # noqa: F401
+from tests.support.lab import site, trace, wait_until
 from towline.host.home import Home
 from towline.protocol.deployment import Timing
 from towline.protocol.providers import PilotRequest
@@ -16,7 +16,7 @@ WITNESS = 'trap "echo USR1" USR1; trap "echo TERM" TERM; echo ready; while :; do
 
 
 class Queue:
-    def __init__(self, start_lab, described, **fields):  # noqa: F811
+    def __init__(self, start_lab, described, **fields):
         self.lab = start_lab(trace(described, **fields), start=[], timing=Timing(lease_s=2))
         self.provider = open_provider(Home(self.lab.home), "a")
 
@@ -42,7 +42,7 @@ class Queue:
         return process
 
 
-def test_a_preempted_pilot_is_warned_in_every_process_and_then_killed(start_lab):  # noqa: F811
+def test_a_preempted_pilot_is_warned_in_every_process_and_then_killed(start_lab):
     queue = Queue(start_lab, site("a", notice_s=2.0, kill_after_term_s=1.0))
     queue.submit("p", nodes=2)
     witness = queue.witness("p")
@@ -52,7 +52,7 @@ def test_a_preempted_pilot_is_warned_in_every_process_and_then_killed(start_lab)
     assert queue.listing()["p"].end == "preempted"
 
 
-def test_a_pools_notice_reaches_only_the_proxy(start_lab):  # noqa: F811
+def test_a_pools_notice_reaches_only_the_proxy(start_lab):
     queue = Queue(start_lab, site("a", kind="on_demand", notice_s=0.5))
     queue.submit("p")
     witness = queue.witness("p")
@@ -60,7 +60,7 @@ def test_a_pools_notice_reaches_only_the_proxy(start_lab):  # noqa: F811
     assert witness.communicate(timeout=60)[0] == ""
 
 
-def test_pilots_wait_for_room_and_end_at_their_wall_time(start_lab):  # noqa: F811
+def test_pilots_wait_for_room_and_end_at_their_wall_time(start_lab):
     described = site("a", node_limit=2, wait_s=(0.2, 0.2), kill_after_term_s=0.2, max_pilots_queued_or_running=2)
     queue = Queue(start_lab, described)
     queue.submit("first", nodes=2, wall_s=1.5)
@@ -74,7 +74,7 @@ def test_pilots_wait_for_room_and_end_at_their_wall_time(start_lab):  # noqa: F8
     assert queue.listing()["first"].end == "expired" and 500 < queue.listing()["second"].ends_in_s <= 600
 
 
-def test_a_pilot_can_outlive_its_kill(start_lab):  # noqa: F811
+def test_a_pilot_can_outlive_its_kill(start_lab):
     queue = Queue(start_lab, site("a"))
     queue.submit("p")
     witness = queue.witness("p")
@@ -84,7 +84,7 @@ def test_a_pilot_can_outlive_its_kill(start_lab):  # noqa: F811
     assert queue.when("p", "cleared")["at_s"] >= queue.when("p", "ended")["at_s"] + 0.99
 
 
-def test_the_trace_starts_initial_pilots_bursts_and_faults(start_lab):  # noqa: F811
+def test_the_trace_starts_initial_pilots_bursts_and_faults(start_lab):
     described = site("a", notice_s=0, preemption={"bursts": [{"at_s": 0.5, "pilots": 2}]})
     initial = [{"site": "a", "nodes": 1, "end_s": 500}] * 3
     faults = [{"kind": "queue_down", "site": "a", "at_s": 0.6, "duration_s": 500}]

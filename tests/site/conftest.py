@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.support.lab import start_lab  # noqa: F401
 from towline.embedded import describe_local
 from towline.host.services import services
 from towline.protocol.deployment import Timing

@@ -1,7 +1,7 @@
 import json
 import tempfile
 
-from tests.support.lab import site, start_lab, trace, wait_until  # noqa: F401
+from tests.support.lab import site, trace, wait_until
 from towline.client import Client
 from towline.doctor import examine
 from towline.protocol.deployment import StoreConfig
@@ -12,7 +12,7 @@ def verdicts(findings):
     return {(each.site, each.check): (each.verdict, each.text) for each in findings}
 
 
-def test_it_passes_a_sound_site_and_names_what_is_broken_at_another(start_lab):  # noqa: F811
+def test_it_passes_a_sound_site_and_names_what_is_broken_at_another(start_lab):
     lab = start_lab(trace(site("a"), site("b")))
     found = json.loads(lab.towline("doctor", "b", "--json").stdout)
     assert {each["verdict"] for each in found} == {"ok"}

@@ -62,6 +62,18 @@ def test_slurms_wall_limit_becomes_the_deadline_and_set_up_lines_reach_the_ranks
             assert ran and all(pilot.deadline_at - pilot.started_at <= 7 * 60 for pilot in ran)
 
 
+def test_a_job_outlives_slurms_wall_limit(directory):
+    with slurm_clusters(directory, ["east"]) as clusters:
+        config = clusters["east"].site_config()
+        config.wall_limit_s = 60  # the least that Slurm knows
+        with Client(deploy(directory / "home", clusters, {"east": config}).path) as client:
+            job, expected = halo_job(directory / "input", ranks=4, run_s=65, checkpoint_every=None)
+            (status,) = client.wait(client.submit(job), 400)
+            assert (status.state, b"".join(client.logs(status.id))) == ("completed", expected)
+            assert status.incarnations[-1].resumed_from
+        assert set(clusters["east"].run("squeue", "-h", "-t", "all", "-o", "%l").split()) == {"1:00"}
+
+
 @pytest.mark.parametrize(
     ("settings", "words"),
     [({"partition": "typo"}, "Invalid partition"), ({"setup": ["modul load x"]}, "modul: command not found")],

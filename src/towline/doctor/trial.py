@@ -81,7 +81,7 @@ def _judge(client: Client, site: str, status: JobStatus, problem: str | None) ->
             remedy = "the compute nodes must reach the site's store, and it must reach another site's"
             yield Finding(site, "checkpoint", "fail", f"none counted: {story}", remedy)
     elif problem and not status.incarnations:
-        remedy = "check the provider's settings; the compute nodes must see Python and this home, and reach the agent"
+        remedy = f"check the provider's settings and logs/pilots-{site}; nodes must see the home and reach the agent"
         yield Finding(site, "test pilot", "fail", problem, remedy)
     elif status.state == "queued" and not status.incarnations:
         remedy = "the queue may just be busy: try a longer --wait, and see `towline pilots`"

@@ -25,7 +25,7 @@ from towline.lab.network import TOOL_PATH
 from towline.lab.user import admin_network
 from towline.net.credentials import issue_all
 from towline.net.leader import LeaderConnection
-from towline.pilot.directories import MEMORY_PATH, account_directory
+from towline.pilot.directories import MEMORY_PATH, account_directory, remove_tree
 from towline.protocol.api import GetSites, SiteStatus
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
@@ -89,7 +89,7 @@ def down(home: Path) -> bool:
             finally:
                 os.close(pidfd)
         time.sleep(0.01)
-    shutil.rmtree(lab.files.scratch, ignore_errors=True)
+    remove_tree(lab.files.scratch)
     return was_running
 
 

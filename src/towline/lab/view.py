@@ -4,6 +4,7 @@ It sees the system's directories and the software that Towline runs on. All else
 a submitter's directory nor another machine's disk. This catches mistakes; it is no defence against a hostile program.
 """
 
+import contextlib
 import os
 import shutil
 import stat
@@ -34,6 +35,9 @@ class View:
         _show(sources[self.tmp], Path("/tmp"))
         for path in self.software:
             _show(sources[path], path)
+        if os.environ.get("HOME", "").startswith("/home/"):  # programs expect their user's home, if only an empty one
+            with contextlib.suppress(OSError):
+                os.makedirs(os.environ["HOME"], exist_ok=True)
         self.home.mkdir(parents=True, exist_ok=True)
         linux.mount("tmpfs", self.home)
         for target, source in self.shown.items():

@@ -13,7 +13,7 @@ import msgspec
 from towline.protocol.base import PilotId
 from towline.protocol.providers import Listed, PbsConfig, PilotRequest
 from towline.site.providers import shell
-from towline.site.providers.base import QueueError, Site
+from towline.site.providers.base import QueueError, QueueRefusal, Site
 
 _JOBS_PER_QSTAT = 500
 _JOB_HAS_GONE = ("Unknown Job Id", "Job has finished")
@@ -47,7 +47,11 @@ class PbsProvider:
         script = self._files.write_script(request.id, shell.node_script(self._site, self._config, request.id))
         start = f'for ((n = 0; n < {request.nodes}; n++)); do pbsdsh -n "$n" -- {shlex.quote(str(script))} "$n" & done'
         batch = shell.batch_script(self._site, start)
-        (await shell.run(["qsub", *self._options(request)], self._env, batch)).check_submission()
+        try:
+            (await shell.run(["qsub", *self._options(request)], self._env, batch)).check_submission()
+        except QueueRefusal:
+            self._files.remove_script(request.id)
+            raise
 
     def _options(self, request: PilotRequest) -> list[str]:
         site, config = self._site.config, self._config

@@ -1,0 +1,1 @@
+from tests.support.lab import start_lab  # noqa: F401
