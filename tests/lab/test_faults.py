@@ -19,11 +19,12 @@ ONE_NODE = {"node_limit": 1, "max_nodes_per_pilot": 1}
 
 
 class Running:
-    """A job that spans two sites of one node each."""
+    """A job of four ranks that cannot end before `finish`, so that every fault meets it however slow the machine is."""
 
     def __init__(self, lab, directory, run_s):
         self.lab, self.client = lab, Client(lab.home)
-        job, self.expected = halo_job(directory / "input", ranks=4, run_s=run_s)
+        self.hold = directory / "shared" / "hold"
+        job, self.expected = halo_job(directory / "input", ranks=4, run_s=run_s, hold=self.hold)
         (self.id,) = self.client.submit(job)
         self.next_checkpoint()
 
@@ -40,17 +41,25 @@ class Running:
         wait_until(lambda: self.newest() >= wanted, 90, "a checkpoint")
 
     def finish(self):
+        self.next_checkpoint()
+        self.hold.unlink()
         (status,) = self.client.wait([self.id], 120)
         assert (status.state, b"".join(self.client.logs(self.id))) == ("completed", self.expected)
         return len(status.incarnations)
 
 
 @pytest.fixture
-def run(start_lab, tmp_path):
+def shared(tmp_path):
+    (tmp_path / "shared").mkdir()
+    return [str(tmp_path / "shared")]
+
+
+@pytest.fixture
+def run(start_lab, tmp_path, shared):
     started = []
 
     def start(run_s, **options):
-        lab = start_lab(trace(site("a", **ONE_NODE), site("b", **ONE_NODE)), timing=TIMING, **options)
+        lab = start_lab(trace(site("a", **ONE_NODE), site("b", **ONE_NODE)), timing=TIMING, shared=shared, **options)
         started.append(Running(lab, tmp_path, run_s))
         return started[-1]
 
@@ -148,8 +157,8 @@ def test_the_faults_of_a_trace_strike_and_end(run):
 
 
 @pytest.mark.parametrize("kind", ["submit_times_out", "queue_hides"])
-def test_a_queue_that_misbehaves_is_asked_once(start_lab, tmp_path, kind):
-    lab = start_lab(trace(site("a", wait_s=(2, 2), slots_per_node=4, **ONE_NODE)), timing=TIMING)
+def test_a_queue_that_misbehaves_is_asked_once(start_lab, tmp_path, shared, kind):
+    lab = start_lab(trace(site("a", wait_s=(2, 2), slots_per_node=4, **ONE_NODE)), timing=TIMING, shared=shared)
     lab.fault(kind, site="a")
     job = Running(lab, tmp_path, run_s=6)
     with job.client:

@@ -5,11 +5,14 @@ message and the whole state are checked, so a member that completes has the righ
 """
 
 import ctypes
+import itertools
 import json
+import math
 import random
 import sys
 import time
 import zlib
+from collections.abc import Callable
 
 _WORLD, _BYTE, _STATUS_IGNORE = 0x44000000, 0x4C00010D, ctypes.c_void_p(1)  # fixed by the MPICH ABI
 _PAGE_BYTES, _STAMP_BYTES = 4096, 16
@@ -26,7 +29,8 @@ def stamp(rank: int, exchange: int) -> bytes:
     return rank.to_bytes(8, "little") + exchange.to_bytes(8, "little")
 
 
-def main() -> None:
+def main(overtime: Callable[[ctypes.CDLL], bool] = lambda _: False) -> None:
+    """After its last step it takes more, for as long as `overtime` says so on all ranks alike."""
     member = json.loads(sys.argv[1])
     mpi = ctypes.CDLL("libmpi.so.12", ctypes.RTLD_GLOBAL)
     own_rank, size = ctypes.c_int(), ctypes.c_int()
@@ -47,8 +51,8 @@ def main() -> None:
     sent, received = (ctypes.create_string_buffer(halo_bytes) for _ in range(2))
 
     exchange = 0
-    for step in range(steps):
-        if step * step_s >= member.get("fails_after_run_s", float("inf")):
+    for step in itertools.takewhile(lambda step: step < steps or overtime(mpi), itertools.count()):
+        if step * step_s >= member.get("fails_after_run_s", math.inf):
             sys.exit(f"rank {rank} fails at step {step}, as the trace says it does")
         time.sleep(step_s)
         if state[dirty] != bytes([step % 256]) * dirty_pages:
@@ -63,7 +67,7 @@ def main() -> None:
     if zlib.crc32(state) != checksum:
         sys.exit(f"the state of rank {rank} is damaged")
     if rank == 0:
-        print(f"{member['id']}: {steps} steps and {exchange} exchanges on {size.value} ranks")
+        print(f"{member['id']}: {steps} steps and {math.ceil(steps * per_step)} exchanges on {size.value} ranks")
     mpi.MPI_Finalize()
 
 
