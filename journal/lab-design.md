@@ -26,3 +26,6 @@ would have to share its budget.
 
 **What it is bad at.** Starting a node blocks the lab's one thread for about 20 ms, so 80 initial pilots took 1.8 s to start on a
 busy machine, and timers due meanwhile were late by as much.
+
+The stepped clock is harsher than a real one, since Python and C code in one process then disagree for good. gRPC computes a deadline
+with `time.time` and checks it in C, so in a soak every call from one coordinator to its etcd member failed after a step.
