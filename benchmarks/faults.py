@@ -3,7 +3,7 @@
 import argparse
 import concurrent.futures
 import shutil
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 from tests.promises import campaign
@@ -26,9 +26,19 @@ def one_lab(directory, seed, faults, coordinators):
     return counts
 
 
+def print_outages(record):
+    outages = defaultdict(list)
+    for outage in record.all("outage"):
+        outages[f"{outage.kind} {outage.victim}"].append(outage)
+    for name, group in outages.items():
+        figures = {key: [vars(each)[key] for each in group] for key in ("still_s", "submission_s", "checkpoints_s")}
+        print(f"{name:18}", *(f"{key} {min(each):.2f} to {max(each):.2f};" for key, each in figures.items()))
+    print(f"the job of 7 ranks had {len(record.notes('job').processes)} processes")
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("what", choices=["random", "judge"])
+    parser.add_argument("what", choices=["random", "storm", "failover", "judge"])
     parser.add_argument("directory", type=Path, help="for the records and logs")
     parser.add_argument("--seed", type=int, default=1, help="the first lab's")
     parser.add_argument("--labs", type=int, default=10)
@@ -39,6 +49,12 @@ def main():
     directory = options.directory.resolve()
     if options.what == "judge":
         counts = [verdict(Record(path.parent)) for path in sorted(directory.glob("**/record.jsonl"))]
+    elif options.what == "storm":
+        counts = [verdict(campaign.storm(directory, options.seed))]
+    elif options.what == "failover":
+        record = campaign.lose_each_daemon(directory, rounds=3)
+        print_outages(record)
+        counts = [verdict(record)]
     else:
         with concurrent.futures.ProcessPoolExecutor(options.at_once, max_tasks_per_child=1) as pool:
             seeds = range(options.seed, options.seed + options.labs)

@@ -1,5 +1,6 @@
 """Random faults under load, from start to verdict."""
 
+import asyncio
 import itertools
 import random
 import threading
@@ -8,9 +9,15 @@ from collections import Counter
 from dataclasses import replace
 
 from tests.promises.nemesis import Nemesis
-from tests.promises.record import Record
-from tests.promises.stage import staged, wait_for
+from tests.promises.record import Record, now_s
+from tests.promises.stage import SITES, staged, three_sites, wait_for
 from tests.promises.workload import Shape
+from tests.support.lab import site, trace
+from towline.host.home import Home
+from towline.lab.user import admin_network
+from towline.net.leader import find_leader
+from towline.protocol.api import GetSites, SiteStatus
+from towline.protocol.deployment import Timing
 
 REST_WITHIN_S = 240.0
 
@@ -50,6 +57,91 @@ def random_faults(directory, seed, faults, users=4, gap_s=1.5, **options):
     return Record(directory)
 
 
+def storm(directory, seed, pilots=80, first_limit_s=45.0, spread_s=60.0):
+    """Every pilot reaches its limit within `spread_s`, and a quarter outlive their kill. Returns the record."""
+    luck = random.Random(seed)
+    shapes = [
+        Shape(ranks, luck.randrange(10**6), round(3 * (first_limit_s + spread_s)), 330, checkpoint_every=None)
+        for ranks in (2, 4, 8, 12)
+    ]
+    limits = [
+        {
+            "site": SITES[number % 2],
+            "nodes": 1,
+            "end_s": first_limit_s + luck.uniform(0, spread_s),
+            "outlives_kill_s": luck.uniform(5, 40) if number % 8 < 2 else 0,
+        }
+        for number in range(pilots)
+    ]
+    shape = {"node_limit": pilots // 2, "max_pilots_queued_or_running": 2 * pilots, "wait_s": (1, 5)}
+    sites = site("kestrel", **shape), site("marlin", **shape), site("pool", kind="on_demand", node_limit=pilots // 8)
+    timing = Timing(lease_s=8.0, patience_s=16.0, idle_pilot_s=first_limit_s + spread_s, orphan_s=120.0)
+    with staged(directory, shapes, trace(*sites, initial_pilots=limits), timing=timing) as stage:
+        tasks, slots = [], 2 * pilots
+        while fitting := [each for each in shapes if each.ranks <= slots]:
+            shape = luck.choice(fitting)
+            tasks.append(stage.users.start(stage.users.run, f"member{len(tasks)}", shape))
+            slots -= shape.ranks
+        time.sleep(first_limit_s + spread_s)
+        stage.come_to_rest(tasks, 3 * REST_WITHIN_S)
+    return Record(directory)
+
+
+def lose_each_daemon(directory, kinds=("kill", "lose_host"), rounds=1):
+    """With the default time-outs, under a job that spans sites. Each daemon stays away until the job has moved on.
+
+    Returns the record, whose `outage` events say how long the job stood still, and how long a submission took.
+    """
+    shape, probe = Shape(ranks=7, seed=1, steps=10**6), Shape(ranks=1, seed=1, steps=1)
+    with staged(directory, [probe], three_sites(node_limit=3), timing=Timing()) as stage:
+        lab, users, numbers, tasks = stage.lab, stage.users, itertools.count(), []
+        users.submit("job", shape)
+        stage.await_checkpoints("job", 1)
+        site = stage.processes("job")[0].host.split("-")[1]
+        victims = [f"{kind}-{site}-{index}" for kind in ("gateway", "agent", "store") for index in (0, 1)]
+        for _, kind, victim in itertools.product(range(rounds), kinds, [*victims, "leader"]):
+            votes = _votes(lab)
+            began_s = now_s()
+            if victim != "leader":
+                lab.fault(kind, daemon=victim)
+            elif kind == "lose_host":
+                lab.fault("coordinator_crash")
+            else:
+                lab.fault(kind, daemon=_leader(lab))
+            users.submit(name := f"probe{next(numbers)}", probe)
+            submission_s = now_s() - began_s
+            tasks.append(users.start(users.collect, name))
+            stage.await_checkpoints("job", len(users.statuses["job"].checkpoints) + 2)
+            checkpoints_s = now_s() - began_s
+            stage.await_messages("job", shape.ranks, now_s())
+            moments_s = [note.at_s for note in stage.processes("job")[-1].notes if note.at_s > began_s - 1]
+            still_s = max(later - earlier for earlier, later in itertools.pairwise(moments_s))
+            facts = {"submission_s": submission_s, "still_s": still_s, "checkpoints_s": checkpoints_s}
+            stage.recorder.add("outage", kind=kind, victim=victim.partition("-")[0], **facts)
+            lab.heal()
+            assert wait_for(lambda: all(daemon.listens for daemon in lab.state().daemons), 120.0)
+            assert victim != "leader" or wait_for(lambda: _votes(lab) > votes, 120.0)  # noqa: B023
+            time.sleep(2.0)
+        users.cancel("job")
+        stage.come_to_rest([*tasks, users.start(users.collect, "job")], REST_WITHIN_S)
+    return Record(directory)
+
+
+def _votes(lab):
+    return sum(log.read_bytes().count(b"the etcd member votes") for log in lab.files.logs.glob("coordinator-*"))
+
+
+def _leader(lab):
+    """The lab's own fault finds it, but also unplugs its host."""
+
+    async def find():
+        channel, _ = await find_leader(admin_network(Home(lab.home)), GetSites(), list[SiteStatus], patience_s=30.0)
+        channel.close()
+        return f"coordinator-{channel.peer.site}-{channel.peer.name}"
+
+    return asyncio.run(find())
+
+
 def tally(record):
     """What a campaign put at stake."""
     counts = Counter()
@@ -66,5 +158,8 @@ def tally(record):
             )
     counts.update(f"{audit.what} audited on disk" for audit in record.all("audited"))
     counts.update(f"fault: {each.label}" for each in record.all("struck"))
+    for event in record.lab_events:
+        if event.event == "ended":
+            counts[f"pilots {event.ending}"] += 1
     counts["faults"] = len(record.all("struck"))
     return counts

@@ -103,7 +103,7 @@ class _Job:
             early_s, late_s = process.born_s - LAUNCH_S, process.born_s + LAUNCH_S
             started = {other.rank for other in self.processes if early_s < other.born_s < late_s}
             struck = any(start_s < late_s and early_s < end_s for start_s, end_s in blows_s)
-            if len(started) < self.submission.ranks and not struck:
+            if len(started) < self.submission.ranks and not struck and late_s < self.record.end_s:
                 yield 2, f"{process} started in a gang of only {sorted(started)}"
         for gang in self.gangs:
             if len({process.rank for process in gang}) < len(gang):

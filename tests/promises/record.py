@@ -35,6 +35,7 @@ class Record:
             self._events[event.event, None].append(event)
             if hasattr(event, "job"):
                 self._events[event.event, event.job].append(event)
+            self.end_s = event.at_s
         [opened] = self.all("opened")
         self.lab_events = _lines(directory / "lab" / "logs" / "lab-events.jsonl")
         for event in self.lab_events:
@@ -48,4 +49,4 @@ class Record:
 
 
 def _lines(path):
-    return [SimpleNamespace(**json.loads(line)) for line in path.read_text().splitlines()]
+    return [SimpleNamespace(**json.loads(line)) for line in path.read_text().split("\n")[:-1]]

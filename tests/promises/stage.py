@@ -43,6 +43,18 @@ class Stage:
         started = [event for event in self.lab.events() if process.host in event.get("machines", ())]
         return started[-1]["pilot"]
 
+    def await_messages(self, job, ranks, since_s=0.0, timeout_s=120.0):
+        """Until that many of its processes have got a message since then."""
+
+        def busy():
+            latest = (process.deliveries()[-1:] for process in self.processes(job))
+            return sum(note.began_s > since_s for notes in latest for note in notes) >= ranks
+
+        return wait_for(busy, timeout_s, 0.1)
+
+    def await_checkpoints(self, job, count):
+        assert wait_for(lambda: len(getattr(self.users.statuses.get(job), "checkpoints", ())) >= count, 120.0)
+
     def live_ranks(self):
         found = []
         for path in self.proc.glob("[0-9]*/stat"):
@@ -74,6 +86,8 @@ def staged(directory, shapes, lab_trace=None, **options):
     for shape in {shape.name: shape for shape in shapes}.values():
         workload.record_stock_run(shape)
     options = {"coordinators": 3, "agents": 2, "timing": TIMING, "shared": [str(recorder.notes)], **options}
-    with running_lab(directory / "lab", lab_trace or three_sites(), **options) as lab:
-        with contextlib.closing(Users(lab.home, recorder, workload)) as users:
-            yield Stage(lab, recorder, workload, users)
+    with (
+        running_lab(directory / "lab", lab_trace or three_sites(), **options) as lab,
+        contextlib.closing(Users(lab.home, recorder, workload)) as users,
+    ):
+        yield Stage(lab, recorder, workload, users)

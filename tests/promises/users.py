@@ -1,4 +1,4 @@
-"""Users who submit, watch, follow, cancel and fetch, and an auditor who looks at the disks. All that they see is recorded."""
+"""Users who submit, watch, follow, cancel and fetch, and an auditor of the disks. All that they see is recorded."""
 
 import concurrent.futures
 import contextlib
@@ -76,6 +76,9 @@ class Users:
 
     def run(self, name, shape, follow=False, remove=False):
         self.submit(name, shape)
+        self.collect(name, follow, remove)
+
+    def collect(self, name, follow=False, remove=False):
         following = self.start(self._follow, name) if follow else None
         while name not in self.statuses or self.statuses[name].state not in ENDED:
             self._pause(0.05)

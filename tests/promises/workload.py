@@ -19,7 +19,7 @@ class Shape:
     pause_ms: int = 80
     ballast_kb: int = 256
     fail_at_step: int = -1
-    checkpoint_every: str = "2s"
+    checkpoint_every: str | None = "2s"
 
     @property
     def name(self):

@@ -1,0 +1,97 @@
+"""The checker catches a build that breaks each promise. The product has no switch for that: a copy of it is edited."""
+
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from tests.promises.checker import judge
+from tests.promises.record import Record
+from tests.promises.stage import staged, wait_for
+from tests.promises.workload import Shape
+
+NARROW = Shape(ranks=3, seed=1, steps=4000, checkpoint_every="1s")
+WIDE = Shape(ranks=4, seed=2, steps=4000, checkpoint_every="1s")
+
+
+def leave_alone(stage):
+    pass
+
+
+def restart_the_coordinator(stage):
+    stage.lab.fault("coordinator_crash", duration_s=0.1)
+
+
+def fill_all_storage_but_its_own(stage):
+    assert stage.await_messages("job", NARROW.ranks)
+    for site in ("kestrel", "marlin", "pool"):
+        if site not in stage.processes("job")[0].host:
+            stage.lab.fault("storage_full", site=site)
+
+
+def kill_its_pilot(stage):
+    stage.await_checkpoints("job", 2)
+    time.sleep(0.5)  # for the auditor
+    stage.lab.kill(stage.pilot_of(stage.processes("job")[-1]))
+
+
+def isolate_its_pilot(stage):
+    assert stage.await_messages("job", NARROW.ranks)
+    stage.lab.fault("isolate_pilot", pilot=stage.pilot_of(stage.processes("job")[-1]))
+
+
+# The promise, words of the verdict, the job, what befalls it, and the edit: a file, its text, and what replaces that.
+BROKEN = {
+    "records are forgotten": (
+        *(1, "acknowledged, but is not listed", NARROW, restart_the_coordinator),
+        *("src/towline/coordinator/state/ledger.py", "self._tables.get(name)", "None"),
+    ),
+    "part of a gang starts": (
+        *(2, "started in a gang of only", WIDE, leave_alone),
+        *("src/towline/pilot/crew.py", "await together(map(self._spawn, ranks))"),
+        "await asyncio.sleep(3600 * self._context.node); await together(map(self._spawn, ranks))",
+    ),
+    "a receive takes the newest message that fits": (
+        *(3, "out of order", WIDE, leave_alone),
+        *("native/fabric/messages.c", "if (receive->flags & FI_PEEK) return peek(receive, at);"),
+        "for (struct op **on = at; *on; on = &(*on)->next) if (matches(receive, *on)) at = on;",
+    ),
+    "one copy counts": (
+        *(4, "is whole only at", NARROW, fill_all_storage_but_its_own),
+        *("src/towline/coordinator/state/custody.py", "len(copying.done) >= self._needed", "True"),
+    ),
+    "an older checkpoint is restored": (
+        *(4, "resumed from before", NARROW, kill_its_pilot),
+        *("src/towline/coordinator/state/runs.py", "resume = job.kept[-1]", "resume = job.kept[0]"),
+    ),
+    "a lease never ends": (
+        *(5, "of a newer gang had started", NARROW, isolate_its_pilot),
+        *("src/towline/pilot/page.py", "int(instant_s * 1e9)", "int(instant_s * 1e9) * 100"),
+    ),
+}
+
+
+@pytest.mark.parametrize("flaw", BROKEN)
+def test_the_checker_catches(flaw, tmp_path, monkeypatch):
+    promise, words, shape, play, file, sound, broken = BROKEN[flaw]
+    build = tmp_path / "build"
+    for part in ("src", "native"):
+        shutil.copytree(Path(__file__).parents[2] / part, build / part)
+    text = (build / file).read_text()
+    assert sound in text, f"{file} has changed: break it in another way"
+    (build / file).write_text(text.replace(sound, broken))
+    subprocess.run(["make", "-s", "-C", build / "native"], check=True)
+    monkeypatch.setenv("PYTHONPATH", str(build / "src"))
+
+    def verdicts():
+        return judge(Record(tmp_path / "run"))
+
+    def is_caught():
+        return any(breach.promise == promise and words in breach.text for breach in verdicts())
+
+    with staged(tmp_path / "run", [], coordinators=1, agents=1, gateways=1, stores=1) as stage:
+        stage.users.submit("job", shape)
+        play(stage)
+        assert wait_for(is_caught, 90.0, 0.5), f"the checker found only {verdicts()}"
