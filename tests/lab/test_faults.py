@@ -137,11 +137,9 @@ def test_the_faults_of_a_trace_strike_and_end(run):
         return {daemon.name for daemon in lab.state().daemons if daemon.listens}
 
     everyone = listening()
-    for kind, fields in (("gateway_crash", {"site": "b"}), ("coordinator_crash", {}), ("storage_lost", {"site": "b"})):
+    for kind, fields in (("gateway_crash", {"site": "b"}), ("coordinator_crash", {})):
         hit = lab.fault(kind, **fields)
-        gone = everyone - listening()
-        assert gone and all(hit.endswith(": b") or name in hit for name in gone)
-        assert kind != "storage_lost" or not list((lab.home / "sites" / "b").glob("store*"))
+        assert [f"{kind}: {name}" for name in everyone - listening()] == [hit]
         lab.heal()
         job.next_checkpoint()
 
@@ -153,7 +151,17 @@ def test_the_faults_of_a_trace_strike_and_end(run):
     lab.fault("clock_step", site="b", offset_s=-86400)
     lab.fault("kill", daemon="agent-b-0", duration_s=0)
     wait_until(lambda: json.loads(log_of(lab, "agent-b-0").splitlines()[-1])["at"] < time.time() - 80000)
-    assert job.finish() == 1
+    job.next_checkpoint()
+    assert len(job.status.incarnations) == 1
+
+    lab.fault("storage_lost", site="b")
+    assert everyone - listening() == {"store-b-0", "store-b-1"}
+    assert not list((lab.home / "sites" / "b").glob("store*"))
+    lab.heal()
+    # Later cuts build on earlier ones, so a cut that is destroyed before it counts restarts the job. Nothing else may.
+    restarts = job.finish() - 1
+    assert restarts <= min(1, sum(line.kind == "lost" for line in job.client.story(job.id)))
+    assert sorted(job.status.snapshot.sites) == ["a", "b"]
 
 
 @pytest.mark.parametrize("kind", ["submit_times_out", "queue_hides"])
