@@ -71,6 +71,7 @@ class Checkpoints:
                 self._overdue[job] = None
         if state.uncopied:
             self.copies.copy_for_restarts()
+        self.copies.copy_in_turn()
         if not (state.departing or self._overdue):
             return
         writers = Writers(state)
@@ -143,6 +144,9 @@ class Checkpoints:
         job.size_bytes = event.size_bytes or job.size_bytes
         if job.gang and job.gang.sites.keys() >= set(cut.sites):
             job.store_s = blend(job.store_s, event.store_s)
+            if event.store_s > 8 * costs.LATENCY_S and len(job.gang.sites) == 1:
+                node_bytes = event.size_bytes * max(ranks for _, ranks in job.gang.parts) / job.spec.ranks
+                job.gang.main_site.note_node_rate(node_bytes / (event.store_s - costs.LATENCY_S))
         else:  # it was written over a link, which is free again
             state.end_copy(cut)
             self.copies.begin(job, cut, cut.copy_to)

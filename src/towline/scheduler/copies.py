@@ -18,6 +18,7 @@ SHORT_S = 1.0  # a backlog this short holds nothing up
 class Copies:
     def __init__(self, state: State) -> None:
         self._state = state
+        self._lines: dict[Site, dict[Job, None]] = {site: {} for site in state.sites.values()}
         self._outflows_bytes_s: dict[Site, float] = {}
         self._least_copy_interval_s: dict[Site, float] = {}
 
@@ -34,16 +35,42 @@ class Copies:
         if not job.can_store_here:
             targets = self.targets(job, sources)
             return targets if self.is_free(job, sources, targets[:1], copies=1) else []
-        if job.spec.checkpoint_every_s is None:
-            least_s = max(self._least_copy_interval_s.get(site, 0.0) for site in sources)
-            age_s = self._state.now_s - job.last_copy_s
-            if age_s < least_s or job.copying:
-                return []
-            if any(other.held and other.held.sites[0] in sources for other in self._state.uncopied):
-                return []  # restarts go first
-            if age_s < 1.3 * least_s and not self.is_free(job, sources, self.targets(job, sources)):
-                return []
-        return self.targets(job, sources)
+        if job.spec.checkpoint_every_s is not None:
+            return self.targets(job, sources)
+        least_s = max(self._least_copy_interval_s.get(site, 0.0) for site in sources)
+        if self._state.now_s - job.last_copy_s < least_s or job.copying:
+            return []
+        line = self._lines[job.gang.main_site]
+        if not line and (targets := self._free_targets(job, sources)):
+            return targets
+        line[job] = None
+        return []
+
+    def _free_targets(self, job: Job, sources: list[Site]) -> list[Site]:
+        if any(other.held and other.held.sites[0] in sources for other in self._state.uncopied):
+            return []  # restarts go first
+        if any(other in sources[0].jobs and not other.cutting for other in self._state.departing):
+            return []
+        targets = self.targets(job, sources)
+        return targets if self.is_free(job, sources, targets) else []
+
+    def copy_in_turn(self) -> None:
+        """Periodic copies that found their link busy wait in line, and take the job's newest cut when it is free."""
+        for site, line in self._lines.items():
+            for job in list(line):
+                if job.phase != "running" or job.departure or job not in site.jobs or not (job.held or job.cutting):
+                    del line[job]
+                elif job.held and not job.cutting and all(each.reachable for each in job.held.sites):
+                    if not (targets := self._free_targets(job, job.held.sites)):
+                        break
+                    del line[job]
+                    self._copy_held(job, job.held, targets)
+
+    def _copy_held(self, job: Job, cut: Cut, targets: list[Site]) -> None:
+        job.held = None
+        self.begin(job, cut, targets)
+        job.copying.append(cut)
+        self._state.instructions.append(CopyCut(job=job.id, cut=cut.number, copy_to=[site.name for site in targets]))
 
     def copy_for_restarts(self) -> None:
         """The job with most left to run goes first. One that would wait longer than its cut is worth does without."""
@@ -60,10 +87,7 @@ class Copies:
             if len(targets) < state.copies and not is_jammed:
                 continue
             if self.is_free(job, cut.sites, targets):
-                job.held = None
-                self.begin(job, cut, targets)
-                job.copying.append(cut)
-                state.instructions.append(CopyCut(job=job.id, cut=cut.number, copy_to=[s.name for s in targets]))
+                self._copy_held(job, cut, targets)
                 state.changed = True
             else:
                 wait_s = queued_s.get(source, 0.0) + job.state_bytes / self._outflows_bytes_s.get(source, math.inf)

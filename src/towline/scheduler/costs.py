@@ -24,7 +24,7 @@ SLACK_AT_RISK = 0.05  # in any one loss, since several may be to come
 
 def write_bytes_s(job: Job, site: Site, ranks: int) -> float:
     """The rate at which so many of a job's ranks can write to, or read from, their site's storage."""
-    nodes = math.ceil(ranks / (job.per_node.get(site) or 1))
+    nodes = max(ranks / (job.per_node.get(site) or 1), 1.0)
     return min(site.storage_bytes_s, nodes * site.node_bytes_s)
 
 

@@ -17,6 +17,7 @@ GUESSED_BYTES_S = 1e9
 GUESSED_RTT_S = 0.02
 GUESSED_LIVES_PER_CRASH = 10
 GUESSED_SHARE_UNWARNED = 0.25
+NODE_RATE_DECAY = 0.98
 DAY_S = 86400.0
 
 
@@ -65,6 +66,7 @@ class Site:
         self.slot_limit = self.node_limit * config.slots_per_node
         self.life_s = config.wall_limit_s or math.inf
         self.node_bytes_s = config.node_bytes_s or GUESSED_BYTES_S
+        self.node_rate_is_measured = False
         self.storage_bytes_s = config.storage_bytes_s or GUESSED_BYTES_S
         self.uplink_bytes_s = config.uplink_bytes_s or math.inf
         self.cpu_flags = frozenset(config.cpu_flags)
@@ -109,6 +111,12 @@ class Site:
     def open(self) -> bool:
         """Whether jobs may be placed and pilots requested here."""
         return self.reachable and not self.drained and not self.over_budget
+
+    def note_node_rate(self, bytes_s: float) -> None:
+        """Goes by the best recent rate: a worse one shows only that the storage was busy."""
+        remembered = NODE_RATE_DECAY * self.node_bytes_s if self.node_rate_is_measured else 0.0
+        self.node_bytes_s = min(max(bytes_s, remembered), self.config.node_bytes_s or math.inf)
+        self.node_rate_is_measured = True
 
     def can_store(self, size_bytes: float) -> bool:
         return self.reachable and self.writable and self.spare_bytes >= size_bytes

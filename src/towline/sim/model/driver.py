@@ -121,7 +121,7 @@ class Driver:
         event.age_s = self._clock.now_s - member.submit_s
         if newest:
             event.progress_s, event.checkpoint_sites = newest.believed_progress_s, newest.whole_at
-            event.state_bytes = round(job.state_bytes)
+            event.state_bytes = round(newest.written_bytes)
         self._tell(event)
 
     def _tell_sites(self) -> None:

@@ -17,6 +17,7 @@ class Cut:
     progress_s: float
     taken_s: float
     parts: dict[str, float]  # the share of it that was written at each site
+    written_bytes: float = 0.0
     whole_at: list[str] = field(default_factory=list)
     flows: list[Flow] = field(default_factory=list)
     copy_to: list[str] = field(default_factory=list)
@@ -41,7 +42,6 @@ class Run:
     shares: list[Share]
     pilots: list[Pilot]
     sites: dict[str, int]  # ranks at each
-    nodes: dict[str, int]
     span: RunSpan
     progress_s: float
     progress_at_s: float

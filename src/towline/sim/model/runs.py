@@ -33,19 +33,18 @@ class Runs:
         assert job.run is None, f"{job.id} was placed twice"
         assert sorted(rank for share in order.shares for rank in share.ranks) == list(range(job.member.ranks))
         now_s = self._clock.now_s
-        sites, nodes, on_pilot = Counter[str](), Counter[str](), Counter[str]()
+        sites, on_pilot = Counter[str](), Counter[str]()
         for share in order.shares:
             pilot = self._queues.pilots[share.pilot]
             pilot.free_slots[share.node] -= len(share.ranks)
             assert pilot.free_slots[share.node] >= 0, f"node {share.node} of {pilot.id} is oversubscribed"
             sites[pilot.site.name] += len(share.ranks)
-            nodes[pilot.site.name] += 1
             on_pilot[pilot.id] += len(share.ranks)
         self._stores.drop_uncommitted(job)
         job.spans.append(RunSpan(job=job.id, epoch=len(job.spans) + 1, pilots=dict(on_pilot), start_s=now_s))
         pilots = [self._queues.pilots[each] for each in on_pilot]
         progress_s = job.checkpoints[-1].progress_s if job.checkpoints else 0.0
-        run = job.run = Run(order.shares, pilots, dict(sites), dict(nodes), job.spans[-1], progress_s, now_s)
+        run = job.run = Run(order.shares, pilots, dict(sites), job.spans[-1], progress_s, now_s)
         for pilot in pilots:
             pilot.on_change[run] = partial(self.update, job)
         self._world.send(list(run.sites), partial(self._restore, job, run))
@@ -63,11 +62,19 @@ class Runs:
             source = name if name in holders else max(holders, key=lambda site: world.wan[site, name].bytes_s)
             pipes = [world.storage[source], *(world.route(source, name) if source != name else [])]
             size_bytes = ranks * job.member.state_bytes_per_rank
-            self._move_bytes(run, name, pipes, size_bytes, partial(self._restored, job, run))
+            most_bytes_s = self._node_limit_bytes_s(run, name, self._costs.read_bytes_s)
+            self._move_bytes(run, pipes, size_bytes, most_bytes_s, partial(self._restored, job, run))
         if not run.flows:
             self._restored(job, run)
 
-    def _move_bytes(self, run: Run, site: str, pipes: list[Pipe], size_bytes: float, then: Callable[[], None]) -> None:
+    def _node_limit_bytes_s(self, run: Run, site: str, proxy_bytes_s: float) -> float:
+        """The fullest node takes longest."""
+        fullest = max(len(s.ranks) for s in run.shares if self._queues.pilots[s.pilot].site.name == site)
+        return run.sites[site] / fullest * min(self._world.sites[site].node_bytes_s, proxy_bytes_s)
+
+    def _move_bytes(
+        self, run: Run, pipes: list[Pipe], size_bytes: float, most_bytes_s: float, then: Callable[[], None]
+    ) -> None:
         """`then` is called when the run's last flow is done."""
 
         def done() -> None:
@@ -76,7 +83,6 @@ class Runs:
                 if not run.flows:
                     then()
 
-        most_bytes_s = run.nodes[site] * self._world.sites[site].node_bytes_s
         flow = Flow(dict.fromkeys(pipes, 1.0), size_bytes, most_bytes_s, done)
         run.flows.append(self._world.flows.add(flow))
 
@@ -185,7 +191,7 @@ class Runs:
             parts[homes[site]] = parts.get(homes[site], 0.0) + ranks / job.member.ranks
         cut = run.cutting = Cut(job.cuts_taken, run.progress_s, self._clock.now_s, parts, copy_to=order.copy_to)
         node_bytes = max(len(share.ranks) for share in run.shares) * job.member.state_bytes_per_rank
-        pause_s = self._costs.pause_s + node_bytes / self._costs.freeze_bytes_s
+        pause_s = self._costs.pause_s + (0.0 if run.parked else node_bytes / self._costs.freeze_bytes_s)
         self._clock.after(pause_s, self._store, job, run, cut, homes, pause_s)
 
     def _store(self, job: Job, run: Run, cut: Cut, homes: dict[str, str], pause_s: float) -> None:
@@ -199,7 +205,11 @@ class Runs:
 
         for site, home in homes.items():
             pipes = [*(self._world.route(site, home) if home != site else []), self._world.storage[home]]
-            self._move_bytes(run, site, pipes, job.bytes_missing_at(home) * run.sites[site] / job.member.ranks, then)
+            size_bytes = job.bytes_missing_at(home) * run.sites[site] / job.member.ranks
+            cut.written_bytes += size_bytes
+            self._move_bytes(
+                run, pipes, size_bytes, self._node_limit_bytes_s(run, site, self._costs.write_bytes_s), then
+            )
 
     def _stored(self, job: Job, run: Run, cut: Cut, pause_s: float) -> None:
         if run.over:
@@ -290,7 +300,7 @@ class Runs:
 
 
 def stored_event(job: Job, cut: Cut, pause_s: float = 0.0, store_s: float = 0.0) -> events.CutStored:
-    size_bytes = round(job.state_bytes)
+    size_bytes = round(cut.written_bytes)
     return events.CutStored(
         job=job.id, cut=cut.number, sites=list(cut.parts), size_bytes=size_bytes, pause_s=pause_s, store_s=store_s
     )
