@@ -16,7 +16,8 @@ from towline.scheduler.rescue import Writers, in_rescue_order
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 
-STORAGE_SHARE = 0.75  # of a site's storage bandwidth, for periodic cuts
+STORAGE_SHARE = 0.55  # of a site's storage bandwidth, for periodic cuts on average
+PEAK_STORAGE_SHARE = 0.7  # and at any moment: the rest is for jobs that stand still in a move
 
 
 class Checkpoints:
@@ -80,7 +81,7 @@ class Checkpoints:
         for job in list(self._overdue):
             if job.phase != "running" or job.cutting or job.cut_due_s > state.now_s:
                 del self._overdue[job]
-            elif not job.departure and writers.are_below(1, job) and self._can_cut(job):
+            elif not job.departure and writers.are_below(PEAK_STORAGE_SHARE, job) and self._can_cut(job):
                 targets = self.copies.periodic_targets(job)
                 if targets or job.can_store_here:
                     del self._overdue[job]
@@ -113,7 +114,7 @@ class Checkpoints:
                 continue
             targets = self.copies.targets(job, list(job.gang.sites))
             link_is_free = self.copies.is_free(job, list(job.gang.sites), targets)
-            if job.departure.optional and not link_is_free:
+            if job.departure.optional and not link_is_free and job.gang.main_site in self.copies.jammed_sites():
                 continue
             self._cut(job, [] if job.can_store_here and not link_is_free else targets, job.departure.why)
             writers.add(job)

@@ -41,13 +41,19 @@ class Copies:
         if self._state.now_s - job.last_copy_s < least_s or job.copying:
             return []
         line = self._lines[job.gang.main_site]
-        if not line and (targets := self._free_targets(job, sources)):
+        # A large cut would keep its link idle while it is being stored.
+        is_small = job.state_bytes < SHORT_S * self._outflows_bytes_s.get(job.gang.main_site, math.inf)
+        if is_small and not line and (targets := self._free_targets(job, sources)):
             return targets
         line[job] = None
         return []
 
+    def jammed_sites(self) -> set[Site]:
+        """Where stopped jobs queue for a link."""
+        return {job.held.sites[0] for job in self._state.uncopied if job.held}
+
     def _free_targets(self, job: Job, sources: list[Site]) -> list[Site]:
-        if any(other.held and other.held.sites[0] in sources for other in self._state.uncopied):
+        if not self.jammed_sites().isdisjoint(sources):
             return []  # restarts go first
         if any(other in sources[0].jobs and not other.cutting for other in self._state.departing):
             return []

@@ -8,11 +8,11 @@ class Costs:
     message_s: float = 0.05  # from an event at a site to the scheduler, and again for its answer
     pilot_start_s: float = 1.0  # from a pilot's start until its proxies have joined
     launch_s: float = 0.3  # of any job, besides reading its checkpoint
-    launch_s_per_node_rank: float = 0.02
+    launch_s_per_node_rank: float = 0.025
     pause_s: float = 0.1  # of any cut, besides freezing memory
     freeze_bytes_s: float = 8e9  # on each node, unless the ranks stay parked
-    write_bytes_s: float = 0.6e9  # the most that one proxy stores, whatever its node's network could carry
-    read_bytes_s: float = 0.83e9  # and restores
+    write_bytes_s: float = 0.55e9  # the most that one proxy stores, whatever its node's network could carry
+    read_bytes_s: float = 0.5e9  # and restores
     store_s: float = 0.2  # of any cut, besides its bytes
     commit_s: float = 0.35  # of any copy, besides its bytes
     stop_s: float = 0.2
