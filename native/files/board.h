@@ -15,7 +15,8 @@ enum {
     FOREIGN = 2, /* another node may have written to it without saying so yet */
     QUIET = 4,   /* the other nodes know that of this one, so no message waits for a write */
     SOLE = 8,    /* and this node may append without the token */
-    OUTSIDE = 16 /* not one of the job's files, but it may be written */
+    OUTSIDE = 16, /* not one of the job's files, but it may be written */
+    UNLOCKED = 32 /* no other node has a file lock on it, or can take one without asking this one */
 };
 
 struct lock {
@@ -34,6 +35,7 @@ struct entry {
     _Atomic uint64_t used;                /* through this library, so its access time proves nothing */
     int64_t size, mtime_ns;               /* after the last change that was seen */
     int64_t safe_cut, safe_from, safe_to; /* a range that the cut `safe_cut` does not need */
+    int64_t lock_turn, lock_uses;         /* the stamp under which this node may take the file locks it has asked for */
 };
 
 struct board {

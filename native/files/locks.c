@@ -4,11 +4,11 @@
 #include <unistd.h>
 
 /* 0 if no other node has a conflicting lock, and none can take one before this attempt ends. */
-static long free_elsewhere(struct call *call, struct request request) {
+static long free_elsewhere(struct call *call, struct entry *entry, struct request request) {
     if (board->alone) return 0;
-    hold(call, &board->names);
-    long verdict = consent(call, request, board->token == EXCLUSIVE_TOKEN ? board->tenure : 0);
-    if (verdict != ASK) board->token_uses++;
+    hold(call, &entry->lock);
+    long verdict = entry->flags & UNLOCKED ? 0 : consent(call, request, entry->lock_turn);
+    entry->lock_uses += !verdict;
     return verdict;
 }
 
@@ -16,7 +16,7 @@ static long lock_whole_file(struct call *call, struct entry *entry) {
     int how = call->arg[1];
     if (how & LOCK_UN) return perform(call);
     struct request request = {LOCK, entry->id, 0, INT64_MAX, LOCK_WHOLE_FILE | (how & LOCK_EX ? LOCK_EXCLUSIVE : 0)};
-    long result = free_elsewhere(call, request) ?: SYS(flock, call->arg[0], how | LOCK_NB);
+    long result = free_elsewhere(call, entry, request) ?: SYS(flock, call->arg[0], how | LOCK_NB);
     return result == -EAGAIN && !(how & LOCK_NB) ? WAIT : result;
 }
 
@@ -35,7 +35,7 @@ long on_lock(struct call *call) {
     int64_t from = base + asked.l_start + (asked.l_len < 0 ? asked.l_len : 0), to = INT64_MAX;
     if (asked.l_len && __builtin_add_overflow(from, asked.l_len < 0 ? -asked.l_len : asked.l_len, &to)) to = INT64_MAX;
     if (from < 0) return -EINVAL;
-    long result = free_elsewhere(call, (struct request){LOCK, entry->id, from, to, asked.l_type == F_WRLCK});
+    long result = free_elsewhere(call, entry, (struct request){LOCK, entry->id, from, to, asked.l_type == F_WRLCK});
     if (command == F_GETLK || command == F_OFD_GETLK) {
         if (result != -EAGAIN) return result ?: perform(call);
         lock->l_type = F_WRLCK, lock->l_pid = -1;

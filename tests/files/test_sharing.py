@@ -257,7 +257,7 @@ async def test_those_who_wait_for_a_lock_do_not_keep_its_holder_from_going_on(jo
     await holder("fd = os.open('f', os.O_RDWR); fcntl.flock(fd, fcntl.LOCK_EX)")
     waiting = asyncio.gather(*(node("fcntl.flock(os.open('f', os.O_RDONLY), fcntl.LOCK_SH)") for node in waiters))
     await asyncio.sleep(0.3)
-    await holder("os.mkdir('needs-the-token'), os.close(fd)")
+    await holder("os.mkdir('d'), fcntl.lockf(fd, fcntl.LOCK_EX), os.close(fd)")
     await waiting
 
 

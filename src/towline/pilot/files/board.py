@@ -16,7 +16,7 @@ from typing import Final
 from towline.host.native import NATIVE_DIR
 
 SLOTS, MAX_FILES, LOG_BYTES, BLOCK_BYTES, MAX_NODES = 1 << 20, 750_000, 8 << 20, 1 << 16, 1 << 14
-STALE, FOREIGN, QUIET, SOLE, OUTSIDE = 1, 2, 4, 8, 16
+STALE, FOREIGN, QUIET, SOLE, OUTSIDE, UNLOCKED = 1, 2, 4, 8, 16, 32
 CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED = range(8)
 
 _LOG_AT: Final = 8192 + 8 * MAX_NODES
@@ -76,7 +76,7 @@ class Lock(ctypes.Structure):
 
 
 class Entry(ctypes.Structure):
-    """Only the proxy changes `flags`, `version` and `present`. The last five fields are guarded by `lock`."""
+    """Only the proxy changes `flags`, `version` and `present`. The fields from `size` on are guarded by `lock`."""
 
     _fields_ = (
         *((name, c_uint64) for name in ("inode", "device", "id")),
@@ -85,8 +85,11 @@ class Entry(ctypes.Structure):
         ("version", c_int64),
         ("present", c_uint64),
         ("used", c_uint64),
-        *((name, c_int64) for name in ("size", "mtime_ns", "safe_cut", "safe_from", "safe_to")),
-        ("_padding", c_char * 24),
+        *(
+            (name, c_int64)
+            for name in ("size", "mtime_ns", "safe_cut", "safe_from", "safe_to", "lock_turn", "lock_uses")
+        ),
+        ("_padding", c_char * 8),
     )
 
     def note(self, status: os.stat_result) -> None:

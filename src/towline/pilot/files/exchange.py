@@ -33,7 +33,7 @@ _URGENT_PACE_S, _ALONE_PACE_S, _QUIET_PACE_S = 0.001, 0.02, 1.0
 class Exchange:
     """`on_note` and `on_change` get what is not about names or content, in the hub's order."""
 
-    on_note: Callable[[Note], Awaitable[None]]
+    on_note: Callable[[Note], None]
     on_change: Callable[[Change, int], Awaitable[None]]
     after_batch: Callable[[list[Change], int], Awaitable[None]]  # before the batch counts as applied
 
@@ -158,7 +158,7 @@ class Exchange:
                 if self._replica.outbox:  # drained on the way
                     self.ring()
             else:
-                await self.on_note(note)
+                self.on_note(note)
 
     async def _apply(self, changes: Iterable[Change], origin: int) -> None:
         replica, rest = self._replica, iter(changes)

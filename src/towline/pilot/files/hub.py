@@ -50,7 +50,7 @@ class Yield(_Note):
 
 
 class Probe(_Note):
-    """To every other node: would this lock conflict with one of yours?"""
+    """To every node: would this lock conflict with one of yours? Take no more on this file without asking."""
 
     origin: int
     number: int
@@ -66,6 +66,7 @@ class Probed(_Note):
     number: int
     conflict: bool
     conflict_anywhere: bool  # if the lock were for all of the file
+    has_locks: bool  # of any kind
 
 
 Note = Batch | Applied | Settled | Want | Grant | Revoke | Yield | Probe | Probed
@@ -101,8 +102,7 @@ class Hub:
                 self._pass_token()
             case Probe():
                 for other in self._nodes:
-                    if other != node:
-                        self._send(other, note)
+                    self._send(other, note)
             case Probed():
                 self._send(note.asker, note)
 

@@ -21,6 +21,7 @@ from towline.pilot.files.content import Content
 from towline.pilot.files.cut import Cuts
 from towline.pilot.files.errors import Unseen, readable
 from towline.pilot.files.exchange import Exchange
+from towline.pilot.files.locks import Locks
 from towline.pilot.files.markers import Markers
 from towline.pilot.files.outside import WRITABLE_VARIABLE, OutsidePolicy, Verdict, refusal
 from towline.pilot.files.replica import Replica
@@ -56,6 +57,7 @@ class Requests:
     replica: Replica
     exchange: Exchange
     token: TokenHolder
+    locks: Locks
     claims: Claims
     content: Content
     cuts: Cuts
@@ -125,8 +127,8 @@ class Requests:
                 return await self._preserve(file_id, start, end)
             case Kind.LOCK:
                 exclusive, whole_file = bool(detail & _LOCK_EXCLUSIVE), bool(detail & _LOCK_WHOLE_FILE)
-                tenure = await self.token.may_lock(file_id, start, end, exclusive=exclusive, whole_file=whole_file)
-                return tenure or -errno.EAGAIN
+                turn = await self.locks.may_lock(file_id, start, end, exclusive=exclusive, whole_file=whole_file)
+                return -errno.EAGAIN if turn is None else turn
             case Kind.CLOSING:
                 await self.markers.on_closing(file_id)
                 return int(self._header.epoch)

@@ -15,7 +15,9 @@ from towline.pilot.files.content import Content
 from towline.pilot.files.cut import Cuts
 from towline.pilot.files.errors import CannotFollow, Unseen
 from towline.pilot.files.exchange import Exchange
+from towline.pilot.files.hub import Grant, Note, Probe, Probed, Revoke
 from towline.pilot.files.layout import lay_out
+from towline.pilot.files.locks import Locks
 from towline.pilot.files.markers import Markers
 from towline.pilot.files.model import is_library
 from towline.pilot.files.replica import Replica
@@ -52,16 +54,26 @@ class Workspace:
         tasks = self._tasks = Tasks(self._on_error)
         replica = self._replica = Replica(root, board)
         exchange = self._exchange = Exchange(context, replica, tasks)
-        token = TokenHolder(replica, exchange, tasks)
+        self._token = TokenHolder(replica, exchange, tasks)
+        self._locks = Locks(replica, exchange, tasks)
         self._claims = Claims(replica, exchange)
         self._content = Content(context, replica, tasks)
         self._cuts = Cuts(replica, leads=context.node == 0, on_error=self._on_error)
         self._unlinked = Unlinked(replica, exchange, self._on_forgotten)
         self._markers = Markers(replica)
         self._requests = Requests(
-            context, replica, exchange, token, self._claims, self._content, self._cuts, self._markers, tasks
+            context,
+            replica,
+            exchange,
+            self._token,
+            self._locks,
+            self._claims,
+            self._content,
+            self._cuts,
+            self._markers,
+            tasks,
         )
-        exchange.on_note, exchange.on_change, exchange.after_batch = token.on_note, self._on_change, self._after_batch
+        exchange.on_note, exchange.on_change, exchange.after_batch = self._on_note, self._on_change, self._after_batch
         replica.preserve = self._cuts.preserve
         if not alone:
             replica.on_written = self._claims.on_written
@@ -159,6 +171,17 @@ class Workspace:
         (self._context.run_dir / "files.board").unlink(missing_ok=True)
         await asyncio.to_thread(remove_tree, self._replica.root)
 
+    def _on_note(self, note: Note) -> None:
+        match note:
+            case Grant():
+                self._token.on_grant(note)
+            case Revoke():
+                self._token.on_revoke()
+            case Probe():
+                self._locks.on_probe(note)
+            case Probed():
+                self._locks.on_probed(note)
+
     async def _on_change(self, change: Change, origin: int) -> None:
         if isinstance(change, Dropped):
             self._unlinked.on_dropped(change.id)
@@ -176,6 +199,7 @@ class Workspace:
     def _on_forgotten(self, file_id: int) -> None:
         self._claims.forget(file_id)
         self._content.forget(file_id)
+        self._locks.forget(file_id)
 
     def _on_error(self, error: BaseException) -> None:
         if self._closed:
