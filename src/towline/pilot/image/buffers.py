@@ -5,35 +5,22 @@ long as the node can spare them.
 """
 
 import contextlib
-import mmap
 import os
 import re
+import weakref
 from pathlib import Path
 
 
 class Buffer:
-    """Never shrinks, and goes only with its last reference: a cancelled write may still be reading from it."""
+    """Goes only with its last reference, since the thread of a cancelled cut may still be using it."""
 
     def __init__(self) -> None:
-        self._file = open(os.memfd_create("towline-image"), "r+b", buffering=0)  # noqa: SIM115
-        self.view = memoryview(b"")
-
-    def __del__(self) -> None:
-        self._file.close()
-
-    @property
-    def fd(self) -> int:
-        return self._file.fileno()
+        self.fd = os.memfd_create("towline-image")
+        weakref.finalize(self, os.close, self.fd)
 
     @property
     def used_bytes(self) -> int:
         return os.fstat(self.fd).st_blocks * 512
-
-    def reserve(self, size_bytes: int) -> None:
-        if size_bytes > len(self.view):
-            size_bytes *= 2  # costs nothing until it is touched, and saves mapping it anew at each cut
-            self._file.truncate(size_bytes)
-            self.view = memoryview(mmap.mmap(self.fd, size_bytes, prot=mmap.PROT_READ))
 
 
 def spare_bytes() -> int:

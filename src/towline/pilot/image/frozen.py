@@ -7,6 +7,7 @@ from concurrent.futures import Executor
 import msgspec
 
 from towline.pilot.image import pages
+from towline.pilot.image.address_space import Run
 from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.capture import CapturedProcess, CapturedRank
 from towline.pilot.image.copies import Copies, put_file
@@ -16,7 +17,7 @@ from towline.pilot.parts import CannotCut
 from towline.protocol.base import Digest
 from towline.store.api import Writer
 
-_BATCHES_A_STEP = 4
+_BATCHES_A_STEP = 2
 _PROCESSES_AT_ONCE = 8
 
 
@@ -59,15 +60,15 @@ class FrozenImages:
         window = await self._windows.get()
         whole, offset = self.buffers.get(process.puppet.pid), 0
 
-        def prepare(first: int, offset: int) -> list[tuple[memoryview, list[tuple[int, int]]]]:
+        def prepare(first: int, offset: int) -> list[tuple[bytes, list[Run]]]:
             batches = process.space.batches[first : first + _BATCHES_A_STEP]
             if whole:
-                return pages.without_zeros(batches, whole.view[offset:])
+                return pages.read_chunks(batches, whole, offset)
             try:
                 pages.copy_out(process.puppet, process.space, batches, window)
             except OSError as error:
                 raise CannotCut(f"a process could not be read: {error}") from error
-            return pages.without_zeros(batches, window.view)
+            return pages.read_chunks(batches, window, 0)
 
         for first in range(0, len(process.space.batches), _BATCHES_A_STEP):
             for data, runs in await asyncio.get_running_loop().run_in_executor(self._threads, prepare, first, offset):

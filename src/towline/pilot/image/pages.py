@@ -1,6 +1,7 @@
 """Moves a process's pages: out into a buffer, and from there into chunks. Blocking, so for threads."""
 
 import mmap
+import os
 from collections.abc import Sequence
 
 import numpy as np
@@ -13,7 +14,7 @@ from towline.pilot.image.puppet import Call, Puppet
 
 def copy_out(puppet: Puppet, space: AddressSpace, batches: Sequence[Batch], buffer: Buffer) -> None:
     """The process does the copying, on its own core and with no right to trace. The batches land end to end."""
-    buffer.reserve(sum(batch.size_bytes for batch in batches))
+    os.ftruncate(buffer.fd, max(os.fstat(buffer.fd).st_size, sum(batch.size_bytes for batch in batches)))
     with puppet.session():
         fd, offset = puppet.give(buffer.fd), 0
         for mapping in space.unreadable:
@@ -27,18 +28,19 @@ def copy_out(puppet: Puppet, space: AddressSpace, batches: Sequence[Batch], buff
         puppet.call(Call.CLOSE, fd)
 
 
-def without_zeros(batches: Sequence[Batch], data: memoryview) -> list[tuple[memoryview, list[Run]]]:
-    """The chunk for each batch, if any of it is left, and where its bytes belong."""
-    chunks, offset = [], 0
+def read_chunks(batches: Sequence[Batch], buffer: Buffer, offset: int) -> list[tuple[bytes, list[Run]]]:
+    """The chunk for each batch, without its pages of zeros, and where its bytes belong."""
+    chunks = []
     for batch in batches:
-        chunk = data[offset : offset + batch.size_bytes]
+        # The store would copy a view of the buffer while holding the interpreter's lock. Bytes it takes as they are.
+        chunk = os.pread(buffer.fd, batch.size_bytes, offset)
         offset += batch.size_bytes
         pages = np.frombuffer(chunk, np.uint64).reshape(-1, PAGE_BYTES // 8)
         # One word of each page settles it for nearly all dense data.
         if batch.keep_zeros or pages[:, 99].all() or (kept := pages.max(axis=1) > 0).all():
             chunks.append((chunk, batch.runs))
         elif kept.any():
-            chunks.append((pages[kept].data.cast("B"), _kept_runs(batch.runs, kept.tobytes())))
+            chunks.append((pages[kept].tobytes(), _kept_runs(batch.runs, kept.tobytes())))
     return chunks
 
 
