@@ -18,8 +18,8 @@ def verdict(record):
     return campaign.tally(record) + Counter(breaches=len(breaches))
 
 
-def one_lab(directory, seed, faults, coordinators):
-    counts = verdict(campaign.random_faults(directory / f"seed-{seed}", seed, faults, coordinators=coordinators))
+def one_lab(directory, seed, faults):
+    counts = verdict(campaign.random_faults(directory / f"seed-{seed}", seed, faults))
     if not counts["breaches"]:
         shutil.rmtree(directory / f"seed-{seed}" / "lab" / "sites")
     shutil.rmtree(directory / f"seed-{seed}" / "lab" / "lab" / "old-disks", ignore_errors=True)
@@ -44,7 +44,6 @@ def main():
     parser.add_argument("--labs", type=int, default=10)
     parser.add_argument("--at-once", type=int, default=4)
     parser.add_argument("--faults", type=int, default=100, help="in each lab")
-    parser.add_argument("--coordinators", type=int, default=3)
     options = parser.parse_args()
     directory = options.directory.resolve()
     if options.what == "judge":
@@ -58,7 +57,7 @@ def main():
     else:
         with concurrent.futures.ProcessPoolExecutor(options.at_once, max_tasks_per_child=1) as pool:
             seeds = range(options.seed, options.seed + options.labs)
-            labs = [pool.submit(one_lab, directory, seed, options.faults, options.coordinators) for seed in seeds]
+            labs = [pool.submit(one_lab, directory, seed, options.faults) for seed in seeds]
             counts = [lab.result() for lab in labs]
     total = sum(counts, Counter())
     for name, count in sorted({"breaches": 0, **total}.items()):

@@ -22,14 +22,19 @@ from towline.protocol.deployment import Timing
 REST_WITHIN_S = 240.0
 
 
-def random_faults(directory, seed, faults, users=4, gap_s=1.5, **options):
+def random_faults(directory, seed, faults, users=4, gap_s=1.5):
     """Each user runs one job after another. The widest jobs are wider than a site. Returns the record."""
     luck = random.Random(seed)
     shapes = [
-        Shape(ranks, luck.randrange(10**6), steps=luck.randrange(40, 160), ballast_kb=luck.choice([16, 256, 2048]))
+        Shape(ranks, luck.randrange(10**6), luck.randrange(40, 160), ballast_kb=luck.choice([16, 256, 2048]))
         for ranks in (2, 3, 4, 5, 7)
     ]
-    with staged(directory, shapes, **options) as stage:
+    for index in luck.sample(range(len(shapes)), 2):
+        shapes[index] = replace(shapes[index], wrapped=True, checkpoint_every="1s")
+    # Even seeds have short wall limits, and so planned moves. One in four has a lone coordinator and a closed site.
+    lab_trace = three_sites(wall_limit_s=600 if seed % 2 else 40)
+    options = {"coordinators": 1, "outbound_only": ["marlin"]} if seed % 4 == 3 else {}
+    with staged(directory, shapes, lab_trace, **options) as stage:
         references = [stage.users.start(stage.users.run, f"twin{each.ranks}", each.hurried()) for each in shapes]
         wait_for(lambda: all(task.done() for task in references), REST_WITHIN_S)
         enough = threading.Event()
@@ -39,7 +44,7 @@ def random_faults(directory, seed, faults, users=4, gap_s=1.5, **options):
             for number in itertools.takewhile(lambda _: not enough.is_set(), itertools.count()):
                 shape = luck.choice(shapes)
                 if luck.random() < 0.08:
-                    shape = replace(shape, fail_at_step=luck.randrange(shape.steps))
+                    shape = replace(shape, fail_at_step=luck.randrange(shape.steps), retries=luck.randrange(2))
                 stage.users.run(f"{user}{number}", shape, follow=luck.random() < 0.4, remove=luck.random() < 0.5)
 
         tasks = [stage.users.start(use, chr(ord("a") + user)) for user in range(users)]

@@ -96,6 +96,7 @@ class _Job:
 
     def whole_gangs(self):
         blows_s = [(event.at_s, event.at_s) for event in self.record.all("cancelling", self.name)]
+        blows_s += [(event.at_s, event.at_s + LAUNCH_S) for event in self.record.all("signalling")]
         for event in self.record.lab_events:
             if event.event == "fault" or (event.event == "ended" and event.ending != "cancelled"):
                 blows_s.append((event.at_s, event.at_s + (getattr(event, "duration_s", 0) or 0)))

@@ -4,8 +4,11 @@ It stays within what Towline claims to survive, so it destroys a disk only when 
 """
 
 import contextlib
+import os
 import random
+import signal
 import time
+from pathlib import Path
 
 from tests.promises.record import now_s
 from tests.promises.stage import SITES, TIMING, wait_for
@@ -29,12 +32,14 @@ class Nemesis:
         if not self._deck:
             blind = [self._pilot] * 2 + [self._daemon] * 3 + [self._freeze, self._zombie, self._network, self._one_way]
             blind += [self._leader, self._clock, self._fill, self._queue, self._cancel, self._cancel_at_the_end]
-            blind += [self._lose_storage, self._lose_replica, self._lose_agent_disk]
+            blind += [self._lose_storage, self._lose_replica, self._lose_agent_disk, self._power, self._one_process]
             self._deck = blind + [lambda phase=phase: self._in_phase(phase) for phase in PHASES]
             self._luck.shuffle(self._deck)
         try:
             label = self._deck.pop()()
-        except Refusal:  # its pilot has just ended
+        except Refusal as refusal:
+            if refusal.code == "no_lab" or "no pilot" not in str(refusal):
+                raise
             return False
         if label:
             self._stage.recorder.add("struck", label=label)
@@ -65,6 +70,32 @@ class Nemesis:
 
     def _zombie(self):
         return self._fault("outlive_kill", pilot=self._busy_pilot(), duration_s=TIMING.lease_s * 4)
+
+    def _one_process(self):
+        """A rank, or one of the helpers beside it, is killed or stands still while its proxy lives on."""
+        if not (found := self._spot("run")):
+            return None
+        with contextlib.suppress(OSError):
+            node = (self._stage.proc / str(found[1].pid) / "ns/net").readlink()
+            paths = [path for path in sorted(self._stage.proc.glob("[0-9]*")) if _is_on(path, node)]
+            handle = os.open(self._luck.choice(paths), os.O_RDONLY)
+            self._stage.recorder.add(
+                "signalling", job=found[0], command=Path(f"/proc/self/fd/{handle}/cmdline").read_text()
+            )
+            try:
+                signal.pidfd_send_signal(handle, number := self._luck.choice([signal.SIGKILL, signal.SIGSTOP]))
+                if number == signal.SIGSTOP:
+                    time.sleep(self._while())
+                    signal.pidfd_send_signal(handle, signal.SIGCONT)
+            finally:
+                os.close(handle)
+            return f"{number.name} to one process"
+
+    def _power(self):
+        if self._luck.random() < 0.3:
+            self._stage.recorder.add("signalling")
+            self._stage.cut_the_power()
+            return "cold start"
 
     def _daemon(self):
         kind = self._luck.choice(["kill", "lose_host", "freeze"])
@@ -117,17 +148,34 @@ class Nemesis:
         if not all(set(sites) - {site} for sites in users.audit(users.roots(), "audited before a loss")):
             return None
         began_s = now_s()
-        if self._luck.random() < 0.3:
+        if (draw := self._luck.random()) < 0.25:
             label = self._fault("storage_lost", site=site, duration_s=1.0)
+        elif draw < 0.5:
+            label = self._damage_chunks(site)
         else:
             label = self._lose_disk(self._one_of("store", site))
         self._stage.recorder.add("destroyed", site=site, began_s=began_s)
         self._storage_lost_s = now_s()
         return label
 
+    def _damage_chunks(self, site):
+        """Under a running server: some files are deleted, and some get one wrong byte."""
+        with contextlib.suppress(FileNotFoundError):
+            for path in sorted(self._lab.home.glob(f"sites/{site}/store-*/chunks/*/*")):
+                if (draw := self._luck.random()) < 0.1:
+                    path.unlink()
+                elif draw < 0.2:
+                    with path.open("r+b") as file:
+                        os.pwrite(file.fileno(), bytes(255 - byte for byte in file.read(1)), 0)
+        return "damaged chunks"
+
     def _lose_replica(self):
         """One at a time, and as the manual says: only once the last has logged that it votes."""
-        if self._replica_lost:
+        if sum(name.startswith("coordinator") for name in self._daemons) == 1:  # its other copies are in the stores
+            if now_s() < self._storage_lost_s + _REPAIR_S or not self._stage.users.has_fresh_news():
+                return None
+            self._storage_lost_s = now_s()
+        elif self._replica_lost:
             log, size_bytes = self._replica_lost
             if b"the etcd member votes" not in log.read_bytes()[size_bytes:]:
                 return None
@@ -184,7 +232,7 @@ class Nemesis:
                 return process.notes[-1].kind == "e" and process.notes[-1].at_s > since_s
             if process.notes[-1].at_s < now_s() - 0.5:
                 return False
-            return self._is_parked(process)
+            return phase == "run" or self._is_parked(process)
 
         def look():
             for job in self._open_jobs():
@@ -208,6 +256,14 @@ class Nemesis:
         with contextlib.suppress(FileNotFoundError):
             return {(path.parts[-5], path.stem) for path in self._lab.home.glob("sites/*/store-*/chunks/*/*")}
         return set()
+
+
+def _is_on(process, node):
+    """A shell is left alone: that its child is killed, it would report as an exit status, like any failure."""
+    with contextlib.suppress(OSError):
+        parent = process.with_name((process / "stat").read_text().rpartition(")")[2].split()[1])
+        names = {(each / "comm").read_text().strip() for each in (process, parent)}
+        return (process / "ns/net").readlink() == node and names.isdisjoint({"sh", "wrapper"})
 
 
 def _at_two_sites(chunks):

@@ -5,20 +5,25 @@ import contextlib
 import time
 from pathlib import Path
 
+import msgspec
+
 from tests.promises.notes import Notes
 from tests.promises.record import Recorder, now_s
 from tests.promises.users import Users
 from tests.promises.workload import Workload
 from tests.support.lab import running_lab, site, trace
+from towline import lab as labs
+from towline.lab.layout import Plan
 from towline.protocol.deployment import Timing
 
 TIMING = Timing(lease_s=4.0, patience_s=8.0, idle_pilot_s=10.0, orphan_s=60.0)
 SITES = ("kestrel", "marlin", "pool")
 
 
-def three_sites(**shape):
-    shape = {"slots_per_node": 3, "node_limit": 2, **shape}
-    return trace(site("kestrel", **shape), site("marlin", **shape), site("pool", kind="on_demand", **shape))
+def three_sites(wall_limit_s=600, node_limit=2):
+    shape = {"slots_per_node": 3, "node_limit": node_limit}
+    batch = [site(name, wall_limit_s=wall_limit_s, **shape) for name in SITES[:2]]
+    return trace(*batch, site("pool", kind="on_demand", **shape), jitter_ms=2.0)
 
 
 def wait_for(condition, timeout_s, every_s=0.05):
@@ -34,6 +39,13 @@ class Stage:
         self.lab, self.recorder, self.workload, self.users = lab, recorder, workload, users
         self.proc = Path(f"/proc/{lab.pid()}/root/proc")
         self.cancels, self._notes = [], {}
+
+    def cut_the_power(self):
+        """Every process dies, and all start cold."""
+        plan = msgspec.json.decode(self.lab.files.plan.read_bytes(), type=Plan)
+        labs.down(self.lab.home)
+        labs.up(plan.trace, self.lab.home, options=plan.options, tied=True)
+        self.proc = Path(f"/proc/{self.lab.pid()}/root/proc")
 
     def processes(self, job):
         """All that the job has had, oldest first."""

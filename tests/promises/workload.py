@@ -10,6 +10,9 @@ from pathlib import Path
 from tests.support.scenario import stock_run
 from towline.client import Job
 
+_WRAPPER = '#!/bin/sh -e\necho in >> "trail.$PMI_RANK"\n./chatter "$@"\necho out >> "trail.$PMI_RANK"\n'
+_STEP = "echo {0} >> steps; sleep 1; echo {0} done >> steps"
+
 
 @dataclass(frozen=True)
 class Shape:
@@ -19,16 +22,19 @@ class Shape:
     pause_ms: int = 80
     ballast_kb: int = 256
     fail_at_step: int = -1
+    retries: int = 0
+    wrapped: bool = False  # in a shell script, with a step before it and one after
     checkpoint_every: str | None = "2s"
 
     @property
     def name(self):
         """Shapes of one name give one result."""
-        return f"{self.ranks}-{self.seed}-{self.steps}-{self.ballast_kb}"
+        return f"{self.ranks}-{self.seed}-{self.steps}-{self.ballast_kb}-{self.wrapped}"
 
     @property
     def command(self):
-        return ["./chatter", *map(str, (self.seed, self.steps, self.pause_ms, self.ballast_kb, self.fail_at_step))]
+        numbers = self.seed, self.steps, self.pause_ms, self.ballast_kb, self.fail_at_step
+        return ["./wrapper" if self.wrapped else "./chatter", *map(str, numbers)]
 
     def hurried(self):
         return replace(self, pause_ms=0)
@@ -39,11 +45,15 @@ class Workload:
         self._recorder, self._inputs = recorder, recorder.directory / "inputs"
         self._inputs.mkdir()
         (self._inputs / "input.0").write_text("5eed\n")
+        (self._inputs / "wrapper").write_text(_WRAPPER)
+        (self._inputs / "wrapper").chmod(0o755)
         source = Path(__file__).with_name("programs") / "chatter.c"
         subprocess.run(["mpicc.mpich", "-O2", source, "-o", self._inputs / "chatter"], check=True)
 
     def record_stock_run(self, shape):
         stdout, files = stock_run(self._inputs, shape.ranks, shape.hurried().command)
+        if shape.wrapped:
+            files["steps"] = b"before\nbefore done\nafter\nafter done\n"
         self._recorder.add("stock", shape=shape.name, **summary(stdout, files))
 
     def job(self, name, shape):
@@ -58,6 +68,9 @@ class Workload:
             key=name,
             input=str(inputs),
             checkpoint_every=shape.checkpoint_every,
+            retries=shape.retries,
+            before=_STEP.format("before") if shape.wrapped else None,
+            after=_STEP.format("after") if shape.wrapped else None,
             env={"NOTES": str(notes / name), "TOWLINE_WRITABLE": str(notes)},
         )
 

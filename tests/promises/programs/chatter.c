@@ -39,18 +39,27 @@ static long now_ns(void) {
     return now.tv_sec * 1000000000 + now.tv_nsec;
 }
 
+/* A pid alone may come round again. */
+static long started_ticks(void) {
+    char text[512] = "", *field = text;
+    long fd = kernel(SYS_open, (long)"/proc/self/stat", O_RDONLY, 0, 0);
+    kernel(SYS_read, fd, (long)text, sizeof text - 1, 0), kernel(SYS_close, fd, 0, 0, 0);
+    for (int i = 1; i < 22; i++) field = strchr(field, ' ') + 1;
+    return atol(field);
+}
+
 /* With signals blocked, no cut falls between a note and its serial number. Returns the note's identity. */
 static struct header note(char kind, long a, long b, long c, long d, long e) {
-    static long pid, process, serial;
+    static long pid, ticks, process, serial;
     word all = ~0UL, before;
     char text[512], *end = text;
     kernel(SYS_rt_sigprocmask, SIG_SETMASK, (long)&all, (long)&before, sizeof all);
-    long at_ns = now_ns(), real_pid = kernel(SYS_getpid, 0, 0, 0, 0);
-    if (real_pid != pid) {
+    long at_ns = now_ns(), real_pid = kernel(SYS_getpid, 0, 0, 0, 0), real_ticks = started_ticks();
+    if (real_pid != pid || real_ticks != ticks) {
         struct utsname host;
         long parent = process;
         kernel(SYS_uname, (long)&host, 0, 0, 0);
-        pid = real_pid, process = at_ns * 64 + rank;
+        pid = real_pid, ticks = real_ticks, process = at_ns * 64 + rank;
         end += sprintf(end, "b %ld %ld %d %ld %ld %ld %ld %s\n", process, at_ns, rank, parent, serial, printed_bytes,
                        pid, host.nodename);
     }
