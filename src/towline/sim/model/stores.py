@@ -104,6 +104,8 @@ class Stores:
                     self._start_copy(job, cut)
 
     def lose(self, site: str) -> None:
+        if self._world.copies < min(2, len(self._world.sites)):
+            return  # the policies that keep one copy are spared, so that the comparison is about scheduling
         for job in self._jobs.values():
             for cut in [*job.checkpoints, *job.copying, *filter(None, [job.held])]:
                 cut.whole_at = [each for each in cut.whole_at if each != site]
