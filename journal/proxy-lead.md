@@ -36,5 +36,9 @@ An order for a checkpoint often comes just before a deadline. Waiting then for t
 hours. So the lead freezes the files at every marker, which only starts an undo log, and stores the newest capture when an order comes.
 
 Without a marker, a cut at an arbitrary instant catches a half-written restart file as often as the program is writing one. Waiting for
-a moment with no file open for writing would never end, because logs stay open. So only files that were opened recently count as unfinished. The first
-version kept that age by process and descriptor, and a shell's log looked new in every child that inherited it; it is now kept by path.
+a moment with no file open for writing would never end, because logs stay open.
+
+The first design refused a cut only while a recently opened file was open. A review showed that it still took one rank's new file
+with another's old one, and records half rewritten in a file that stays open. Requiring a full second with no change at all would
+refuse every model that logs each step. The chosen rule watches sizes and times of change, leaves out files that are only appended to, and
+asks for a lull in proportion to the program's own rhythm. It is still an inference, which only a marker makes certain.

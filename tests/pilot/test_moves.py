@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+import time
 
 import pytest
 
@@ -154,3 +155,26 @@ async def test_a_reader_of_live_output_cannot_break_a_job_whose_store_is_away(ri
     while not (printed := await follow(rig, run, {})):
         assert not run.reports(Broken)
     assert printed[0].data == b"early\n"
+
+
+async def test_without_a_marker_the_ranks_files_belong_to_one_step(rig):
+    """Rank 1 lags behind rank 0 in each burst, and overwrites a file that it keeps open. Both log all the time."""
+    script = """if True:
+        import os, time
+        rank, written = int(os.environ["PMI_RANK"]), None
+        held = os.open(f"restart.{rank}", os.O_WRONLY | os.O_CREAT)
+        while True:
+            if (step := (time.time() - 0.25 * rank) // 2) != written:
+                os.pwrite(held, b"%d" % (written := step), 0)
+            with open(f"log.{rank}", "a") as log:
+                print(step, file=log)
+            time.sleep(0.05)
+    """
+    spec = await rig.spec(2, sys.executable, "-c", script, checkpoint="files")
+    run = rig.launch(spec, await rig.add_nodes("a", "a"))
+    await run.report(Started)
+    await asyncio.sleep(4)
+    for _ in range(3):
+        await asyncio.sleep(2.1 - time.time() % 2)  # just after rank 0 has written
+        saved = await rig.fetch(await run.cut())
+        assert (saved / "restart.0").read_text() == (saved / "restart.1").read_text()

@@ -16,7 +16,7 @@ from towline.pilot.files import Workspace
 from towline.pilot.image import Processes
 from towline.pilot.output import Output
 from towline.pilot.parts import NodeContext, Ranks, Stdio
-from towline.pilot.restart_files import OpenFiles
+from towline.pilot.restart_files import Lulls
 from towline.pilot.tasks import together
 from towline.pilot.verdict import Ending, with_stderr
 from towline.protocol.base import Digest
@@ -52,9 +52,13 @@ class Crew:
         if self._spec.stdin:
             self._stdin = files.cwd / self._spec.stdin
         self._statuses: dict[int, asyncio.Future[int]] = {}
-        self.open_files: OpenFiles | None = None
+        self.lulls: Lulls | None = None
         if self._spec.checkpoint == "files" and not self._spec.restart_marker:
-            self.open_files = OpenFiles(files.cwd, lambda: self.processes.pids().values())
+            self.lulls = Lulls(
+                files.cwd,
+                lambda: self.processes.pids().values(),
+                lambda: not context.page.leased or bool(fabric.unreachable()),
+            )
         self._parked = False
         self._closing: asyncio.Future[None] | None = None
         self._oom_kills = memory.oom_kills()
@@ -75,6 +79,8 @@ class Crew:
             programs = (program_of(self._spec, rank) for rank in ranks)
             for executable in {program.executable for program in programs if program.source == "input"}:
                 await self._fetch(executable)
+            if self.lulls:
+                await self.lulls.start()
         await together(map(self._spawn, ranks))
         self._adopt(ranks)
 
@@ -139,8 +145,8 @@ class Crew:
         if not self._parked:
             await self.processes.park()
             self._parked = True
-        if self.open_files:
-            self.open_files.require_finished()
+        if self.lulls:
+            await self.lulls.require()
 
     def release(self) -> None:
         self._parked = False

@@ -57,6 +57,9 @@ class Cutter:
         """Tries again for `patience_s`, then raises CannotCut with the ranks running. Follow it with `end`."""
         give_up_s = now_s() + patience_s
         for tries in itertools.count():
+            if self._gang.launch.spec.checkpoint == "files" and not (final or marker_of(self._gang.launch.spec)):
+                with contextlib.suppress(Refusal):
+                    await self._gang.ask_all(gang.AwaitLull(wait_s=max(0.0, give_up_s - now_s())))
             started_s = now_s()
             try:
                 async with self._turn, self._ended_on_refusal():

@@ -145,6 +145,8 @@ class Member:
                 return msgspec.convert(traffic | {"resident_bytes": self._crew.resident_bytes()}, gang.Usage)
             case gang.Search(text=text):
                 return await self._output.contains(text)
+            case gang.AwaitLull(wait_s=wait_s):
+                return await self._crew.lulls.wait(wait_s) if self._crew.lulls else None
             case Follow():
                 return await self._output.follow(request)
             case _:
@@ -206,8 +208,8 @@ class Member:
         if phase == "ranks":
             self._watchers.start(self._watch_abort())
             self._watchers.start(self._watch_memory())
-            if self._crew.open_files:
-                self._watchers.start(self._crew.open_files.watch())
+            if self._crew.lulls:
+                self._watchers.start(self._crew.lulls.watch())
 
     async def _watch_phase(self, phase: Phase) -> None:
         async def succeeds(rank: int) -> bool:

@@ -1,7 +1,8 @@
-"""Keeps a cut of files alone away from a half-written restart file, where the job names no marker.
+"""Finds the moments at which a program's own restart files are whole, where the job names no marker.
 
-A log stays open for most of a run, while a restart file is opened, written and closed. So a file that was opened for
-writing a short while ago is taken to be unfinished.
+A program writes its restart set in a burst, and then computes for much longer. So a cut needs a lull: no file is open
+that was opened lately, and none has changed for half of the longest recent lull. Logs never rest, so a file that has
+only ever been appended to does not count once it is old. One file that is always renamed into place needs no lull.
 """
 
 import asyncio
@@ -9,48 +10,149 @@ import contextlib
 import os
 import stat
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 from pathlib import Path
 
 from towline.host.clock import now_s
+from towline.pilot.changes import Changes
 from towline.pilot.memory import family
 from towline.pilot.parts import CannotCut
 from towline.protocol.jobs import JobSpec
 
-LONGEST_WRITE_S = 300.0
-_LOOK_EVERY_S = 0.25
+OLD_S = 300.0  # or half of the run so far, if that is less
+SHORTEST_LULL_S, LONGEST_LULL_S = 0.05, 10.0  # of those that are waited for
+SET_UP_S = 30.0  # a lull before this does not show that there will be more
+VERDICT_AFTER_S = 240.0
+_REMEMBERED_LENGTHS = 4  # so that one long silence, such as the start, does not set the bar for good
+_LOOK_EVERY_S = 0.01
+_LOOKING_SHARE = 0.1
+_HEAD_BYTES = 256
 
 
 def marker_of(spec: JobSpec) -> str | None:
     return spec.restart_marker if spec.checkpoint == "files" else None
 
 
-class OpenFiles:
-    def __init__(self, directory: Path, pids: Callable[[], Iterable[int]]) -> None:
-        self._prefix, self._pids = f"{directory.resolve()}/", pids
-        self._started_s = now_s()
+@dataclass
+class _File:
+    version: tuple[int, int, int]  # inode, size and time of change
+    created_s: float
+    head: bytes | None = None  # read at its first growth, to tell an append from a longer rewrite
+    rewritten: bool = False
+    changed_in_place: bool = False
+
+
+class Lulls:
+    def __init__(self, directory: Path, pids: Callable[[], Iterable[int]], stalled: Callable[[], bool]) -> None:
+        self._prefix, self._pids, self._stalled = f"{directory.resolve()}/", pids, stalled
+        self._looking = asyncio.Lock()
+        self._files: dict[str, _File] = {}
         self._opened_s: dict[str, float] = {}
-        self._refusing_since_s: float | None = None
+        self._changed: set[str] = set()  # all that are not logs, and have changed in this incarnation
+        self._started_s = self._changed_s = now_s()
+        self._last_changed = ""
+        self._lulls_s: list[tuple[float, float]] = []  # when each is forgotten, and its length
+        self._looked, self._looked_s = Changes(), now_s()
+        self._proven = False
+
+    async def start(self) -> None:
+        """Before the ranks do."""
+        self._started_s = self._changed_s = now_s()
+        self._files = {path: _File(version, 0.0) for path, version in (await asyncio.to_thread(self._list)).items()}
 
     async def watch(self) -> None:
-        self._started_s = now_s()
         while True:
-            self._look()
-            await asyncio.sleep(_LOOK_EVERY_S)
+            began_s = now_s()
+            await self._look()
+            await asyncio.sleep(max(_LOOK_EVERY_S, (now_s() - began_s) / _LOOKING_SHARE))
 
-    def _look(self) -> None:
-        earlier, self._opened_s = self._opened_s, {}
-        for pid in (member for rank in self._pids() for member in family(rank)):
-            for link in Path(f"/proc/{pid}/fd").glob("*"):
-                with contextlib.suppress(OSError):  # closed meanwhile
-                    if link.lstat().st_mode & stat.S_IWUSR and (path := os.readlink(link)).startswith(self._prefix):
-                        self._opened_s[path] = earlier.get(path, now_s())
+    def _busy(self) -> list[str]:
+        needed_s = max((length_s / 2 for _, length_s in self._lulls_s), default=0.0)
+        needed_s = min(max(needed_s, SHORTEST_LULL_S), LONGEST_LULL_S)
+        atomic = len(self._changed) <= 1 and not any(self._files[path].changed_in_place for path in self._changed)
+        resting = atomic or self._looked_s - self._changed_s >= needed_s
+        return self._newly_open() or ([] if resting else [self._last_changed])
 
-    def require_finished(self) -> None:
-        """With the ranks parked. A program that always has a new file open is cut in the end all the same."""
-        self._look()
-        recent_s = now_s() - min(LONGEST_WRITE_S, (now_s() - self._started_s) / 2)
-        unfinished = [path for path, opened_s in self._opened_s.items() if opened_s > recent_s]
-        self._refusing_since_s = self._refusing_since_s or now_s()
-        if unfinished and now_s() - self._refusing_since_s < LONGEST_WRITE_S:
-            raise CannotCut(f"the program is writing {unfinished[0].removeprefix(self._prefix)!r}")
-        self._refusing_since_s = None
+    def _newly_open(self) -> list[str]:
+        return [path for path, opened_s in self._opened_s.items() if not self._is_old(opened_s)]
+
+    async def wait(self, wait_s: float) -> None:
+        await self._looked.until(lambda: not self._busy(), wait_s)
+
+    async def require(self) -> None:
+        """With the ranks parked. Raises CannotCut unless this is a lull."""
+        await self._look()
+        busy = self._busy()
+        ran_s = now_s() - self._started_s
+        if not busy:
+            self._proven = self._proven or ran_s > SET_UP_S
+            return
+        raise CannotCut(
+            f"the program keeps writing files, such as {busy[0].removeprefix(self._prefix)!r}, so its restart files "
+            "may not be whole. Name a file that it writes after each whole set with --restart-marker",
+            lasting=not self._proven and ran_s > VERDICT_AFTER_S,
+        )
+
+    def _is_old(self, instant_s: float) -> bool:
+        return now_s() - instant_s >= min(OLD_S, (now_s() - self._started_s) / 2)
+
+    async def _look(self) -> None:
+        async with self._looking:
+            versions, open_paths = await asyncio.to_thread(self._survey, list(self._pids()))
+            self._opened_s = {path: self._opened_s.get(path, now_s()) for path in open_paths}
+            changed = [path for path, version in versions.items() if self._has_changed(path, version)]
+            removed = self._files.keys() - versions.keys()
+            for path in removed:
+                del self._files[path]
+            self._changed = self._changed.union(changed) - removed
+            self._looked_s = now_s()
+            self._lulls_s = [lull for lull in self._lulls_s if lull[0] > now_s()]
+            if active := [*changed, *removed, *self._newly_open()]:
+                length_s = now_s() - self._changed_s
+                self._lulls_s.append((now_s() + _REMEMBERED_LENGTHS * length_s, length_s))
+                self._changed_s, self._last_changed = now_s(), active[0]
+            elif self._stalled():  # ranks that wait for the network are not resting
+                self._changed_s = now_s()
+            self._looked.announce()
+
+    def _has_changed(self, path: str, version: tuple[int, int, int]) -> bool:
+        """False for an append to an old log."""
+        if not (file := self._files.get(path)):
+            self._files[path] = _File(version, now_s())
+            return True
+        before, file.version = file.version, version
+        if version == before:
+            return False
+        file.changed_in_place |= version[0] == before[0]
+        file.rewritten |= version[0] != before[0] or version[1] <= before[1]
+        if not file.rewritten:
+            head = b""
+            with contextlib.suppress(OSError), open(path, "rb") as content:
+                head = content.read(min(_HEAD_BYTES, version[1]))
+            known, file.head = file.head, head
+            if known is None:
+                return True
+            file.rewritten = not head.startswith(known)
+        if file.rewritten or not self._is_old(file.created_s):
+            return True
+        self._changed.discard(path)
+        return False
+
+    def _list(self) -> dict[str, tuple[int, int, int]]:
+        versions = {}
+        for parent, _, names in os.walk(self._prefix):
+            for path in (os.path.join(parent, name) for name in names):
+                with contextlib.suppress(OSError):  # removed meanwhile
+                    found = os.lstat(path)
+                    versions[path] = found.st_ino, found.st_size, found.st_mtime_ns
+        return versions
+
+    def _survey(self, pids: list[int]) -> tuple[dict[str, tuple[int, int, int]], set[str]]:
+        open_paths = set()
+        for descriptors in (Path(f"/proc/{member}/fd") for pid in pids for member in family(pid)):
+            with contextlib.suppress(OSError):  # it has exited
+                for link in descriptors.iterdir():
+                    with contextlib.suppress(OSError):  # closed meanwhile
+                        if link.lstat().st_mode & stat.S_IWUSR and (path := os.readlink(link)).startswith(self._prefix):
+                            open_paths.add(path)
+        return self._list(), open_paths

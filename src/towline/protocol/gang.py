@@ -74,6 +74,12 @@ class Search(Message):
     text: str
 
 
+class AwaitLull(Message):
+    """-> None, once the program rests from writing files, or after `wait_s`. At once if the job's cuts need no lull."""
+
+    wait_s: float
+
+
 class Park(Message):
     """-> Standing. `final`: kill what still runs, and cut only the files and the output."""
 
@@ -127,4 +133,4 @@ class EndCut(Message):
 
 
 CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
-Request = Prepare | Begin | Watch | Measure | Search | Follow | CutStep
+Request = Prepare | Begin | Watch | Measure | Search | AwaitLull | Follow | CutStep
