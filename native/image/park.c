@@ -8,8 +8,9 @@
 #include <sys/prctl.h>
 #include <sys/un.h>
 
-/* A thread that must leave a no-cut section first may need a lock that a parked thread holds. */
-static const long GATHER_LIMIT_NS = 500000000;
+/* There is a limit because a thread in a no-cut section may need a lock that a parked thread holds. It is long enough
+ * for libc's threads for asynchronous I/O, which block every signal, to end after their idle second. */
+static const long GATHER_LIMIT_NS = 1500000000;
 /* It exists only while the proxy is parking processes. */
 static const struct sockaddr_un proxy = {AF_UNIX, RUN_DIR "/image.sock"};
 

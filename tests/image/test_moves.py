@@ -1,5 +1,6 @@
 """Programs give the same result however often they are moved."""
 
+import array
 import asyncio
 import subprocess
 import sys
@@ -37,6 +38,15 @@ async def test_fortran_with_openmp_open_files_and_stdin(job, tmp_path):
     assert await move_until_it_ends(job) >= 3
     assert await job.output() == expected.stdout
     assert (job.work / "log.txt").read_text() == (tmp_path / "log.txt").read_text()
+
+
+async def test_a_program_that_never_stops_writing_asynchronously(job):
+    await job.start(build("async_writes.c", job.inputs).name)
+    await job.until_printed("ready")
+    await job.move()
+    job.go_on()
+    count = int((await job.output()).split()[1])
+    assert (job.work / "numbers").read_bytes() == array.array("i", range(count)).tobytes()
 
 
 NUMPY = """

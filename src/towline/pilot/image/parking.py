@@ -35,6 +35,8 @@ class Parked:
 
 async def park_all(run_dir: Path, keeper_pid: int, accounted_for: Callable[[Parked], bool]) -> Parked:
     """`accounted_for` confirms that the end of each rank that is not among the parked has been heard of."""
+    if not os.path.exists("/proc/thread-self/children"):
+        raise CannotCut("this node's kernel lacks CONFIG_CHECKPOINT_RESTORE. Keep the job off its site", lasting=True)
     parked = Parked()
     path = run_dir / layout.SOCKET_NAME
     started_s, retry_s = now_s(), _FIRST_RETRY_S
@@ -100,7 +102,7 @@ def _give_up_on(running: list[int], waited_s: float) -> None:
             if waited_s > _LIMIT_S:
                 raise CannotCut(
                     f"{procfs.name(pid)} did not stop within {_LIMIT_S:.0f} s: it is suspended, waits for a file"
-                    " system, or has a thread that blocks all signals, as those of POSIX AIO and SIGEV_THREAD timers do"
+                    " system, or has a thread that blocks all signals, as that of a SIGEV_THREAD timer does"
                 )
     if waited_s > 2 * _LIMIT_S:
         raise CannotCut("the job's processes did not come to rest")

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
+from towline.pilot.files.outside import WRITABLE_VARIABLE
 from towline.pilot.image import baseline, layout, pages, procfs
 from towline.pilot.image.address_space import MappedFiles
 from towline.pilot.image.buffers import Buffer, spare_bytes
@@ -68,6 +69,8 @@ class Processes:
     def __init__(self, context: NodeContext, roots: Mapping[str, Path], lazy_files: LazyFiles | None = None) -> None:
         self._context = context
         self._roots = Roots(roots, lazy_files)
+        writable = context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":")
+        self._writable = [os.fsencode(os.path.realpath(path)) for path in writable if path]
         self._stable = StablePaths(context.run_dir, roots)
         self._copies = Copies(context.reader, context.cache_dir)
         self._threads = ThreadPoolExecutor(_THREADS, "image")
@@ -182,8 +185,7 @@ class Processes:
             keeper_pid=entry.pids.program_pid(self._keeper.pid),
             exit_status=None if entry.pid in self._parked.puppets else entry.ending.result(),
         )
-        writable = os.fsencode(self._context.launch.spec.env.get("TOWLINE_WRITABLE", "")).split(b":")
-        files = OpenFiles(entry.stdio, self._roots, list(filter(None, writable)), self._context.data_dir)
+        files = OpenFiles(entry.stdio, self._roots, self._writable, self._context.data_dir)
         return CapturedRank(rank, image, files, [])
 
     async def _capture(self, ranks: Sequence[CapturedRank]) -> None:
