@@ -7,6 +7,7 @@ from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.orders import Broken
 from towline.sim.deterministic.gangs import Gang
+from towline.sim.deterministic.world import TIMING
 
 
 def test_an_undisturbed_job_keeps_two_checkpoints_and_then_only_its_output():
@@ -156,7 +157,8 @@ def test_a_pinned_checkpoint_outlives_newer_ones_and_a_failover_until_the_pin_en
     scene.faults.strike("election")
     scene.wait(90)
     assert not scene.stores.missing(root)
-    scene.until(lambda: scene.stores.missing(root), limit_s=150)
+    scene.wait(10 + 2 * TIMING.lease_s)  # the new leader gave the pin its full time again
+    assert scene.stores.missing(root)
     with pytest.raises(Refusal, match="replaced"):
         scene.ask(api.Pin(id=job, root=root, for_s=100))
 
@@ -233,7 +235,6 @@ def test_output_that_stays_out_of_reach_is_made_again_elsewhere():
 def test_fifty_expiries_use_no_retry():
     scene = Scene(compute="b", wall_limit_s=30.0)
     job = scene.submit(steps=1600)
-    scene.until(lambda: scene.record(job).outcome, limit_s=6000, step_s=5)
     scene.settle()
     assert scene.record(job).epoch > 50
     assert (scene.record(job).outcome, scene.record(job).retries_used) == ("completed", 0)

@@ -96,6 +96,19 @@ class Leader:
             self._wake.set()
             await future
 
+    async def replicated(self) -> None:
+        """Like `committed`, and the commit would also survive the loss of this replica's disk."""
+        await self.committed()
+        try:
+            await asyncio.wait_for(self.term.replicated(), self._state.context.timing.lease_s)
+        except TimeoutError:
+            if self._over.done():
+                raise not_leader() from None
+            text = (
+                "the jobs are recorded on the coordinator's disk, but not yet at two sites; they may run all the same"
+            )
+            raise Refusal(f"{text}. Check `towline status`, or submit again with the same --key", "storage") from None
+
     async def confirmed(self) -> None:
         """Returns once what was just read from the bulletin is known to be the newest."""
         if not self._silent_until_s <= now_s() < self._confirmed_s + READ_LEASE_S:

@@ -156,11 +156,20 @@ async def _ask(leader: Leader, who: Identity, request: api.Request) -> Any:
     except Refusal as refusal:
         answer = refusal
     if isinstance(answer, Deferred):
-        return await leader.submitted(answer.ticket)
+        answer = await leader.submitted(answer.ticket)
+    if _acknowledges(request, answer):
+        await leader.replicated()
+        return answer
     if isinstance(request, api.GetJobs | api.AwaitChange) and not isinstance(answer, Refusal):
         await leader.confirmed()
         return answer
     return await _once_committed(leader, answer)
+
+
+def _acknowledges(request: api.Request, answer: object) -> bool:
+    if isinstance(answer, api.UploadPlan):
+        return bool(answer.jobs)
+    return isinstance(request, api.Submit | api.Rerun) and isinstance(answer, list) and bool(answer)
 
 
 async def _await_change(leader: Leader, who: Identity, request: api.AwaitChange) -> Any:

@@ -37,6 +37,9 @@ class Term(Protocol):
     async def confirm(self) -> None:
         """Returns only if, at some instant after the call, a quorum knew of no later term. Else raises Deposed."""
 
+    async def replicated(self) -> None:
+        """Returns once every commit so far would survive the loss of this replica's disk, where that is possible."""
+
     async def ended(self) -> None:
         """Returns once the term is known to be lost, so that an idle leader steps down too."""
 

@@ -1,10 +1,12 @@
 """SQLite with mirrors on store servers, so that a lone coordinator survives the loss of its disk, or an older one.
 
-- A commit goes to the local disk first, and then to up to three mirrors. It returns once two have it, or all that are
-  within reach. So a mirror is never ahead of a disk that has lost nothing.
-- A term begins only after all mirrors but one have answered. If one is ahead, its records replace the local ones.
+- A commit goes to the local disk first, and then to the mirrors: two servers at each of up to three sites. So a mirror
+  is never ahead of a disk that has lost nothing. It is `replicated` once a mirror at each of two sites has it.
+- A term begins only after every mirror has answered, at all sites but one. That includes one of any two that took a
+  commit. If a mirror is ahead, its records replace the local ones.
 
-Mirrors that are away hold nothing up. If the disk is lost while they are, the sites notice: see `state/history.py`.
+A commit waits only for mirrors that are within reach, so that leases and moves go on without them. If the disk is
+lost while they are away, the sites notice: see `state/history.py`.
 """
 
 import asyncio
@@ -21,8 +23,7 @@ from towline.store.fleet import Fleet, Server
 
 log = logging.getLogger(__name__)
 
-MAX_MIRRORS = 3
-COPIES = 2
+MAX_SITES, SERVERS_PER_SITE = 3, 2
 MAX_BACKLOG_BYTES = 4 * MIRROR_PAGE_BYTES
 FIRST_RETRY_S, LAST_RETRY_S = 0.02, 1.0
 
@@ -32,25 +33,25 @@ class MirroredStore:
         self._local = local
         self._fleet = Fleet(network)
         self._wait_s = network.deployment.timing.lease_s / 8
-        sites = network.deployment.storage_sites[:MAX_MIRRORS]
-        each = COPIES if len(sites) == 1 else 1
-        self._servers = [server for site in sites for server in self._fleet.servers(site)[:each]]
+        self._copies = network.deployment.copies
+        sites = network.deployment.storage_sites[:MAX_SITES]
+        self._servers = [server for site in sites for server in self._fleet.servers(site)[:SERVERS_PER_SITE]]
         self._term: MirroredTerm | None = None
 
     async def campaign(self, above: int = 0) -> Term:
         term = await self._local.campaign(above)  # so that a standby asks the mirrors only once it is its turn
-        marks = await self._survey()
-        highest_term = max((mark.term for mark in marks.values()), default=0)
-        if term.number <= highest_term:
-            term = await self._local.campaign(highest_term)
         records = await term.load()
         revision = read_meta(records).revision
-        if marks and marks[best := max(marks, key=lambda server: marks[server].revision)].revision > revision:
+        marks = await self._survey(is_new=not records)
+        highest_term = max(mark.term for mark in marks.values())
+        if term.number <= highest_term:
+            term = await self._local.campaign(highest_term)
+        if marks[best := max(marks, key=lambda server: marks[server].revision)].revision > revision:
             newer = await _read_all(best, marks[best])
             await term.commit(dict.fromkeys(records) | newer)
             log.warning("this disk was at revision %d; caught up to %d from %s", revision, marks[best].revision, best)
             revision = marks[best].revision
-        self._term = MirroredTerm(term, revision, self._servers, self._wait_s)
+        self._term = MirroredTerm(term, revision, self._servers, self._copies, self._wait_s)
         await self._term.mirrored()
         return self._term
 
@@ -60,8 +61,14 @@ class MirroredStore:
         await self._fleet.close()
         await self._local.close()
 
-    async def _survey(self) -> dict[Server, MirrorMark]:
-        """A mirror that lost its disk answers too, so those beyond the needed ones are given a moment as well."""
+    def _suffice(self, marks: dict[Server, MirrorMark], is_new: bool) -> bool:
+        """An empty mirror may have lost its disk, so it vouches for nothing unless the deployment seems to be new."""
+        is_new = is_new and not any(mark.term for mark in marks.values())
+        unsure = {each.site for each in self._servers if each not in marks or not (marks[each].term or is_new)}
+        return len(marks) == len(self._servers) or len(unsure) < self._copies
+
+    async def _survey(self, is_new: bool) -> dict[Server, MirrorMark]:
+        """Those beyond the needed ones are given a moment as well."""
         marks: dict[Server, MirrorMark] = {}
         enough = asyncio.Event()
 
@@ -71,19 +78,18 @@ class MirroredStore:
                     marks[server] = (await server.call(ReadMirror(), MirrorPage)).mark
                     break
                 await asyncio.sleep(min(retry_s, self._wait_s / 4))
-            if len(marks) > len(self._servers) - COPIES:
+            if self._suffice(marks, is_new):
                 enough.set()
 
         asking = [asyncio.create_task(ask(server)) for server in self._servers]
         try:
-            while asking and not enough.is_set():
+            while not enough.is_set():
                 try:
                     await asyncio.wait_for(enough.wait(), 8 * self._wait_s)
                 except TimeoutError:
                     silent = ", ".join(str(server) for server in self._servers if server not in marks)
                     log.warning("cannot tell whether this disk is current until a mirror answers: %s", silent)
-            if asking:
-                await asyncio.wait(asking, timeout=self._wait_s)
+            await asyncio.wait(asking, timeout=self._wait_s)
         finally:
             for task in asking:
                 task.cancel()
@@ -114,10 +120,11 @@ class _Follower:
 
 
 class MirroredTerm:
-    def __init__(self, local: Term, revision: int, servers: list[Server], wait_s: float) -> None:
+    def __init__(self, local: Term, revision: int, servers: list[Server], copies: int, wait_s: float) -> None:
         self.number = local.number
-        self.load, self.confirm, self.ended = local.load, local.confirm, local.ended
-        self._local, self._wait_s = local, wait_s
+        self.load, self.confirm = local.load, local.confirm
+        self._local, self._copies, self._wait_s = local, copies, wait_s
+        self._overtaken = asyncio.Event()
         self._first_revision = self._revision = revision
         self._writing = asyncio.Lock()
         self._progress = asyncio.Event()
@@ -136,7 +143,7 @@ class MirroredTerm:
     async def mirrored(self) -> None:
         def lagging() -> list[_Follower]:
             behind = [follower for follower in self._followers if follower.revision < self._revision]
-            return [] if len(self._followers) - len(behind) >= COPIES else [each for each in behind if each.in_reach]
+            return [] if self._is_replicated(self._revision) else [each for each in behind if each.in_reach]
 
         try:
             async with asyncio.timeout(self._wait_s):
@@ -146,6 +153,19 @@ class MirroredTerm:
         except TimeoutError:
             for follower in lagging():
                 follower.in_reach = False
+
+    async def replicated(self) -> None:
+        revision = self._revision
+        while not self._is_replicated(revision):
+            self._progress.clear()
+            await self._progress.wait()
+
+    async def ended(self) -> None:
+        """A mirror that was away at the start may turn out to be ahead. The next term catches up from it."""
+        await self._overtaken.wait()
+
+    def _is_replicated(self, revision: int) -> bool:
+        return len({each.server.site for each in self._followers if each.revision >= revision}) >= self._copies
 
     async def resign(self) -> None:
         for task in self._tasks:
@@ -164,6 +184,8 @@ class MirroredTerm:
                 if follower.in_reach:
                     log.warning("the mirror on %s falls behind: %s", follower.server, error)
                 follower.in_reach = False
+                if isinstance(error, StoreError) and error.code in ("behind", "fenced"):
+                    self._overtaken.set()
                 self._progress.set()
                 await asyncio.sleep(next(retries))
                 continue

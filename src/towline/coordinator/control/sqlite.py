@@ -81,6 +81,9 @@ class SqliteTerm:
     async def confirm(self) -> None:
         await self._store.transact(self._check)
 
+    async def replicated(self) -> None:
+        pass  # see `mirrored`
+
     async def ended(self) -> None:
         await asyncio.Future()  # the lock is lost only with the process
 

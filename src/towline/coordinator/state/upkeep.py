@@ -23,6 +23,7 @@ class _Chores:
     probe_at_s: float = 0.0
     probing: bool = False
     collecting_since_s: float | None = None
+    took_s: float = 0.0  # the last collection
     rested_at_s: float = 0.0
     audit_at_s: float = 0.0
     garbage_marks: int = 0
@@ -70,7 +71,9 @@ class Upkeep:
         context, chores = self._context, self._chores[site]
         took_s = context.now_s - (chores.collecting_since_s or context.now_s)
         chores.collecting_since_s = None
-        chores.rested_at_s = context.now_s + max(context.timing.lease_s / 2, took_s / COLLECTION_DUTY)
+        # One that was slow only because of an outage must not put off the next for ten times as long.
+        cost_s, chores.took_s = min(took_s, chores.took_s), took_s
+        chores.rested_at_s = context.now_s + max(context.timing.lease_s / 2, cost_s / COLLECTION_DUTY)
         if isinstance(result, StoreError):
             chores.audit_at_s = 0.0
             context.instruct(Log("storage", f"could not collect at {site}: {result}"))

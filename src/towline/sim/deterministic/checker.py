@@ -229,7 +229,7 @@ class Checker:
         contents, resume = self._stores.contents, self._resumes[job.id, job.epoch]
         return any(
             root == resume or (contents[root].job, contents[root].epoch) == (job.id, job.epoch)
-            for root in self._stores.destroyed.intersection(contents)
+            for root in self._stores.vanished.intersection(contents)
         )
 
     def _was_damaged(self, root: Digest) -> bool:

@@ -80,6 +80,9 @@ class EtcdTerm:
         except Deposed:
             pass
 
+    async def replicated(self) -> None:
+        pass  # each commit is
+
     async def ended(self) -> None:
         await asyncio.wait([self._end])
 

@@ -1,0 +1,81 @@
+"""When a lone coordinator's records count as safe, and when it may start. The store servers are real."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from tests.support.stores import Stores
+from towline.coordinator.control.mirrored import MirroredStore
+from towline.coordinator.control.sqlite import SqliteStore
+from towline.coordinator.state.ledger import META_KEY, encode
+from towline.coordinator.state.records import Meta
+
+
+@pytest.fixture
+async def stores(tmp_path):
+    async with Stores(tmp_path, ("a", "b"), servers=2, lease_s=4.0) as stores:
+        yield stores
+
+
+def with_empty_disk(stores, name):
+    local = SqliteStore(stores.home.path / name)
+    return stores.closing(MirroredStore(local, stores.network("coordinator", "a")))
+
+
+def changes(revision, **records):
+    return {META_KEY: encode(Meta(revision=revision)), **records}
+
+
+async def waits(task):
+    return not (await asyncio.wait([task], timeout=2))[0]
+
+
+async def test_a_commit_is_replicated_only_once_two_sites_have_it_and_any_server_of_a_site_will_do(stores):
+    term = await with_empty_disk(stores, "first").campaign()
+    stores.kill("b", 0), stores.kill("b", 1)
+    await term.commit(changes(1, job=b"acknowledged"))
+    replicated = asyncio.create_task(term.replicated())
+    assert await waits(replicated)
+    await stores.start("b", 1)
+    await replicated
+    await term.resign()
+
+    stores.kill("a", 0), stores.kill("a", 1), stores.kill("b", 1)
+    await stores.start("b", 0)  # which never saw the commit
+    campaign = asyncio.create_task(with_empty_disk(stores, "second").campaign())
+    assert await waits(campaign)
+    await stores.start("b", 1)
+    assert (await (await campaign).load())["job"] == b"acknowledged"
+
+
+async def test_after_its_whole_site_is_wiped_it_catches_up_as_soon_as_the_other_is_back(stores):
+    term = await with_empty_disk(stores, "first").campaign()
+    await term.commit(changes(50, job=b"acknowledged"))
+    await term.replicated()
+    await term.resign()
+    for index in range(2):
+        stores.kill("a", index), stores.kill("b", index)
+        shutil.rmtree(stores.path("a", index))
+        await stores.start("a", index)
+
+    store = with_empty_disk(stores, "second")
+    term = await store.campaign()  # it cannot tell this from a new deployment
+    await term.commit(changes(1, job=b"not acknowledged"))
+    replicated = asyncio.create_task(term.replicated())
+    await stores.start("b", 0), await stores.start("b", 1)
+    await term.ended()
+    assert await waits(replicated)
+    replicated.cancel()
+    await term.resign()
+    assert (await (await store.campaign()).load())["job"] == b"acknowledged"
+
+
+async def test_records_larger_than_a_message_reach_a_mirror_and_come_back(stores):
+    records = {f"key{number}": bytes([number]) * (1 << 20) for number in range(70)}
+    term = await with_empty_disk(stores, "first").campaign()
+    await term.commit(changes(1, **records))
+    await term.replicated()
+    await term.resign()
+    loaded = await (await with_empty_disk(stores, "second").campaign()).load()
+    assert loaded == changes(1, **records)
