@@ -27,7 +27,7 @@ Letting the ranks run on during the copy would shorten the gap and gain nothing,
 | NWChem (Debian), SCF of water | 3 ranks, two sites | 3 | The stock energy to 1e-7. It is bound by latency: an optimisation that takes 1 s on one node had made 2 of 10 energies after 160 s at 4 ms. |
 | NetPIPE (Debian), integrity mode | 2 ranks, two sites | 3 | All 36 sizes pass. |
 | MITgcm, baroclinic gyre | 4 ranks, two sites | 3 | All 1,510 `.data` and `.meta` files equal the stock run's. |
-| mpi4py 4.1.2's suite, one job for each of 64 modules | 3 ranks, two sites | 87 in all; at least 3 in 15 modules, and none in those that end within a second | What passes under stock MPICH passes, except 40 tests of `test_spawn`: `MPI_Comm_spawn` is refused. `test_io` took 269 s against 7, and some cuts were refused while a POSIX AIO thread lived. |
+| mpi4py 4.1.2's suite, one job for each of 64 modules | 3 ranks, two sites | 87 in all; at least 3 in 15 modules, and none in those that end within a second | What passes under stock MPICH passes, except 40 tests of `test_spawn`: `MPI_Comm_spawn` is refused. `test_io` took 269 s against 7 (busy machine), and some cuts were refused while a POSIX AIO thread lived. |
 
 The long NWChem run, with a cut each second, lost one cut in about 145 to the stores' collection: a site that held only a part of an
 uncounted cut swept that part. No short test had lived long enough to meet it.
