@@ -150,6 +150,7 @@ def test_copies_at_a_site_that_stays_away_are_made_again_elsewhere():
 
 def test_a_pinned_checkpoint_outlives_newer_ones_and_a_failover_until_the_pin_ends():
     scene = Scene()
+    scene.marking_rates = [3.0]  # after slow collections a store rests for longer than this test allows
     job = scene.submit(steps=300)
     scene.until_checkpoints(job, 1)
     root = scene.record(job).kept[0].root

@@ -43,10 +43,10 @@ class Views:
             return "paused", active.stalled
         if active.run.phase == "starting":
             return "starting", None
-        if active.cut_problem:
-            return "running", f"its last cut failed: {active.cut_problem}"
         trouble = lifecycle.checkpoints.trouble(job) or self._custody.hindrance(active.sites)
-        return "running", trouble and f"no checkpoint can count: {trouble}"
+        if trouble:
+            return "running", f"no checkpoint can count: {trouble}"
+        return "running", active.cut_problem and f"its last cut failed: {active.cut_problem}"
 
     def status(self, job: Job) -> JobStatus:
         spec, run = self._ledger.specs[job.id], job.run

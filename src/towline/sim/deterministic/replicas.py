@@ -226,7 +226,7 @@ class Leader:
             else:
                 self._kernel.nature.soon(self._sweep, site, recording, keep, marked)
 
-        self.host.soon(self._ask_what_to_keep, site, draw.expovariate(draw.choice([3.0, 3.0, 0.2])), mark)
+        self.host.soon(self._ask_what_to_keep, site, draw.expovariate(draw.choice(self._world.marking_rates)), mark)
 
     def _ask_what_to_keep(self, site: str, used_in_s: float, then: Callable[[Keep], None]) -> None:
         if self.leads:

@@ -81,6 +81,7 @@ class World:
         self.kernel = kernel = Kernel(seed, trace)
         self.deployment = deployment = deployment or draw_deployment(kernel.random)
         self.copy_s = kernel.random.choice([0.2, 1.0, 4.0])
+        self.marking_rates = [3.0, 3.0, 0.2]  # a second; each collection draws one
         self.stormy = False
         self.control = ControlStore()
         self.stores = Stores(kernel, deployment.storage_sites)
