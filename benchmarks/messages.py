@@ -31,9 +31,10 @@ def node(args):
 
 
 def site(args):
-    """Latency and transfer time between two nodes of a site."""
+    """Latency, transfer time and reductions between two nodes of a site."""
     with in_the_lab(1, 2, 1) as bench:
         _pingpong("same site", bench, args)
+        compare("same site, 300 reductions a step", bench, ["solver", 30], ["step_ms"], args.repeats)
 
 
 def reductions(args):

@@ -26,6 +26,7 @@ COUNTED(Reduce_scatter_block) COUNTED(Gather) COUNTED(Gatherv) COUNTED(Scatter) 
 COUNTED(Allgatherv) COUNTED(Alltoall) COUNTED(Alltoallv) COUNTED(Alltoallw) COUNTED(Neighbor_allgather)
 COUNTED(Neighbor_allgatherv) COUNTED(Neighbor_alltoall) COUNTED(Neighbor_alltoallv) COUNTED(Neighbor_alltoallw)
 BLOCKS(Comm_dup) BLOCKS(Comm_split) BLOCKS(Comm_split_type) BLOCKS(Comm_create) BLOCKS(Cart_create)
+BLOCKS(Comm_create_group) BLOCKS(Comm_create_from_group) BLOCKS(Intercomm_create) BLOCKS(Win_create) BLOCKS(Win_allocate)
 BLOCKS(Win_fence) BLOCKS(Win_wait) BLOCKS(Win_free) BLOCKS(File_open) BLOCKS(File_close)
 
 /* Programs count on Init and Finalize to synchronise, as they do under other launchers. */
@@ -34,7 +35,9 @@ static bool running;
 
 #define STARTS(name) \
     EXPORT int name(ARGS(long)) { \
+        in_blocking_call = true; \
         int result = NEXT(name)(ARGS()); \
+        in_blocking_call = false; \
         if (result) return result; \
         if (!node) die("the program uses an MPI library other than MPICH: rebuild it with MPICH's compiler wrappers"); \
         running = true; \

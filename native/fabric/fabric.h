@@ -16,6 +16,7 @@
 #define NEXT(name) ({ static __typeof__(name) *next; next ? next : (next = dlsym(RTLD_NEXT, #name)); })
 
 /* pmi.c */
+void complain(const char *cause);
 _Noreturn void die(const char *cause);
 
 /* memory.c */

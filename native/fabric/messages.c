@@ -210,8 +210,13 @@ static bool widen_window(int rank, int64_t message_bytes) {
 
 /* Under MPICH a small send never blocks, and some programs send more than any window before they receive. */
 bool messages_relieve(int64_t waited_ns) {
-    if (waited_ns < limits.stuck_ns || !limits.reliefs || !small_offers) return false;
-    limits.reliefs--, limits.max_window_bytes += limits.relief_bytes, limits.growth_bytes += limits.relief_bytes;
+    if (waited_ns < limits.stuck_ns || limits.reliefs < 0 || !small_offers) return false;
+    if (!limits.reliefs--) { /* no failure, since a flood at a rank that waits for another is legal and will end */
+        complain("it has buffered all that it may of messages for which it has posted no receive, so their senders wait. "
+                 "If the program stands still from here on, it is deadlocked: post the receives first, or use MPI_Isend");
+        return false;
+    }
+    limits.max_window_bytes += limits.relief_bytes, limits.growth_bytes += limits.relief_bytes;
     for (struct op *message = unexpected[true].head; message; message = message->next)
         if (is_small_offer(message) && widen_window(message->peer, message->size)) own_buffer(message), ask_for(message);
     return true;

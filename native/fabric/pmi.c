@@ -14,7 +14,7 @@ static char answer[MAX_LINE_BYTES];
 
 #define ANSWER(...) (void)snprintf(answer, sizeof answer, __VA_ARGS__)
 
-static void complain(const char *cause) {
+void complain(const char *cause) {
     char line[512];
     SYS(write, 2, line, snprintf(line, sizeof line, "towline: rank %d: %.400s\n", shim_rank(), cause));
 }
