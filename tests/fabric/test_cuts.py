@@ -56,17 +56,23 @@ async def test_cuts_with_messages_in_direct_sockets(tmp_path, programs, stop):
 
 
 async def test_a_cut_may_fall_in_init_or_among_exits(tmp_path, programs):
-    """Rank 1 starts late and rank 0 leaves late, so the cuts find ranks in every mixture of phases."""
-    script = f"[ $PMI_RANK = 1 ] && sleep 0.2; {programs}/chatter && {{ [ $PMI_RANK != 0 ] || sleep 0.2; }}"
+    """Rank 1 starts only once a cut has found the others in MPI_Init, and rank 0 leaves only after one at the end."""
+    gates = {(1, 0, 1): tmp_path / "begin", (2, 2, 2): tmp_path / "leave"}
+    script = f"""
+        wait_for() {{ while [ $PMI_RANK = $1 ] && [ ! -e {tmp_path}/$2 ]; do sleep 0.05; done; }}
+        wait_for 1 begin && {programs}/chatter && wait_for 0 leave
+    """
     store, spec, cuts = MemoryStore(), spec_of(3, "sh", "-c", script), {}
     async with Mesh(tmp_path, spec, [("a", [0, 1]), ("b", [2])], store) as mesh:
         while mesh.crews[0].pids():
             saved = await mesh.cut()
             receivers = (msgspec.msgpack.decode(store.manifests[each][0])["receivers"] for each in saved[0])
             cuts[tuple(receiver["phase"] for node in receivers for receiver in node)] = saved
+            for phases in gates.keys() & cuts.keys():
+                gates[phases].touch()
             await asyncio.sleep(0.01)
         await mesh.finish()
-    assert {(1, 0, 1), (2, 2, 2)} <= cuts.keys()
+    assert gates.keys() <= cuts.keys()
     for saved in cuts.values():
         async with Mesh(tmp_path, spec, [("a", [0]), ("a", [1, 2])], store, saved) as mesh:
             await mesh.finish()
