@@ -1,13 +1,17 @@
 """EC2 Spot against moto and a fake metadata server, both on loopback. A worker's boot script really runs, here."""
 
+import asyncio
 import base64
 import contextlib
 import getpass
 import http.server
+import io
 import os
 import signal
+import socket
 import subprocess
 import sys
+import tarfile
 import threading
 
 import boto3
@@ -20,7 +24,7 @@ from tests.support.lab import wait_until
 from towline.client import Client
 from towline.protocol.deployment import AgentConfig, StoreConfig
 from towline.protocol.providers import Ec2Config, PilotRequest
-from towline.site.providers import open_provider
+from towline.site.providers import handover, open_provider
 from towline.site.providers.base import QueueError, QueueRefusal
 
 
@@ -52,6 +56,10 @@ class Cloud:
         self.ec2 = boto3.Session().client("ec2", "us-east-1", endpoint_url=endpoint_url)
         self.halted = directory / "halted"
         self.workers = {}
+        # The agent connects to its workers' private addresses, so those must be loopback's.
+        vpc = self.ec2.create_vpc(CidrBlock="127.77.0.0/16")["Vpc"]["VpcId"]
+        self.subnet = self.ec2.create_subnet(VpcId=vpc, CidrBlock="127.77.0.0/24")["Subnet"]["SubnetId"]
+        self.reserved = socket.create_server(("127.0.0.1", 0))  # keeps other tests off this port
 
     def config(self, **settings):
         return Ec2Config(
@@ -64,6 +72,9 @@ class Cloud:
                 "halt": f"echo halted >> {self.halted}",
                 "user": getpass.getuser(),
                 "python": sys.executable,
+                "subnets": [self.subnet],
+                "listen": "$PRIVATE_ADDRESS",
+                "handover_port": self.reserved.getsockname()[1],
                 "poll_s": 1,
                 **settings,
             }
@@ -73,13 +84,17 @@ class Cloud:
         found = self.ec2.describe_instances(Filters=[{"Name": "instance-state-name", "Values": ["running"]}])
         return [instance for group in found["Reservations"] for instance in group["Instances"]]
 
+    def boot_script(self, id):
+        user_data = self.ec2.describe_instance_attribute(InstanceId=id, Attribute="userData")["UserData"]["Value"]
+        return base64.b64decode(user_data).decode()
+
     def boot_new(self):
-        for id in {instance["InstanceId"] for instance in self.running()} - set(self.workers):
-            user_data = self.ec2.describe_instance_attribute(InstanceId=id, Attribute="userData")["UserData"]["Value"]
-            script = base64.b64decode(user_data).decode()
-            assert "shutdown" not in script and "169.254" not in script
-            env = {"PATH": os.defpath, "TMPDIR": str(self.directory)}
-            self.workers[id] = subprocess.Popen(["bash", "-c", script], env=env, start_new_session=True)
+        for instance in self.running():
+            if (id := instance["InstanceId"]) not in self.workers:
+                script, address = self.boot_script(id), instance["PrivateIpAddress"]
+                assert "shutdown" not in script and "169.254" not in script and address.startswith("127.")
+                env = {"PATH": os.defpath, "TMPDIR": str(self.directory), "PRIVATE_ADDRESS": address}
+                self.workers[id] = subprocess.Popen(["bash", "-c", script], env=env, start_new_session=True)
 
 
 @pytest.fixture
@@ -102,6 +117,7 @@ def cloud(tmp_path, monkeypatch):
         worker.wait()
     if left := [instance["InstanceId"] for instance in cloud.running()]:  # moto's state outlives its server
         cloud.ec2.terminate_instances(InstanceIds=left)
+    cloud.reserved.close()
     metadata.shutdown()
     metadata.server_close()
     moto.stop()
@@ -129,6 +145,32 @@ async def test_a_worker_that_has_no_agent_or_cannot_start_ends_itself(cloud, des
     await provider.submit(PilotRequest(id="p", nodes=1))
     cloud.boot_new()
     wait_until(cloud.halted.exists)
+
+
+async def test_a_worker_that_loses_its_agent_after_the_handover_ends_itself(cloud, describe):
+    provider = open_provider(describe(cloud.config(), orphan_s=5), "here")
+    await provider.submit(PilotRequest(id="p", nodes=1))
+    cloud.boot_new()
+    await provider.poll()
+    await asyncio.to_thread(wait_until, cloud.halted.exists)
+    assert list(cloud.directory.glob("tmp*/credentials/proxy-*.pem"))
+
+
+async def test_user_data_holds_no_secret_and_a_stranger_at_the_workers_address_gets_none(cloud, describe):
+    home = describe(cloud.config())
+    provider = open_provider(home, "here")
+    await provider.submit(PilotRequest(id="p", nodes=1))
+    (instance,) = cloud.running()
+    packed = cloud.boot_script(instance["InstanceId"]).split("tar -xz\n")[1].split("END\n")[0]
+    with tarfile.open(fileobj=io.BytesIO(base64.b64decode(packed))) as archive:
+        assert archive.getnames() == ["deployment.toml", "credentials/authority.crt"]
+
+    stolen = cloud.directory / "stolen"
+    with socket.create_server((instance["PrivateIpAddress"], cloud.config().handover_port)) as server:
+        await provider.poll()
+        with pytest.raises(TimeoutError):
+            await asyncio.to_thread(handover.take, server, home.authority, stolen, "0" * 64, 2.0)
+    assert not stolen.exists()
 
 
 async def test_pilots_are_found_by_name_and_other_instances_are_left_alone(cloud, describe):

@@ -77,6 +77,7 @@ class Ec2Config(ScriptSettings, tag="ec2", kw_only=True):
     max_price: str | None = None  # dollars an hour
     user: str = "nobody"  # who runs the proxy and the ranks; the set-up lines run as root
     halt: str = "shutdown -h now"  # how a worker ends itself
+    handover_port: Annotated[int, msgspec.Meta(ge=1024, le=65535)] = 7399  # where a new worker awaits its credential
     endpoint_url: str | None = None
     metadata_url: str = "http://169.254.169.254"
 

@@ -5,6 +5,7 @@ A worker ends itself when its proxy exits, when its set-up fails or hangs, and s
 
 import asyncio
 import base64
+import contextlib
 import functools
 import hashlib
 import io
@@ -18,13 +19,16 @@ import boto3
 import botocore.config
 from botocore.exceptions import BotoCoreError, ClientError
 
+from towline.host.clock import now_s
+from towline.net import sockets
 from towline.protocol.base import PilotId
 from towline.protocol.identity import Identity
 from towline.protocol.providers import Ec2Config, Listed, PilotRequest
-from towline.site.providers import shell
+from towline.site.providers import handover, shell
 from towline.site.providers.base import QueueError, QueueRefusal, Site
 
 MAX_USER_DATA_BYTES = 16 << 10
+_HANDOVER_RETRY_S = 1.0
 _TAG = "towline-pilot"
 _LIVE_STATES = ["pending", "running", "stopping", "stopped"]
 _TRY_ANOTHER = {"InsufficientInstanceCapacity", "InsufficientCapacity", "SpotMaxPriceTooLow", "Unsupported"}
@@ -35,6 +39,8 @@ T = TypeVar("T")
 class Ec2Provider:
     def __init__(self, site: Site, config: Ec2Config) -> None:
         self._site, self._config = site, config
+        self._credential = site.home.credential(Identity("proxy", "node", site.name))
+        self._handovers: dict[str, asyncio.Task[None]] = {}  # by instance
         limits = botocore.config.Config(
             connect_timeout=config.timeout_s / 4,
             read_timeout=config.timeout_s / 2,
@@ -98,6 +104,9 @@ class Ec2Provider:
     def boot_script(self, request: PilotRequest) -> str:
         config, user = self._config, shlex.quote(self._config.user)
         watcher = [config.python or "python3", "-m", "towline.site.providers.spot", "--metadata", config.metadata_url]
+        token = handover.token_for(self._credential, self._site.queue_name(request.id))
+        watcher += ["--site", self._site.name, "--token", token, "--port", str(config.handover_port)]
+        listen = f' --listen "{config.listen}"' if config.listen else ""
         watcher += ["--wall-s", str(request.wall_s)] if request.wall_s else []
         proxy = shell.proxy_line(self._site, config, request.id, "0", home=".")
         script = f"""#!/bin/bash
@@ -112,7 +121,7 @@ base64 -d <<'END' | tar -xz
 chown -R {user} .
 kill "$watchdog"
 [ "$(id -un)" = {user} ] || become=(setpriv --reuid {user} --regid "$(id -g {user})" --init-groups)
-HOME=$PWD "${{become[@]}}" {shlex.join(watcher)} -- {proxy}
+HOME=$PWD "${{become[@]}}" {shlex.join(watcher)}{listen} -- {proxy}
 """
         if len(script.encode()) > MAX_USER_DATA_BYTES:
             raise QueueRefusal("the set-up lines and deployment.toml exceed EC2's 16 KB of user data")
@@ -120,10 +129,10 @@ HOME=$PWD "${{become[@]}}" {shlex.join(watcher)} -- {proxy}
 
     @functools.cached_property
     def _packed_home(self) -> str:
-        """All that a proxy needs, and no more: the deployment, the authority's certificate and its own credential."""
+        """The deployment and the authority's certificate, neither of which is secret."""
         home, packed = self._site.home, io.BytesIO()
         with tarfile.open(fileobj=packed, mode="w:gz") as archive:
-            for file in (home.file, home.authority, home.credential(Identity("proxy", "node", self._site.name))):
+            for file in (home.file, home.authority):
                 entry = tarfile.TarInfo(str(file.relative_to(home.path)))
                 data = file.read_bytes()
                 entry.size, entry.mode = len(data), 0o600
@@ -132,7 +141,7 @@ HOME=$PWD "${{become[@]}}" {shlex.join(watcher)} -- {proxy}
         return base64.encodebytes(packed.getvalue()[:4] + bytes(4) + packed.getvalue()[8:]).decode()
 
     async def poll(self) -> list[Listed]:
-        listing = []
+        listing, handovers = [], {}
         for instance in await _in_thread(lambda: self._instances(self._site.name_prefix + "*")):
             name = next(tag["Value"] for tag in instance["Tags"] if tag["Key"] == _TAG)
             if (id := self._site.pilot_named(name)) is None:
@@ -142,8 +151,27 @@ HOME=$PWD "${{become[@]}}" {shlex.join(watcher)} -- {proxy}
             if state not in ("pending", "running"):
                 listed.state, listed.detail = "ended", f"EC2 says {state}: {reason.get('Message', 'no reason given')}"
                 listed.end = "preempted" if reason.get("Code", "").startswith("Server.SpotInstance") else None
+            elif address := instance.get("PrivateIpAddress"):
+                begun = self._handovers.pop(instance["InstanceId"], None)
+                handovers[instance["InstanceId"]] = begun or asyncio.create_task(self._hand_over(name, address))
             listing.append(listed)
+        for task in self._handovers.values():  # of instances that have gone
+            task.cancel()
+        self._handovers = handovers
         return listing
+
+    async def _hand_over(self, name: str, host: str) -> None:
+        """Tries for as long as a worker may take to boot and set up, and then waits."""
+        address = sockets.join_address(host, self._config.handover_port)
+        give_up_s = now_s() + 3 * self._site.home.deployment.timing.orphan_s
+        while now_s() < give_up_s:
+            with contextlib.suppress(OSError):
+                async with asyncio.timeout(_HANDOVER_RETRY_S):
+                    sock = await sockets.connect(address, self._site.home.path)
+                with sock:
+                    token = handover.token_for(self._credential, name)
+                    return await asyncio.to_thread(handover.give, sock, self._credential, token)
+            await asyncio.sleep(_HANDOVER_RETRY_S)
 
     async def cancel(self, pilot: PilotId) -> None:
         def terminate() -> None:

@@ -1,15 +1,20 @@
-"""Runs a proxy on a Spot instance, and turns the instance's notice into the SIGUSR1 that a proxy understands."""
+"""Runs a proxy on a Spot instance: awaits its credential, and turns the instance's notice into a SIGUSR1."""
 
 import argparse
 import contextlib
 import http.client
 import math
 import signal
+import socket
 import subprocess
 import sys
 import urllib.request
+from pathlib import Path
 
 from towline.host.clock import now_s
+from towline.host.home import Home
+from towline.protocol.identity import Identity
+from towline.site.providers import handover
 
 POLL_S = 2.0
 _opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))  # the metadata must not pass a web proxy
@@ -33,9 +38,20 @@ def has_notice(metadata_url: str) -> bool:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--metadata", required=True)
+    parser.add_argument("--site", required=True)
+    parser.add_argument("--token", required=True)
+    parser.add_argument("--port", type=int, required=True)
+    parser.add_argument("--listen", default="")
     parser.add_argument("--wall-s", type=float, default=math.inf)
     parser.add_argument("command", nargs="+")
     args = parser.parse_args()
+    home = Home(Path())
+    try:
+        with socket.create_server((args.listen, args.port)) as server:
+            credential = home.credential(Identity("proxy", "node", args.site))
+            handover.take(server, home.authority, credential, args.token, home.deployment.timing.orphan_s)
+    except OSError as error:
+        sys.exit(f"towline: {error}")
     proxy, deadline_s, warned = subprocess.Popen(args.command), now_s() + args.wall_s, False
     while proxy.poll() is None:
         if now_s() > deadline_s:
