@@ -4,6 +4,7 @@
 #include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/time.h>
 
 enum { CLOCKS = CLOCK_BOOTTIME + 1 };
 /* In the order of VDSO_CALLS in layout.py. */
@@ -15,6 +16,7 @@ static long first_vdso[VDSO_CALLS];
 static volatile long host_vdso[VDSO_CALLS];
 static long at_cut_ns[CLOCKS], offsets_ns[CLOCKS]; /* the program's clock minus this host's */
 static TLS long thread_offset_ns;
+static struct rusage usage_at_cut, earlier_usage;
 
 static long offset_ns(unsigned clock) {
     return clock == CLOCK_THREAD_CPUTIME_ID ? thread_offset_ns : clock < CLOCKS ? offsets_ns[clock] : 0;
@@ -41,17 +43,21 @@ long host_ns(clockid_t clock) {
 
 long thread_cpu_ns(void) { return kernel_ns(CLOCK_THREAD_CPUTIME_ID) + thread_offset_ns; }
 
-void note_clocks(void) {
-    for (int clock = 0; clock < CLOCKS; clock++) at_cut_ns[clock] = kernel_ns(clock) + offsets_ns[clock];
-}
-
 /* Fortran's CPU_TIME reads this. */
 EXPORT int getrusage(__rusage_who_t who, struct rusage *usage) {
-    if (NEXT(getrusage)(who, usage)) return -1;
-    struct timespec used = {usage->ru_utime.tv_sec, usage->ru_utime.tv_usec * 1000};
-    if (who == RUSAGE_SELF) used = shifted(used, offset_ns(CLOCK_PROCESS_CPUTIME_ID));
-    usage->ru_utime = (struct timeval){used.tv_sec, used.tv_nsec / 1000};
-    return 0;
+    shim_enter();
+    int result = NEXT(getrusage)(who, usage);
+    if (result == 0 && who == RUSAGE_SELF) {
+        timeradd(&usage->ru_utime, &earlier_usage.ru_utime, &usage->ru_utime);
+        timeradd(&usage->ru_stime, &earlier_usage.ru_stime, &usage->ru_stime);
+    }
+    shim_leave();
+    return result;
+}
+
+void note_clocks(void) {
+    for (int clock = 0; clock < CLOCKS; clock++) at_cut_ns[clock] = kernel_ns(clock) + offsets_ns[clock];
+    getrusage(RUSAGE_SELF, &usage_at_cut);
 }
 
 /* A deadline goes to the kernel in host time. libc retries a broken wait through the same pointer, so a restore
@@ -96,6 +102,7 @@ void resume_clocks(const long *entries) {
     for (int clock = 0; clock < CLOCKS; clock++)
         if (clock != CLOCK_REALTIME && clock != CLOCK_REALTIME_COARSE)
             offsets_ns[clock] = at_cut_ns[clock] - kernel_ns(clock);
+    earlier_usage = usage_at_cut;
     SYS(mprotect, report.vdso, vdso_length, PROT_READ | PROT_WRITE);
     for (int i = 0; i < VDSO_CALLS; i++) {
         struct __attribute__((packed)) { short load_rax; void *target; short jump_rax; } jump = {0xb848, relays[i], 0xe0ff};

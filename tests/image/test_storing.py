@@ -1,14 +1,17 @@
 """What an image holds, and how it is read back."""
 
 import asyncio
+import contextlib
 import sys
 
 import msgspec
+import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from towline.pilot.image import processes
+from towline.pilot.image.packing import pack, unpack
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, RankImage, decode
 from towline.pilot.parts import CannotCut
 
@@ -88,6 +91,23 @@ async def test_a_rank_that_is_killed_while_parked_fails_the_cut(job):
     await job.output(status=-9)
     with pytest.raises(CannotCut):
         await job.processes.freeze(stay_parked=False)
+
+
+@settings(derandomize=True)
+@given(st.integers(0, 2**32), st.integers(1, 20), st.floats(0, 1))
+def test_packing_loses_nothing(seed, pages, zero_share):
+    random = np.random.default_rng(seed)
+    memory = (random.integers(1, 2**63, pages * 512) * (random.random(pages * 512) >= zero_share)).tobytes()
+    packed = pack(memory)
+    assert len(packed) <= len(memory) * (0.2 if zero_share > 0.95 and pages > 8 else 1)
+    assert bytes(unpack(packed, len(memory))) == memory
+
+
+@settings(derandomize=True)
+@given(st.binary(max_size=40), st.sampled_from([-64, 0, 8, 64, 128, 4096, 1 << 40]))
+def test_any_chunk_unpacks_to_its_size_or_is_refused(chunk, size_bytes):
+    with contextlib.suppress(CannotRestore):
+        assert len(unpack(chunk, size_bytes)) == size_bytes
 
 
 def test_an_unknown_version_is_refused():

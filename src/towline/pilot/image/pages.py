@@ -9,6 +9,7 @@ import numpy as np
 from towline.pilot.image.address_space import AddressSpace, Batch, Run, marked_runs
 from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.layout import PAGE_BYTES
+from towline.pilot.image.packing import pack
 from towline.pilot.image.puppet import Call, Puppet
 
 
@@ -38,9 +39,9 @@ def read_chunks(batches: Sequence[Batch], buffer: Buffer, offset: int) -> list[t
         pages = np.frombuffer(chunk, np.uint64).reshape(-1, PAGE_BYTES // 8)
         # One word of each page settles it for nearly all dense data.
         if batch.keep_zeros or pages[:, 99].all() or (kept := pages.max(axis=1) > 0).all():
-            chunks.append((chunk, batch.runs))
+            chunks.append((pack(chunk), batch.runs))
         elif kept.any():
-            chunks.append((pages[kept].tobytes(), _kept_runs(batch.runs, kept.tobytes())))
+            chunks.append((pack(pages[kept].tobytes()), _kept_runs(batch.runs, kept.tobytes())))
     return chunks
 
 

@@ -13,6 +13,7 @@ from functools import cache
 
 from towline.pilot.image import layout, procfs
 from towline.pilot.image.layout import SCRATCH_START
+from towline.pilot.image.packing import unpack
 from towline.pilot.image.puppet import Call, Puppet
 from towline.pilot.image.records import CannotRestore, Place, ProcessImage, ProcessState, RankImage, Timer
 from towline.store.api import Data
@@ -123,10 +124,8 @@ def _has_huge_pages() -> bool:
     return os.path.exists("/sys/kernel/mm/transparent_hugepage")
 
 
-def fill(puppet: Puppet, runs: Sequence[tuple[int, int]], data: Data) -> None:
-    if sum(length for _, length in runs) != len(data):
-        raise CannotRestore("a chunk of memory does not have the size that its image gives")
-    view, offset = memoryview(data), 0
+def fill(puppet: Puppet, runs: Sequence[tuple[int, int]], chunk: Data) -> None:
+    view, offset = memoryview(unpack(chunk, sum(length for _, length in runs))), 0
     with puppet.session():
         for address, length in runs:
             puppet.write(address, view[offset : offset + length])

@@ -8,7 +8,7 @@ from towline.protocol.base import Digest, Record, Refusal
 
 # An image holds the libraries of the Towline that started the job, so this also counts changes to what any of native/
 # shares with the proxy.
-IMAGE_VERSION = 2
+IMAGE_VERSION = 3
 
 
 class CannotRestore(Refusal):
@@ -46,7 +46,7 @@ class Mapping(msgspec.Struct, array_like=True):
 
 
 class Pages(msgspec.Struct, array_like=True):
-    """The chunk holds these (address, length) runs, end to end."""
+    """The chunk holds these (address, length) runs, end to end. If it is shorter than they are, it is packed."""
 
     chunk: Digest
     runs: list[tuple[int, int]]
