@@ -1,0 +1,58 @@
+# One byte stream for each pair of ranks
+
+## Problem
+
+The prototype sent every message through one Python router, and each rank kept its own unacknowledged messages. A small
+message took 56 times as long as under stock MPICH, nothing bounded memory, and cuts were forbidden around `MPI_Init` and
+`MPI_Finalize`. The product needs three paths (shared memory, TCP, gateways), and a cut must save what is in flight on any
+of them and restore it onto any other.
+
+## Decision
+
+Everything that knows about MPI messages (framing, matching, credits, half-received payloads) lives in the rank's memory,
+and so in its image. Below that is only a byte stream for each ordered pair. A path is a way to move such bytes, and
+"in flight" is a list of (sender, bytes) for each receiver. Python never parses a message.
+
+That made three things free. A cut needs no message boundary, so a 4 MB message may be half in the receiver, a quarter in a
+router and the rest unsent. A restore under a new placement is one file that the rank reads first. A stream can change path
+in mid-run behind a mark.
+
+## Flow control
+
+| Option | Why not |
+|---|---|
+| Stop reading from a sender whose unmatched messages pile up | A standing wildcard receive, which master and worker programs keep open, forces the reader on, and the bound is gone. Without that exception, `Isend` of a large message followed by a barrier deadlocks. |
+| Credits in the proxies, per node pair | One slow rank holds up its whole node, and nothing bounds the receiver's own queue. |
+| Rendezvous above a size, as MPICH does | A round trip for each halo. Stock's 130 KB exchange over 20 ms takes 19.3 ms, against a floor of 10. |
+| **Windows from rank to rank; an envelope alone when out of credit** | Chosen. Legal programs never deadlock, and the routers need no limit of their own. |
+
+Windows start small and grow when a handshake shows the need, since 511 senders times 32 MB is no bound at all.
+
+MPICH's inject path had to go: it reports a small send complete before the provider sees it, so a flood of them can be
+neither refused nor delayed safely. Turning it off costs 0.03 µs of a 0.26 µs send and receive, and 2% on the reduction
+benchmark (5.29 against 5.15 ms a step).
+
+Strict credits break programs that send very many small messages before they receive any. Those are illegal and work under
+MPICH, so a rank that is stuck for a second grants more, up to 1 GB. No scheme can be both bounded and safe for all of them.
+
+## PMI without a server
+
+An address is just a rank's number, so all of PMI's answers are known in advance, and the library gives them inside the
+process. A server in the proxy would answer 263,168 requests at 512 ranks, and hold state that no image has; that state was
+the only reason for the prototype's rule about cuts around Init and Finalize. The rule is gone, and a test restores from
+cuts inside `MPI_Init`. The provider also replaces `fi_getinfo`, and MPICH is given a one-processor topology, so nothing
+probes the hardware: `MPI_Init` of one rank takes 4 ms.
+
+## Wrong guesses
+
+- I expected MPICH's call to `sched_yield` to mark a blocking wait, and so to be the place to sleep. Only a few waits call it.
+  The blocking calls are wrapped instead. The prototype wrapped the non-blocking ones; this way round, a call that is
+  forgotten costs CPU time and never stalls a program.
+- `MPI_Init` was one that I forgot. Early ranks spun in it and starved the proxies that were starting the rest: from first
+  rank to last Init took 1.5 s for 128 ranks on a loaded machine, and 0.3 s after the fix.
+- One inbox per rank looked enough. With three senders its counter's cache line bounced, and together with a fence per send
+  and MPICH's yield per poll the reduction benchmark took 7.0 ms a step against stock's 5.3. Eight rings and no fence gave 6.7
+  against 5.8, and dropping the yield 5.3 against 5.3 (four ranks, a busy machine).
+- The mark that moves a stream to a socket first carried the node's salt. The two ends are on different nodes; it is the epoch.
+- `LD_LIBRARY_PATH` seemed enough to substitute the wheel's MPICH. A binary with an `RPATH` loaded its own and crashed. The
+  library is now preloaded, at the price of loading it into every process that a rank's script starts.
