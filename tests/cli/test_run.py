@@ -89,3 +89,19 @@ def test_mistakes_get_a_message_and_the_right_status(towline, words, status, mes
     done = towline(*words.split(), status=status)
     assert message in done.stderr
     assert done.stdout == ""
+
+
+def test_a_slow_producer_is_waited_for(towline):
+    pipeline = f"(sleep 3; echo 42) | {TOWLINE} run -n 1 -- cat"
+    assert subprocess.check_output(pipeline, shell=True, cwd=towline.cwd, env=towline.env) == b"42\n"
+
+
+@pytest.mark.parametrize(("late", "status"), [(b"", 0), (b"42\n", 1)])
+def test_an_inherited_pipe_is_not_waited_for_but_may_not_speak_late(towline, late, status):
+    towline.script("job.sh", "echo started; sleep 2; touch out")
+    command, pipes = [TOWLINE, "run", "-n", "1", "./job.sh"], {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(command, cwd=towline.cwd, env=towline.env, bufsize=0, **pipes) as run:
+        assert run.stdout.readline() == b"started\n"
+        run.stdin.write(late)
+        assert run.wait() == status
+    assert (towline.cwd / "out").exists() == (status == 0)

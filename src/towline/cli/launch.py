@@ -2,13 +2,8 @@
 
 import contextlib
 import os
-import select
 import shlex
-import shutil
 import signal
-import stat
-import sys
-import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -26,6 +21,7 @@ from towline.cli.common import (
     show_live,
 )
 from towline.cli.job_options import build_job, job_options
+from towline.cli.stdin import refuse_late_stdin, saved_stdin
 from towline.client import Client
 from towline.client.members import Member, expand, fill
 from towline.client.session import default_home
@@ -33,8 +29,6 @@ from towline.embedded import create_embedded, temporary_deployment
 from towline.host.home import Home
 from towline.protocol.base import JobId
 from towline.protocol.jobs import JobSpec
-
-_PIPE_WAIT_S = 0.25
 
 
 @click.command(context_settings={"allow_interspersed_args": False})
@@ -48,8 +42,8 @@ def run(output: str | None, **options: Any) -> None:
     job = build_job(**options)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.ExitStack() as stack:
-        if job.stdin is None:
-            job.stdin = _redirected_stdin(stack)
+        if takes_stdin := job.stdin is None:
+            job.stdin = stack.enter_context(saved_stdin())
         members = expand(job)
         destinations = _destinations(members, output)
         if Home(default_home()).file.exists():
@@ -62,6 +56,8 @@ def run(output: str | None, **options: Any) -> None:
         with progress_bar("Sending") as progress:
             ids = client.submit_members(members, job.key, progress)
         _follow(client, ids)
+        if takes_stdin:
+            refuse_late_stdin()
         for job_id, destination in zip(ids, destinations, strict=True):
             with progress_bar("Fetching") as progress:
                 (client.fetch if output else client.update_inputs)(job_id, destination, progress)
@@ -136,14 +132,3 @@ def _follow(client: Client, ids: Sequence[JobId]) -> None:
         show_live(client.follow(ids), stdout=True, stderr_to="stderr")
     except (KeyboardInterrupt, BrokenPipeError):
         exit_by_outcome(client.cancel(ids))
-
-
-def _redirected_stdin(stack: contextlib.ExitStack) -> str | None:
-    """A copy of what `< file`, a here-document or a pipe supplies. An inherited pipe that stays silent is none."""
-    mode = os.fstat(0).st_mode if sys.stdin else 0
-    if not (stat.S_ISREG(mode) or (stat.S_ISFIFO(mode) and select.select([0], [], [], _PIPE_WAIT_S)[0])):
-        return None
-    copy = stack.enter_context(tempfile.NamedTemporaryFile(prefix="towline-stdin-"))  # noqa: SIM115
-    shutil.copyfileobj(sys.stdin.buffer, copy)
-    copy.flush()
-    return copy.name if copy.tell() else None

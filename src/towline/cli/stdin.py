@@ -1,0 +1,59 @@
+"""The standard input of `towline run`. A restart replays it, so all of it is needed before the job starts.
+
+A pipe is read to its end if it has spoken, or if it is some command's output. Any other was most likely inherited from
+ssh or a test harness that will never close it, so the job starts without it, and fails should it speak after all.
+"""
+
+import contextlib
+import os
+import select
+import shutil
+import stat
+import sys
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+from towline.cli.common import note
+from towline.protocol.base import Refusal
+
+_PIPE_WAIT_S = 0.25
+
+
+@contextlib.contextmanager
+def saved_stdin() -> Iterator[str | None]:
+    """Yields a copy of what `< file`, a here-document or a pipe supplies, if anything."""
+    with tempfile.NamedTemporaryFile(prefix="towline-stdin-") as copy:
+        if _is(stat.S_IFREG) or (_is_stream() and (_is_ready(_PIPE_WAIT_S) or _await_producer())):
+            shutil.copyfileobj(sys.stdin.buffer, copy)
+            copy.flush()
+        yield copy.name if copy.tell() else None
+
+
+def refuse_late_stdin() -> None:
+    if _is_stream() and _is_ready(0) and os.read(0, 1):
+        raise Refusal(
+            "standard input arrived after the job had started without it, so its files are not brought back. "
+            "Write the input to a file and pass --stdin, or add </dev/null if it is not for this program"
+        )
+
+
+def _is(kind: int) -> bool:
+    return bool(sys.stdin) and stat.S_IFMT(os.fstat(0).st_mode) == kind
+
+
+def _is_stream() -> bool:
+    return _is(stat.S_IFIFO) or _is(stat.S_IFSOCK)
+
+
+def _is_ready(wait_s: float) -> bool:
+    return bool(select.select([0], [], [], wait_s)[0])
+
+
+def _await_producer() -> bool:
+    for process in Path("/proc").glob("[0-9]*") if _is(stat.S_IFIFO) else ():
+        with contextlib.suppress(OSError):
+            if os.readlink(process / "fd/1") == os.readlink("/proc/self/fd/0"):
+                note("waiting for the end of standard input. If the program needs none, add </dev/null")
+                return True
+    return _is_ready(0)
