@@ -56,8 +56,9 @@ class Cutter:
     async def capture(self, *, stay_parked: bool = False, final: bool = False, patience_s: float = 0.0) -> Capture:
         """Tries again for `patience_s`, then raises CannotCut with the ranks running. Follow it with `end`."""
         give_up_s = now_s() + patience_s
+        needs_lull = self._gang.launch.spec.checkpoint == "files" and not (final or marker_of(self._gang.launch.spec))
         for tries in itertools.count():
-            if self._gang.launch.spec.checkpoint == "files" and not (final or marker_of(self._gang.launch.spec)):
+            if needs_lull:
                 with contextlib.suppress(Refusal):
                     await self._gang.ask_all(gang.AwaitLull(wait_s=max(0.0, give_up_s - now_s())))
             started_s = now_s()
@@ -68,7 +69,8 @@ class Cutter:
                 if error.lasting or now_s() >= give_up_s:
                     raise
             # The ranks must get most of the time, or they would never reach a point where a cut is possible.
-            await asyncio.sleep(max(now_s() - started_s, min(_FIRST_RETRY_S * 2 ** min(tries, 10), _LAST_RETRY_S)))
+            backoff_s = _FIRST_RETRY_S if needs_lull else min(_FIRST_RETRY_S * 2 ** min(tries, 10), _LAST_RETRY_S)
+            await asyncio.sleep(max(now_s() - started_s, backoff_s))
         raise AssertionError
 
     async def _capture(self, stay_parked: bool, final: bool) -> Capture:

@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import os
 import stat
+import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -53,6 +54,7 @@ class Lulls:
         self._last_changed = ""
         self._lulls_s: list[tuple[float, float]] = []  # when each is forgotten, and its length
         self._looked, self._looked_s = Changes(), now_s()
+        self._survey_cpu_s = 0.0  # not elapsed time: a busy node would then look too seldom to see a lull
         self._proven = False
 
     async def start(self) -> None:
@@ -62,9 +64,8 @@ class Lulls:
 
     async def watch(self) -> None:
         while True:
-            began_s = now_s()
             await self._look()
-            await asyncio.sleep(max(_LOOK_EVERY_S, (now_s() - began_s) / _LOOKING_SHARE))
+            await asyncio.sleep(max(_LOOK_EVERY_S, self._survey_cpu_s / _LOOKING_SHARE))
 
     def _busy(self) -> list[str]:
         needed_s = max((length_s / 2 for _, length_s in self._lulls_s), default=0.0)
@@ -74,7 +75,7 @@ class Lulls:
         return self._newly_open() or ([] if resting else [self._last_changed])
 
     def _newly_open(self) -> list[str]:
-        return [path for path, opened_s in self._opened_s.items() if not self._is_old(opened_s)]
+        return [path for path, at_s in self._opened_s.items() if not (self._is_old(at_s) or self._is_log(path))]
 
     async def wait(self, wait_s: float) -> None:
         await self._looked.until(lambda: not self._busy(), wait_s)
@@ -105,12 +106,12 @@ class Lulls:
             for path in removed:
                 del self._files[path]
             self._changed = self._changed.union(changed) - removed
-            self._looked_s = now_s()
+            quiet_until_s, self._looked_s = self._looked_s, now_s()  # a gap between two looks is no lull
             self._lulls_s = [lull for lull in self._lulls_s if lull[0] > now_s()]
             if active := [*changed, *removed, *self._newly_open()]:
-                length_s = now_s() - self._changed_s
+                length_s = quiet_until_s - self._changed_s
                 self._lulls_s.append((now_s() + _REMEMBERED_LENGTHS * length_s, length_s))
-                self._changed_s, self._last_changed = now_s(), active[0]
+                self._changed_s, self._last_changed = self._looked_s, active[0]
             elif self._stalled():  # ranks that wait for the network are not resting
                 self._changed_s = now_s()
             self._looked.announce()
@@ -124,7 +125,10 @@ class Lulls:
         if version == before:
             return False
         file.changed_in_place |= version[0] == before[0]
-        file.rewritten |= version[0] != before[0] or version[1] <= before[1]
+        file.rewritten |= version[0] != before[0] or version[1] < before[1]
+        if version[1] == before[1]:  # a rewrite, or an append whose time showed before its size
+            file.rewritten |= file.head is None
+            return True
         if not file.rewritten:
             head = b""
             with contextlib.suppress(OSError), open(path, "rb") as content:
@@ -132,11 +136,16 @@ class Lulls:
             known, file.head = file.head, head
             if known is None:
                 return True
-            file.rewritten = not head.startswith(known)
-        if file.rewritten or not self._is_old(file.created_s):
+            # What another node wrote may read as zeros here.
+            file.rewritten = any(known) and any(head) and not head.startswith(known)
+        if not self._is_log(path):
             return True
         self._changed.discard(path)
         return False
+
+    def _is_log(self, path: str) -> bool:
+        file = self._files.get(path)
+        return bool(file and file.head is not None and not file.rewritten and self._is_old(file.created_s))
 
     def _list(self) -> dict[str, tuple[int, int, int]]:
         versions = {}
@@ -148,11 +157,13 @@ class Lulls:
         return versions
 
     def _survey(self, pids: list[int]) -> tuple[dict[str, tuple[int, int, int]], set[str]]:
-        open_paths = set()
+        began_s, open_paths = time.thread_time(), set()
         for descriptors in (Path(f"/proc/{member}/fd") for pid in pids for member in family(pid)):
             with contextlib.suppress(OSError):  # it has exited
                 for link in descriptors.iterdir():
                     with contextlib.suppress(OSError):  # closed meanwhile
                         if link.lstat().st_mode & stat.S_IWUSR and (path := os.readlink(link)).startswith(self._prefix):
                             open_paths.add(path)
-        return self._list(), open_paths
+        versions = self._list()
+        self._survey_cpu_s = time.thread_time() - began_s
+        return versions, open_paths
