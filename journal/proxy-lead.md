@@ -42,3 +42,7 @@ The first design refused a cut only while a recently opened file was open. A rev
 with another's old one, and records half rewritten in a file that stays open. Requiring a full second with no change at all would
 refuse every model that logs each step. The chosen rule watches sizes and times of change, leaves out files that are only appended to, and
 asks for a lull in proportion to the program's own rhythm. It is still an inference, which only a marker makes certain.
+
+On a busy machine that rule at first refused too much. Looks were paced by their elapsed time and missed short lulls; a log that
+was caught open counted as a new file; and writes to a file that stays open reached other nodes a second late, so two nodes' lulls hardly
+overlapped. Looks are now paced by CPU time, logs are exempt, and a node that sees a change flushes it.

@@ -210,6 +210,7 @@ class Member:
             self._watchers.start(self._watch_memory())
             if self._crew.lulls:
                 self._watchers.start(self._crew.lulls.watch())
+                self._watchers.start(self._crew.lulls.spread_changes(self.files.flush))
 
     async def _watch_phase(self, phase: Phase) -> None:
         async def succeeds(rank: int) -> bool:

@@ -10,7 +10,7 @@ import contextlib
 import os
 import stat
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -96,6 +96,17 @@ class Lulls:
 
     def _is_old(self, instant_s: float) -> bool:
         return now_s() - instant_s >= min(OLD_S, (now_s() - self._started_s) / 2)
+
+    async def spread_changes(self, flush: Callable[[], Awaitable[None]]) -> None:
+        """Writes to a file that stays open reach other nodes late, which would put their lulls out of step."""
+        spread_s = self._changed_s
+
+        def has_news() -> bool:
+            return self._changed_s != spread_s
+
+        while await self._looked.until(has_news):
+            spread_s = self._changed_s
+            await flush()
 
     async def _look(self) -> None:
         async with self._looking:
