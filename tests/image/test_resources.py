@@ -235,6 +235,7 @@ async def test_a_changed_input_that_is_too_large_to_travel_refuses_the_restore(j
     checkpoint = await job.cut()
     await job.restore(checkpoint)
     with open(tmp_path / "large", "r+b") as file:
+        file.seek(5 << 20)
         file.write(b"x")
     with pytest.raises(CannotRestore, match="large, which is missing or different here"):
         await job.restore(checkpoint)

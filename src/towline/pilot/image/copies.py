@@ -87,7 +87,7 @@ class Copies:
                 raise changed
         except FileNotFoundError:
             raise changed from None
-        return FileCopy(path=path, size_bytes=size_bytes, fingerprint=fingerprint, chunks=chunks)
+        return FileCopy(path=path, size_bytes=size_bytes, fingerprint=fingerprint, chunks=chunks, modified=(version[1], version[3]))
 
     async def find(self, copy: FileCopy) -> bytes:
         """A path on this node that has the copy's contents."""
@@ -120,6 +120,8 @@ class Copies:
 def _matches(path: bytes, copy: FileCopy) -> bool:
     try:
         found = os.stat(path)
+        if copy.chunks is None and found.st_ino == copy.modified[0] and found.st_mtime_ns != copy.modified[1]:
+            return False  # the very file has been written to, perhaps between the samples
         return found.st_size == copy.size_bytes and _fingerprint(path, _version(found)) == copy.fingerprint
     except OSError:
         return False
