@@ -23,11 +23,11 @@ _PIPE_WAIT_S = 0.25
 @contextlib.contextmanager
 def saved_stdin() -> Iterator[str | None]:
     """Yields a copy of what `< file`, a here-document or a pipe supplies, if anything."""
-    with tempfile.NamedTemporaryFile(prefix="towline-stdin-") as copy:
+    with tempfile.TemporaryFile() as copy:  # it has no name, so not even a kill leaves it behind
         if _is(stat.S_IFREG) or (_is_stream() and (_is_ready(_PIPE_WAIT_S) or _await_producer())):
             shutil.copyfileobj(sys.stdin.buffer, copy)
             copy.flush()
-        yield copy.name if copy.tell() else None
+        yield f"/proc/self/fd/{copy.fileno()}" if copy.tell() else None
 
 
 def refuse_late_stdin() -> None:
