@@ -9,6 +9,7 @@ chunks, and then the chunks end to end, cut into frames. An empty frame in the p
 
 import asyncio
 import contextlib
+import ctypes
 import functools
 import socket
 import struct
@@ -36,6 +37,15 @@ _LEAST_PACED_BYTES = 16 << 10
 T = TypeVar("T")
 Chunks = dict[Digest, Data]
 _threads = ThreadPoolExecutor(1024, "wire")  # made on demand; most only wait on a socket
+_new_bytearray = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_char_p, ctypes.c_ssize_t)(
+    ("PyByteArray_FromStringAndSize", ctypes.pythonapi)
+)
+
+
+def _unfilled(size_bytes: int) -> bytearray:
+    """`bytearray(n)` takes its page faults under the interpreter's lock. These come in whatever call fills it."""
+    buffer: bytearray = _new_bytearray(None, size_bytes)
+    return buffer
 
 
 class Header(msgspec.Struct, array_like=True):
@@ -163,7 +173,7 @@ class Wire:
         """Frames of data share one buffer."""
         yield self._seal(msgspec.msgpack.encode((WIRE_VERSION, body, [len(chunk) for chunk in chunks], error)))
         data = memoryview(chunks[0] if len(chunks) == 1 else b"".join(chunks))
-        buffer = bytearray(min(len(data), _FRAME_BYTES) + 4 + TAG_BYTES)
+        buffer = _unfilled(min(len(data), _FRAME_BYTES) + 4 + TAG_BYTES)
         for at in range(0, len(data), _FRAME_BYTES):
             yield self._seal(data[at : at + _FRAME_BYTES], buffer)
 
@@ -210,9 +220,9 @@ class Wire:
         return header
 
     def _read_chunks(self, sizes: list[int]) -> Chunks:
-        whole = bytearray(sum(sizes))
+        whole = _unfilled(sum(sizes))
         data = memoryview(whole)
-        buffer = memoryview(bytearray(min(len(data), _FRAME_BYTES) + 4 + TAG_BYTES))
+        buffer = memoryview(_unfilled(min(len(data), _FRAME_BYTES) + 4 + TAG_BYTES))
         for at in range(0, len(data), _FRAME_BYTES):
             plain = data[at : at + _FRAME_BYTES]
             self._opener.open_into(self._fill(buffer[: 4 + len(plain) + TAG_BYTES])[4:], plain)
