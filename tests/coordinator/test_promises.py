@@ -374,3 +374,16 @@ def test_a_job_leaves_a_dead_pilot_that_an_agent_with_an_older_disk_has_submitte
     agent.start(older)
     scene.until(lambda: not scene.record(job).run.is_live or scene.record(job).epoch > 1, limit_s=40)
     scene.settle()
+
+
+@pytest.mark.parametrize("stage", ["copying", "committing output"])
+def test_a_store_server_that_stays_down_with_the_only_copy_of_a_chunk_holds_a_job_up_only_briefly(stage, monkeypatch):
+    scene = Scene()
+    scene.copy_s = 5.0
+    job = scene.submit(steps=400 if stage == "copying" else 20, checkpoint_every_s=30)
+    scene.until(lambda: STAGES[stage](scene.record(job)), step_s=0.005)
+    monkeypatch.setattr(scene.kernel, "chance", lambda probability: False)  # every later cut builds on that chunk
+    (gang,) = scene.gangs.values()
+    scene.stores.disks[scene.site_of(job)].away.add(gang.shared)
+    scene.until(lambda: scene.record(job).checkpoints or scene.record(job).outcome, limit_s=120)
+    scene.settle()

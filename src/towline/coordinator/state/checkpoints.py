@@ -140,6 +140,8 @@ class Checkpoints:
                 progress.overdue = True
                 self._give_verdict(progress, events.CutFailed(job=job.id, cut=candidate.cut))
                 context.narrate(job, "not counted", f"a cut cannot be made durable: {copying.trouble}")
+            if progress.overdue and candidate in job.candidates and self._custody.is_stranded(copying):
+                self._runs.stop(job, "later cuts would build on data that is out of reach")
 
     def _count(self, job: Job, candidate: Candidate, copying: Copying) -> None:
         context, run = self._context, job.run

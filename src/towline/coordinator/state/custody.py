@@ -77,6 +77,10 @@ class Custody:
             unfit = {site: problem for site, problem in unfit.items() if site in sources}
         return "; ".join(filter(None, unfit.values())) or None
 
+    def is_stranded(self, copying: Copying) -> bool:
+        """Whether it is whole nowhere although the stores are well: a part must be on a server that is down."""
+        return not self.any_reachable(copying.done) and self.hindrance(copying.sources) is None
+
     def begin(
         self, root: Digest, sources: Sequence[str], prefer: Sequence[str], on_change: Callable[[], None]
     ) -> Copying:

@@ -138,8 +138,10 @@ class Outcomes:
         return copying.stuck_for_s(self._context.now_s) > self._context.timing.patience_s
 
     def _is_within_reach(self, copying: Copying) -> bool:
-        storage = self._custody.storage
-        return self._custody.any_reachable(copying.done) or all(storage[site].reachable for site in copying.sources)
+        custody = self._custody
+        if custody.any_reachable(copying.done):
+            return True
+        return all(custody.storage[site].reachable for site in copying.sources) and not custody.is_stranded(copying)
 
 
 def _shortened(text: str) -> str:

@@ -12,6 +12,7 @@ from towline.store.api import StoreError
 class Disk:
     chunks: dict[Digest, set[Hold]] = field(default_factory=dict)  # with the holds that each was written under
     recordings: list[set[Digest]] = field(default_factory=list)  # what was touched since each collection began
+    away: set[Digest] = field(default_factory=set)  # on a server that is down, while the site's others answer
     down_until_s: float = 0.0
     full_until_s: float = 0.0
     damaged_at_s: float = -1.0
@@ -50,6 +51,7 @@ class Stores:
     def put(self, site: str, chunk: Digest, hold: Hold | None) -> None:
         disk = self.disks[site]
         disk.chunks.setdefault(chunk, set()).update([hold] if hold else [])
+        disk.away.discard(chunk)
         for recording in disk.recordings:
             recording.add(chunk)
 
@@ -61,13 +63,15 @@ class Stores:
         return [chunk for chunk in self.contents[root].chunks if not any(chunk in disk.chunks for disk in disks)]
 
     def readable(self, root: Digest, caller: str) -> bool:
-        return not self.missing(root, [site for site in self.disks if self.answers(site, caller)])
+        disks = [disk for site, disk in self.disks.items() if self.answers(site, caller)]
+        chunks = self.contents[root].chunks
+        return all(any(chunk in disk.chunks and chunk not in disk.away for disk in disks) for chunk in chunks)
 
     def make_durable(self, root: Digest, site: str, caller: str) -> StoreError | None:
         if not self.answers(site, caller):
             return StoreError(f"{site} does not answer")
         if not self.readable(root, site):
-            if all(self.answers(other, site) for other in self.disks):
+            if self.missing(root) and all(self.answers(other, site) for other in self.disks):
                 return StoreError("no site has it", "lost")
             return StoreError("a site that may have it does not answer")
         if not self.is_whole(root, site) and not self.writable(site, site):
