@@ -33,3 +33,9 @@ no sites. The model had been written from the interface, and knew more than a st
 Once the model had to find manifests as the store does, 27 of 600 seeds failed. Reading the store's code for this also showed a
 second race: one site deletes a root while another is still walking it. Both are closed, and both are in the model. A model should be
 as ignorant as the thing that it stands for; the models of the proxies and the queues may hide faults of the same kind.
+
+The second miss was of the same kind. A site in the model was up or down as a whole, but a real one can lose one server that has the
+only copy of a fresh chunk. Every later cut names that chunk, so none counted until the pilot ended. The job is now restarted from
+its checkpoint once such a copy has failed for `patience_s` with all stores well. My first version judged that at an instant, and so
+restarted jobs just as a long outage ended. Having the nodes write every chunk again would avoid the restart, but the working
+directory forgets which ranges it could write again; that is not built.

@@ -381,9 +381,22 @@ def test_a_store_server_that_stays_down_with_the_only_copy_of_a_chunk_holds_a_jo
     scene = Scene()
     scene.copy_s = 5.0
     job = scene.submit(steps=400 if stage == "copying" else 20, checkpoint_every_s=30)
-    scene.until(lambda: STAGES[stage](scene.record(job)), step_s=0.005)
-    monkeypatch.setattr(scene.kernel, "chance", lambda probability: False)  # every later cut builds on that chunk
+    scene.until(lambda: any(gang.steps for gang in scene.gangs.values()))
     (gang,) = scene.gangs.values()
+    gang.shared = None  # so that it writes a new chunk
+    scene.until(lambda: STAGES[stage](scene.record(job)), step_s=0.005)
+    monkeypatch.setattr(scene.kernel, "chance", lambda probability: False)  # and every later cut builds on that
     scene.stores.disks[scene.site_of(job)].away.add(gang.shared)
     scene.until(lambda: scene.record(job).checkpoints or scene.record(job).outcome, limit_s=120)
     scene.settle()
+
+
+@pytest.mark.parametrize("stage", ["copying", "committing output"])
+def test_a_long_outage_of_all_storage_in_the_middle_of_a_copy_restarts_no_job(stage):
+    scene = Scene("ab", compute="b")
+    scene.copy_s = 5.0
+    job = scene.submit(steps=200 if stage == "copying" else 20, checkpoint_every_s=30)
+    scene.until(lambda: STAGES[stage](scene.record(job)), step_s=0.005)
+    scene.faults.strike("storage_down", "a", 100), scene.faults.strike("storage_down", "b", 100)
+    scene.settle()
+    assert scene.record(job).epoch == 1

@@ -141,7 +141,17 @@ class Checkpoints:
                 self._give_verdict(progress, events.CutFailed(job=job.id, cut=candidate.cut))
                 context.narrate(job, "not counted", f"a cut cannot be made durable: {copying.trouble}")
             if progress.overdue and candidate in job.candidates and self._custody.is_stranded(copying):
-                self._runs.stop(job, "later cuts would build on data that is out of reach")
+                self._give_up_on_later(job, candidate)
+                return
+
+    def _give_up_on_later(self, job: Job, stranded: Candidate) -> None:
+        """They may name what it names. It stays, in case its server comes back before the next epoch."""
+        self._runs.stop(job, "later cuts would build on data that is out of reach")
+        if job.run and not job.run.closed:
+            job.run.closed = True
+            self._context.save(job)
+        for later in [later for later in job.candidates if later.cut > stranded.cut]:
+            self._drop(job, later)
 
     def _count(self, job: Job, candidate: Candidate, copying: Copying) -> None:
         context, run = self._context, job.run

@@ -41,6 +41,7 @@ class Copying:
     durable: bool = False
     lost: str | None = None  # why it never will be
     stuck_since_s: float | None = None
+    inexplicable_since_s: float | None = None  # stuck and whole nowhere, although the stores are well
     trouble: str | None = None
 
     def stuck_for_s(self, now_s: float) -> float:
@@ -78,8 +79,10 @@ class Custody:
         return "; ".join(filter(None, unfit.values())) or None
 
     def is_stranded(self, copying: Copying) -> bool:
-        """Whether it is whole nowhere although the stores are well: a part must be on a server that is down."""
-        return not self.any_reachable(copying.done) and self.hindrance(copying.sources) is None
+        """Whether it still fails everywhere, long after the stores seemed well: a part is on a server that is down."""
+        since_s = copying.inexplicable_since_s
+        patience_s = self._context.timing.patience_s
+        return since_s is not None and any(at_s > since_s + patience_s for at_s, _ in copying.failures.values())
 
     def begin(
         self, root: Digest, sources: Sequence[str], prefer: Sequence[str], on_change: Callable[[], None]
@@ -144,7 +147,7 @@ class Custody:
         """It is stuck while too few sites are done or on their first try."""
         hopeful = [site for site in copying.flying if site not in copying.failures]
         if len(copying.done) + len(hopeful) >= self._needed:
-            copying.stuck_since_s = copying.trouble = None
+            copying.stuck_since_s = copying.inexplicable_since_s = copying.trouble = None
             return
         problems = [
             copying.failures[site][1] if site in copying.failures else f"the storage at {site} is out of reach"
@@ -152,6 +155,10 @@ class Custody:
             if site not in copying.done and site not in hopeful
         ]
         copying.trouble = "; ".join(dict.fromkeys(problems))
+        if self.any_reachable(copying.done) or self.hindrance(copying.sources):
+            copying.inexplicable_since_s = None
+        elif copying.inexplicable_since_s is None:
+            copying.inexplicable_since_s = self._context.now_s
         if copying.stuck_since_s is None:
             copying.stuck_since_s = self._context.now_s
             copying.on_change()
