@@ -26,8 +26,11 @@ class _OneSite(Scheduler):
             if not job.per_node:
                 self.state.instructions.append(RefuseJob(job=job.id, reason="no site can hold it"))
                 super().tell(now_s, events.JobEnded(job=job.id))
-            elif job.checkpoint_sites:
+            elif job.checkpoint_sites and job.checkpoint_sites[0] in job.per_node:
                 _pin(job, job.checkpoint_sites[0])
+        elif isinstance(event, events.JobFound) and (job := self.state.jobs.get(event.job)) and job.gang:
+            for site in job.gang.sites:
+                _pin(job, site)
 
     def decide(self, now_s: float) -> list[Instruction]:
         instructions = super().decide(now_s)
@@ -42,7 +45,7 @@ class _OneSite(Scheduler):
 
 
 def _pin(job: Job, site: Site) -> None:
-    job.per_node, job.spec.sites = {site: job.per_node[site]}, [site.name]
+    job.per_node, job.spec.sites = {site: site.config.slots_per_node}, [site.name]
 
 
 class _StayingPlacement(Placement):
