@@ -30,12 +30,15 @@ def random_faults(directory, seed, faults, users=4, gap_s=1.5):
         for ranks in (2, 3, 4, 5, 7)
     ]
     for index in luck.sample(range(len(shapes)), 2):
-        shapes[index] = replace(shapes[index], wrapped=True, checkpoint_every="1s")
+        shapes[index] = replace(shapes[index], program="wrapper", checkpoint_every="1s")
+    shapes.append(
+        Shape(4, seed, program="restarter", restart_marker=luck.choice(["whole", None]), checkpoint_every="1s")
+    )
     # Even seeds have short wall limits, and so planned moves. One in four has a lone coordinator and a closed site.
     lab_trace = three_sites(wall_limit_s=600 if seed % 2 else 40)
     options = {"coordinators": 1, "outbound_only": ["marlin"]} if seed % 4 == 3 else {}
     with staged(directory, shapes, lab_trace, **options) as stage:
-        references = [stage.users.start(stage.users.run, f"twin{each.ranks}", each.hurried()) for each in shapes]
+        references = [stage.users.start(stage.users.run, f"twin-{each.name}", each.hurried()) for each in shapes]
         wait_for(lambda: all(task.done() for task in references), REST_WITHIN_S)
         enough = threading.Event()
 
@@ -43,7 +46,7 @@ def random_faults(directory, seed, faults, users=4, gap_s=1.5):
             luck = random.Random(f"{seed}/{user}")
             for number in itertools.takewhile(lambda _: not enough.is_set(), itertools.count()):
                 shape = luck.choice(shapes)
-                if luck.random() < 0.08:
+                if luck.random() < 0.08 and shape.program != "restarter":
                     shape = replace(shape, fail_at_step=luck.randrange(shape.steps), retries=luck.randrange(2))
                 stage.users.run(f"{user}{number}", shape, follow=luck.random() < 0.4, remove=luck.random() < 0.5)
 
@@ -152,6 +155,10 @@ def tally(record):
     counts = Counter()
     for submission in record.all("submitting"):
         counts.update(f"jobs {seen.status['state']}" for seen in record.all("status", submission.job)[-1:])
+        for seen in record.all("status", submission.job)[-1:] if submission.program == "restarter" else ():
+            counts["restarts from a program's own files"] += sum(
+                bool(each["resumed_from"]) for each in seen.status["incarnations"]
+            )
         processes = record.notes(submission.job).processes.values()
         counts["processes"] += len(processes)
         counts["processes restored"] += sum(process.parent is not None for process in processes)

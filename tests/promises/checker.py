@@ -193,7 +193,8 @@ class _Job:
                 yield 4, f"its reductions differ from those of {first.job}"
             if any(followed.lines != result.lines for followed in self.record.all("followed", self.name)):
                 yield 0, "its live output differs from what was committed"
-            yield from self._one_true_run(result.orders)
+            if self.submission.program != "restarter":  # which takes no notes
+                yield from self._one_true_run(result.orders)
 
     def _one_true_run(self, orders):
         """The committed list of each rank's messages is one that the rank really lived, and the lists agree."""

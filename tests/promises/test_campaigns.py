@@ -1,7 +1,12 @@
 """Short versions of the campaigns that `benchmarks/faults.py` runs at length."""
 
+import time
+
 from tests.promises import campaign
 from tests.promises.checker import judge
+from tests.promises.record import Record
+from tests.promises.stage import staged
+from tests.promises.workload import Shape
 
 
 def test_random_faults_under_load_break_no_promise(tmp_path):
@@ -22,3 +27,20 @@ def test_the_loss_of_any_daemon_restarts_no_job(tmp_path):
     record = campaign.lose_each_daemon(tmp_path, kinds=["kill"])
     assert judge(record) == []
     assert len(record.notes("job").processes) == 7
+
+
+def test_checkpoints_go_on_without_a_server_that_alone_holds_part_of_a_cut(tmp_path):
+    shape = Shape(ranks=3, seed=1, steps=10**6, ballast_kb=2048, sites=("pool",), checkpoint_every="1s")
+    with staged(tmp_path, [], coordinators=1, agents=1) as stage:
+        users = stage.users
+        users.submit("job", shape)
+        stage.await_checkpoints("job", 1)
+        for site in ("kestrel", "marlin"):
+            for index in (0, 1):
+                stage.lab.fault("freeze", daemon=f"store-{site}-{index}", duration_s=4.0)
+        time.sleep(3.0)
+        stage.lab.fault("kill", daemon="store-pool-1")
+        stage.await_checkpoints("job", len(users.statuses["job"].checkpoints) + 3)
+        users.cancel("job")
+        stage.come_to_rest([users.start(users.collect, "job")], campaign.REST_WITHIN_S)
+    assert judge(Record(tmp_path)) == []

@@ -23,18 +23,20 @@ class Shape:
     ballast_kb: int = 256
     fail_at_step: int = -1
     retries: int = 0
-    wrapped: bool = False  # in a shell script, with a step before it and one after
+    sites: tuple[str, ...] = ()
+    program: str = "chatter"  # or `restarter`; or `wrapper`, which is chatter in a script, with steps before and after
+    restart_marker: str | None = None
     checkpoint_every: str | None = "2s"
 
     @property
     def name(self):
         """Shapes of one name give one result."""
-        return f"{self.ranks}-{self.seed}-{self.steps}-{self.ballast_kb}-{self.wrapped}"
+        return f"{self.ranks}-{self.seed}-{self.steps}-{self.ballast_kb}-{self.program}"
 
     @property
     def command(self):
         numbers = self.seed, self.steps, self.pause_ms, self.ballast_kb, self.fail_at_step
-        return ["./wrapper" if self.wrapped else "./chatter", *map(str, numbers)]
+        return [f"./{self.program}", *map(str, numbers)]
 
     def hurried(self):
         return replace(self, pause_ms=0)
@@ -47,12 +49,12 @@ class Workload:
         (self._inputs / "input.0").write_text("5eed\n")
         (self._inputs / "wrapper").write_text(_WRAPPER)
         (self._inputs / "wrapper").chmod(0o755)
-        source = Path(__file__).with_name("programs") / "chatter.c"
-        subprocess.run(["mpicc.mpich", "-O2", source, "-o", self._inputs / "chatter"], check=True)
+        for source in Path(__file__).with_name("programs").glob("*.c"):
+            subprocess.run(["mpicc.mpich", "-O2", source, "-o", self._inputs / source.stem], check=True)
 
     def record_stock_run(self, shape):
         stdout, files = stock_run(self._inputs, shape.ranks, shape.hurried().command)
-        if shape.wrapped:
+        if shape.program == "wrapper":
             files["steps"] = b"before\nbefore done\nafter\nafter done\n"
         self._recorder.add("stock", shape=shape.name, **summary(stdout, files))
 
@@ -68,9 +70,12 @@ class Workload:
             key=name,
             input=str(inputs),
             checkpoint_every=shape.checkpoint_every,
+            sites=list(shape.sites),
+            checkpoint="files" if shape.program == "restarter" else "process",
+            restart_marker=shape.restart_marker,
             retries=shape.retries,
-            before=_STEP.format("before") if shape.wrapped else None,
-            after=_STEP.format("after") if shape.wrapped else None,
+            before=_STEP.format("before") if shape.program == "wrapper" else None,
+            after=_STEP.format("after") if shape.program == "wrapper" else None,
             env={"NOTES": str(notes / name), "TOWLINE_WRITABLE": str(notes)},
         )
 
