@@ -163,6 +163,7 @@ class Exchange:
     async def _apply(self, changes: Iterable[Change], origin: int) -> None:
         replica, rest = self._replica, iter(changes)
         while turn := list(itertools.islice(rest, _CHANGES_PER_TURN)):
+            replica.drain()  # most of the work, without keeping the processes out
             async with replica.board.names:
                 replica.drain()
                 whole = _whole_small_files(turn, replica.model.inodes)

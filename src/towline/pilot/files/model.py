@@ -2,7 +2,8 @@
 
 import stat
 from collections.abc import Iterator
-from typing import NamedTuple
+
+import msgspec
 
 from towline.pilot.files.changes import ContentChange, Created, Linked, NameChange, Removed, Resized, Wrote
 from towline.pilot.files.spans import Spans
@@ -12,20 +13,19 @@ WORK, SCRATCH, UNLINKED = 1, 2, 3
 TOPS = {WORK: b"work", SCRATCH: b"scratch", UNLINKED: b"unlinked"}
 
 
-class AtNode(NamedTuple):
+class AtNode(msgspec.Struct, frozen=True, gc=False):
     """Another node wrote these bytes."""
 
     node: int
 
 
-class Fresh(NamedTuple):
+class Fresh(msgspec.Struct, frozen=True, gc=False):
     """This node wrote them, after `cuts` cuts, and has not stored them."""
 
     cuts: int
-    unstored: bool = True  # sets it apart from an AtNode, as tuples compare by content
 
 
-class InChunk(NamedTuple):
+class InChunk(msgspec.Struct, frozen=True, gc=False):
     """The store has them. The chunk's first byte belongs at `origin` in the file."""
 
     chunk: Digest
@@ -36,19 +36,20 @@ class InChunk(NamedTuple):
 Source = AtNode | Fresh | InChunk
 
 
-class Inode:
-    __slots__ = ("children", "id", "links", "mode", "mtime_ns", "size", "sources", "target")
+class Inode(msgspec.Struct, gc=False):
+    """Kept from the garbage collector, whose passes would otherwise stall the proxy for longer with every file."""
 
-    def __init__(self, file_id: int, mode: int, mtime_ns: int, target: bytes = b"") -> None:
-        self.id, self.mode, self.mtime_ns, self.target, self.size = file_id, mode, mtime_ns, target, 0
-        self.links: list[tuple[int, bytes]] = []
-        self.children: dict[bytes, int] = {}
-        self.sources: Spans[Source] = Spans()  # what has none reads as zeros
+    id: int
+    mode: int
+    mtime_ns: int
+    target: bytes = b""
+    size: int = 0
+    links: tuple[tuple[int, bytes], ...] = ()
+    children: dict[bytes, int] = {}
+    sources: Spans[Source] = msgspec.field(default_factory=Spans)  # what has none reads as zeros
 
     def copy(self) -> "Inode":
-        twin = Inode(self.id, self.mode, self.mtime_ns, self.target)
-        twin.size, twin.children, twin.sources = self.size, dict(self.children), self.sources.copy()
-        return twin
+        return msgspec.structs.replace(self, children=dict(self.children), sources=self.sources.copy())
 
 
 class View:
@@ -135,11 +136,11 @@ class Model:
 
     def _link(self, file_id: int, parent: int, name: bytes) -> None:
         self.to_change(parent).children[name] = file_id
-        self.inodes[file_id].links.append((parent, name))
+        self.inodes[file_id].links += ((parent, name),)
 
     def _unlink(self, parent: int, name: bytes) -> Inode:
         inode = self.inodes[self.to_change(parent).children.pop(name)]
-        inode.links.remove((parent, name))
+        inode.links = tuple(link for link in inode.links if link != (parent, name))
         return inode
 
     def _displace(self, parent: int, name: bytes) -> None:
