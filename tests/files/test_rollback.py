@@ -107,3 +107,15 @@ async def test_the_writer_of_a_restart_marker_is_held_until_the_cut(job, finish)
     assert (job.spaces[1].cwd / "restart").read_text() == "whole"
     await job.spaces[1].settle()
     await writing
+
+
+async def test_a_cut_can_do_without_the_chunks_of_earlier_ones(job):
+    a, b = await job.start(2)
+    await a("Path('f').write_bytes(data)", data=DATA)
+    await b("Path('g').write_text('small')")
+    await job.cut()
+    job.store.chunks.clear()
+    for space in job.spaces:
+        space.forget_stored()
+    output = await job.fetch()
+    assert ((output / "f").read_bytes(), (output / "g").read_text()) == (DATA, "small")

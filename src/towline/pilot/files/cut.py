@@ -45,6 +45,14 @@ class Cuts:
         replica.board.header.cut = replica.board.stamp()
         return self.frozen[-1]
 
+    def forget_stored(self) -> None:
+        """The next cut reads again all that this node has written, and names no chunk of an earlier cut."""
+        model = self.replica.model
+        for file_id, inode in model.inodes.items():
+            for start, end, source in inode.sources.within():
+                if isinstance(source, InChunk) and source.written_here:
+                    model.to_change(file_id).sources.set(start, end, self.replica.fresh)
+
     async def preserve(self, file_id: int, start: int, end: int, fd: int | None = None) -> None:
         """`fd` is the file, open for reading. A caller that holds a lock must give it."""
         for frozen in self.frozen[:]:

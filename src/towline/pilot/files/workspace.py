@@ -140,6 +140,10 @@ class Workspace:
         """Returns once every node sees all that was done on this one."""
         await self._exchange.settle()
 
+    def forget_stored(self) -> None:
+        """Before a cut that must not build on this incarnation's earlier ones."""
+        self._cuts.forget_stored()
+
     def standing(self) -> str:
         return ""
 
