@@ -35,7 +35,6 @@ second race: one site deletes a root while another is still walking it. Both are
 as ignorant as the thing that it stands for; the models of the proxies and the queues may hide faults of the same kind.
 
 The second miss was of the same kind. A site in the model was up or down as a whole, but a real one can lose one server that has the
-only copy of a fresh chunk. Every later cut names that chunk, so none counted until the pilot ended. The job is now restarted from
-its checkpoint once such a copy has failed for `patience_s` with all stores well. My first version judged that at an instant, and so
-restarted jobs just as a long outage ended. Having the nodes write every chunk again would avoid the restart, but the working
-directory forgets which ranges it could write again; that is not built.
+only copy of a fresh chunk. Every later cut names that chunk, so none counted until the pilot ended. After a stuck or lost cut, the
+nodes are now asked to write everything again, and the job restarts only if that cut too keeps failing while all stores are well. My
+first version judged that at an instant, and so restarted jobs just as a long outage ended.

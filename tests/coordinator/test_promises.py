@@ -352,7 +352,7 @@ def test_a_job_that_cannot_be_checkpointed_for_now_says_so_while_it_lasts():
 
 
 def test_a_job_whose_cuts_keep_failing_says_so_once(monkeypatch):
-    monkeypatch.setattr(Gang, "_store", lambda gang, cut: None)
+    monkeypatch.setattr(Gang, "_store", lambda gang, cut, whole=False: None)
     scene = Scene()
     job = scene.submit(steps=200)
     scene.wait(60)
@@ -388,6 +388,24 @@ def test_a_store_server_that_stays_down_with_the_only_copy_of_a_chunk_holds_a_jo
     monkeypatch.setattr(scene.kernel, "chance", lambda probability: False)  # and every later cut builds on that
     scene.stores.disks[scene.site_of(job)].away.add(gang.shared)
     scene.until(lambda: scene.record(job).checkpoints or scene.record(job).outcome, limit_s=120)
+    assert scene.record(job).epoch == (1 if stage == "copying" else 2)
+    scene.settle()
+
+
+def test_a_job_restarts_if_even_a_cut_that_wrote_everything_again_is_stranded(monkeypatch):
+    scene = Scene()
+    job = scene.submit(steps=400)
+    scene.until(lambda: any(gang.steps for gang in scene.gangs.values()))
+    (gang,) = scene.gangs.values()
+
+    def store_on_a_dying_server(cut, whole=False):
+        stored = Gang._store(gang, cut, whole)
+        scene.stores.disks[stored.sites[0]].away.add(stored.root)
+        return stored
+
+    monkeypatch.setattr(gang, "_store", store_on_a_dying_server)
+    scene.until(lambda: scene.record(job).checkpoints, limit_s=120)
+    assert scene.record(job).epoch == 2
     scene.settle()
 
 

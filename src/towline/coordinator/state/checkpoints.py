@@ -2,6 +2,9 @@
 
 Candidates belong to the job's newest epoch. One may count after its ranks are gone, but storing the next epoch drops
 them all in the same commit, so none counts afterwards.
+
+A cut may name chunks of earlier ones. So once one is stuck or lost, later cuts are asked to write everything again.
+Only if such a cut meets the same fate is the job restarted.
 """
 
 from dataclasses import dataclass
@@ -42,7 +45,7 @@ class Checkpoints:
     def ask(self, job: Job, order: CutJob) -> None:
         if (run := job.run) and run.is_live:
             run.asked_cut += 1
-            run.copy_to, run.stay_parked = order.copy_to, order.stay_parked
+            run.copy_to, run.stay_parked, run.whole = order.copy_to, order.stay_parked, run.troubled_cut > 0
             self._asked[job.id] = (job.epoch, run.asked_cut)
             self._context.save(job)
             self._runs.send_soon(job)
@@ -75,6 +78,7 @@ class Checkpoints:
             copy_to=run.copy_to or (report.sites if context.deployment.copies == 1 else []),
             size_bytes=report.size_bytes,
             taken_at=context.unix_s - report.store_s,
+            whole=run.whole and report.cut == run.asked_cut,
         )
         job.candidates.append(candidate)
         self._progress_of(job, candidate).announced = announced
@@ -130,17 +134,21 @@ class Checkpoints:
                 )
             if (copying := progress.copying) is None:
                 continue
+            if (copying.lost or copying.trouble) and job.run and job.run.troubled_cut < candidate.cut:
+                job.run.troubled_cut = candidate.cut
+                context.save(job)
             if copying.durable:
                 self._count(job, candidate, copying)
             elif copying.lost:
                 self._drop(job, candidate)
                 context.narrate(job, "lost", f"a cut was destroyed before it could count: {copying.lost}")
-                self._runs.stop(job, "later cuts would build on data that was destroyed")
+                if candidate.whole:
+                    self._runs.stop(job, "even a cut that wrote everything again was destroyed")
             elif not progress.overdue and copying.stuck_for_s(context.now_s) > context.timing.patience_s:
                 progress.overdue = True
                 self._give_verdict(progress, events.CutFailed(job=job.id, cut=candidate.cut))
                 context.narrate(job, "not counted", f"a cut cannot be made durable: {copying.trouble}")
-            if progress.overdue and candidate in job.candidates and self._custody.is_stranded(copying):
+            if candidate.whole and candidate in job.candidates and self._custody.is_stranded(copying):
                 self._give_up_on_later(job, candidate)
                 return
 
@@ -164,6 +172,8 @@ class Checkpoints:
         job.checkpoints = [*job.checkpoints[1 - MAX_HISTORY :], status]
         job.strikes = job.excuses = 0
         run.counted_at = [*run.counted_at[1 - MAX_HISTORY :], context.unix_s]
+        if candidate.cut >= run.troubled_cut:
+            run.troubled_cut = 0
         if run.phase != "starting":
             run.resume = None  # a cut shows that the restore is over
         self._runs.credit(job, candidate.taken_at)

@@ -39,8 +39,10 @@ class Run(Record, omit_defaults=True):
     closed: bool = False  # no further cut or exit of it is taken
     asked_cut: int = 0
     answered_cut: int = 0
-    copy_to: list[str] = []  # these two go with `asked_cut`
+    copy_to: list[str] = []  # these three go with `asked_cut`
     stay_parked: bool = False
+    whole: bool = False
+    troubled_cut: int = 0  # the newest that was stuck or lost; until one as new counts, cuts write everything again
     unpark_cut: int = 0  # an Unpark to repeat until a later cut is answered
     stored_cut: int = 0
     stored_root: Digest | None = None  # later cuts may name its chunks without writing them again
@@ -78,6 +80,7 @@ class Candidate(Record):
     copy_to: list[str]  # empty: not to be copied so far
     size_bytes: int
     taken_at: float
+    whole: bool = False  # it was asked to build on no earlier cut
 
 
 class Checkpoint(Record):

@@ -222,7 +222,8 @@ class Runs:
         if run.unpark_cut:
             context.order(lead_site, Unpark(incarnation=incarnation, cut=run.unpark_cut))
         if run.asked_cut > run.answered_cut:
-            cut = TakeCut(incarnation=incarnation, cut=run.asked_cut, copy_to=run.copy_to, stay_parked=run.stay_parked)
+            cut = TakeCut(incarnation=incarnation, cut=run.asked_cut, copy_to=run.copy_to, whole=run.whole)
+            cut.stay_parked = run.stay_parked
             context.order(lead_site, cut)
 
     def _launch(self, job: Job, run: Run) -> Launch:

@@ -109,7 +109,7 @@ class Gang:
             return
         self._wanted, self._cutting = None, True
         report: CutStored | CutFailed
-        if stored := self._store(order.cut):
+        if stored := self._store(order.cut, order.whole):
             self._parked_for = order.cut if order.stay_parked else 0
             report = CutStored(
                 incarnation=self._incarnation, cut=order.cut, root=stored.root, sites=stored.sites, size_bytes=1 << 20
@@ -122,12 +122,12 @@ class Gang:
         self._cutting = False
         lead.report(report)
 
-    def _store(self, cut: int) -> Stored | None:
+    def _store(self, cut: int, whole: bool = False) -> Stored | None:
         """Each site writes its own part, so no one site need have the whole."""
         stores, hold = self._stores, Hold.of_cut(self._incarnation, cut)
         if not all(stores.writable(site, site) for site in self._sites):
             return None
-        if self.shared is None or self._kernel.chance(0.3):
+        if self.shared is None or whole or self._kernel.chance(0.3):
             self.shared = stores.new_digest()
             stores.put(self._sites[-1], self.shared, hold)
         parts = [stores.new_digest() for _ in self._sites]
