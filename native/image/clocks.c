@@ -105,7 +105,8 @@ void resume_clocks(const long *entries) {
     earlier_usage = usage_at_cut;
     SYS(mprotect, report.vdso, vdso_length, PROT_READ | PROT_WRITE);
     for (int i = 0; i < VDSO_CALLS; i++) {
-        struct __attribute__((packed)) { short load_rax; void *target; short jump_rax; } jump = {0xb848, relays[i], 0xe0ff};
+        struct __attribute__((packed)) { short load_rax; void *target; short jump_rax; } jump = {
+            0xb848, relays[i], 0xe0ff};
         host_vdso[i] = entries[i];
         if (first_vdso[i]) memcpy((void *)first_vdso[i], &jump, sizeof jump);
     }

@@ -29,7 +29,8 @@ int emulate_cpuid(const siginfo_t *info, ucontext_t *frame) {
     __cpuid_count(leaf, subleaf, answer[0], answer[1], answer[2], answer[3]);
     SYS(arch_prctl, ARCH_SET_CPUID, 0);
     for (int i = 0; i < MASKED_WORDS; i++)
-        if (WORDS[i].leaf == leaf && (leaf != 7 || WORDS[i].subleaf == subleaf)) answer[WORDS[i].reg] &= ~hidden_bits[i];
+        if (WORDS[i].leaf == leaf && (leaf != 7 || WORDS[i].subleaf == subleaf))
+            answer[WORDS[i].reg] &= ~hidden_bits[i];
     r[REG_RAX] = answer[0], r[REG_RBX] = answer[1], r[REG_RCX] = answer[2], r[REG_RDX] = answer[3];
     r[REG_RIP] += 2;
     return 1;

@@ -124,6 +124,11 @@ long host_ns(clockid_t clock);
 const struct timespec *host_deadline(clockid_t clock, const struct timespec *deadline);
 static inline long to_ns(const struct timespec *t) { return t->tv_sec * 1000000000L + t->tv_nsec; }
 
+/* waits.c */
+long end_of(const struct timespec *limit); /* 0: never */
+const struct timespec *time_until(long end_ns, struct timespec *left);
+#define UNTIL(end_ns) time_until(end_ns, &(struct timespec){0})
+
 /* cpuid.c */
 extern int cpuid_masked;
 void set_up_cpuid(const char *mask);

@@ -31,7 +31,8 @@ static inline long transfer_fd(long call, long channel, int fd) {
     struct { struct cmsghdr header; int fd; } control = {{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS}, fd};
     struct iovec part = {&byte, 1};
     struct msghdr message = {0, 0, &part, 1, &control, sizeof control};
-    return raw_syscall(call, channel, (long)&message, MSG_NOSIGNAL, 0, 0, 0) == 1 && control.fd >= 0 ? control.fd : -EMFILE;
+    long bytes = raw_syscall(call, channel, (long)&message, MSG_NOSIGNAL, 0, 0, 0);
+    return bytes == 1 && control.fd >= 0 ? control.fd : -EMFILE;
 }
 
 /* Pages that the program could not read either, past the end of a mapped file, are stepped over. */

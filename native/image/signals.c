@@ -81,7 +81,7 @@ EXPORT int sigaction(int signal, const struct sigaction *wanted, struct sigactio
     if (!shim_active()) return NEXT(sigaction)(signal, wanted, old);
     if (signal < 1 || signal >= FIRST_STAND_IN) return errno = EINVAL, -1;
     struct sigaction before = program_actions[signal], action = wanted ? *wanted : before;
-    /* A child of vfork, which is in a no-cut section, resets its handlers while it shares this table with its parent. */
+    /* A child of vfork, which is in a no-cut section, resets its handlers while it shares its parent's table. */
     int shared = signal == SIGSEGV && cpuid_masked && !no_cut_depth;
     if (wanted && (shared || (action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN))) {
         program_actions[signal] = action;
@@ -130,7 +130,8 @@ EXPORT int raise(int signal) { return NEXT(raise)(host_signal(signal)); }
 EXPORT int sigsuspend(const sigset_t *set) { return UNBROKEN(NEXT(sigsuspend)(HOST_SIGNALS(set)), 1); }
 
 EXPORT int sigtimedwait(const sigset_t *set, siginfo_t *info, const struct timespec *limit) {
-    int signal = UNBROKEN(NEXT(sigtimedwait)(HOST_SIGNALS(set), info, limit), EINTR_IN_ERRNO);
+    long end_ns = end_of(limit);
+    int signal = UNBROKEN(NEXT(sigtimedwait)(HOST_SIGNALS(set), info, UNTIL(end_ns)), EINTR_IN_ERRNO);
     if (signal > 0 && info) to_program_info(info);
     return program_signal(signal);
 }

@@ -36,14 +36,13 @@ static long now_ns(void) {
     return to_ns(&now);
 }
 
-static long end_of(const struct timespec *limit) { return limit && limit->tv_sec < 1L << 32 ? now_ns() + to_ns(limit) : 0; }
+long end_of(const struct timespec *limit) { return limit && limit->tv_sec < 1L << 32 ? now_ns() + to_ns(limit) : 0; }
 
-static const struct timespec *time_until(long end_ns, struct timespec *left) {
+const struct timespec *time_until(long end_ns, struct timespec *left) {
     long ns = end_ns - now_ns();
     *left = ns > 0 ? (struct timespec){ns / 1000000000, ns % 1000000000} : (struct timespec){0};
     return end_ns ? left : 0;
 }
-#define UNTIL(end_ns) time_until(end_ns, &(struct timespec){0})
 
 EXPORT int ppoll(struct pollfd *fds, nfds_t count, const struct timespec *limit, const sigset_t *set) {
     long end_ns = end_of(limit);

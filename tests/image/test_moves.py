@@ -49,6 +49,20 @@ async def test_a_program_that_never_stops_writing_asynchronously(job):
     assert (job.work / "numbers").read_bytes() == array.array("i", range(count)).tobytes()
 
 
+@pytest.mark.parametrize(
+    "wait", ["time.sleep(1)", "select.poll().poll(1000)", "libc.sigtimedwait(bytes(128), None, (ctypes.c_long * 2)(1))"]
+)
+async def test_a_time_limit_runs_out_however_often_the_wait_is_parked(job, wait):
+    code = f"import ctypes, select, time; libc = ctypes.CDLL(None); t = time.monotonic(); {wait}"
+    await job.start(sys.executable, "-c", f"{code}; print(time.monotonic() - t >= 1)")
+    async with asyncio.timeout(60):
+        while job.processes.pids():
+            await job.processes.park()
+            job.processes.release()
+            await asyncio.sleep(0.05)
+    assert await job.output() == "True\n"
+
+
 NUMPY = """
 import hashlib, os, threading, time
 import numpy as np

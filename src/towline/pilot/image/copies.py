@@ -87,7 +87,9 @@ class Copies:
                 raise changed
         except FileNotFoundError:
             raise changed from None
-        return FileCopy(path=path, size_bytes=size_bytes, fingerprint=fingerprint, chunks=chunks, modified=(version[1], version[3]))
+        return FileCopy(
+            path=path, size_bytes=size_bytes, fingerprint=fingerprint, chunks=chunks, modified=(version[1], version[3])
+        )
 
     async def find(self, copy: FileCopy) -> bytes:
         """A path on this node that has the copy's contents."""
