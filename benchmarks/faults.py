@@ -42,16 +42,18 @@ def main():
     parser.add_argument("directory", type=Path, help="for the records and logs")
     parser.add_argument("--seed", type=int, default=1, help="the first lab's")
     parser.add_argument("--labs", type=int, default=10)
-    parser.add_argument("--at-once", type=int, default=4)
+    parser.add_argument("--at-once", type=int, default=2)
     parser.add_argument("--faults", type=int, default=100, help="in each lab")
+    parser.add_argument("--foreseen", action="store_true", help="the storm's limits are known ahead")
+    parser.add_argument("--spanning", action="store_true", help="the job that suffers failovers spans sites")
     options = parser.parse_args()
     directory = options.directory.resolve()
     if options.what == "judge":
         counts = [verdict(Record(path.parent)) for path in sorted(directory.glob("**/record.jsonl"))]
     elif options.what == "storm":
-        counts = [verdict(campaign.storm(directory, options.seed))]
+        counts = [verdict(campaign.storm(directory, options.seed, options.foreseen))]
     elif options.what == "failover":
-        record = campaign.lose_each_daemon(directory, rounds=3)
+        record = campaign.lose_each_daemon(directory, options.spanning, rounds=3)
         print_outages(record)
         counts = [verdict(record)]
     else:

@@ -1,6 +1,7 @@
 """Random faults under load, from start to verdict."""
 
 import asyncio
+import contextlib
 import itertools
 import random
 import threading
@@ -13,6 +14,7 @@ from tests.promises.record import Record, now_s
 from tests.promises.stage import SITES, staged, three_sites, wait_for
 from tests.promises.workload import Shape
 from tests.support.lab import site, trace
+from towline.client import Refusal
 from towline.host.home import Home
 from towline.lab.user import admin_network
 from towline.net.leader import find_leader
@@ -65,8 +67,12 @@ def random_faults(directory, seed, faults, users=4, gap_s=1.5):
     return Record(directory)
 
 
-def storm(directory, seed, pilots=80, first_limit_s=45.0, spread_s=60.0):
-    """Every pilot reaches its limit within `spread_s`, and a quarter outlive their kill. Returns the record."""
+def storm(directory, seed, foreseen, pilots=80, first_limit_s=45.0, spread_s=60.0):
+    """Every pilot reaches its limit within `spread_s`, and a quarter outlive their kill. Returns the record.
+
+    Towline leaves pilots ahead of limits that it has `foreseen`, so few are hit. Otherwise the limits come unannounced,
+    each to a pilot that has ranks.
+    """
     luck = random.Random(seed)
     shapes = [
         Shape(ranks, luck.randrange(10**6), round(3 * (first_limit_s + spread_s)), 330, checkpoint_every=None)
@@ -84,24 +90,31 @@ def storm(directory, seed, pilots=80, first_limit_s=45.0, spread_s=60.0):
     shape = {"node_limit": pilots // 2, "max_pilots_queued_or_running": 2 * pilots, "wait_s": (1, 5)}
     sites = site("kestrel", **shape), site("marlin", **shape), site("pool", kind="on_demand", node_limit=pilots // 8)
     timing = Timing(lease_s=8.0, patience_s=16.0, idle_pilot_s=first_limit_s + spread_s, orphan_s=120.0)
-    with staged(directory, shapes, trace(*sites, initial_pilots=limits), timing=timing) as stage:
-        tasks, slots = [], 2 * pilots
+    initial = limits if foreseen else [each | {"end_s": 600, "outlives_kill_s": 0} for each in limits]
+    with staged(directory, shapes, trace(*sites, initial_pilots=initial), timing=timing) as stage:
+        tasks, slots, began_s = [], 2 * pilots, now_s()
         while fitting := [each for each in shapes if each.ranks <= slots]:
             shape = luck.choice(fitting)
             tasks.append(stage.users.start(stage.users.run, f"member{len(tasks)}", shape))
             slots -= shape.ranks
-        time.sleep(first_limit_s + spread_s)
+        for limit in sorted(limits, key=lambda each: each["end_s"]):
+            time.sleep(max(0.0, began_s + limit["end_s"] - now_s()))
+            if not foreseen and (busy := stage.lab.busy(limit["site"]) or stage.lab.busy()):
+                kind = "outlive_kill" if limit["outlives_kill_s"] else "expire_pilot"
+                with contextlib.suppress(Refusal):  # it has just been released
+                    stage.lab.fault(kind, pilot=busy[0].id, duration_s=limit["outlives_kill_s"])
+                    stage.recorder.add("struck", label=kind)
         stage.come_to_rest(tasks, 3 * REST_WITHIN_S)
     return Record(directory)
 
 
-def lose_each_daemon(directory, kinds=("kill", "lose_host"), rounds=1):
-    """With the default time-outs, under a job that spans sites. Each daemon stays away until the job has moved on.
+def lose_each_daemon(directory, spanning, kinds=("kill", "lose_host"), rounds=1):
+    """With the default time-outs, under a job of seven ranks. Each daemon stays away until the job has moved on.
 
     Returns the record, whose `outage` events say how long the job stood still, and how long a submission took.
     """
     shape, probe = Shape(ranks=7, seed=1, steps=10**6), Shape(ranks=1, seed=1, steps=1)
-    with staged(directory, [probe], three_sites(node_limit=3), timing=Timing()) as stage:
+    with staged(directory, [probe], three_sites(node_limit=2 if spanning else 3), timing=Timing()) as stage:
         lab, users, numbers, tasks = stage.lab, stage.users, itertools.count(), []
         users.submit("job", shape)
         stage.await_checkpoints("job", 1)

@@ -17,14 +17,14 @@ def test_random_faults_under_load_break_no_promise(tmp_path):
 
 
 def test_every_member_outlives_a_small_storm(tmp_path):
-    record = campaign.storm(tmp_path, seed=1, pilots=8, first_limit_s=20.0, spread_s=6.0)
+    record = campaign.storm(tmp_path, seed=1, foreseen=False, pilots=8, first_limit_s=20.0, spread_s=6.0)
     assert judge(record) == []
     counts = campaign.tally(record)
     assert counts["jobs completed"] == len(record.all("submitting")) and counts["processes restored"]
 
 
 def test_the_loss_of_any_daemon_restarts_no_job(tmp_path):
-    record = campaign.lose_each_daemon(tmp_path, kinds=["kill"])
+    record = campaign.lose_each_daemon(tmp_path, spanning=True, kinds=["kill"])
     assert judge(record) == []
     assert len(record.notes("job").processes) == 7
 
