@@ -76,6 +76,10 @@ class Copies:
         self._stored = stored
         return {path: copy for (path, _), copy in stored.items()}
 
+    def forget_stored(self) -> None:
+        """Makes the next cut put every file again."""
+        self._stored = {}
+
     async def _store_one(self, writer: Writer, path: bytes, version: _Version) -> FileCopy:
         changed = CannotCut(f"{os.fsdecode(path)} changed while it was being saved")
         size_bytes = version[2]

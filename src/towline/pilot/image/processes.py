@@ -177,6 +177,9 @@ class Processes:
         self._frozen = frozen
         return frozen
 
+    def forget_stored(self) -> None:
+        self._copies.forget_stored()
+
     def _empty_capture(self, rank: int, entry: _Rank) -> CapturedRank:
         image = RankImage(
             version=IMAGE_VERSION,
