@@ -18,8 +18,8 @@ def verdict(record):
     return campaign.tally(record) + Counter(breaches=len(breaches))
 
 
-def one_lab(directory, seed, faults):
-    counts = verdict(campaign.random_faults(directory / f"seed-{seed}", seed, faults))
+def one_lab(play, directory, seed, faults):
+    counts = verdict(play(directory / f"seed-{seed}", seed, faults))
     if not counts["breaches"]:
         shutil.rmtree(directory / f"seed-{seed}" / "lab" / "sites")
     shutil.rmtree(directory / f"seed-{seed}" / "lab" / "lab" / "old-disks", ignore_errors=True)
@@ -38,7 +38,7 @@ def print_outages(record):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("what", choices=["random", "storm", "failover", "judge"])
+    parser.add_argument("what", choices=["random", "lasting", "storm", "failover", "judge"])
     parser.add_argument("directory", type=Path, help="for the records and logs")
     parser.add_argument("--seed", type=int, default=1, help="the first lab's")
     parser.add_argument("--labs", type=int, default=10)
@@ -57,9 +57,10 @@ def main():
         print_outages(record)
         counts = [verdict(record)]
     else:
+        play = campaign.random_faults if options.what == "random" else campaign.lasting_faults
         with concurrent.futures.ProcessPoolExecutor(options.at_once, max_tasks_per_child=1) as pool:
             seeds = range(options.seed, options.seed + options.labs)
-            labs = [pool.submit(one_lab, directory, seed, options.faults) for seed in seeds]
+            labs = [pool.submit(one_lab, play, directory, seed, options.faults) for seed in seeds]
             counts = [lab.result() for lab in labs]
     total = sum(counts, Counter())
     for name, count in sorted({"breaches": 0, **total}.items()):

@@ -11,7 +11,7 @@ from dataclasses import replace
 
 from tests.promises.nemesis import Nemesis
 from tests.promises.record import Record, now_s
-from tests.promises.stage import SITES, staged, three_sites, wait_for
+from tests.promises.stage import SITES, TIMING, staged, three_sites, wait_for
 from tests.promises.workload import Shape
 from tests.support.lab import site, trace
 from towline.client import Refusal
@@ -24,8 +24,9 @@ from towline.protocol.deployment import Timing
 REST_WITHIN_S = 240.0
 
 
-def random_faults(directory, seed, faults, users=4, gap_s=1.5):
-    """Each user runs one job after another. The widest jobs are wider than a site. Returns the record."""
+@contextlib.contextmanager
+def under_load(directory, seed, users, lab_trace=None, **options):
+    """A stage on which each user runs one job after another. The widest jobs are wider than a site."""
     luck = random.Random(seed)
     shapes = [
         Shape(ranks, luck.randrange(10**6), luck.randrange(40, 160), ballast_kb=luck.choice([16, 256, 2048]))
@@ -36,23 +37,31 @@ def random_faults(directory, seed, faults, users=4, gap_s=1.5):
     shapes.append(
         Shape(4, seed, program="restarter", restart_marker=luck.choice(["whole", None]), checkpoint_every="1s")
     )
-    # Even seeds have short wall limits, and so planned moves. One in four has a lone coordinator and a closed site.
-    lab_trace = three_sites(wall_limit_s=600 if seed % 2 else 40)
-    options = {"coordinators": 1, "outbound_only": ["marlin"]} if seed % 4 == 3 else {}
     with staged(directory, shapes, lab_trace, **options) as stage:
         references = [stage.users.start(stage.users.run, f"twin-{each.name}", each.hurried()) for each in shapes]
         wait_for(lambda: all(task.done() for task in references), REST_WITHIN_S)
         enough = threading.Event()
 
         def use(user):
-            luck = random.Random(f"{seed}/{user}")
+            luck, stage.runs[user] = random.Random(f"{seed}/{user}"), 0
             for number in itertools.takewhile(lambda _: not enough.is_set(), itertools.count()):
                 shape = luck.choice(shapes)
                 if luck.random() < 0.08 and shape.program != "restarter":
                     shape = replace(shape, fail_at_step=luck.randrange(shape.steps), retries=luck.randrange(2))
                 stage.users.run(f"{user}{number}", shape, follow=luck.random() < 0.4, remove=luck.random() < 0.5)
+                stage.runs[user] += 1
 
         tasks = [stage.users.start(use, chr(ord("a") + user)) for user in range(users)]
+        yield stage
+        enough.set()
+        stage.come_to_rest(references + tasks, REST_WITHIN_S)
+
+
+def random_faults(directory, seed, faults, users=4, gap_s=1.5):
+    """Even seeds have short wall limits, and so planned moves. One in four has a lone coordinator and a closed site."""
+    luck, lab_trace = random.Random(seed), three_sites(wall_limit_s=600 if seed % 2 else 40)
+    options = {"coordinators": 1, "outbound_only": ["marlin"]} if seed % 4 == 3 else {}
+    with under_load(directory, seed, users, lab_trace, **options) as stage:
         nemesis, struck = Nemesis(stage, seed), 0
         while struck < faults:
             if struck % 20 == 3:
@@ -62,8 +71,23 @@ def random_faults(directory, seed, faults, users=4, gap_s=1.5):
                 time.sleep(luck.expovariate(1 / gap_s))
                 # With more at once, nothing would run, and so nothing would be at stake.
                 wait_for(lambda: len(stage.lab.state().faults) < 3, 30.0, 0.25)
-        enough.set()
-        stage.come_to_rest(references + tasks, REST_WITHIN_S)
+    return Record(directory)
+
+
+def lasting_faults(directory, seed, faults, users=3):
+    """One at a time, and none is healed until each user has seen the end of the job that it met, and of the next."""
+    with under_load(directory, seed, users, three_sites(wall_limit_s=3600, node_limit=2)) as stage:
+        nemesis = Nemesis(stage, seed)
+        for _ in range(faults):
+            fault, before = nemesis.strike_for_good(), stage.runs.copy()
+
+            def stuck(before=before):
+                return [user for user in stage.runs if stage.runs[user] < before[user] + 2]
+
+            wait_for(lambda: not stuck(), REST_WITHIN_S, 0.25)
+            stage.recorder.add("outlasted", fault=fault, stuck_users=stuck())
+            stage.lab.heal()
+            time.sleep(3 * TIMING.lease_s)
     return Record(directory)
 
 

@@ -32,6 +32,9 @@ def judge(record):
 def _the_rest(record):
     for text in {f"{error.what} raised {error.text}" for error in record.all("error") if not error.documented}:
         yield f"the client's {text}"
+    for each in record.all("outlasted"):
+        if each.stuck_users:
+            yield f"users {each.stuck_users} got nowhere until {each.at_s:.1f}, for the one fault {each.fault}"
     for census in record.all("census"):
         if census.ranks:
             yield f"ranks live on after every job has ended: {census.ranks}"

@@ -4,6 +4,7 @@ It stays within what Towline claims to survive, so it destroys a disk only when 
 """
 
 import contextlib
+import itertools
 import os
 import random
 import signal
@@ -16,6 +17,17 @@ from tests.promises.users import ENDED
 from towline.client import Refusal
 
 PHASES = ("launch", "cut", "copy", "restore", "output")
+_LASTING = (
+    "site_cut_off",
+    "link_cut",
+    "link_cut",
+    "slow_gateway",
+    "storage_full",
+    "queue_down",
+    "queue_hides",
+    "freeze_pilots",
+    "isolate_pilot",
+)
 _LOOK_S = 4.0  # for a phase to come
 _REPAIR_S = 3 * TIMING.lease_s
 
@@ -24,7 +36,7 @@ class Nemesis:
     def __init__(self, stage, seed):
         self._stage, self._lab, self._luck = stage, stage.lab, random.Random(seed)
         self._daemons = [daemon.name for daemon in self._lab.state().daemons]
-        self._deck, self._copied = [], set()
+        self._deck, self._lasting, self._copied = [], [], set()
         self._storage_lost_s, self._replica_lost = 0.0, None
 
     def strike(self):
@@ -44,6 +56,25 @@ class Nemesis:
         if label:
             self._stage.recorder.add("struck", label=label)
         return bool(label)
+
+    def strike_for_good(self):
+        """One loss that Towline should do without, at a telling moment and at the site where that is."""
+        if not self._lasting:
+            daemons = itertools.product(["kill", "lose_host", "freeze"], ["store", "gateway", "agent", "coordinator"])
+            self._lasting = [*daemons, *(("disk_full", kind) for kind in ("store", "agent", "coordinator"))]
+            self._lasting += [(kind, None) for kind in _LASTING]
+            self._luck.shuffle(self._lasting)
+        (kind, daemon), phase = self._lasting.pop(), self._luck.choice(["cut", "copy", "output", "launch"])
+        while not (found := self._spot(phase)):
+            phase = "run"
+        site, pilot = found[1].host.split("-")[1], self._stage.pilot_of(found[1])
+        other, one_way = self._luck.choice(sorted(set(SITES) - {site})), self._luck.random() < 0.5
+        where = {"site": site, "source": site, "to": other, "one_way": one_way, "factor": 0.002}
+        where |= {"daemon": self._one_of(daemon, site)} if daemon else {"pilot": pilot}
+        with contextlib.suppress(Refusal):  # its pilot has just ended
+            hit = self._lab.fault(kind, **where)
+            self._stage.recorder.add("struck", label=f"{kind} {daemon or ''}".strip())
+            return f"{hit} in {phase}"
 
     def _while(self):
         """Within the lease, just past it, or past the patience too."""

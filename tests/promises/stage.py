@@ -39,6 +39,7 @@ class Stage:
         self.lab, self.recorder, self.workload, self.users = lab, recorder, workload, users
         self.proc = Path(f"/proc/{lab.pid()}/root/proc")
         self.cancels, self._notes = [], {}
+        self.runs = {}  # how many jobs each user has seen to their end
 
     def cut_the_power(self):
         """Every process dies, and all start cold."""
