@@ -32,6 +32,8 @@ class Checkpoints:
             self._report(self._answer)
         elif self._ordered is None or order.cut > self._ordered.cut:
             self._ordered = order
+            if order.whole:
+                self._cutter.start_afresh()
         self._changes.announce()
 
     def _waiting(self) -> TakeCut | None:

@@ -46,6 +46,12 @@ class Cutter:
         self._attempt = 0
         self._turn = asyncio.Lock()
         self._phase: Phase = "before"
+        self._whole_owed = False
+        self._written_at: set[str] = set()
+
+    def start_afresh(self) -> None:
+        """The next capture builds on no earlier cut."""
+        self._whole_owed = True
 
     async def begin(self, phase: Phase) -> None:
         """No cut may find some nodes in one phase and some in the next."""
@@ -56,6 +62,8 @@ class Cutter:
     async def capture(self, *, stay_parked: bool = False, final: bool = False, patience_s: float = 0.0) -> Capture:
         """Tries again for `patience_s`, then raises CannotCut with the ranks running. Follow it with `end`."""
         give_up_s = now_s() + patience_s
+        if final and not await self._store.all_answer(self._written_at):  # no later cut could make up for it
+            self.start_afresh()
         needs_lull = self._gang.launch.spec.checkpoint == "files" and not (final or marker_of(self._gang.launch.spec))
         for tries in itertools.count():
             if needs_lull:
@@ -78,8 +86,10 @@ class Cutter:
             raise CannotCut(f"the `{self._phase}` step is running")
         self._attempt += 1
         attempt, started_s = self._attempt, now_s()
+        park = gang.Park(attempt=attempt, final=final, whole=self._whole_owed)
         async with asyncio.timeout(None if final else self._timing.patience_s):
-            standings = await self._gang.ask_all(gang.Park(attempt=attempt, final=final), gang.Standing)
+            standings = await self._gang.ask_all(park, gang.Standing)
+            self._whole_owed &= not park.whole
             if marker_of(self._gang.launch.spec) and not (final or any(node.at_marker for node in standings)):
                 raise CannotCut("the program has gone on since it wrote its restart marker")
             parts: dict[str, Part] = {FILES: self._gang.own.files, FABRIC: self._gang.own.fabric}
@@ -95,23 +105,31 @@ class Cutter:
 
     async def store(self, capture: Capture, cut: int, copy_to: Sequence[str] = ()) -> tuple[Stored, int]:
         """Also returns the bytes that were written. Raises CannotCut with the ranks running."""
-        async with self._ended_on_refusal():
-            request = gang.Store(attempt=capture.attempt, cut=cut, copy_to=list(copy_to))
-            nodes: list[gang.NodeStored] = await self._gang.ask_all(request, gang.NodeStored)
-            site = site_to_write(self._store, copy_to)
-            sites = sorted({site, *(node.site for node in nodes)})
-            writer = self._store.writer(site, Hold.of_cut(self._gang.launch.incarnation, cut), copy_to)
-            parts = {name: [node.parts[name] for node in nodes] for name in nodes[0].parts}
-            snapshot = Snapshot(
-                version=SNAPSHOT_VERSION,
-                files=await merge(parts[FILES], self._store.reader(sites), writer),
-                output=[node.output for node in nodes],
-                parts={} if capture.final else parts,
-                phase=capture.phase,
-            )
-            manifests = [snapshot.files, *snapshot.output, *itertools.chain(*snapshot.parts.values())]
-            root = await writer.put_manifest(msgspec.msgpack.encode(snapshot), manifests=manifests)
-            await writer.sync()
+        try:
+            async with self._ended_on_refusal():
+                return await self._write(capture, cut, copy_to)
+        except BaseException:
+            self.start_afresh()  # some nodes may have stored their share, which nobody will copy
+            raise
+
+    async def _write(self, capture: Capture, cut: int, copy_to: Sequence[str]) -> tuple[Stored, int]:
+        request = gang.Store(attempt=capture.attempt, cut=cut, copy_to=list(copy_to))
+        nodes: list[gang.NodeStored] = await self._gang.ask_all(request, gang.NodeStored)
+        site = site_to_write(self._store, copy_to)
+        sites = sorted({site, *(node.site for node in nodes)})
+        self._written_at.update(sites)
+        writer = self._store.writer(site, Hold.of_cut(self._gang.launch.incarnation, cut), copy_to)
+        parts = {name: [node.parts[name] for node in nodes] for name in nodes[0].parts}
+        snapshot = Snapshot(
+            version=SNAPSHOT_VERSION,
+            files=await merge(parts[FILES], self._store.reader(sites), writer),
+            output=[node.output for node in nodes],
+            parts={} if capture.final else parts,
+            phase=capture.phase,
+        )
+        manifests = [snapshot.files, *snapshot.output, *itertools.chain(*snapshot.parts.values())]
+        root = await writer.put_manifest(msgspec.msgpack.encode(snapshot), manifests=manifests)
+        await writer.sync()
         return Stored(root=root, sites=sites), sum(node.size_bytes for node in nodes)
 
     async def end(self) -> None:

@@ -263,6 +263,9 @@ class Member:
     async def _open_cut(self, park: gang.Park) -> NodeCut:
         if park.final:
             await self._end_processes()
+        if park.whole:
+            for keeper in (self.files, self._crew.processes, self._output):
+                keeper.forget_stored()
         imaged = self._spec.checkpoint == "process" and not park.final
         parts: dict[str, Part] = {FILES: self.files}
         if imaged and self._phase == "ranks":

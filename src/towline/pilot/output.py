@@ -33,6 +33,7 @@ class Spool:
         self._reader = reader
         self._fd: int | None = None  # most streams stay empty
         self.size_bytes = restored.size_bytes
+        self.full_chunks: list[Digest] = []  # of the spool, which the last cut stored and synced
 
     def append(self, data: bytes) -> None:
         if self._fd is None:
@@ -67,13 +68,18 @@ class Spool:
         return "\n".join(lines[-TAIL_LINES:])
 
     async def store(self, size_bytes: int, writer: Writer) -> Stream:
-        """Puts the whole spool each time: an earlier cut may never have counted, and the store drops duplicates."""
-        chunks, chunk_bytes = list(self._restored.chunks), list(self._restored.chunk_bytes)
-        for offset in range(self._restored.size_bytes, size_bytes, CHUNK_BYTES):
+        """A last chunk that is not full is put again each time, so that many cuts do not leave many crumbs."""
+        chunks = self._restored.chunks + self.full_chunks
+        chunk_bytes = self._restored.chunk_bytes + [CHUNK_BYTES] * len(self.full_chunks)
+        for offset in range(sum(chunk_bytes), size_bytes, CHUNK_BYTES):
             data = await self.read(offset, min(CHUNK_BYTES, size_bytes - offset))
             chunks.append(await writer.put(data))
             chunk_bytes.append(len(data))
         return Stream(size_bytes=size_bytes, chunks=chunks, chunk_bytes=chunk_bytes)
+
+    def remember(self, synced: Stream) -> None:
+        full = (synced.size_bytes - self._restored.size_bytes) // CHUNK_BYTES
+        self.full_chunks = synced.chunks[len(self._restored.chunks) :][:full]
 
     def close(self) -> None:
         if self._fd is not None:
@@ -86,12 +92,18 @@ class FrozenOutput:
         self._marks = {rank: [(spool, spool.size_bytes) for spool in pair] for rank, pair in spools.items()}
 
     async def store(self, writer: Writer) -> Digest:
-        outputs, chunks = [], []
+        outputs, streams = [], {}
         for rank, marks in self._marks.items():
-            stdout, stderr = [await spool.store(size_bytes, writer) for spool, size_bytes in marks]
+            for spool, size_bytes in marks:
+                streams[spool] = await spool.store(size_bytes, writer)
+            stdout, stderr = (streams[spool] for spool, _ in marks)
             outputs.append(RankOutput(rank=rank, stdout=stdout, stderr=stderr))
-            chunks += stdout.chunks + stderr.chunks
-        return await writer.put_manifest(msgspec.msgpack.encode(outputs), chunks)
+        chunks = [chunk for stream in streams.values() for chunk in stream.chunks]
+        manifest = await writer.put_manifest(msgspec.msgpack.encode(outputs), chunks)
+        await writer.sync()  # only then may a later cut name these chunks without putting them
+        for spool, stream in streams.items():
+            spool.remember(stream)
+        return manifest
 
     def discard(self) -> None:
         pass
@@ -162,6 +174,11 @@ class Output:
         """The ranks must be parked or dead."""
         self._drain()
         return FrozenOutput(self._spools)
+
+    def forget_stored(self) -> None:
+        for pair in self._spools.values():
+            for spool in pair:
+                spool.full_chunks = []
 
     def stderr_tail(self, rank: int) -> str:
         self._drain()

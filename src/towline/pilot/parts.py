@@ -9,6 +9,8 @@ A cut, with a barrier over all nodes after each of the first three steps:
 4. `Part.thaw`, then `Ranks.release`. These also undo a cut that was given up at any step.
 5. `Frozen.store`, while the ranks run on.
 
+A cut may name chunks that earlier cuts put. If those may be out of reach, `forget_stored` comes before step 1.
+
 The final output is a cut with no ranks left, of the files alone.
 """
 
@@ -123,6 +125,8 @@ class Ranks(Protocol):
 
     def pids(self) -> Mapping[int, int]:
         """Of the live ranks."""
+
+    def forget_stored(self) -> None: ...
 
     async def park(self) -> None: ...
 

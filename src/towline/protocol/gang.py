@@ -85,6 +85,7 @@ class Park(Message):
 
     attempt: int
     final: bool = False
+    whole: bool = False  # name no chunk that an earlier cut put, without putting it again
 
 
 class Standing(Record):
