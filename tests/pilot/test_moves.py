@@ -178,3 +178,15 @@ async def test_without_a_marker_the_ranks_files_belong_to_one_step(rig):
         await asyncio.sleep(2.1 - time.time() % 2)  # just after rank 0 has written
         saved = await rig.fetch(await run.cut())
         assert (saved / "restart.0").read_text() == (saved / "restart.1").read_text()
+
+
+@pytest.mark.parametrize("write", ["echo $i > $1", "echo $i > new; mv new $1"])
+async def test_without_a_marker_a_rest_within_a_set_is_not_taken_for_its_end(rig, write):
+    script = f"put() {{ {write}; }}; for i in $(seq 999); do put ocean; sleep 0.6; put ice; sleep 0.6; done"
+    run = rig.launch(await rig.spec(1, "sh", "-c", script, checkpoint="files"), await rig.add_nodes("a"))
+    await run.report(Started)
+    await asyncio.sleep(0.4)
+    for _ in range(5):
+        saved = await rig.fetch(await run.cut())
+        assert (saved / "ocean").read_text() == (saved / "ice").read_text()
+        await asyncio.sleep(0.45)

@@ -5,6 +5,7 @@ import pytest
 
 from tests.support.memory_store import MemoryStore
 from towline.pilot import output as output_module
+from towline.pilot.node_cut import CountingWriter
 from towline.pilot.output import Output
 from towline.protocol.base import Incarnation
 from towline.protocol.snapshot import Follow
@@ -30,7 +31,7 @@ async def test_what_follows_a_cut_is_forgotten(tmp_path, monkeypatch, seed):
         await output.start([4], saved)
         assert await read_live(output, 4) == kept
         stdout, stderr = output.open_pipes(4)
-        written = kept
+        written, resumed = kept, list(store.chunks)
         for _ in range(draw.randrange(4)):
             written += (data := draw.randbytes(draw.choice([0, 1, 700, 5000])))
             os.write(stdout, data)
@@ -38,6 +39,9 @@ async def test_what_follows_a_cut_is_forgotten(tmp_path, monkeypatch, seed):
             written += (late := draw.randbytes(10))
             os.write(stdout, late)
             output.freeze()
+            if draw.random() < 0.3:
+                store.keep_only(await store.put_manifest(b"", resumed))
+                output.forget_stored()
             saved = [await frozen.store(store)]
             store.keep_only(saved[0])
         assert await read_live(output, 4) == written
@@ -57,6 +61,28 @@ async def test_text_is_found_across_chunks_and_stderr_is_cut_short(tmp_path, mon
     assert not await output.contains("line")
     assert output.stderr_tail(0).splitlines()[-2:] == ["line 4999", "�"]
     assert len(output.stderr_tail(0).splitlines()) == output_module.TAIL_LINES
+    os.close(stdout)
+    os.close(stderr)
+    output.close()
+
+
+async def test_a_cut_puts_only_what_was_printed_since_the_last(tmp_path, monkeypatch):
+    monkeypatch.setattr(output_module, "CHUNK_BYTES", 100)
+    store = MemoryStore()
+    output = Output(tmp_path / "output", store, pytest.fail)
+    await output.start([0], [])
+    stdout, stderr = output.open_pipes(0)
+
+    async def put_bytes():
+        await output.freeze().store(writer := CountingWriter(store))
+        return writer.size_bytes
+
+    os.write(stdout, os.urandom(1030))
+    assert await put_bytes() == 1030
+    os.write(stdout, os.urandom(200))
+    assert await put_bytes() == 230
+    output.forget_stored()
+    assert await put_bytes() == 1230
     os.close(stdout)
     os.close(stderr)
     output.close()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 from collections.abc import Callable
 
 import msgspec
@@ -36,6 +37,7 @@ MAX_FOLLOW_WAIT_S = 30.0
 MAX_FOLLOW_REPLY_BYTES = 32 << 20
 _FOLLOW_GATHER_S = 2.0
 _FINAL_RETRY_S = 1.0
+_CONNECTING_S, _CONNECTING_BEATS = 15.0, 4  # so soon after the start, a stall must last this long to be one
 
 
 class Lead:
@@ -50,6 +52,7 @@ class Lead:
         self._checkpoints = Checkpoints(self._cutter, self._timing.lease_s, self._changes, report)
         self._states = [NodeState(version=-1) for _ in self._gang.nodes]
         self._failure: Failure | None = None
+        self._connected_by_s = math.inf
         self._tasks = Tasks(own.crash)
         self._while_running = Tasks(own.crash)
         for node in self._gang.nodes:
@@ -92,7 +95,9 @@ class Lead:
         launched_s = now_s()
         first: Phase = (await self._gang.ask_all(gang.Prepare(), Phase))[0]
         for phase in PHASES[PHASES.index(first) : None if self._spec.after else -1]:
+            self._connected_by_s = math.inf
             await self._cutter.begin(phase)
+            self._connected_by_s = now_s() + _CONNECTING_S
             if phase == first:
                 self._report(Started(incarnation=self._incarnation, launch_s=now_s() - launched_s))
                 self._while_running.start(self._serve_cuts())
@@ -150,10 +155,13 @@ class Lead:
         return None
 
     async def _report_stalls(self) -> None:
-        reported = None
+        reported, beats = None, 0
         while True:
             await asyncio.sleep(self._beat_s)
-            if (reason := self._stall()) != reported:
+            beats = beats + 1 if (reason := self._stall()) else 0
+            leased = all(state.leased for state in self._states)
+            connecting = leased and now_s() < self._connected_by_s and 0 < beats < _CONNECTING_BEATS
+            if reason != reported and not connecting:
                 reported = reason
                 self._report(Stalled(incarnation=self._incarnation, reason=reason))
 

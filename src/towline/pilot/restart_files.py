@@ -3,6 +3,7 @@
 A program writes its restart set in a burst, and then computes for much longer. So a cut needs a lull: no file is open
 that was opened lately, and none has changed for half of the longest recent lull. Logs never rest, so a file that has
 only ever been appended to does not count once it is old. One file that is always renamed into place needs no lull.
+A lull is passed over if `restart_sets.py` finds that it may be a rest in the middle of a set.
 """
 
 import asyncio
@@ -18,13 +19,14 @@ from towline.host.clock import now_s
 from towline.pilot.changes import Changes
 from towline.pilot.memory import family
 from towline.pilot.parts import CannotCut
+from towline.pilot.restart_sets import LONGEST_REST_S, SHORTEST_REST_S, RestartSets
 from towline.protocol.jobs import JobSpec
 
 OLD_S = 300.0  # or half of the run so far, if that is less
-SHORTEST_LULL_S, LONGEST_LULL_S = 0.05, 10.0  # of those that are waited for
 SET_UP_S = 30.0  # a lull before this does not show that there will be more
 VERDICT_AFTER_S = 240.0
 _REMEMBERED_LENGTHS = 4  # so that one long silence, such as the start, does not set the bar for good
+_CLEARLY_SHORTER, _MARGIN = 0.75, 1.1
 _LOOK_EVERY_S = 0.01
 _LOOKING_SHARE = 0.1
 _HEAD_BYTES = 256
@@ -44,7 +46,10 @@ class _File:
 
 
 class Lulls:
-    def __init__(self, directory: Path, pids: Callable[[], Iterable[int]], stalled: Callable[[], bool]) -> None:
+    def __init__(
+        self, directory: Path, ranks: int, pids: Callable[[], Iterable[int]], stalled: Callable[[], bool]
+    ) -> None:
+        self._sets = RestartSets(ranks)
         self._prefix, self._pids, self._stalled = f"{directory.resolve()}/", pids, stalled
         self._looking = asyncio.Lock()
         self._files: dict[str, _File] = {}
@@ -68,11 +73,17 @@ class Lulls:
             await asyncio.sleep(max(_LOOK_EVERY_S, self._survey_cpu_s / _LOOKING_SHARE))
 
     def _busy(self) -> list[str]:
-        needed_s = max((length_s / 2 for _, length_s in self._lulls_s), default=0.0)
-        needed_s = min(max(needed_s, SHORTEST_LULL_S), LONGEST_LULL_S)
         atomic = len(self._changed) <= 1 and not any(self._files[path].changed_in_place for path in self._changed)
-        resting = atomic or self._looked_s - self._changed_s >= needed_s
-        return self._newly_open() or ([] if resting else [self._last_changed])
+        resting = atomic or self._looked_s - self._changed_s >= self._needed_s()
+        if busy := self._newly_open() or ([] if resting else [self._last_changed]):
+            return busy
+        return [path] if (path := self._sets.doubt(self._looked_s)) else []
+
+    def _needed_s(self) -> float:
+        """Of two kinds of lull, the shorter may be a rest within a set."""
+        longest_s = max((length_s for _, length_s in self._lulls_s), default=0.0)
+        rests_s = (length_s * _MARGIN for _, length_s in self._lulls_s if length_s < longest_s * _CLEARLY_SHORTER)
+        return max([SHORTEST_REST_S, min(longest_s / 2, LONGEST_REST_S), *rests_s])
 
     def _newly_open(self) -> list[str]:
         return [path for path, at_s in self._opened_s.items() if not (self._is_old(at_s) or self._is_log(path))]
@@ -84,14 +95,12 @@ class Lulls:
         """With the ranks parked. Raises CannotCut unless this is a lull."""
         await self._look()
         busy = self._busy()
-        ran_s = now_s() - self._started_s
         if not busy:
-            self._proven = self._proven or ran_s > SET_UP_S
             return
         raise CannotCut(
             f"the program keeps writing files, such as {busy[0].removeprefix(self._prefix)!r}, so its restart files "
             "may not be whole. Name a file that it writes after each whole set with --restart-marker",
-            lasting=not self._proven and ran_s > VERDICT_AFTER_S,
+            lasting=not self._proven and now_s() - self._started_s > VERDICT_AFTER_S,
         )
 
     def _is_old(self, instant_s: float) -> bool:
@@ -112,19 +121,27 @@ class Lulls:
         async with self._looking:
             versions, open_paths = await asyncio.to_thread(self._survey, list(self._pids()))
             self._opened_s = {path: self._opened_s.get(path, now_s()) for path in open_paths}
+            replaced = {
+                path for path, file in self._files.items() if path in versions and versions[path][0] != file.version[0]
+            }
             changed = [path for path, version in versions.items() if self._has_changed(path, version)]
             removed = self._files.keys() - versions.keys()
+            inodes = {versions[path][0] for path in changed}
             for path in removed:
-                del self._files[path]
+                if self._files.pop(path).version[0] in inodes:
+                    self._sets.forget(path)
             self._changed = self._changed.union(changed) - removed
             quiet_until_s, self._looked_s = self._looked_s, now_s()  # a gap between two looks is no lull
             self._lulls_s = [lull for lull in self._lulls_s if lull[0] > now_s()]
+            for path in sorted(changed):
+                self._sets.note(path, versions[path][1], self._looked_s, replaced=path in replaced)
             if active := [*changed, *removed, *self._newly_open()]:
                 length_s = quiet_until_s - self._changed_s
                 self._lulls_s.append((now_s() + _REMEMBERED_LENGTHS * length_s, length_s))
                 self._changed_s, self._last_changed = self._looked_s, active[0]
             elif self._stalled():  # ranks that wait for the network are not resting
                 self._changed_s = now_s()
+            self._proven = self._proven or (now_s() - self._started_s > SET_UP_S and not self._busy())
             self._looked.announce()
 
     def _has_changed(self, path: str, version: tuple[int, int, int]) -> bool:
@@ -152,6 +169,7 @@ class Lulls:
         if not self._is_log(path):
             return True
         self._changed.discard(path)
+        self._sets.forget(path)
         return False
 
     def _is_log(self, path: str) -> bool:

@@ -1,7 +1,7 @@
 """Reading and writing the stores of a deployment."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from towline.net.network import Network
 from towline.protocol.base import Digest
@@ -63,6 +63,12 @@ class StoreClient:
     def reader(self, sites: Sequence[str] = ()) -> Reader:
         """`sites` are tried first, after the caller's own; then every other site."""
         return NearestReader(self._fleet, sites, self._reading)
+
+    async def all_answer(self, sites: Iterable[str]) -> bool:
+        """Whether every store server of these sites is within reach."""
+        servers = [server for site in sites for server in self._fleet.servers(site)]
+        await asyncio.gather(*(server.probe() for server in servers if not server.is_silent()))
+        return not any(server.is_suspect() for server in servers)
 
     async def close(self) -> None:
         await self._fleet.close()

@@ -1,0 +1,135 @@
+"""Learns from a program's earlier writes which files make a restart set, so that a rest in the middle of one is known.
+
+A series is one file that is written again and again, or files whose names differ in a step number. Two series that
+take turns belong to one set, which begins with the series that began first, or that the other follows closely.
+"""
+
+import itertools
+import math
+import re
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+
+SHORTEST_REST_S = 0.05  # changes that are closer than this are one write
+LONGEST_REST_S = 30.0  # that a program is expected to take within a set, unless it has been seen to take longer
+_LONGEST_TURN_S = 300.0  # files that take turns more slowly are alternate sets
+_CLOSELY, _AT_ONCE = 2, 20  # how much shorter one gap must be than the other to suggest their order, and to settle it
+_WHOLE_SHARE, _PIECE_BYTES = 0.95, 4096  # a file that grows by less has been written anew
+_SURELY_A_RANK = 3
+_USUAL_AFTER = 8  # with so many writes under names that never recur, a new name is no news
+_MAX_FILES, _MAX_SERIES = 50_000, 200
+_NUMBER = re.compile(r"[0-9]+")
+
+
+@dataclass
+class _Written:
+    pattern: str
+    numbers: list[int]
+    writes_s: list[float] = field(default_factory=list)  # when the first began, and the latest three
+    changed_s: float = -math.inf
+    size_bytes: int = 0
+    full_bytes: int = 0  # before it last shrank
+    in_pieces: bool = False
+
+
+Series = tuple[float, ...]  # as `writes_s`
+
+
+def _abridged(writes_s: Sequence[float]) -> list[float]:
+    return [*writes_s[:1], *writes_s[1:][-3:]]
+
+
+def _is_owed(later: Series, leader: Series, now_s: float) -> bool:
+    """Whether `later` came once after each write of `leader`, and has not yet come after the last."""
+    if len(leader) < 2 or not leader[-2] <= later[-1] < leader[-1]:
+        return False
+    if len(later) > 1 and later[-2] >= leader[-2]:
+        return False
+    if len(leader) > 2 and (len(later) < 2 or later[-2] < leader[-3]):
+        return False
+    lag_s, lead_s = later[-1] - leader[-2], leader[-1] - later[-1]
+    if now_s - leader[-1] > max(2 * (lag_s + lead_s), LONGEST_REST_S):
+        return False
+    began_later = leader[0] < later[0] and lag_s <= _LONGEST_TURN_S
+    return lag_s * _CLOSELY < lead_s or (began_later and lead_s > max(lag_s / _AT_ONCE, SHORTEST_REST_S))
+
+
+class RestartSets:
+    def __init__(self, ranks: int) -> None:
+        self._ranks = ranks
+        self._files: dict[str, _Written] = {}  # in the order of their first writes
+        self._series: dict[Series, str] | None = None  # the latest first, each with one of its paths
+
+    def note(self, path: str, size_bytes: int, now_s: float, *, replaced: bool = False) -> None:
+        if path not in self._files:
+            self._files[path] = _Written(_NUMBER.sub("0", path), list(map(int, _NUMBER.findall(path))))
+            if len(self._files) > _MAX_FILES:
+                del self._files[next(iter(self._files))]
+        file = self._files[path]
+        rested = now_s - file.changed_s >= SHORTEST_REST_S
+        piece_bytes = min(_PIECE_BYTES, size_bytes * (1 - _WHOLE_SHARE))
+        continued = bool(file.writes_s) and size_bytes - file.size_bytes > piece_bytes
+        if replaced or (rested and not continued):
+            file.writes_s = _abridged([*file.writes_s, now_s])
+            self._series = None
+        if size_bytes < file.size_bytes:
+            file.full_bytes = file.size_bytes
+        file.in_pieces |= rested and continued and not replaced
+        file.changed_s, file.size_bytes = now_s, size_bytes
+
+    def forget(self, path: str) -> None:
+        """For a log, and for a name that was only a step on the way to another."""
+        if self._files.pop(path, None):
+            self._series = None
+
+    def doubt(self, now_s: float) -> str | None:
+        """A file whose set may not be whole."""
+        if self._series is None:
+            self._series = dict(sorted(self._group(), key=lambda item: -item[0][-1]))
+        series = dict(itertools.islice(self._series.items(), _MAX_SERIES))
+        return next(itertools.chain(self._short(now_s), self._untried(series, now_s), self._owed(series, now_s)), None)
+
+    def _short(self, now_s: float) -> Iterable[str]:
+        for path, file in self._files.items():
+            recent = now_s - file.changed_s < LONGEST_REST_S
+            if file.in_pieces and recent and file.size_bytes < file.full_bytes * _WHOLE_SHARE:
+                yield path
+
+    def _untried(self, series: dict[Series, str], now_s: float) -> Iterable[str]:
+        """What follows a first write is unknown, until the program writes something for a second time."""
+        firsts = {writes[0]: path for writes, path in series.items() if len(writes) == 1}
+        known_s = max([now_s - LONGEST_REST_S, *(writes[-1] for writes in series if len(writes) > 1)])
+        if len(_distinct(firsts)) <= _USUAL_AFTER:
+            yield from (path for at_s, path in firsts.items() if at_s >= known_s)
+
+    def _owed(self, series: dict[Series, str], now_s: float) -> Iterable[str]:
+        return (path for later, path in series.items() if any(_is_owed(later, leader, now_s) for leader in series))
+
+    def _group(self) -> Iterable[tuple[Series, str]]:
+        families: dict[str, list[tuple[str, _Written]]] = defaultdict(list)
+        for path, file in self._files.items():
+            families[file.pattern].append((path, file))
+        for family in families.values():
+            ranked = list(map(self._names_ranks, zip(*(file.numbers for _, file in family), strict=True)))
+            if len(family) > 1 and family[0][1].writes_s[-1] > family[1][1].writes_s[0] + SHORTEST_REST_S:
+                ranked = [True] * len(ranked)  # the names are used again, so none of the numbers is a step
+            members: dict[object, tuple[str, list[float]]] = {}
+            for path, file in family:
+                key = tuple(itertools.compress(file.numbers, ranked))
+                members.setdefault(key, (path, []))[1].extend(file.writes_s)
+            for path, writes_s in members.values():
+                yield tuple(_abridged(_distinct(writes_s))), path
+
+    def _names_ranks(self, numbers: Sequence[int]) -> bool:
+        """Step numbers only go up."""
+        goes_back = any(later < earlier for earlier, later in itertools.pairwise(numbers))
+        return max(numbers) <= self._ranks and (goes_back or max(numbers) <= _SURELY_A_RANK)
+
+
+def _distinct(instants_s: Iterable[float]) -> list[float]:
+    kept_s = [-math.inf]
+    for at_s in sorted(instants_s):
+        if at_s - kept_s[-1] >= SHORTEST_REST_S:
+            kept_s.append(at_s)
+    return kept_s[1:]

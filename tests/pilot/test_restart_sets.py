@@ -1,0 +1,73 @@
+"""Which rests of a program are taken for the end of a restart set."""
+
+import pytest
+
+from towline.pilot.restart_sets import LONGEST_REST_S, RestartSets
+
+WHOLE, TORN = True, False
+
+
+def accepted(cycle, ranks=2, set_up=(), rounds=12):
+    """`cycle` gives, for a round, each write as (name, size, the rest after it, whether the set is then whole)."""
+    sets, now_s, verdicts = RestartSets(ranks), 0.0, []
+    for name in set_up:
+        sets.note(name, 10, now_s)
+    now_s += 1.0
+    for number in range(1, rounds + 1):
+        for name, size_bytes, rest_s, whole in cycle(number):
+            sets.note(name, size_bytes, now_s)
+            now_s += rest_s
+            if rest_s >= 0.05 and sets.doubt(now_s) is None:
+                verdicts.append(whole)
+    return verdicts
+
+
+def pair(first, second, rest_s, compute_s):
+    return lambda n: [(first.format(n * 10), 10, rest_s, TORN), (second.format(n * 10), 10, compute_s, WHOLE)]
+
+
+@pytest.mark.parametrize(("rest_s", "compute_s"), [(0.2, 5), (1, 1), (3, 1), (2, 0.2), (25, 600)])
+@pytest.mark.parametrize(
+    "names", [("ocean", "ice"), ("restart.0", "restart.1"), ("r.{}.0", "r.{}.1"), ("{}/ocean", "{}/ice")]
+)
+def test_a_rest_within_a_set_is_passed_over(names, rest_s, compute_s):
+    verdicts = accepted(pair(*names, rest_s, compute_s), set_up=["grid"])
+    assert all(verdicts) and (len(verdicts) >= 10 or rest_s > 2 * compute_s)  # else there is no telling
+
+
+def test_history_files_at_every_step_do_not_hide_the_set():
+    def cycle(n):
+        steps = [(f"history.{n * 10 + step}", 10, 0.2, WHOLE) for step in range(10)]
+        return steps + pair("ocean", "ice", 1, 0.2)(n)
+
+    verdicts = accepted(cycle)
+    assert all(verdicts) and len(verdicts) >= 100
+
+
+def test_a_file_that_is_written_in_pieces_must_regain_its_size():
+    verdicts = accepted(lambda n: [("restart", 10, 1, TORN), ("restart", 20, 1, WHOLE)])
+    assert all(verdicts) and len(verdicts) == 11
+
+
+@pytest.mark.parametrize(
+    ("cycle", "set_up", "least"),
+    [
+        (lambda n: [("restart", 100 + n % 3, 1, WHOLE)], [], 11),
+        (lambda n: [(f"restart.{n}", 10, 1, WHOLE)], [], 9),
+        (lambda n: [("restart." + "AB"[n % 2], 10, 1, WHOLE)], [], 5),
+        (lambda n: [("restart." + "AB"[n % 2], 10, 3600, WHOLE)], [], 12),
+        (lambda n: [("restart." + chr(96 + n), 10, 1, WHOLE)], [], 4),
+        (lambda n: [("restart", 10, 0.01, TORN), (f"history.{n}0", 10, 1, WHOLE)], ["history.00"], 11),
+        (lambda n: [(f"r.{n}.{rank}", 10, rank // 63, rank == 63) for rank in range(64)], [], 8),
+    ],
+)
+def test_usual_programs_are_cut(cycle, set_up, least):
+    verdicts = accepted(cycle, ranks=64, set_up=set_up)
+    assert all(verdicts) and len(verdicts) >= least
+
+
+def test_a_first_set_counts_after_a_long_silence():
+    sets = RestartSets(1)
+    sets.note("restart", 10, 5.0)
+    assert sets.doubt(6.0) == "restart"
+    assert sets.doubt(6.0 + LONGEST_REST_S) is None
