@@ -188,6 +188,18 @@ def test_a_restarted_agent_remembers_pilots_that_have_not_rejoined():
     assert rig.pilots["running"].nodes[1].cpu_flags == ["sse2"]
 
 
+def test_an_agent_that_restarts_just_after_a_request_still_submits_it():
+    rig = Rig()
+    rig.order(request("first"))
+    rig.queue_down = True
+    rig.order(request("second"))
+    rig.queue_down = False
+    rig.start()
+    rig.connect()
+    rig.advance(10)
+    assert set(rig.queue) == {"first", "second"}
+
+
 def test_an_agent_with_an_empty_disk_learns_its_pilots_before_it_speaks():
     rig = Rig()
     rig.run_pilot("running", nodes=2)

@@ -189,7 +189,8 @@ class AgentState:
         if pilot is None:
             pilot = self.pilots.add(request, now_s)
             self.requests.add(pilot)
-            self._unsaved = True
+            # At once: if a restart forgot it, the coordinator would wait `patience_s` for a pilot that is in no queue.
+            self._unsaved, self._save_at_s = True, now_s
         elif not pilot.request.nodes and pilot.state != "ended":
             pilot.request = request
             self.pilots.start_if_whole(pilot, now_s)
