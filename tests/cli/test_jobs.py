@@ -1,6 +1,11 @@
 import json
 
+import psutil
+
 from tests.support.command import Command
+from tests.support.lab import wait_until
+from towline.host.home import Home
+from towline.host.supervisor import running_pid
 
 
 def submit(towline, *words):
@@ -80,3 +85,22 @@ def test_completion_offers_commands(towline):
     assert "_TOWLINE_COMPLETE" in towline("completion", "bash").stdout
     offered = towline(_TOWLINE_COMPLETE="bash_complete", COMP_WORDS="towline s", COMP_CWORD="1").stdout
     assert {"plain,submit", "plain,status", "plain,simulate"} <= set(offered.split())
+
+
+def test_up_recovers_after_the_supervisor_was_killed(towline):
+    towline("init")
+    towline("up")
+    supervisor = psutil.Process(running_pid(Home(towline.home)))
+    daemons = supervisor.children()
+    supervisor.kill()
+    wait_until(lambda: all(map(has_ended, [supervisor, *daemons])), 10, "the daemons to end with their supervisor")
+    assert "started" in towline("up").stderr
+    towline.script("job.sh", "echo fine")
+    assert towline("run", "-n", "1", "--", "./job.sh").stdout == "fine\n"
+
+
+def has_ended(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True

@@ -2,7 +2,7 @@
 
 import subprocess
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -42,8 +42,10 @@ class Service:
         options = ["--home", str(home.path), "--site", self.site, "--index", str(self.index)]
         return [sys.executable, "-m", _MODULES[self.kind], *options]
 
-    def start(self, home: Home, prefix: Sequence[str] = ()) -> subprocess.Popen[bytes]:
-        """In a session of its own."""
+    def start(
+        self, home: Home, prefix: Sequence[str] = (), prepare: Callable[[], object] | None = None
+    ) -> subprocess.Popen[bytes]:
+        """In a session of its own. `prepare` runs in the new process first."""
         self.log(home).parent.mkdir(exist_ok=True)
         with open(self.log(home), "ab") as log:
             return subprocess.Popen(
@@ -53,6 +55,7 @@ class Service:
                 stderr=log,
                 cwd=home.path,
                 start_new_session=True,
+                preexec_fn=prepare,
             )
 
 

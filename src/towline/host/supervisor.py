@@ -24,7 +24,7 @@ from towline.host.home import Home
 from towline.host.services import Service, services
 from towline.protocol.base import Refusal
 
-_PR_SET_CHILD_SUBREAPER = 36
+_PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 _RESTART_AFTER_S = 2.0
 _GRACE_S = 5.0
 
@@ -84,7 +84,7 @@ def _supervise(home: Home, chosen: Sequence[Service], temporary: bool) -> None:
     while True:
         for service in [service for service, at_s in due_s.items() if at_s <= now_s()]:
             del due_s[service]
-            handles[service] = service.start(home)
+            handles[service] = service.start(home, prepare=_end_with_parent)
             running[handles[service].pid] = service
         ready = select.select([heard, 0] if temporary else [heard], [], [], _RESTART_AFTER_S / 4 if due_s else None)[0]
         if 0 in ready or (ready and set(os.read(heard, 4096)) - {signal.SIGCHLD}):
@@ -95,6 +95,11 @@ def _supervise(home: Home, chosen: Sequence[Service], temporary: bool) -> None:
                 print(f"{time.ctime()}: {service_ended.name} ended with status {status}", flush=True)
                 due_s[service_ended] = now_s() + _RESTART_AFTER_S
     _end_descendants(set(running))
+
+
+def _end_with_parent() -> None:
+    """A daemon that outlived a killed supervisor would hold its port against `up`, where `down` cannot stop it."""
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
 def _reap() -> list[tuple[int, int]]:
