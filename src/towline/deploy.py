@@ -123,7 +123,7 @@ def export_person(home: Home, person: Identity, directory: Path) -> None:
 def _export(home: Home, identities: Iterable[Identity], directory: Path) -> None:
     copy = Home(directory)
     if copy.authority.exists() and copy.authority.read_bytes() != home.authority.read_bytes():
-        raise Refusal(f"{directory} is the home of another deployment")
+        raise Refusal(f"{directory} has another authority's credentials: remove it, or name a new directory")
     copy.path.mkdir(mode=0o700, parents=True, exist_ok=True)
     copy.credentials.mkdir(mode=0o700, exist_ok=True)
     for source in (home.file, home.authority, *map(home.credential, identities)):

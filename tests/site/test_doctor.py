@@ -4,6 +4,7 @@ import tempfile
 from tests.support.lab import site, trace, wait_until
 from towline.client import Client
 from towline.doctor import examine
+from towline.doctor.trial import compare_libraries
 from towline.protocol.deployment import StoreConfig
 from towline.protocol.providers import CommandConfig, SlurmConfig
 
@@ -24,6 +25,11 @@ def test_it_passes_a_sound_site_and_names_what_is_broken_at_another(start_lab):
     assert done.returncode == 1 and "fail  b: route to gateway-b-1" in done.stdout
     assert "logs/gateway-b-1.log" in done.stdout and "skip  b: test pilot" in done.stdout
 
+    for daemon in ("gateway-a-0", "gateway-a-1", "gateway-b-0"):
+        lab.fault("kill", daemon=daemon)
+    done = lab.towline("doctor", check=False)
+    assert done.returncode == 1 and "no gateway answers" in done.stdout and "store" not in done.stdout
+
 
 def test_it_finds_storage_in_memory_and_a_missing_queue_before_any_daemon_runs(describe, monkeypatch):
     monkeypatch.setattr("towline.doctor.routes._ANSWER_WITHIN_S", 0.3)
@@ -43,6 +49,12 @@ def test_it_shows_why_the_test_pilot_was_refused(describe, start_daemons, monkey
     wait_for_agent(home)
     verdict, text = verdicts(examine(home))["here", "test pilot"]
     assert verdict == "fail" and "no such account" in text
+
+
+def test_it_warns_when_sites_differ_in_glibc():
+    assert list(compare_libraries({"a": "2.36", "b": "2.36"})) == []
+    (finding,) = compare_libraries({"b": "2.28", "a": "2.36"})
+    assert finding.verdict == "warn" and "2.36 at a, 2.28 at b" in finding.text
 
 
 def wait_for_agent(home):

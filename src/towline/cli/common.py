@@ -13,7 +13,7 @@ from towline.client.session import default_home
 from towline.client.units import parse_duration, parse_members
 from towline.embedded import wake_embedded
 from towline.host.home import Home
-from towline.protocol.base import JobId
+from towline.protocol.base import JobId, Refusal
 from towline.store.tree import Progress
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
@@ -21,7 +21,15 @@ json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON."
 
 def connect() -> Client:
     wake_embedded(Home(default_home()))
-    return Client()
+    return Client(on_delay=lambda: note("waiting for a coordinator to answer"))
+
+
+def site_names(_: click.Context, __: click.Parameter, start: str) -> list[str]:
+    """For a shell's completion."""
+    try:
+        return [name for name in Home(default_home()).deployment.sites if name.startswith(start)]
+    except (OSError, Refusal):
+        return []
 
 
 def note(text: str) -> None:

@@ -9,12 +9,13 @@ import click
 import click.shell_completion
 
 from towline import deploy
-from towline.cli.common import connect, note
+from towline.cli.common import connect, note, site_names
 from towline.client.session import default_home
 from towline.host import supervisor
 from towline.host.home import Home
 from towline.protocol.identity import Identity
 
+_site = click.argument("site", shell_complete=site_names)
 _directory = click.argument("directory", type=click.Path(file_okay=False, path_type=Path), metavar="DIR")
 
 
@@ -51,10 +52,12 @@ def init(plans: list[deploy.SitePlan]) -> None:
         note("edit the limits and accounts in it. Then, for each site: towline export SITE DIR")
     elif len(home.deployment.sites) == 1:
         note("start it with: towline up")
+    else:
+        note("to put an edit into effect at a site: towline export SITE DIR, copy that there, and restart its daemons")
 
 
 @click.command()
-@click.argument("site")
+@_site
 @_directory
 def export(site: str, directory: Path) -> None:
     """Write a home for one site, with only that site's credentials. Again after each edit."""
@@ -94,7 +97,7 @@ def down() -> None:
 
 
 @click.command()
-@click.argument("site")
+@_site
 @click.option("--undo", is_flag=True, help="Use the site again.")
 def drain(site: str, undo: bool) -> None:
     """Move all jobs off a site, and request no more pilots there."""

@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 import click
 import msgspec
 
+from towline.cli.common import site_names
 from towline.client import Command, Job
 
 F = TypeVar("F", bound=Callable[..., Any])
@@ -27,7 +28,9 @@ _OPTIONS = [
     click.option("--restart-marker", metavar="GLOB", help="With `files`: the file that completes a restart set."),
     click.option("--cores-per-rank", type=int, metavar="N", help="For threads. Default: 1."),
     click.option("--memory-per-rank", metavar="SIZE", help="Such as 2G."),
-    click.option("--site", "sites", metavar="NAME", multiple=True, help="Run only here. Repeatable."),
+    click.option(
+        "--site", "sites", metavar="NAME", multiple=True, shell_complete=site_names, help="Run only here. Repeatable."
+    ),
     click.option("--priority", type=int, metavar="N", help="Among your own jobs, higher goes first."),
     click.option("--retries", type=int, metavar="N", help="Times to try again if the program fails. Default: 0."),
     click.option("--stdin", metavar="FILE", help="Standard input for rank 0."),

@@ -78,9 +78,10 @@ def fetch(ids: list[JobId], directory: Path) -> None:
 def cancel(ids: list[JobId]) -> None:
     """End jobs, whether they wait or run."""
     with connect() as client:
-        for job in client.cancel(ids):
-            if job.state != "cancelled":
-                note(f"job {job.id} had already {job.state}")
+        jobs = client.cancel(ids)
+    for state in ("completed", "failed"):
+        if ended := [job.id for job in jobs if job.state == state]:
+            note(f"job{'s' * (len(ended) > 1)} {as_ranges(ended)} had already {state}")
 
 
 @click.command()

@@ -102,7 +102,8 @@ def _rows(jobs: Sequence[JobStatus]) -> Table:
 
 def _array(jobs: Sequence[JobStatus]) -> RenderableType:
     first, counts = jobs[0], collections.Counter(job.state for job in jobs)
-    title = f"Jobs {as_ranges(job.id for job in jobs)}: {first.name} ({first.user}), {first.ranks} ranks each"
+    ranks = f"{first.ranks} rank{'s' * (first.ranks > 1)}"
+    title = f"Jobs {as_ranges(job.id for job in jobs)}: {first.name} ({first.user}), {ranks} each"
     tally = Text(", ").join(Text(f"{counts[name]} {name}", look[1]) for name, look in _LOOKS.items() if counts[name])
     lines = [plain(title, "bold"), Text("  ") + tally]
     for start in range(0, len(jobs), _MEMBERS_PER_LINE):
@@ -111,7 +112,7 @@ def _array(jobs: Sequence[JobStatus]) -> RenderableType:
             line.append(" " * (index % 10 == 0) + _LOOKS[job.state][0], _LOOKS[job.state][1])
         lines.append(line)
     reasons = collections.defaultdict(list)
-    for job in sorted(jobs, key=lambda job: job.state != "failed"):
+    for job in sorted(jobs, key=lambda job: (job.state != "failed", job.state != "paused", job.state != "queued")):
         if reason := (job.reason or where(job)).partition("\n")[0]:
             reasons[f"{job.state}: {reason}"].append(job.id)
     for reason, ids in itertools.islice(reasons.items(), _MOST_REASONS):

@@ -5,7 +5,7 @@ import concurrent.futures
 import contextlib
 import secrets
 import threading
-from collections.abc import AsyncIterator, Awaitable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -35,10 +35,18 @@ class Client:
     """A connection to the deployment in `home` (default: $TOWLINE_HOME, else ~/.towline). Close it, or use `with`.
 
     Calls follow the leader through a failover. They raise Refusal if they are turned down, and ConnectionError if
-    no coordinator answers for `patience_s`. Wherever a job's id is taken, `last` means the caller's newest job.
+    no coordinator answers for `patience_s`. `on_delay` is called if the first answer takes more than a few seconds.
+    Wherever a job's id is taken, `last` means the caller's newest job.
     """
 
-    def __init__(self, home: Path | str | None = None, *, user: str | None = None, patience_s: float = 30.0) -> None:
+    def __init__(
+        self,
+        home: Path | str | None = None,
+        *,
+        user: str | None = None,
+        patience_s: float = 30.0,
+        on_delay: Callable[[], object] | None = None,
+    ) -> None:
         self.home = Home(Path(home) if home else default_home())
         if not self.home.file.exists():
             raise Refusal(
@@ -52,7 +60,7 @@ class Client:
         self._thread.start()
 
         async def connect() -> Session:
-            return Session(self.home, self.person, patience_s)
+            return Session(self.home, self.person, patience_s, on_delay)
 
         self._session = self._run(connect())
         self._page: WebServer | None = None

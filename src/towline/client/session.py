@@ -1,17 +1,22 @@
 """A person's connections to a deployment, and which credential they use."""
 
+import asyncio
 import getpass
 import os
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from towline.host.home import Home
 from towline.net.leader import LeaderConnection
 from towline.net.network import Network
 from towline.protocol.api import GetJobs
-from towline.protocol.base import JobId, Refusal
+from towline.protocol.base import JobId, Message, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobStatus
 from towline.store.client import StoreClient
+
+_DELAY_S = 4.0
 
 
 def default_home() -> Path:
@@ -38,12 +43,31 @@ def find_person(home: Home, name: str | None = None) -> Identity:
     return people[0]
 
 
+class _TellingLeader(LeaderConnection):
+    """Calls `on_delay` if the first answer is slow to come."""
+
+    on_delay: Callable[[], object] | None = None
+
+    async def call(self, request: Message, reply: Any = None) -> Any:
+        on_delay, self.on_delay = self.on_delay, None
+        timer = on_delay and asyncio.get_running_loop().call_later(_DELAY_S, on_delay)
+        try:
+            return await super().call(request, reply)
+        finally:
+            if timer:
+                timer.cancel()
+
+
 class Session:
     """Make and use it inside one event loop."""
 
-    def __init__(self, home: Home, person: Identity, patience_s: float) -> None:
+    def __init__(
+        self, home: Home, person: Identity, patience_s: float, on_delay: Callable[[], object] | None = None
+    ) -> None:
         self.network = Network(home, person)
-        self.leader = LeaderConnection(self.network, patience_s)
+        leader = _TellingLeader(self.network, patience_s)
+        leader.on_delay = on_delay
+        self.leader: LeaderConnection = leader
         self.store = StoreClient(self.network)
 
     async def job(self, job: JobId) -> JobStatus:

@@ -1,7 +1,7 @@
 """Checks a site from end to end, and says how to fix what it finds."""
 
 import asyncio
-from collections.abc import Iterator, Sequence
+from collections.abc import Generator, Sequence
 
 from towline.client.session import find_person
 from towline.doctor.finding import Finding
@@ -16,7 +16,7 @@ from towline.protocol.identity import Identity
 __all__ = ["Finding", "examine"]
 
 
-def examine(home: Home, sites: Sequence[str] = (), pilot_wait_s: float = 600.0) -> Iterator[Finding]:
+def examine(home: Home, sites: Sequence[str] = (), pilot_wait_s: float = 600.0) -> Generator[Finding, None, None]:
     """With no sites, all of them. A test pilot is requested at each, unless `pilot_wait_s` is zero."""
     known = home.deployment.sites
     for name in set(sites).difference(known):

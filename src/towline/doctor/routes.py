@@ -30,9 +30,15 @@ _SEND_FOR_S, _SEND_AT_MOST_BYTES, _CHUNK_BYTES = 2.0, 256 << 20, 1 << 20
 async def check_routes(home: Home, identity: Identity, sites: Sequence[str]) -> list[Finding]:
     network = Network(home, identity)
     wanted = [each for each in services(home.deployment) if each.site in sites or each.kind == "coordinator"]
+    gateways = [each for each in services(home.deployment) if each.kind == "gateway"]
+    doors = dict(zip(gateways, await asyncio.gather(*(_knock(network, each) for each in gateways)), strict=True))
+    findings = [finding for gateway, finding in doors.items() if finding and gateway.site in sites]
+    if identity.is_person and gateways and not any(door and door.verdict == "ok" for door in doors.values()):
+        remedy = "start one site's daemons, and have the `public` or `entry` port of a gateway open to this host"
+        return [*findings, Finding("", "entry", "fail", "no gateway answers, so nothing else can be reached", remedy)]
     # Gateways relay to an agent for nobody; the coordinator tells whether it has joined.
-    answers = await asyncio.gather(*(_knock(network, service) for service in wanted if service.kind != "agent"))
-    findings = [finding for finding in answers if finding]
+    behind = [service for service in wanted if service.kind in ("coordinator", "store")]
+    findings += filter(None, await asyncio.gather(*(_knock(network, service) for service in behind)))
     with contextlib.closing(LeaderConnection(network, _ANSWER_WITHIN_S)) as leader:
         hold = None
         if identity.is_person:
@@ -41,7 +47,7 @@ async def check_routes(home: Home, identity: Identity, sites: Sequence[str]) -> 
                 hold = Hold.of_upload((await leader.call(BeginUpload(key=secrets.token_hex(16)), UploadPlan)).hold)
             except (OSError, Refusal) as error:
                 remedy = "run `towline up` at each site; three replicas need all three for their first start"
-                findings.append(Finding("", "leader", "fail", str(error), remedy))
+                findings.append(Finding("", "leader", "fail", str(error), "" if isinstance(error, Refusal) else remedy))
         for name in sites:
             if home.deployment.sites[name].stores:
                 findings.append(await _measure(network, name, hold))

@@ -8,6 +8,7 @@ import tempfile
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from towline.client import Client, Job, JobStatus
 from towline.doctor.finding import Finding
@@ -18,7 +19,7 @@ from towline.protocol.providers import ScriptSettings
 _HALO = Path(__file__).parent.parent / "lab" / "halo.py"
 _SHAPE = {"id": "halo", "run_s": 8, "step_ms": 50, "state_bytes_per_rank": 1e6, "sent_bytes_per_rank_step": 1e5}
 _SCRIPT = """#!/bin/sh
-echo "$(uname -n) $(uname -r) $(getconf _NPROCESSORS_ONLN)"
+echo "$(uname -n) $(uname -r) $(getconf _NPROCESSORS_ONLN) $(getconf GNU_LIBC_VERSION)"
 for python in {pythons}; do
     command -v "$python" >/dev/null && exec "$python" -S halo.py {shape}
 done
@@ -27,14 +28,30 @@ echo "this node has none of" {pythons} >&2; exit 1
 _RUN_WITHIN_S = 120.0
 
 
+class _Node(NamedTuple):
+    """The words of the script's first line."""
+
+    host: str
+    kernel: str
+    cores: str
+    library: str
+    library_version: str
+
+
 def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Finding]:
     """All sites at once, since each may have a long queue."""
     with Client(home.path) as client:
-        jobs = {site: _submit(client, site) for site in sites}
-        limits_s = dict.fromkeys(sites, time.monotonic() + wait_s)
-        started, ids = set(), list(jobs.values())
         old_problems = {status.name: status.problem for status in client.sites()}
+        # An old problem may have been mended, but the agent tries again within `patience_s`.
+        retried_at_s = time.monotonic() + 1.25 * home.deployment.timing.patience_s
+        limits_s = dict.fromkeys(sites, time.monotonic() + wait_s)
+        started: set[str] = set()
+        ids: list[str] = []
+        libraries: dict[str, str] = {}
         try:
+            for site in sites:
+                ids.append(_submit(client, site))
+            jobs = dict(zip(sites, ids, strict=True))
             while jobs:
                 time.sleep(0.25)
                 problems = {status.name: status.problem for status in client.sites()}
@@ -42,13 +59,29 @@ def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Find
                     if status.incarnations and site not in started:
                         started.add(site)
                         limits_s[site] = time.monotonic() + _RUN_WITHIN_S
-                    new_problem = site not in started and problems[site] not in (None, old_problems[site])
-                    if status.state in ENDED or new_problem or time.monotonic() > limits_s[site]:
+                    is_current = problems[site] != old_problems[site] or time.monotonic() > retried_at_s
+                    is_refused = site not in started and problems[site] and is_current
+                    if status.state in ENDED or is_refused or time.monotonic() > limits_s[site]:
                         del jobs[site]
-                        yield from _judge(client, site, status, problems[site])
+                        if status.state == "completed":
+                            node = _Node(*b"".join(client.logs(status.id)).decode(errors="replace").split()[:5])
+                            libraries[site] = node.library_version
+                            yield from _judge_success(client, site, status, node)
+                        else:
+                            yield _judge_failure(client, site, status, problems[site])
+            yield from compare_libraries(libraries)
         finally:
-            client.cancel(ids)
-            client.remove([job.id for job in client.wait(ids, _RUN_WITHIN_S)])
+            if ids:
+                client.cancel(ids)
+                client.remove([job.id for job in client.wait(ids, _RUN_WITHIN_S)])
+
+
+def compare_libraries(versions: dict[str, str]) -> Iterator[Finding]:
+    """`versions` has each site's glibc."""
+    if len(set(versions.values())) > 1:
+        listed = ", ".join(f"{version} at {site}" for site, version in sorted(versions.items()))
+        text = f"the sites differ ({listed}), so the last bits of sin, exp and pow can depend on where a job starts"
+        yield Finding("", "glibc", "warn", text, "to repeat a run bit for bit, keep it to like sites with --site")
 
 
 def _submit(client: Client, site: str) -> str:
@@ -67,27 +100,34 @@ def _submit(client: Client, site: str) -> str:
         return client.submit(job)[0]
 
 
-def _judge(client: Client, site: str, status: JobStatus, problem: str | None) -> Iterator[Finding]:
-    if status.state == "completed":
-        host, kernel, cores = b"".join(client.logs(status.id)).decode(errors="replace").split()[:3]
-        yield Finding(site, "test pilot", "ok", f"an MPI job ran rightly on {host} (Linux {kernel}, {cores} cores)")
-        if int(cores) < (slots := client.home.deployment.sites[site].slots_per_node):
-            yield Finding(site, "cores", "warn", f"{slots} ranks would share {cores} cores", "lower slots_per_node")
-        if status.checkpoints:
-            text = f"its ranks were imaged, and the checkpoint counted at {' and '.join(status.checkpoints[-1].sites)}"
-            yield Finding(site, "checkpoint", "ok", text)
-        else:
-            story = "; ".join(line.text for line in client.story(status.id)[-4:])
-            remedy = "the compute nodes must reach the site's store, and it must reach another site's"
-            yield Finding(site, "checkpoint", "fail", f"none counted: {story}", remedy)
-    elif problem and not status.incarnations:
-        remedy = f"check the provider's settings and logs/pilots-{site}; nodes must see the home and reach the agent"
-        yield Finding(site, "test pilot", "fail", problem, remedy)
-    elif status.state == "queued" and not status.incarnations:
-        remedy = "the queue may just be busy: try a longer --wait, and see `towline pilots`"
-        yield Finding(site, "test pilot", "warn", f"none started in time: {client.why(status.id)}", remedy)
+def _judge_success(client: Client, site: str, status: JobStatus, node: _Node) -> Iterator[Finding]:
+    traits = f"Linux {node.kernel}, {node.library} {node.library_version}, {node.cores} cores"
+    yield Finding(site, "test pilot", "ok", f"an MPI job gave the right answer on {node.host} ({traits})")
+    if int(node.cores) < (slots := client.home.deployment.sites[site].slots_per_node):
+        yield Finding(site, "cores", "warn", f"{slots} ranks would share {node.cores} cores", "lower slots_per_node")
+    if status.checkpoints:
+        text = f"its ranks were imaged, and the checkpoint counted at {' and '.join(status.checkpoints[-1].sites)}"
+        yield Finding(site, "checkpoint", "ok", text)
     else:
-        remedy = f"read logs/pilots-{site} in the site's home"
-        yield Finding(
-            site, "test pilot", "fail", f"the job is {status.state}: {status.reason or 'it is stuck'}", remedy
-        )
+        story = "; ".join(line.text for line in client.story(status.id)[-4:])
+        remedy = "the compute nodes must reach the site's store, and it must reach another site's"
+        yield Finding(site, "checkpoint", "fail", f"none counted: {story}", remedy)
+
+
+def _judge_failure(client: Client, site: str, status: JobStatus, problem: str | None) -> Finding:
+    if problem and not status.incarnations:
+        if "could not be submitted" in problem:
+            config = client.home.deployment.sites[site]
+            remedy = (
+                f"the queue must allow the provider's account and partition, slots_per_node = {config.slots_per_node}"
+                + (f" and wall_limit_s = {config.wall_limit_s:g}" if config.wall_limit_s else "")
+                + f". After an edit: `towline export`, copy, then `towline down` and `towline up` at {site}"
+            )
+        else:
+            remedy = f"read logs/pilots-{site} in the site's home; nodes must see that home and reach the agent"
+        return Finding(site, "test pilot", "fail", problem, remedy)
+    if status.state == "queued" and not status.incarnations:
+        remedy = "the queue may just be busy: try a longer --wait, and see `towline pilots`"
+        return Finding(site, "test pilot", "warn", f"none started in time: {client.why(status.id)}", remedy)
+    remedy = f"read logs/pilots-{site} in the site's home"
+    return Finding(site, "test pilot", "fail", f"the job is {status.state}: {status.reason or 'it is stuck'}", remedy)
