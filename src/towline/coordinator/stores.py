@@ -2,15 +2,18 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Protocol, TypeVar
 
 from towline.coordinator.state import instructions as do
 from towline.coordinator.state.core import Coordinator
-from towline.protocol.base import Refusal
+from towline.protocol.base import Digest, Refusal
 from towline.protocol.store import Keep
 from towline.store.admin import StoreAdmin
 from towline.store.api import StoreError
+
+TURNS_PER_SITE, TURN_S = 8, 0.5
 
 T = TypeVar("T")
 
@@ -29,13 +32,15 @@ class StoreErrands:
         self._driver = driver
         self._tasks: set[asyncio.Task[None]] = set()
         self._copies: dict[int, asyncio.Task[None]] = {}
+        self._turns: defaultdict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(TURNS_PER_SITE))
 
     def carry_out(self, instruction: do.MakeDurable | do.CallOff | do.ProbeStorage | do.Collect) -> None:
         admin = self._admin
         match instruction:
-            case do.MakeDurable(ticket, root, site, sources):
+            case do.MakeDurable(ticket, root, site, sources, urgent):
+                make_durable = admin.make_durable if urgent else self._make_durable
                 task = self._copies[ticket] = self._start(
-                    lambda: admin.make_durable(root, site, sources),
+                    lambda: make_durable(root, site, sources),
                     lambda state, result: state.copied(ticket, result if isinstance(result, StoreError) else None),
                 )
                 task.add_done_callback(lambda _: self._copies.pop(ticket))
@@ -54,6 +59,20 @@ class StoreErrands:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await self._admin.close()
+
+    async def _make_durable(self, root: Digest, site: str, sources: Sequence[str]) -> int:
+        """Each call under way needs its own connection, so a burst would spend the leader's time on handshakes.
+
+        A long copy gives up its turn and goes on, so that it keeps no short one waiting.
+        """
+        async with self._turns[site]:
+            copy = asyncio.ensure_future(self._admin.make_durable(root, site, sources))
+            try:
+                await asyncio.wait([copy], timeout=TURN_S)
+            except asyncio.CancelledError:
+                copy.cancel()
+                raise
+        return await copy
 
     async def _keep(self, site: str) -> Keep:
         keep = self._driver.apply(lambda state: state.keep(site))

@@ -35,6 +35,7 @@ class Copying:
     sources: list[str]
     targets: list[str]  # best first
     on_change: Callable[[], None]
+    urgent: bool
     done: list[str] = field(default_factory=list)
     flying: dict[str, int] = field(default_factory=dict)  # tickets, by site
     failures: dict[str, tuple[float, str]] = field(default_factory=dict)  # when and why, by site
@@ -85,11 +86,16 @@ class Custody:
         return since_s is not None and any(at_s > since_s + patience_s for at_s, _ in copying.failures.values())
 
     def begin(
-        self, root: Digest, sources: Sequence[str], prefer: Sequence[str], on_change: Callable[[], None]
+        self,
+        root: Digest,
+        sources: Sequence[str],
+        prefer: Sequence[str],
+        on_change: Callable[[], None],
+        urgent: bool = False,
     ) -> Copying:
         """`on_change` is called when it becomes durable, lost or stuck. It must only take note."""
         targets = [site for site in dict.fromkeys([*prefer, *sources, *self.storage]) if site in self.storage]
-        copying = Copying(root, [site for site in sources if site in self.storage], targets, on_change)
+        copying = Copying(root, [site for site in sources if site in self.storage], targets, on_change, urgent)
         self.active[copying] = None
         self._step(copying)
         return copying
@@ -140,7 +146,7 @@ class Custody:
                 ticket = copying.flying[site] = context.new_ticket()
                 self._tickets[ticket] = (copying, site)
                 sources = list(dict.fromkeys(copying.sources + copying.done))
-                context.instruct(MakeDurable(ticket, copying.root, site, sources))
+                context.instruct(MakeDurable(ticket, copying.root, site, sources, copying.urgent))
         self._judge(copying)
 
     def _judge(self, copying: Copying) -> None:

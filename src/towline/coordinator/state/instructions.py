@@ -30,6 +30,7 @@ class MakeDurable:
     root: Digest
     site: str
     sources: list[str]
+    urgent: bool  # a user is waiting
 
 
 @dataclass(slots=True)

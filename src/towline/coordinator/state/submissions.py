@@ -120,7 +120,8 @@ class Submissions:
             root = pending.waiting.popleft()
             sources = [pending.uploaded_to] if pending.uploaded_to else self._custody.holders(root)
             prefer = [*sources[:1], *self._custody.stored(root).sites, *pending.specs[0].sites]
-            pending.copying.append(self._custody.begin(root, sources, prefer, lambda: self._changed.setdefault(name)))
+            copying = self._custody.begin(root, sources, prefer, lambda: self._changed.setdefault(name), urgent=True)
+            pending.copying.append(copying)
         for copying in pending.copying:
             if copying.lost:
                 self._answer(name, Refusal(f"the inputs are no longer stored; submit again ({copying.lost})", "lost"))
