@@ -174,3 +174,31 @@ async def test_ranks_at_three_sites_with_cuts_and_kills_match_stock_mpiexec(tmp_
     for rank in range(RANKS):
         assert (output / f"seen{rank}").read_text() == (plain / f"seen{rank}").read_text()
     assert describe(output) == describe(plain)
+
+
+@pytest.mark.parametrize("seed", range(SEEDS or 2))
+async def test_unordered_operations_on_the_same_names_leave_all_nodes_and_the_cut_alike(job, seed):
+    rng = random.Random(seed)
+    processes = [*await job.start(4, delay_s=0.001), await job.process(0), await job.process(2)]
+    survey = (
+        """(find . -type f -exec md5sum {} + -printf '%p %n\\n'; find . -printf '%p %y %m %l\\n') | LC_ALL=C sort"""
+    )
+    attempts = """
+for code in codes:
+    try:
+        eval(code)
+    except (OSError, KeyError) as error:
+        assert getattr(error, 'errno', None) != errno.EIO, code
+"""
+
+    def race():
+        return asyncio.gather(*(each(attempts, codes=[operation(rng, 0) for _ in range(100)]) for each in processes))
+
+    for process in processes:
+        await process(HELPERS)
+    for _ in range(2):
+        await race()
+        frozen = await job.freeze()
+        seen = {await process.shell(survey) for process in processes}
+        saved, _ = await asyncio.gather(job.save(frozen), race())
+        assert seen == {subprocess.check_output(survey, shell=True, cwd=await job.fetch(saved), text=True)}

@@ -282,3 +282,11 @@ async def test_killing_processes_in_the_middle_of_writes_leaves_the_file_usable(
     await a.shell("echo end >> f")
     assert await b("Path('f').read_bytes().lstrip(b'\\0')") == b"end\n"
     assert (await job.fetch() / "f").stat().st_size == await a("os.path.getsize('f')")
+
+
+async def test_a_library_that_is_rewritten_while_another_node_reads_it_stalls_nothing(job):
+    a, b = await job.start(2, delay_s=0.002)
+    await a("Path('lib.so').touch()")
+    rewriting = a("for i in range(60): Path('lib.so').write_bytes(bytes([i]) * (90000 - i)), time.sleep(0.003)")
+    await asyncio.gather(rewriting, b("while Path('lib.so').read_bytes()[:1] != bytes([59]): pass"))
+    assert await b("Path('lib.so').read_bytes()") == bytes([59]) * 89941

@@ -80,11 +80,16 @@ class Content:
             await self._arrived.wait()
 
     async def try_to_bring(self, file_id: int) -> None:
-        """One round of fetches. What its writer has replaced meanwhile stays missing."""
+        """One round of fetches. What its writer has replaced meanwhile stays missing.
+
+        Later rounds are not waited for: they may need changes that the caller has yet to apply.
+        """
         self._request([(file_id, 0, END)])
-        await self._arrived.until(
-            lambda: all(fetch == UNASKED for _, _, fetch in self._replica.missing.get(file_id, Spans()).within())
-        )
+        this_round = self._fetches(file_id) - {UNASKED}
+        await self._arrived.until(lambda: this_round.isdisjoint(self._fetches(file_id)))
+
+    def _fetches(self, file_id: int) -> set[int]:
+        return {fetch for _, _, fetch in self._replica.missing.get(file_id, Spans()).within()}
 
     async def bring_all(self, file_ids: Iterable[int]) -> None:
         file_ids = list(file_ids)
@@ -229,8 +234,11 @@ class Content:
     async def _serve(self, _: Channel, request: Read) -> list[bytearray | None]:
         if sum(abs(end - start) for _, start, end in request.pieces) > _LOAD_BYTES:
             raise Refusal("a read of file content is too large", "too_large")
+        return await self._tasks.spawn(self._read_all_own(request.pieces))  # so that it ends with the incarnation
+
+    async def _read_all_own(self, pieces: list[Piece]) -> list[bytearray | None]:
         async with self._room_to_serve:
-            return [await self._read_own(*piece) for piece in request.pieces]
+            return [await self._read_own(*piece) for piece in pieces]
 
     async def _read_own(self, file_id: int, start: int, end: int) -> bytearray | None:
         replica = self._replica
