@@ -1,4 +1,4 @@
-from tests.support.scheduling import Bench, site
+from tests.support.scheduling import Bench, ended, site
 from towline.scheduler import events
 
 
@@ -37,3 +37,11 @@ def test_closed_sites_are_named():
     )
     assert bench.submit("1", 1) == []
     assert bench.scheduler.reason("1") == "a is out of reach; b is drained; pool has spent its budget of 0 slot-hours"
+
+
+def test_queues_that_refuse_are_named_once_and_promise_no_start():
+    bench = Bench(a=site(), b=site())
+    bench.scheduler.tell(bench.now_s, events.JobSubmitted(job="1", user="ada", ranks=1))
+    bench.wait(600, lambda order: ended(order.site, order.pilot, "refused", "invalid account"))
+    assert bench.scheduler.reason("1") == "no pilots from a or b: invalid account"
+    assert "not known" in why(bench, "1")

@@ -32,13 +32,20 @@ def reason(state: State, job: Job) -> str | None:
     if sum(site.node_limit * job.per_node[site] for site in usable) < job.spec.ranks:
         return "; ".join(_why_closed(site) for site in job.per_node if site not in usable)
     short = [site for site in usable if site.wanted_slots > site.running_slots]
-    if coming := [site.name for site in short if site.queued and not site.problem]:
+    if coming := [site.name for site in short if site.queued and not _is_troubled(site)]:
         return f"waiting for pilots to start at {', '.join(coming)}"
-    if troubled := [site for site in usable if site.problem or site.refusals]:
-        return "; ".join(f"no pilots from {site.name}: {site.problem or site.refusal}" for site in troubled)
+    troubled: dict[str, list[str]] = {}
+    for site in filter(_is_troubled, usable):
+        troubled.setdefault(site.problem or site.refusal, []).append(site.name)
+    if troubled:
+        return "; ".join(f"no pilots from {' or '.join(names)}: {text}" for text, names in troubled.items())
     if not any(site.jobs for site in usable):
         return "waiting for pilots"
     return f"waiting for {job.slots} free slots" + (", reserved for it" if job.reserved_s is not None else "")
+
+
+def _is_troubled(site: Site) -> bool:
+    return bool(site.problem or site.refusals)
 
 
 def _why_closed(site: Site) -> str:
@@ -54,7 +61,7 @@ def _why_closed(site: Site) -> str:
 def why(state: State, job: Job) -> list[str]:
     if job.gang and job.phase != "stopping":
         return _why_running(state, job)
-    lines = [f"It is not running: {reason(state, job)}."]
+    lines = []  # they follow the job's state and its reason
     if job.displaced_why:
         lines.append(f"It was checkpointed and stopped because {job.displaced_why}.")
     if job.claim:
@@ -72,7 +79,11 @@ def why(state: State, job: Job) -> list[str]:
     start_s = _expected_start_s(state, job, ahead, room)
     if start_s < math.inf:
         return [*lines, f"It should start in about {duration(start_s)}."]
-    return [*lines, "When it will start is not known: that depends on closed sites, or on jobs that gave no --time."]
+    unknown = (
+        "When it will start is not known: "
+        "that depends on sites that are closed or refuse pilots, or on jobs that gave no --time."
+    )
+    return [*lines, unknown]
 
 
 def _why_running(state: State, job: Job) -> list[str]:
@@ -103,7 +114,7 @@ def _site_line(job: Job, site: Site, room: Room) -> str:
     line += f"{site.node_limit} nodes; pilots queued: {len(site.queued)}"
     if site.queued and site.waits.typical_s:
         line += f" (a typical wait is {duration(site.waits.typical_s)})"
-    if site.problem or site.refusals:
+    if _is_troubled(site):
         line += f"; its queue reports: {site.problem or site.refusal}"
     return line + "."
 
@@ -125,7 +136,7 @@ def _jobs_ahead(state: State, job: Job) -> list[Job]:
 def _expected_start_s(state: State, job: Job, ahead: list[Job], room: Room) -> float:
     """When pilots that start and jobs that end will have brought enough slots for it and those ahead of it."""
     now_s = state.now_s
-    sites = [site for site in job.per_node if job.can_use(site)]
+    sites = [site for site in job.per_node if job.can_use(site) and (site.running or not _is_troubled(site))]
     supply = [(0.0, room.ranks_at(site) * job.spec.cores_per_rank) for site in sites]
     for site in sites:
         nodes_left = site.node_limit - site.running_nodes
