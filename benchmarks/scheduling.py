@@ -212,7 +212,7 @@ def main():
     parser.add_argument("--queued", type=int, help="the most requests that may wait at once at a batch site")
     parser.add_argument("--waits", action="store_true", help="list the waits of each user, for the first seed")
     parser.add_argument("--first", type=int, default=10_000, help="the first seed of the random traces")
-    parser.add_argument("--count", type=int, default=150)
+    parser.add_argument("--count", type=int, default=200)
     parser.add_argument("--processes", type=int, default=5)
     args = parser.parse_args()
     with ProcessPoolExecutor(args.processes) as pool:

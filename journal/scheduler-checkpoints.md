@@ -37,7 +37,7 @@ One to three seeds each. Seeds differ by about 0.15 h, so small steps are not si
 - That slack could be spent. It was measured against the worst member, so one outlier made all others careless, and their
   own bad luck was still to come.
 - That the cost of a move was its bytes over the configured bandwidth. A proxy stores at a quarter of that, which doubled
-  the cost of a move and nearly fills Marlin's 45 s notice. The scheduler now learns the rate. Faster proxies are worth 0.4 h.
+  the cost of a move and takes over half of Marlin's 45 s notice. The scheduler now learns the rate. Faster proxies are worth about 0.5 h.
 - That a notice needs only an order of cuts. The first members saved restarted at once, and their restores took the
   bandwidth from the rest: three of ten were saved where the storage allowed five. Restores now wait.
 - That an overdue copy could simply be forced. Members that start together fall due together, and a departure then found
