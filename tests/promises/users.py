@@ -90,6 +90,8 @@ class Users:
             self._pause(1.0)  # for the auditor
             self._recorder.add("removing", job=name)
             self._removed.add(name)
+            while name in self.statuses:  # so that nobody else asks for it any more
+                self._pause(0.05)
             with contextlib.suppress(Refusal, ConnectionError):
                 self._client.remove([self.ids[name]])
 
