@@ -94,8 +94,7 @@ def lasting_faults(directory, seed, faults, users=3):
 def storm(directory, seed, foreseen, pilots=80, first_limit_s=45.0, spread_s=60.0):
     """Every pilot reaches its limit within `spread_s`, and a quarter outlive their kill. Returns the record.
 
-    Towline leaves pilots ahead of limits that it has `foreseen`, so few are hit. Otherwise the limits come unannounced,
-    each to a pilot that has ranks.
+    Towline leaves pilots ahead of limits that it has `foreseen`, so few are hit. Otherwise the limits come unannounced.
     """
     luck = random.Random(seed)
     shapes = [
@@ -123,13 +122,20 @@ def storm(directory, seed, foreseen, pilots=80, first_limit_s=45.0, spread_s=60.
             slots -= shape.ranks
         for limit in sorted(limits, key=lambda each: each["end_s"]):
             time.sleep(max(0.0, began_s + limit["end_s"] - now_s()))
-            if not foreseen and (busy := stage.lab.busy(limit["site"]) or stage.lab.busy()):
-                kind = "outlive_kill" if limit["outlives_kill_s"] else "expire_pilot"
+            kind = "outlive_kill" if limit["outlives_kill_s"] else "expire_pilot"
+            for pilot in () if foreseen else _unharmed_pilots(stage.lab):
                 with contextlib.suppress(Refusal):  # it has just been released
-                    stage.lab.fault(kind, pilot=busy[0].id, duration_s=limit["outlives_kill_s"])
+                    stage.lab.fault(kind, pilot=pilot, duration_s=limit["outlives_kill_s"])
                     stage.recorder.add("struck", label=kind)
+                    break
         stage.come_to_rest(tasks, 3 * REST_WITHIN_S)
     return Record(directory)
+
+
+def _unharmed_pilots(lab):
+    """Oldest first. Asking the lab for its state would take too long here."""
+    latest = {event["pilot"]: event["event"] for event in lab.events() if "pilot" in event}
+    return [pilot for pilot, event in latest.items() if event == "started"]
 
 
 def lose_each_daemon(directory, spanning, kinds=("kill", "lose_host"), rounds=1):
