@@ -30,7 +30,10 @@ class Hops(Generic[H]):
         while True:
             stagger_s = min(max(4 * self._usual_s, _LEAST_STAGGER_S), _MOST_STAGGER_S)
             attempts = [functools.partial(self._wake, hop) for hop in left]
-            hop, callee = await first_success(attempts, stagger_s, lambda late: late[1].close())
+            try:
+                hop, callee = await first_success(attempts, stagger_s, lambda late: late[1].close())
+            except OSError as error:
+                raise ConnectionError(f"none of {len(hops)} gateways answers; the last said: {error}") from None
             self._shun(left[: left.index(hop)])
             left.remove(hop)
             try:
