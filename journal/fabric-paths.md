@@ -1,0 +1,56 @@
+# Which way bytes travel between nodes
+
+## Inside a site: through the proxies, or rank to rank
+
+Both were built. The product starts every pair on the routers, and gives it a socket of its own after 64 records.
+`alternatives/site-traffic-through-routers.patch` turns the second step off.
+
+SITE_TABLE
+
+Rank to rank won on latency, which is what a solver's reductions pay for. It costs three things:
+
+- A cut has to get bytes out of the kernel. The proxy keeps a copy of each descriptor, reads it dry while the ranks are
+  parked, and leaves the bytes in a file that the rank reads first. Feeding them back through the router's ring, which I
+  designed first, is wrong when a cut is given up: older bytes of the same stream may still be on the network.
+- Nothing is kept for resending, so a reset connection restarts the job. A partition only stalls it.
+- Each socket is a handshake and a descriptor. With 512 ranks in an all-to-all that would be 130,000 connections, so only busy
+  pairs get one, 24 a rank at most, and the routers stay for the rest.
+
+## The router is not in the proxy's process
+
+The proxy hashes and sends gigabytes during a checkpoint. A thread would wait up to 5 ms for the interpreter lock at each
+message, so the router is a process. It then became two: lanes carry data one way, so sending and receiving share no state,
+and one thread had to encrypt a step's halos before it could decrypt the other side's.
+
+## Between sites
+
+Each lane acknowledges by count, and a packet goes to the lane with the least delay plus load. A lane that falls behind has
+its packets copied to others; the receiver drops duplicates anyway. A shunned lane is tried with copies of real packets,
+because a throttled gateway answers an empty probe as fast as a healthy one.
+
+The kernel's default here is BBR. It paces a burst at the rate that it measured before, and all but stops for 200 ms every
+ten seconds. One run each, 20 ms round trip, quiet machine:
+
+| | BBR | Reno | Stock |
+|---|---|---|---|
+| Exchange of 130 KB halos, ms | 13.0 | 12.0 | 19.3 |
+| Its step's p99, ms | 69 | 61 | 60 and 74 |
+| Exchange of 4 MB halos, ms | 29.3 | 27.3 | 35.0 |
+| GB/s across 40 ms | 2.06 | 2.16 | |
+
+## The miss: 4 MB halos
+
+The target is half of stock's time, 17.5 ms. With four ranks a node, 16 MB leaves each node at each step, and would have to
+pass in 7.5 ms. Each half of a router moves about 1 GB/s. Its profile is flat (`perf`, loaded machine):
+
+| Share of a router's time | Outbound | Inbound |
+|---|---|---|
+| Kernel: TCP, the virtual devices, waking | 51% | 54% |
+| Interpreter | 27% | 22% |
+| AES-GCM | 12% | 12% |
+| Copies to and from rings | 10% | 13% |
+
+Stock gives every pair its own core and connection, and has no gateway or cipher. Tried after the first design: the second
+process above, which is kept, and `SO_RCVLOWAT` to wake the receiver once per frame, which cost more than it saved (1.23 and
+1.14 cores per GB/s, against 1.18 and 1.11 without). What would work is a router pair for every one or two ranks, at the price
+of lanes between all of them; FEWER_RANKS
