@@ -35,3 +35,8 @@ A read lease of 1 s took a failover at full scale from 2.8 to 3.7 s. Loading 10,
 
 A member makes hundreds of story lines, and a key for each would put a million keys into every failover's load. Lines are packed 16
 to a page, and pages stay encoded in memory until someone asks.
+
+With the read lease, p99 was 86, 87, 108 and 158 ms at a load average of 35 to 60. A profile of the leader then showed 28% of its time
+in TLS handshakes: each copy under way has its own connection, and 300 checkpoints start 600 at once. Copies now take turns, eight to a
+site, and one that lasts over 0.5 s gives its turn up. One run with four turns gave 58 ms, but three with eight, at a load average of up
+to 71, gave 103 to 1,021 ms. So the machine's noise is larger than the effect, and the gain is not shown.

@@ -38,3 +38,10 @@ The second miss was of the same kind. A site in the model was up or down as a wh
 only copy of a fresh chunk. Every later cut names that chunk, so none counted until the pilot ended. After a stuck or lost cut, the
 nodes are now asked to write everything again, and the job restarts only if that cut too keeps failing while all stores are well. My
 first version judged that at an instant, and so restarted jobs just as a long outage ended.
+
+## The long run
+
+The first attempt at 100,000 seeds was stopped at seed 43,149. An agent with an older disk had submitted a dead pilot again under its
+old name, and the job on it read `running` for ever. With that fixed, seeds 0 to 99,999 passed at commit `0daf68e`, in 25 minutes on
+five cores: 290 million steps, 1.6 million faults, 300,609 jobs, 517,538 incarnations and 302,609 terms. A review then found one of the
+checker's excuses too wide (any lost copy of a manifest, where it should be the last), and it was narrowed after that run.
