@@ -1,7 +1,8 @@
 /* The board: memory that a proxy shares with every process of a job on its node. Mirrored in pilot/files/board.py.
  *
  * It lists the job's files by inode, says what may be done to each without asking, and holds the log of what was done.
- * A change and its record are made under one lock, so the log has the kernel's order. Locks nest as names, file, log. */
+ * A change and its record are made under one lock, so the log has the kernel's order.
+ * Locks nest as names, file, log. */
 #ifndef TOWLINE_BOARD_H
 #define TOWLINE_BOARD_H
 #include <stdatomic.h>

@@ -65,7 +65,8 @@ static long real_path(int at, const char *path, char *out) {
 __attribute__((noinline)) static int64_t send_with_path(struct call *call) {
     char text[2 * PATH_MAX + 2];
     long given = strnlen(call->path, PATH_MAX);
-    long length = call->request.kind == WRITE_OUTSIDE && call->request.detail ? -1 : real_path(call->path_at, call->path, text);
+    int about_name = call->request.kind == WRITE_OUTSIDE && call->request.detail; /* so a link is not followed */
+    long length = about_name ? -1 : real_path(call->path_at, call->path, text);
     if (length < 0) {
         long end = given;
         while (end > 1 && call->path[end - 1] == '/') end--;

@@ -5,7 +5,9 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-static int64_t end_of(int64_t from, uint64_t bytes) { return bytes > (uint64_t)(INT64_MAX - from) ? INT64_MAX : from + (int64_t)bytes; }
+static int64_t end_of(int64_t from, uint64_t bytes) {
+    return bytes > (uint64_t)(INT64_MAX - from) ? INT64_MAX : from + (int64_t)bytes;
+}
 
 static int is_vectored(long number) {
     return number != SYS_read && number != SYS_write && number != SYS_pread64 && number != SYS_pwrite64;
@@ -20,7 +22,8 @@ static uint64_t bytes_of(struct call *call) {
 
 static int is_positioned(struct call *call) {
     long number = call->number;
-    return number != SYS_read && number != SYS_write && number != SYS_readv && number != SYS_writev && call->arg[3] >= 0;
+    if (number == SYS_read || number == SYS_write || number == SYS_readv || number == SYS_writev) return 0;
+    return call->arg[3] >= 0;
 }
 
 static int64_t offset_of(struct call *call) {
@@ -102,7 +105,8 @@ static long change(struct call *call, struct entry *entry, struct stat *status, 
     if (kind == TOUCHED) from = status->st_mode & 07777;
     struct record what = {kind, .a = from, .b = size >= 0 || kind == TOUCHED ? from : from + result};
     if (what.b <= board->small_bytes && !is_vectored(call->number)) what.second_bytes = what.b - what.a;
-    if (result || size >= 0 || kind == TOUCHED) record(call, entry, what, "", what.second_bytes ? (char *)call->arg[1] : "");
+    if (result || size >= 0 || kind == TOUCHED)
+        record(call, entry, what, "", what.second_bytes ? (char *)call->arg[1] : "");
     return result;
 }
 

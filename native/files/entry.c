@@ -19,18 +19,18 @@ enum { CANCELS = 1 << 16, VERSIONED = 1 << 17 }; /* a cancellation point; one wh
 static const struct { const char *name; int32_t code; } functions[] = {
     WAITS(open), WAITS(openat), WAITS(creat), WAITS(read), WAITS(write), WAITS(pread64), WAITS(pwrite64), WAITS(readv),
     WAITS(writev), WAITS(preadv), WAITS(pwritev), WAITS(fcntl), WAITS(splice), WAITS(fsync), WAITS(fdatasync),
-    {"preadv2", PREADV2}, {"pwritev2", PWRITEV2},
-    {"__open64_nocancel", SYS_open}, {"__read_nocancel", SYS_read}, {"__write_nocancel", SYS_write},
-    {"__pread64_nocancel", SYS_pread64}, {"__close_nocancel", SYS_close}, SAME(close), SAME(close_range), SAME(dup2),
-    SAME(dup3), SAME(lseek), SAME(mmap), SAME(flock), SAME(ioctl), SAME(sendfile), SAME(copy_file_range), SAME(truncate),
-    SAME(ftruncate), SAME(fallocate), {"posix_fallocate", POSIX_FALLOCATE}, {"posix_fallocate64", POSIX_FALLOCATE},
-    SAME(chmod), SAME(fchmod), {"fchmodat", FCHMODAT}, SAME(utime), SAME(utimes), SAME(utimensat), SAME(futimesat),
-    {"futimens", FUTIMENS}, {"futimes", FUTIMES}, {"lutimes", LUTIMES}, SAME(setxattr), SAME(lsetxattr), SAME(fsetxattr),
-    SAME(mkdir), SAME(mkdirat), SAME(mknodat), SAME(symlink), SAME(symlinkat), SAME(link), SAME(linkat), SAME(unlink),
-    SAME(unlinkat), SAME(rmdir), SAME(rename), SAME(renameat), SAME(renameat2), SAME(stat), SAME(lstat), SAME(fstat),
-    {"fstatat", SYS_newfstatat}, SAME(statx), {"__xstat", SYS_stat | VERSIONED}, {"__lxstat", SYS_lstat | VERSIONED},
-    {"__fxstat", SYS_fstat | VERSIONED}, {"__fxstatat", SYS_newfstatat | VERSIONED}, SAME(readlink), SAME(readlinkat),
-    {"getcwd", GETCWD}, SAME(getdents64), SAME(execve), SAME(execveat), {"syscall", SYSCALL},
+    {"preadv2", PREADV2}, {"pwritev2", PWRITEV2}, {"__open64_nocancel", SYS_open}, {"__read_nocancel", SYS_read},
+    {"__write_nocancel", SYS_write}, {"__pread64_nocancel", SYS_pread64}, {"__close_nocancel", SYS_close}, SAME(close),
+    SAME(close_range), SAME(dup2), SAME(dup3), SAME(lseek), SAME(mmap), SAME(flock), SAME(ioctl), SAME(sendfile),
+    SAME(copy_file_range), SAME(truncate), SAME(ftruncate), SAME(fallocate), {"posix_fallocate", POSIX_FALLOCATE},
+    {"posix_fallocate64", POSIX_FALLOCATE}, SAME(chmod), SAME(fchmod), {"fchmodat", FCHMODAT}, SAME(utime),
+    SAME(utimes), SAME(utimensat), SAME(futimesat), {"futimens", FUTIMENS}, {"futimes", FUTIMES}, {"lutimes", LUTIMES},
+    SAME(setxattr), SAME(lsetxattr), SAME(fsetxattr), SAME(mkdir), SAME(mkdirat), SAME(mknodat), SAME(symlink),
+    SAME(symlinkat), SAME(link), SAME(linkat), SAME(unlink), SAME(unlinkat), SAME(rmdir), SAME(rename), SAME(renameat),
+    SAME(renameat2), SAME(stat), SAME(lstat), SAME(fstat), {"fstatat", SYS_newfstatat}, SAME(statx),
+    {"__xstat", SYS_stat | VERSIONED}, {"__lxstat", SYS_lstat | VERSIONED}, {"__fxstat", SYS_fstat | VERSIONED},
+    {"__fxstatat", SYS_newfstatat | VERSIONED}, SAME(readlink), SAME(readlinkat), {"getcwd", GETCWD}, SAME(getdents64),
+    SAME(execve), SAME(execveat), {"syscall", SYSCALL},
 };
 
 #define BECOMES(to, ...) (memcpy(a, (long[6]){__VA_ARGS__}, sizeof call->arg), call->number = SYS_##to)
@@ -71,7 +71,8 @@ static long dispatch(struct call *call) {
     switch (call->number) {
     case SYS_read: case SYS_pread64: case SYS_readv: case SYS_preadv: case SYS_preadv2: return run(call, on_read);
     case SYS_write: case SYS_pwrite64: case SYS_writev: case SYS_pwritev: case SYS_pwritev2: return run(call, on_write);
-    case SYS_openat: return third & (O_CREAT | O_TRUNC | (O_TMPFILE & ~O_DIRECTORY)) && !(third & O_PATH) ? run(call, on_open) : PASS;
+    case SYS_openat:
+        return third & (O_CREAT | O_TRUNC | (O_TMPFILE & ~O_DIRECTORY)) && !(third & O_PATH) ? run(call, on_open) : PASS;
     case SYS_truncate: case SYS_ftruncate: case SYS_fallocate: return run(call, on_resize);
     case SYS_chmod: case SYS_fchmod: case SYS_fchmodat:
     case SYS_utime: case SYS_utimes: case SYS_utimensat: case SYS_futimesat: return run(call, on_touch);
@@ -90,9 +91,11 @@ static long dispatch(struct call *call) {
     case SYS_flock: return run(call, on_lock);
     case SYS_fcntl:
         if (second == F_SETFD && first == ROOT_FD) return 0;
-        return (second >= F_GETLK && second <= F_SETLKW) || (second >= F_OFD_GETLK && second <= F_OFD_SETLKW) ? run(call, on_lock) : PASS;
+        if (second >= F_GETLK && second <= F_SETLKW) return run(call, on_lock);
+        return second >= F_OFD_GETLK && second <= F_OFD_SETLKW ? run(call, on_lock) : PASS;
     case SYS_ioctl:
-        return second == (int)FICLONE || second == (int)FICLONERANGE || second == (int)FS_IOC_FIEMAP ? run(call, on_bypass) : PASS;
+        if (second != (int)FICLONE && second != (int)FICLONERANGE && second != (int)FS_IOC_FIEMAP) return PASS;
+        return run(call, on_bypass);
     case SYS_sendfile: case SYS_copy_file_range: case SYS_splice:
     case SYS_setxattr: case SYS_lsetxattr: case SYS_fsetxattr: return run(call, on_bypass);
     case SYS_io_setup: case SYS_io_uring_setup: case SYS_openat2: return -ENOSYS;
@@ -124,12 +127,15 @@ static long with_errno(long result) { return result < 0 && result > -4096 ? errn
 static char *get_cwd(char *out, size_t room) {
     char path[PATH_MAX];
     if (out && !room) return errno = EINVAL, NULL;
-    long bytes = with_errno(dispatch(&(struct call){SYS_getcwd, {(long)path, room && room < PATH_MAX ? room : PATH_MAX}}));
+    struct call call = {SYS_getcwd, {(long)path, room && room < PATH_MAX ? room : PATH_MAX}};
+    long bytes = with_errno(dispatch(&call));
     if (bytes < 0 || !(out = out ?: malloc(room ?: (size_t)bytes))) return NULL;
     return memcpy(out, path, bytes);
 }
 
-__attribute__((used)) static long from_libc(long a, long b, long c, long d, long e, long f, long code, long caller, long g) {
+/* `caller` is the return address, and `g` the last argument of syscall(). */
+__attribute__((used))
+static long from_libc(long a, long b, long c, long d, long e, long f, long code, long caller, long g) {
     struct call call = {code & (CANCELS - 1), {a, b, c, d, e, f}};
     struct stat status;
     struct timeval *times = (void *)b;
@@ -140,7 +146,8 @@ __attribute__((used)) static long from_libc(long a, long b, long c, long d, long
     case POSIX_FALLOCATE: return -make_call(&(struct call){SYS_fallocate, {a, 0, b, c}}, 0);
     case LUTIMES:
         return utimensat(AT_FDCWD, (char *)a, !times ? NULL : (struct timespec[]){
-            {times[0].tv_sec, 1000 * times[0].tv_usec}, {times[1].tv_sec, 1000 * times[1].tv_usec}}, AT_SYMLINK_NOFOLLOW);
+            {times[0].tv_sec, 1000 * times[0].tv_usec}, {times[1].tv_sec, 1000 * times[1].tv_usec}},
+            AT_SYMLINK_NOFOLLOW);
     case FCHMODAT:
         if ((int)d && !SYS(newfstatat, a, b, &status, d) && S_ISLNK(status.st_mode)) return with_errno(-EOPNOTSUPP);
         call.number = SYS_fchmodat;
@@ -180,14 +187,16 @@ static void *find_in_libc(const char *name) {
 
 static void patch_libc(void) {
     enum { COUNT = sizeof functions / sizeof *functions, PAGE = 4096 };
-    struct __attribute__((packed)) patch { uint8_t move_to_eax; int32_t code; uint8_t jump; int32_t distance; } *at[COUNT];
+    struct __attribute__((packed)) patch { uint8_t move_to_eax; int32_t code; uint8_t jump; int32_t distance; };
+    struct patch *at[COUNT];
     uintptr_t low = UINTPTR_MAX, high = 0;
     for (int i = 0; i < COUNT; i++) {
         if (!(at[i] = find_in_libc(functions[i].name))) continue;
         if ((uintptr_t)at[i] < low) low = (uintptr_t)at[i] & -PAGE;
         if ((uintptr_t)(at[i] + 1) > high) high = (uintptr_t)(at[i] + 1);
     }
-    if (labs((long)low - (long)patched_entry) > INT32_MAX / 2 || SYS(mprotect, low, high - low, PROT_READ | PROT_WRITE | PROT_EXEC))
+    if (labs((long)low - (long)patched_entry) > INT32_MAX / 2 ||
+        SYS(mprotect, low, high - low, PROT_READ | PROT_WRITE | PROT_EXEC))
         give_up("towline: this system does not let a process patch its C library, so files cannot be followed\n");
     for (int i = 0; i < COUNT; i++)
         if (at[i]) *at[i] = (struct patch){0xb8, functions[i].code, 0xe9, patched_entry - (char *)(at[i] + 1)};

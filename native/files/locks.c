@@ -31,7 +31,8 @@ long on_lock(struct call *call) {
     struct flock *lock = (void *)call->arg[2], asked = *lock;
     if (asked.l_type == F_UNLCK) return perform(call);
     if (asked.l_whence == SEEK_END && entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
-    int64_t base = asked.l_whence == SEEK_END ? status.st_size : asked.l_whence == SEEK_CUR ? SYS(lseek, fd, 0, SEEK_CUR) : 0;
+    int64_t base = asked.l_whence == SEEK_END ? status.st_size : 0;
+    if (asked.l_whence == SEEK_CUR) base = SYS(lseek, fd, 0, SEEK_CUR);
     int64_t from = base + asked.l_start + (asked.l_len < 0 ? asked.l_len : 0), to = INT64_MAX;
     if (asked.l_len && __builtin_add_overflow(from, asked.l_len < 0 ? -asked.l_len : asked.l_len, &to)) to = INT64_MAX;
     if (from < 0) return -EINVAL;

@@ -21,7 +21,8 @@ __attribute__((noinline)) static long locate(struct call *call, int at, const ch
     if (error) return error;
     hold(call, &board->names);
     *place = (struct place){at, path};
-    if ((error = SYS(newfstatat, at, path, &place->status, AT_SYMLINK_NOFOLLOW)) && (error != -ENOENT || !*path)) return error;
+    error = SYS(newfstatat, at, path, &place->status, AT_SYMLINK_NOFOLLOW);
+    if (error && (error != -ENOENT || !*path)) return error;
     if (!error) place->entry = entry_of(&place->status);
     const char *name = path + strlen(path);
     while (name > path + 1 && name[-1] == '/') name--;

@@ -9,6 +9,7 @@ struct files_stamp files_stamp(void) {
 /* The changes of an earlier epoch are all in its checkpoint. */
 void files_await(struct files_stamp stamp) {
     if (!board || stamp.epoch != (uint64_t)board->epoch || stamp.node >= MAX_NODES) return;
-    for (int tries = 1; board->changes_applied[stamp.node] < stamp.changes || board->batches_applied < stamp.batches; tries++)
-        back_off(tries);
+    int tries = 0;
+    while (board->changes_applied[stamp.node] < stamp.changes || board->batches_applied < stamp.batches)
+        back_off(++tries);
 }

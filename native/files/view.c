@@ -56,7 +56,8 @@ long on_stat(struct call *call) {
     if (entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
     struct timespec time = {entry->mtime_ns / 1000000000, entry->mtime_ns % 1000000000};
     if (extended) {
-        if (S_ISREG(more->stx_mode)) more->stx_ctime = more->stx_mtime = (struct statx_timestamp){time.tv_sec, time.tv_nsec};
+        if (S_ISREG(more->stx_mode))
+            more->stx_ctime = more->stx_mtime = (struct statx_timestamp){time.tv_sec, time.tv_nsec};
         more->stx_dev_major = 0, more->stx_dev_minor = DEVICE_MINOR, more->stx_ino = entry->id;
         if (entry->flags & STALE) more->stx_blocks = (more->stx_size + 511) / 512;
     } else {
@@ -73,7 +74,8 @@ static int by_position(const void *a, const void *b) {
 }
 
 /* Copies out, in the order of their names' hashes, the entries that come after `*position`. Advances that. */
-static long list_after(struct call *call, uint64_t device, char *all, long bytes, struct dirent64 **later, long *position) {
+static long list_after(struct call *call, uint64_t device, char *all, long bytes, struct dirent64 **later,
+                       long *position) {
     long count = 0, used = 0;
     for (struct dirent64 *name = (void *)all; (char *)name < all + bytes; name = (void *)name + name->d_reclen) {
         name->d_off = (hash_name(0, name->d_name) >> (64 - POSITION_BITS)) + 1;
