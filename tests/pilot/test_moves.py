@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from tests.support.rig import Rig
 from towline.net.channel import Channel
 from towline.net.credentials import issue
 from towline.net.network import Network
@@ -190,3 +191,29 @@ async def test_without_a_marker_a_rest_within_a_set_is_not_taken_for_its_end(rig
         saved = await rig.fetch(await run.cut())
         assert (saved / "ocean").read_text() == (saved / "ice").read_text()
         await asyncio.sleep(0.45)
+
+
+@pytest.mark.parametrize("final", [False, True])
+async def test_nothing_later_needs_a_store_server_that_died_after_a_cut(tmp_path, final):
+    script = (
+        "head -c 60000000 /dev/urandom > data; seq 2000000; cksum data > sum; touch $0/ready; "
+        "until [ -e $0/go ]; do sleep 0.1; done; cksum data | cmp - sum"
+    )
+    (gates := tmp_path / "gates").mkdir()
+    async with Rig(tmp_path, stores=2) as rig:
+        nodes = await rig.add_nodes("a")
+        spec = await rig.spec(1, "sh", "-c", script, str(gates), env={"TOWLINE_WRITABLE": str(gates)})
+        run = rig.launch(spec, nodes)
+        while not (gates / "ready").exists():
+            await asyncio.sleep(0.05)
+        await run.cut()
+        rig.kill_daemons("store-a-1")
+        if not final:
+            checkpoint = await run.cut(whole=True)
+            await run.stop()
+            run = rig.launch(spec, nodes, checkpoint)
+        (gates / "go").touch()
+        exited = await run.report(Exited)
+        assert exited.failure is None
+        assert (await rig.fetch(exited) / "data").stat().st_size == 60_000_000
+        assert (await rig.printed(exited)).split() == list(map(str, range(1, 2_000_001)))

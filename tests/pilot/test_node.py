@@ -2,6 +2,8 @@
 
 import os
 import signal
+import subprocess
+import sys
 
 import pytest
 
@@ -48,6 +50,23 @@ def test_no_core_is_claimed_twice(tmp_path, monkeypatch):
     again = CoreClaim(count, count)
     assert len(again.cores) == count
     again.release()
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two cores")
+@pytest.mark.parametrize("owns_host", [True, False])
+def test_every_thread_is_bound_only_where_the_pilot_fills_the_host(tmp_path, monkeypatch, owns_host):
+    monkeypatch.setattr(cores, "MEMORY_PATH", tmp_path)
+    monkeypatch.setattr(cores, "_MAX_THREADS_PER_CORE", 1)
+    allowed = os.sched_getaffinity(0)
+    claim = CoreClaim(1, len(allowed) if owns_host else 1)
+    script = "import sys, threading; threading.Thread(target=sys.stdin.read).start(); print(flush=True)"
+    with subprocess.Popen([sys.executable, "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as rank:
+        rank.stdout.readline()
+        claim.bind(rank.pid, claim.cores)
+        found = [os.sched_getaffinity(int(thread)) for thread in os.listdir(f"/proc/{rank.pid}/task")]
+    assert found == [set(claim.cores) if owns_host else allowed] * 2
+    claim.bind(rank.pid, claim.cores)  # it has exited
+    claim.release()
 
 
 def test_a_sweep_spares_the_living(tmp_path):

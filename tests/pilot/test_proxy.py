@@ -1,10 +1,14 @@
 """A proxy and its agent: joining, orders that repeat, warnings and the proxy's own end."""
 
 import asyncio
+import contextlib
 import signal
+import socket
 from pathlib import Path
 
+import msgspec
 import psutil
+import pytest
 
 from tests.support.rig import Rig
 from towline.protocol.base import Incarnation
@@ -55,6 +59,34 @@ async def test_a_new_agent_hears_what_happened_while_there_was_none(rig):
     assert (join.incarnations, join.instance, join.killed_in_s) == ([run.incarnation], node.joins[0].instance, 0)
     assert Started in map(type, join.reports)
     assert len(sleepers(node)) == 1
+
+
+@pytest.mark.parametrize("hangs", [False, True])
+async def test_a_standby_agent_takes_over_the_running_ranks(tmp_path, hangs):
+    rig = Rig(tmp_path)
+    deployment = rig.home.deployment
+    agents = deployment.sites["a"].agents
+    agents.append(msgspec.structs.replace(agents[0], address="unix:run/standby"))
+    rig.home.save(deployment)
+    async with rig:
+        [node] = await rig.add_nodes("a")
+        run = rig.launch(await rig.spec(2, "sleep", "600"), [node])
+        await run.report(Started)
+        ranks = sleepers(node)
+        rig.stop_agents()
+        with socket.socket(socket.AF_UNIX) as mute:
+            if hangs:
+                (path := rig.home.path / "run/agent-a").unlink(missing_ok=True)
+                with contextlib.chdir(path.parent):  # the whole path may be too long for a socket
+                    mute.bind(path.name)
+                mute.listen()
+            await asyncio.sleep(deployment.timing.lease_s)
+            await rig.start_agents(1)
+            await rig.until(lambda: len(node.joins) == 2)
+            assert node.joins[1].incarnations == [run.incarnation]
+            await run.report(Stalled, lambda report: report.reason is None)
+            await run.cut()
+        assert sleepers(node) == ranks and not run.reports(Broken)
 
 
 async def test_jobs_share_a_node(rig):

@@ -75,9 +75,9 @@ class Run:
 
 
 class Rig:
-    def __init__(self, path, sites=("a",), timing=None):
+    def __init__(self, path, sites=("a",), timing=None, stores=1):
         self.path = path
-        self.home = describe_local(path / "home", sites, timing=timing or Timing(lease_s=4))
+        self.home = describe_local(path / "home", sites, stores=stores, timing=timing or Timing(lease_s=4))
         self.daemons = {}
         self.nodes = {}
         self.leasing = True
@@ -117,10 +117,10 @@ class Rig:
             self.daemons[name].kill()
             self.daemons.pop(name).wait()
 
-    async def start_agents(self):
+    async def start_agents(self, index=0):
         for name, site in self.home.deployment.sites.items():
             network = Network(self.home, Identity("agent", "0", name))
-            self._listeners.append(await network.listen(site.agents[0].address, self._serve))
+            self._listeners.append(await network.listen(site.agents[index].address, self._serve))
 
     def stop_agents(self):
         while self._listeners:
