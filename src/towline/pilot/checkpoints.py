@@ -104,7 +104,7 @@ class Checkpoints:
 
     async def _store(self, capture: Capture, order: TakeCut) -> None:
         started_s = now_s()
-        stored, size_bytes = await self._cutter.store(capture, order.cut, order.copy_to)
+        stored, size_bytes = await self._cutter.store(capture, order.cut, order.copy_to, order.heirs)
         self._reply(
             CutStored(
                 incarnation=order.incarnation,

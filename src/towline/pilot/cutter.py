@@ -16,7 +16,7 @@ from towline.pilot.node_cut import site_to_write
 from towline.pilot.parts import CannotCut, Part
 from towline.pilot.restart_files import marker_of
 from towline.protocol import gang
-from towline.protocol.base import Refusal
+from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.jobs import Stored
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Phase, Snapshot
 from towline.protocol.store import Hold
@@ -103,17 +103,20 @@ class Cutter:
             await self._gang.ask_all(gang.Thaw(attempt=attempt))
         return Capture(attempt, self._phase, final, pause_s)
 
-    async def store(self, capture: Capture, cut: int, copy_to: Sequence[str] = ()) -> tuple[Stored, int]:
+    async def store(
+        self, capture: Capture, cut: int, copy_to: Sequence[str] = (), heirs: Sequence[Endpoint] = ()
+    ) -> tuple[Stored, int]:
         """Also returns the bytes that were written. Raises CannotCut with the ranks running."""
         try:
             async with self._ended_on_refusal():
-                return await self._write(capture, cut, copy_to)
+                request = gang.Store(attempt=capture.attempt, cut=cut, copy_to=list(copy_to), heirs=list(heirs))
+                return await self._write(capture, request)
         except BaseException:
             self.start_afresh()  # some nodes may have stored their share, which nobody will copy
             raise
 
-    async def _write(self, capture: Capture, cut: int, copy_to: Sequence[str]) -> tuple[Stored, int]:
-        request = gang.Store(attempt=capture.attempt, cut=cut, copy_to=list(copy_to))
+    async def _write(self, capture: Capture, request: gang.Store) -> tuple[Stored, int]:
+        cut, copy_to = request.cut, request.copy_to
         nodes: list[gang.NodeStored] = await self._gang.ask_all(request, gang.NodeStored)
         site = site_to_write(self._store, copy_to)
         sites = sorted({site, *(node.site for node in nodes)})

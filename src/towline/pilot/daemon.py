@@ -20,6 +20,7 @@ from towline.host.log import log_to_stderr
 from towline.net.network import Network
 from towline.net.sockets import UNIX, join_address, split_address
 from towline.pilot.directories import MEMORY_PATH, HeldDirectory
+from towline.pilot.head_start import HeadStart
 from towline.pilot.proxy import Proxy
 from towline.pilot.station import Station
 from towline.pilot.switchboard import Switchboard
@@ -63,7 +64,12 @@ async def serve(args: argparse.Namespace) -> None:
         store = StoreClient(network)
         stack.push_async_callback(store.close)
         slots = args.slots or site.slots_per_node
-        station = Station(home, slots, held[0].path, held[1].path, Switchboard(network), store)
+        memory_bytes = site.memory_per_node_bytes or os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+        head_start = HeadStart(store, memory_bytes)
+        stack.push_async_callback(head_start.close)
+        station = Station(
+            home, slots, held[0].path, held[1].path, Switchboard(network, head_start.serve), store, head_start
+        )
         station.cache_dir.mkdir()
         proxy = Proxy(network, station, args.pilot, args.node, _process_started_s())
         loop = asyncio.get_running_loop()
@@ -74,7 +80,6 @@ async def serve(args: argparse.Namespace) -> None:
         listener = stack.enter_context(await network.listen(address, proxy.answer))
         for directory in held:
             loop.run_in_executor(None, directory.sweep)
-        memory_bytes = site.memory_per_node_bytes or os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
         endpoint = Endpoint(args.site, listener.address)
         await proxy.run(NodeInfo(endpoint=endpoint, slots=slots, memory_bytes=memory_bytes, cpu_flags=cpu_flags()))
 

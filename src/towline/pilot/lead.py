@@ -52,7 +52,7 @@ class Lead:
         self._checkpoints = Checkpoints(self._cutter, self._timing.lease_s, self._changes, report)
         self._states = [NodeState(version=-1) for _ in self._gang.nodes]
         self._failure: Failure | None = None
-        self._connected_by_s = math.inf
+        self._connected_by_s = 0.0
         self._tasks = Tasks(own.crash)
         self._while_running = Tasks(own.crash)
         for node in self._gang.nodes:

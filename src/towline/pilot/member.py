@@ -21,6 +21,7 @@ from towline.pilot.crew import CannotStart, Crew
 from towline.pilot.directories import remove_tree
 from towline.pilot.fabric import Fabric
 from towline.pilot.files import Workspace
+from towline.pilot.head_start import PrimedReader
 from towline.pilot.node_cut import IMAGES, NodeCut, NodeCuts
 from towline.pilot.output import Output
 from towline.pilot.page import NodePage
@@ -56,12 +57,15 @@ class Member:
         self._restored = False
         self._begun: dict[Phase, asyncio.Task[None]] = {}
         self._watchers = Tasks(self.crash)
-        self._cuts = NodeCuts(launch.incarnation, station.store, self._open_cut)
         self._lead_channel: Channel | None = None
         self._claim = CoreClaim(len(launch.nodes[node].ranks) * self._spec.cores_per_rank, station.slots)
         self._cleanup.callback(self._claim.release)
         run_dir = self._make_directory(station.memory_dir)
         sites = [*(launch.resume.sites if launch.resume else ()), *launch.input_sites]
+        line = station.switchboard.open(launch, node)
+        self._cuts = NodeCuts(launch.incarnation, station.store, self._open_cut, line.dial_heir)
+        self._read_ahead = station.head_start.hand_over(launch.incarnation.job)
+        self._cleanup.callback(self._read_ahead.clear)
         self.context = NodeContext(
             launch=launch,
             node=node,
@@ -71,8 +75,8 @@ class Member:
             cache_dir=station.cache_dir,
             cores=self._claim.cores,
             page=NodePage(run_dir),
-            peers=station.switchboard.open(launch, node),
-            reader=station.store.reader(sites),
+            peers=line,
+            reader=PrimedReader(station.store.reader(sites), self._read_ahead),
             fail=lambda text: self._fail(Failure(text=text)),
             break_off=self.break_off,
         )
@@ -189,6 +193,7 @@ class Member:
         if IMAGES in saved:
             await self._crew.load(self._phase, saved[IMAGES])
             self._restored = True
+        self._read_ahead.clear()
 
     async def _unpack_bundle(self) -> Path | None:
         if self._spec.bundle is None:

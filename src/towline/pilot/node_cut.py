@@ -1,16 +1,19 @@
 """One node's side of a cut. `parts.py` gives the order of the steps."""
 
 import asyncio
+import contextlib
 import sys
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import Any
 
+from towline.net.link import Link
 from towline.pilot.crew import Crew
+from towline.pilot.head_start import AnnouncingWriter
 from towline.pilot.output import Output
 from towline.pilot.parts import CannotCut, Frozen, Part
 from towline.pilot.tasks import cancel_all, together
 from towline.protocol import gang
-from towline.protocol.base import Digest, Incarnation, Refusal
+from towline.protocol.base import Digest, Endpoint, Incarnation, Refusal
 from towline.protocol.store import Hold
 from towline.store.api import Data, StoreError, Writer
 from towline.store.client import StoreClient
@@ -95,8 +98,13 @@ class NodeCuts:
     """Does each step once, however often and however late the lead's calls arrive."""
 
     def __init__(
-        self, incarnation: Incarnation, store: StoreClient, open_cut: Callable[[gang.Park], Awaitable[NodeCut]]
+        self,
+        incarnation: Incarnation,
+        store: StoreClient,
+        open_cut: Callable[[gang.Park], Awaitable[NodeCut]],
+        dial_heir: Callable[[Sequence[Endpoint]], Awaitable[Link]],
     ) -> None:
+        self._dial_heir = dial_heir
         self._incarnation, self._store, self._open_cut = incarnation, store, open_cut
         self._attempt = 0
         self._cut: NodeCut | None = None
@@ -148,9 +156,13 @@ class NodeCuts:
                 await cut.freeze(stay_parked=stay_parked)
             case gang.Thaw():
                 cut.thaw()
-            case gang.Store(cut=number, copy_to=copy_to):
+            case gang.Store(cut=number, copy_to=copy_to, heirs=heirs):
                 site = site_to_write(self._store, copy_to)
-                return await cut.store(site, self._store.writer(site, Hold.of_cut(self._incarnation, number), copy_to))
+                writer = self._store.writer(site, Hold.of_cut(self._incarnation, number), copy_to)
+                if not heirs:
+                    return await cut.store(site, writer)
+                with contextlib.closing(AnnouncingWriter(writer, site, lambda: self._dial_heir(heirs))) as announcing:
+                    return await cut.store(site, announcing)
 
     async def close(self) -> None:
         async with self._changing:

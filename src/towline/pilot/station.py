@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from towline.host.home import Home
+from towline.pilot.head_start import HeadStart
 from towline.pilot.switchboard import Switchboard
 from towline.store.client import StoreClient
 
@@ -16,6 +17,7 @@ class Station:
     disk_dir: Path
     switchboard: Switchboard
     store: StoreClient
+    head_start: HeadStart
     killed_at_s: float | None = None  # set once the queue has warned this proxy
 
     @property

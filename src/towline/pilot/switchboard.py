@@ -1,13 +1,13 @@
 """Connects the parts of an incarnation to the same parts on its other nodes, through the proxy's one port.
 
 The caller's first frame is a sealed Greeting. Both ends then replace their keys, so the part gets a link that is as
-good as unused. A greeting that names an incarnation which is not here is never handed to anyone.
+good as unused. A greeting that names an incarnation which is not here is never handed to a part.
 """
 
 import asyncio
 import dataclasses
 import hashlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 
@@ -15,8 +15,8 @@ from towline.net.link import TAG_BYTES, Cipher, Link
 from towline.net.network import Network
 from towline.net.sockets import closed_on_error
 from towline.pilot.changes import Changes
-from towline.protocol.base import Incarnation
-from towline.protocol.gang import Greeting
+from towline.protocol.base import Endpoint, Incarnation, JobId
+from towline.protocol.gang import HEIR_PURPOSE, Greeting
 from towline.protocol.orders import Launch
 
 Accept = Callable[[int, Link], Awaitable[None]]
@@ -57,7 +57,13 @@ class Line:
         self._accepts: dict[str, Accept] = {}
 
     async def dial(self, node: int, purpose: str, via: int | None = None) -> Link:
-        link = await self._network.dial(self._launch.nodes[node].endpoint, via, role="proxy")
+        return await self._dial(self._launch.nodes[node].endpoint, node, purpose, via)
+
+    async def dial_heir(self, heirs: Sequence[Endpoint]) -> Link:
+        return await self._dial(heirs[self._node], self._node, HEIR_PURPOSE, None)
+
+    async def _dial(self, endpoint: Endpoint, node: int, purpose: str, via: int | None) -> Link:
+        link = await self._network.dial(endpoint, via, role="proxy")
         with closed_on_error(link.sock):
             greeting = Greeting(incarnation=self._launch.incarnation, caller=self._node, called=node, purpose=purpose)
             await _send_greeting(link, greeting)
@@ -74,8 +80,8 @@ class Line:
 
 
 class Switchboard:
-    def __init__(self, network: Network) -> None:
-        self._network = network
+    def __init__(self, network: Network, inherit: Callable[[JobId, Link], Awaitable[None]] | None = None) -> None:
+        self._network, self._inherit = network, inherit
         self._lines: dict[Incarnation, Line] = {}
         self._changes = Changes()
 
@@ -95,6 +101,9 @@ class Switchboard:
 
         async with asyncio.timeout(EARLY_LIMIT_S):
             greeting = await _read_greeting(link)
-            while not (accept := taker()):
-                await self._changes.until(taker)
-        await accept(greeting.caller, _rekeyed(link))
+            inherit = self._inherit if greeting.purpose == HEIR_PURPOSE else None
+            await self._changes.until(lambda: inherit or taker())
+        if inherit:
+            await inherit(greeting.incarnation.job, _rekeyed(link))
+        elif accept := taker():
+            await accept(greeting.caller, _rekeyed(link))

@@ -5,12 +5,13 @@ gives a repeated call the same answer. `attempt` counts the lead's tries at a cu
 older one, and a step of an attempt that has ended is refused.
 """
 
-from towline.protocol.base import Digest, Incarnation, Message, Record
+from towline.protocol.base import Digest, Endpoint, Incarnation, Message, Record
 from towline.protocol.snapshot import Follow, Phase
 
 PASSING = "passing"  # the codes with which a node refuses a step of a cut
 LASTING = "lasting"
 PURPOSE = "lead"
+HEIR_PURPOSE = "heir"  # the one purpose for which a proxy outside the incarnation is called
 
 
 class Greeting(Record):
@@ -118,6 +119,14 @@ class Store(Message):
     attempt: int
     cut: int
     copy_to: list[str]
+    heirs: list[Endpoint] = []
+
+
+class Coming(Message):
+    """From any node to its heir: this chunk is being written at that site."""
+
+    chunk: Digest
+    site: str
 
 
 class NodeStored(Record):

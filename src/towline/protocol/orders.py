@@ -39,6 +39,7 @@ class TakeCut(Message):
     copy_to: list[str] = []  # the sites that will be asked to hold it, so that copying can start early
     stay_parked: bool = False  # for a move: the ranks stay still until Stop or Unpark
     whole: bool = False  # an earlier cut is stuck or lost, so name no chunk of this incarnation without putting it
+    heirs: list[Endpoint] = []  # for a move: the proxy that each node's ranks will probably go to
 
 
 class Unpark(Message):

@@ -1,0 +1,54 @@
+"""Reading a moving job's chunks ahead at its likely next node."""
+
+import asyncio
+import sys
+
+import pytest
+
+from towline.pilot.head_start import PrimedReader
+from towline.protocol.base import Endpoint
+from towline.protocol.orders import Exited, Started
+
+HOLD = """if True:
+    import hashlib, os, sys, time
+    state = os.urandom(80 << 20)
+    digest = hashlib.md5(state).digest()
+    open(sys.argv[1] + "/ready", "w").close()
+    while not os.path.exists(sys.argv[1] + "/go"):
+        time.sleep(0.05)
+    print(hashlib.md5(state).digest() == digest)
+"""
+
+
+def stored_bytes(rig, site):
+    return sum(path.stat().st_size for path in (rig.home.path / "sites" / site / "store-0").rglob("*"))
+
+
+@pytest.mark.parametrize("guess", ["right", "wrong", "dead"])
+async def test_a_move_is_right_whatever_became_of_the_guess(two_sites, tmp_path, guess):
+    rig = two_sites
+    source, heir, other = await rig.add_nodes("a", "b", "b")
+    (gates := tmp_path / "gates").mkdir()
+    spec = await rig.spec(1, sys.executable, "-c", HOLD, str(gates), env={"TOWLINE_WRITABLE": str(gates)})
+    run = rig.launch(spec, [source])
+    await run.report(Started)
+    while not (gates / "ready").exists():
+        await asyncio.sleep(0.05)
+    endpoint = Endpoint("b", "unix:run/nobody") if guess == "dead" else heir.joins[0].info.endpoint
+    checkpoint = await run.cut(stay_parked=True, heirs=[endpoint])
+    async with asyncio.timeout(60):  # no copy was ordered, so only the heir's reads bring chunks to its site
+        while guess != "dead" and stored_bytes(rig, "b") < 64 << 20:
+            await asyncio.sleep(0.1)
+    await run.stop()
+    (gates / "go").touch()
+    exited = await rig.launch(spec, [heir if guess == "right" else other], checkpoint).report(Exited)
+    assert await rig.printed(exited) == "True\n"
+
+
+async def test_a_chunk_that_was_read_ahead_is_given_up_when_used():
+    class Store:
+        async def get(self, chunk):
+            return b"from the store"
+
+    reader = PrimedReader(Store(), {"x": b"read ahead"})
+    assert [await reader.get("x"), await reader.get("x")] == [b"read ahead", b"from the store"]
