@@ -56,3 +56,7 @@ probes the hardware: `MPI_Init` of one rank takes 4 ms.
 - The mark that moves a stream to a socket first carried the node's salt. The two ends are on different nodes; it is the epoch.
 - `LD_LIBRARY_PATH` seemed enough to substitute the wheel's MPICH. A binary with an `RPATH` loaded its own and crashed. The
   library is now preloaded, at the price of loading it into every process that a rank's script starts.
+- I took sleeping early to be the polite choice where cores are shared. On a machine at twice its cores' load, each wake-up
+  cost more than the wait: MITgcm took 5.2 to 7.6 s when ranks slept after 50 µs, and 1.4 to 2.0 s when they polled (stock: 1.4
+  to 3.0). Polling without yielding helped there, and was two to three times worse with four ranks on two cores. Ranks now
+  poll and yield for 2 ms; on a shorter run the medians for 50 µs, 1 ms and 10 ms were 0.89, 0.57 and 0.47 s.

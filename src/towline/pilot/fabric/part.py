@@ -18,7 +18,7 @@ from towline.protocol.base import Digest, Record
 
 _KIB, _MIB = 1 << 10, 1 << 20
 _MAX_RING_BYTES, _MIN_RING_BYTES = _MIB, 16 * _KIB
-_SPIN_ON_OWN_CORE_S, _SPIN_ON_SHARED_CORE_S = 0.1, 50e-6
+_SPIN_ON_OWN_CORE_S, _SPIN_ON_SHARED_CORE_S = 0.1, 0.002
 _REPORTED_PAIRS_PER_RANK = 8
 
 
