@@ -144,7 +144,7 @@ def story(lines: Sequence[StoryLine]) -> Table:
 
 
 def site_list(sites: Sequence[SiteStatus]) -> Table:
-    headers = ("SITE", "STATE", "PILOTS", "QUEUED", "SLOTS BUSY", "SLOT-HOURS", "GOODPUT", "STORED", "SENT", "")
+    headers = ("SITE", "STATE", "PILOTS", "QUEUED", "BUSY", "SLOT-HOURS", "GOODPUT", "STORED", "SENT", "")
     rows = [
         (
             site.name,

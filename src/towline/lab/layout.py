@@ -136,6 +136,7 @@ def _coordinators(trace: Trace, options: Options) -> list[CoordinatorConfig]:
     for index, site in enumerate(sites[:count]):
         host = Addresses(trace, site).coordinator
         replica = CoordinatorConfig(site=site, address=f"{host}:7000", path=f"sites/{site}/coordinator-{site}-{index}")
+        replica.web = f"{host}:7406"
         if count > 1:
             replica.etcd_peer, replica.etcd_client = f"{host}:2380", f"{host}:2379"
         replicas.append(replica)

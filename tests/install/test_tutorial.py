@@ -1,0 +1,117 @@
+"""Runs the commands of docs/tutorial.md as they stand, and checks what the user's pages name.
+
+The installation itself is left to test_install.py: here `~/towline-venv` leads to the Python that runs the tests.
+"""
+
+import os
+import re
+import shlex
+import subprocess
+import sys
+from pathlib import Path
+
+import click
+import pytest
+
+from tests.support.slurm import SLOTS, needs_slurm, slurm_clusters
+from towline import lab
+from towline.cli.main import towline
+
+ROOT = Path(__file__).parents[2]
+PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md"))]
+SECTIONS = [
+    re.findall(r"```sh\n(.*?)```", section, re.S) for section in (ROOT / "docs/tutorial.md").read_text().split("\n## ")
+]
+INSTALL, LAB, CLUSTERS = SECTIONS[1:4]
+
+
+class Account:
+    def __init__(self, home, prefix=(), env=os.environ):
+        self.home, self.prefix = home, prefix
+        self.env = {**env, "HOME": str(home)}
+        self.env.pop("TOWLINE_HOME", None)
+        self.exports = ""
+        home.mkdir()
+        (home / "towline-venv").symlink_to(sys.prefix)
+
+    def type(self, block):
+        """What a block exports holds for later ones, as in one shell."""
+        assert "example.org" not in block
+        script = re.sub(r"(?m)^(sudo |python3 -m venv |\S*/pip ).*\n", "", block)
+        command = [*self.prefix, "bash", "-ec", f"cd {shlex.quote(str(ROOT))}\n{self.exports}{script}"]
+        done = subprocess.run(command, env=self.env, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+        assert done.returncode == 0, script + done.stdout + done.stderr
+        self.exports += "".join(re.findall(r"(?m)^export .*\n", block))
+        return done.stdout
+
+
+def test_the_lab_part(tmp_path):
+    user = Account(tmp_path / "user")
+    try:
+        printed = "".join(map(user.type, INSTALL + LAB))
+    finally:
+        lab.down(user.home / "lab")
+    assert "from checkpoint" in printed and printed.endswith("identical\n")
+
+
+@needs_slurm
+def test_the_part_with_two_slurm_clusters(tmp_path):
+    init, export, start, submit, fetch = CLUSTERS
+    with slurm_clusters(tmp_path, ["kestrel", "marlin"]) as clusters:
+        logins = {name: Account(tmp_path / f"at-{name}", each.prefix(), each.env) for name, each in clusters.items()}
+        user = Account(tmp_path / "user", clusters["marlin"].prefix(), clusters["marlin"].env)
+        for block in INSTALL:
+            user.type(block)
+        user.type(re.search(r"cat > .*\nEND\n", LAB[0], re.S)[0])
+        (user.home / "wheels").mkdir()
+        for name, cluster in clusters.items():
+            init = init.replace(f"login.{name}.example.org", cluster.login)
+            export = re.sub(rf"scp (.*) login.{name}.example.org:", rf"cp \1 {logins[name].home}", export)
+        user.type(init)
+
+        file = user.home / "tidewater/deployment.toml"
+        edits = {"slots_per_node": SLOTS, "node_limit": 2, "max_nodes_per_pilot": 2, "wall_limit_s": 3600}
+        for key, value in (edits | {"node_path": f'"{tmp_path / "nodes"}"'}).items():
+            file.write_text(re.sub(rf"(?m)^{key} = \S+", f"{key} = {value}", file.read_text()))
+
+        user.type(export)
+        for name, login in logins.items():
+            login.type(start.replace("kestrel", name))
+        assert user.type(submit).count("test pilot: an MPI job gave the right answer") == 2
+        assert user.type(fetch) == "identical\n"
+
+
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+def test_a_pages_links_lead_somewhere(page):
+    for name, anchor in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", page.read_text()):
+        target = page.parent / name if name else page
+        assert target.exists()
+        if anchor:
+            headings = re.findall(r"(?m)^#+ (.*)", target.read_text())
+            assert anchor in [re.sub(r"[^\w -]", "", each).lower().replace(" ", "-") for each in headings]
+
+
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+def test_a_pages_commands_and_options_exist(page):
+    context = click.Context(towline)
+    for line in re.findall(r"(?m)(?:`|^|^\$ |bin/)towline ([a-z][^`#|\n]*)", page.read_text()):
+        command, words = towline, line.partition(" -- ")[0].split()
+        while isinstance(command, click.Group) and words:
+            command = command.get_command(context, words.pop(0))
+        known = {name for parameter in command.get_params(context) for name in parameter.opts} | {"--help"}
+        assert {word for word in words if word.startswith("--")} <= known, line
+
+
+def test_the_reference_has_every_command():
+    reference = (ROOT / "docs/commands.md").read_text()
+    assert [name for name in towline.list_commands(click.Context(towline)) if f"`{name}" not in reference] == []
+
+
+def test_operations_lists_every_format_at_its_version():
+    listed = re.findall(r"\| (\d+) \| `([\w.]+)` \|", (ROOT / "docs/operations.md").read_text())
+    source = ROOT / "src/towline"
+    assert set(listed) == {
+        (version, ".".join([*file.relative_to(source).with_suffix("").parts, name]))
+        for file in source.rglob("*.py")
+        for name, version in re.findall(r"(?m)^(\w*VERSION) = (\d+)", file.read_text())
+    }
