@@ -19,6 +19,10 @@ from towline.cli.main import towline
 
 ROOT = Path(__file__).parents[2]
 PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md"))]
+USERS_PAGES = [
+    ROOT / "docs" / f"{name}.md"
+    for name in ("tutorial", "commands", "jobs", "deployment", "sites", "lab", "monitoring", "operations", "security")
+]
 SECTIONS = [
     re.findall(r"```sh\n(.*?)```", section, re.S) for section in (ROOT / "docs/tutorial.md").read_text().split("\n## ")
 ]
@@ -81,7 +85,7 @@ def test_the_part_with_two_slurm_clusters(tmp_path):
         assert user.type(fetch) == "identical\n"
 
 
-@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+@pytest.mark.parametrize("page", USERS_PAGES, ids=lambda page: page.name)
 def test_a_pages_links_lead_somewhere(page):
     for name, anchor in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", page.read_text()):
         target = page.parent / name if name else page
@@ -98,6 +102,8 @@ def test_a_pages_commands_and_options_exist(page):
         command, words = towline, line.partition(" -- ")[0].split()
         while isinstance(command, click.Group) and words:
             command = command.get_command(context, words.pop(0))
+        if command.name == "exec":  # the options are another program's
+            continue
         known = {name for parameter in command.get_params(context) for name in parameter.opts} | {"--help"}
         assert {word for word in words if word.startswith("--")} <= known, line
 

@@ -43,7 +43,6 @@ async def check_routes(home: Home, identity: Identity, sites: Sequence[str]) -> 
         hold = None
         if identity.is_person:
             try:
-                findings += _judge_sites(home, await leader.call(GetSites(), list[SiteStatus]), sites)
                 hold = Hold.of_upload((await leader.call(BeginUpload(key=secrets.token_hex(16)), UploadPlan)).hold)
             except (OSError, Refusal) as error:
                 remedy = "run `towline up` at each site; three replicas need all three for their first start"
@@ -51,6 +50,8 @@ async def check_routes(home: Home, identity: Identity, sites: Sequence[str]) -> 
         for name in sites:
             if home.deployment.sites[name].stores:
                 findings.append(await _measure(network, name, hold))
+        if hold:  # last, so that a site that has only just started has had time to report
+            findings += _judge_sites(home, await leader.call(GetSites(), list[SiteStatus]), sites)
     return findings
 
 
@@ -83,7 +84,8 @@ def _judge_sites(home: Home, statuses: list[SiteStatus], sites: Sequence[str]) -
         elif status.draining:
             findings.append(Finding(status.name, "agent", "fail", "the site is drained", "see `towline drain --help`"))
         elif status.problem:
-            findings.append(Finding(status.name, "agent", "warn", status.problem, "check the provider's settings"))
+            remedy = f"if this lasts, run `towline doctor` at {status.name}, and read the logs there"
+            findings.append(Finding(status.name, "agent", "warn", status.problem, remedy))
         else:
             findings.append(Finding(status.name, "agent", "ok", "it has joined the coordinator"))
     return findings

@@ -1,0 +1,19 @@
+# What a first use found
+
+Every part had tests, and the tutorial had never been followed. It was followed as an unprivileged user from a built wheel, first in
+the lab and then on two private Slurm 22.05 clusters, and each procedure of `docs/operations.md` was tried there with jobs running.
+The lab part worked as written. Almost all that failed was on a path that starts with a mistake or a restart.
+
+| Seen | Cause | Chosen, and what else was weighed |
+|---|---|---|
+| `pip install` failed on the login nodes | They had no route to an index, as at many centres | Carry the dependencies' wheels too (70 MB). That ties them to one version of Python, so the tutorial says how to fall back. |
+| `doctor` waited ten minutes on a queue that refused every pilot | It reported only a problem that differed from the one that it first saw, and first looked after it had submitted | Look first. An old problem counts once the agent must have tried again. Failing on any old problem at once would condemn a site that was just mended. |
+| After a restart a pilot stayed `queued`, in no queue | The agent acknowledged requests at once, but saved them up to a second later; the coordinator waits `patience_s` for a pilot that a hello leaves out | Save at once. Holding the acknowledgement until the write ends would close the last milliseconds, but a full disk would then hide every pilot. The first guess, that the agent's two polls were slow, was wrong: it had never heard of the pilot. |
+| By reading: with only the supervisor killed, `up` could not bind and `down` could find nothing | Daemons outlived it | They die with it, and cron's `up` brings all back. Adopting them keeps them up, but needs a record of processes that survives pid reuse. |
+| With nothing running, `doctor` gave ten failures, naming another site's gateway | Every route passes a gateway, and the last one tried spoke for all | Try gateways first, and stop if none answers. |
+| A restored backup refused every command | Agents remember newer epochs, as designed | The procedure now ends with `accept-loss`. |
+| After a store moved, a running pilot saved no checkpoint | Pilots read `deployment.toml` once | Drain first. Sending pilots the new file would be better, and is not built. |
+| After new credentials, old pilots held their nodes | A pilot's name in the queue is derived from the authority | Drain first. They end themselves after `orphan_s` in any case. |
+| "Restart one daemon at a time" could not be done | The supervisor starts and stops a host's daemons together | Upgrade a host at a time. A job that spanned both clusters kept its epoch through that. |
+
+`tests/install/test_tutorial.py` now runs the tutorial's own blocks, with only the host names and `scp` replaced.
