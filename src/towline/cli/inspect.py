@@ -49,6 +49,8 @@ def _show_jobs(client: Client, jobs: list[JobStatus], named: bool, watch: bool, 
             with contextlib.suppress(ConnectionError):
                 jobs = client.jobs([job.id for job in jobs if named])
             live.update(draw(), refresh=True)
+    if not live.console.is_terminal:
+        click.echo()  # Live leaves its last line open there
 
 
 @click.command()
