@@ -44,4 +44,5 @@ first version judged that at an instant, and so restarted jobs just as a long ou
 The first attempt at 100,000 seeds was stopped at seed 43,149. An agent with an older disk had submitted a dead pilot again under its
 old name, and the job on it read `running` for ever. With that fixed, seeds 0 to 99,999 passed at commit `0daf68e`, in 25 minutes on
 five cores: 290 million steps, 1.6 million faults, 300,609 jobs, 517,538 incarnations and 302,609 terms. A review then found one of the
-checker's excuses too wide (any lost copy of a manifest, where it should be the last), and it was narrowed after that run.
+checker's excuses too wide (any lost copy of a manifest, where it should be the last), and it was narrowed after that run. With that and the
+whole cuts above, 25,000 further seeds passed at `0a370ea`.

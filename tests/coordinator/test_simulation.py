@@ -2,13 +2,14 @@
 
 import pytest
 
-from tests.support.scene import Scene
+from tests.support.scene import ADMIN, Scene
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.runs import Runs
 from towline.coordinator.state.submissions import Submissions
+from towline.protocol.api import GetJobs
 from towline.protocol.store import Keep
 from towline.sim.deterministic import replicas
 from towline.sim.deterministic.checker import Breach
@@ -58,7 +59,6 @@ BROKEN_BUILDS = {
         (Leader, "_once_committed", lambda self, then: (then(), self._wake())),
         "not stored|was denied",
     ),
-    "reads with no lease": ((replicas, "READ_LEASE_S", 1e9), "backwards|was denied"),
     "forgets keys": ((Submissions, "known", forget_keys), "was acknowledged, but"),
     "waits for no lease": ((Agents, "fences", lambda self, site: {}), "lease"),
     "believes the queue": ((Runs, "pilot_ended", trust_the_queue), "lease"),
@@ -92,3 +92,22 @@ def test_the_checker_catches_a_build_that_counts_a_cut_of_an_older_epoch(monkeyp
     scene.kill_pilots()
     with pytest.raises(Breach, match="older epoch"):
         scene.settle()
+
+
+def ask_a_leader_that_thaws_after_it_was_deposed():
+    scene, answers = Scene(replicas=3), []
+    job = scene.submit(steps=200)
+    scene.until_checkpoints(job, 1)
+    old = scene.find_leader(None)
+    old.host.freeze(60)
+    old.host.backlog.append((old.ask, (ADMIN, GetJobs(ids=[job]), answers.append)))
+    scene.wait(70)
+    assert len(scene.record(job).checkpoints) > 2
+    return answers
+
+
+def test_a_deposed_leader_shows_no_old_status_and_the_checker_catches_one_that_does(monkeypatch):
+    assert ask_a_leader_that_thaws_after_it_was_deposed() == []
+    monkeypatch.setattr(replicas, "READ_LEASE_S", 1e9)
+    with pytest.raises(Breach, match="backwards"):
+        ask_a_leader_that_thaws_after_it_was_deposed()

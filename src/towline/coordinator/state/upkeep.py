@@ -14,7 +14,7 @@ from towline.store.api import StoreError
 
 MAX_REPAIRS = 8
 AUDIT_LEASES = 30  # a store with no garbage is still walked this often, to find damage
-COLLECTION_DUTY = 0.1
+COLLECTION_DUTY = 0.25  # the most of its time that a store spends collecting
 GIVEN_UP_PATIENCES = 10  # copies at a site that has been away this long are made again elsewhere
 
 
@@ -51,7 +51,7 @@ class Upkeep:
             if chores.collecting_since_s is None:
                 shrunk, chores.vanished_bytes = chores.vanished_bytes > 0, 0
             if not was_reachable or shrunk or result.servers_up > before.servers_up:
-                chores.audit_at_s = 0.0  # a server may have come back with less than it had
+                chores.audit_at_s = chores.rested_at_s = 0.0  # data may be down to one copy, which cannot wait
         else:
             storage.problem = f"the storage at {site} is out of reach"
             storage.down_since_s = context.now_s if storage.reachable else storage.down_since_s
@@ -71,11 +71,11 @@ class Upkeep:
         context, chores = self._context, self._chores[site]
         took_s = context.now_s - (chores.collecting_since_s or context.now_s)
         chores.collecting_since_s = None
-        # One that was slow only because of an outage must not put off the next for ten times as long.
+        # One that was slow only because of an outage must not put off the next for longer still.
         cost_s, chores.took_s = min(took_s, chores.took_s), took_s
         chores.rested_at_s = context.now_s + max(context.timing.lease_s / 2, cost_s / COLLECTION_DUTY)
         if isinstance(result, StoreError):
-            chores.audit_at_s = 0.0
+            chores.audit_at_s, chores.rested_at_s = 0.0, context.now_s + context.timing.lease_s / 2
             context.instruct(Log("storage", f"could not collect at {site}: {result}"))
             return
         chores.vanished_bytes -= result.freed_bytes
