@@ -136,7 +136,11 @@ class Queues:
         for changed in list(pilot.on_change.values()):
             changed()
         if frozen:
-            self._clock.after(self._world.timing.patience_s, lambda: pilot.frozen and self.end(pilot, "lost"))
+            self._clock.after(self._world.timing.patience_s, self._give_up_if_frozen, pilot)
+
+    def _give_up_if_frozen(self, pilot: Pilot) -> None:
+        if pilot.frozen:
+            self.end(pilot, "lost")
 
     def end(self, pilot: Pilot, end: End) -> None:
         if pilot.end:

@@ -150,7 +150,11 @@ class Runs:
             run.stalled = stalled
             self._report(job, run, events.JobStalled(job=job.id, stalled=stalled))
             if stalled:
-                self._clock.after(world.timing.patience_s, lambda: run.stalled and self._break(job, run, "stalled"))
+                self._clock.after(world.timing.patience_s, self._break_if_stalled, job, run)
+
+    def _break_if_stalled(self, job: Job, run: Run) -> None:
+        if run.stalled:
+            self._break(job, run, "stalled")
 
     def _spanning_speed(self, job: Job, run: Run) -> float:
         world, member = self._world, job.member
