@@ -20,8 +20,20 @@ A regular file would keep the proxy out of the path, and a cut would only note i
 and not a pipe, so live output would stall and a crash would lose the last lines; and `echo x > /dev/stderr` in a script would
 truncate it. Pipes behave as under `mpiexec`.
 
-Each cut puts the incarnation's whole spool again. Naming the chunks of an earlier cut would be cheaper, but that cut may never
-have counted, and its chunks may have been collected. Output is small beside memory, and the store drops duplicates.
+# Cuts that build on cuts
+
+A cut names chunks that earlier cuts put. A fault test showed the price: a store server died holding the only copy of part of a cut,
+every later cut named that part, and none could count.
+
+| Design | Cost |
+|---|---|
+| Restart the job when a cut is stranded (built first; now the last resort) | The wait, and the work since the last checkpoint. |
+| Reuse only what a counted cut holds | At scale most cuts wait their turn to be copied, so little would be reused. |
+| Ask the store for every reused chunk before each cut | A round trip that grows with the directory, and it still races the fault. |
+| The coordinator orders a whole cut while one is stuck or lost (chosen) | One full read of what the incarnation wrote. |
+
+The nodes forget before they park, not when they store, because only bytes that are fresh at the freeze are guarded against
+overwriting. No order precedes the final output, so the lead probes the servers itself. With that in place, stdout could become incremental too.
 
 # A rank that dies of SIGKILL
 
@@ -46,3 +58,13 @@ asks for a lull in proportion to the program's own rhythm. It is still an infere
 On a busy machine that rule at first refused too much. Looks were paced by their elapsed time and missed short lulls; a log that
 was caught open counted as a new file; and writes to a file that stays open reached other nodes a second late, so two nodes' lulls hardly
 overlapped. Looks are now paced by CPU time, logs are exempt, and a node that sees a change flushes it.
+
+Lulls alone still took a long rest within a set for its end, and after every start took the first file that was renamed into place for the
+whole set. Two ways to do better were weighed. Holding each capture until the next set begins gives hindsight, but always loses one interval, and
+still has to know where a set begins. Learning the set from the order of writes (chosen) delays only the first checkpoint. Order alone was wrong
+for a model that writes history at step 0 and then just after each restart file; timing alone was wrong when the rest is the longer gap. So
+both vote, and a disagreement counts nothing.
+
+An independent test ran six programs that rest mid-set. Five gave no mixed set in 200 checkpoints. With step-numbered names and a rank that lagged now and then, 14 of 55
+were incomplete: a number above the count of ranks had been taken for a step. Now any number that goes backwards names a part of the set, and a
+file that is one write behind those it used to come with is waited for.

@@ -15,8 +15,20 @@ before the images are loaded (manifests, files, fabric, output) take 0.05 to 0.1
 | Four nodes, so four writers (one run, busy machine) | Stored at 2.8 s, but it counted at 4.6 s as before, and stood still for 5.7 s. So one writer is not the only limit: the copy is as slow. |
 | A 125 MB/s link and 0.5 GiB (one run, busy machine) | 7.25 s against a target of 7.37. Where the link is the limit, the target is just met. |
 
-Not built: let the next pilot fetch chunks while the copy is still under way. It would hide most of the restore, but the coordinator
-must then choose the next placement before the checkpoint counts.
+**Second design: read ahead at the next node (kept).** It had seemed to need the next placement before the checkpoint counts. It needs
+only a guess: chunks are named by their hashes, so a wrong guess costs some reads inside a site. The coordinator names idle nodes, each old
+node tells its heir every digest as it puts the chunk, and the heir reads it through its own store into memory.
+
+Four runs each, alternately, on a quiet machine, after page faults had been taken out of the store's wire:
+
+| | Counts at | Restore | Stands still (target 4.68 s) |
+|---|---|---|---|
+| Restore after the copy | 3.65 to 3.81 s, once 4.69 | 1.06 to 1.18 s | 4.66, 4.76, 4.91, 5.69 s |
+| Read ahead | 3.88 to 4.20 s | 0.52 to 0.56 s | 4.38, 4.52, 4.53, 4.66 s |
+
+The guess was a gain of a second. It is 0.3 s: the restore halves, but the copy ends later, probably because the receiving store now
+serves reads while it writes. The first design remains as what happens when there is no heir. Sending chunks straight to the heir as well would
+double the bytes on the link, and was not built. What limits the move now is the store: 3.9 s to two sites, where the link needs 2.15.
 
 Letting the ranks run on during the copy would shorten the gap and gain nothing, since that work is done again after the restore.
 

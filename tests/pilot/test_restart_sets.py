@@ -1,5 +1,8 @@
 """Which rests of a program are taken for the end of a restart set."""
 
+import random
+from datetime import datetime, timedelta
+
 import pytest
 
 from towline.pilot.restart_sets import LONGEST_REST_S, RestartSets
@@ -7,9 +10,9 @@ from towline.pilot.restart_sets import LONGEST_REST_S, RestartSets
 WHOLE, TORN = True, False
 
 
-def accepted(cycle, ranks=2, set_up=(), rounds=12):
+def accepted(cycle, set_up=(), rounds=12):
     """`cycle` gives, for a round, each write as (name, size, the rest after it, whether the set is then whole)."""
-    sets, now_s, verdicts = RestartSets(ranks), 0.0, []
+    sets, now_s, verdicts = RestartSets(), 0.0, []
     for name in set_up:
         sets.note(name, 10, now_s)
     now_s += 1.0
@@ -33,6 +36,20 @@ def pair(first, second, rest_s, compute_s):
 def test_a_rest_within_a_set_is_passed_over(names, rest_s, compute_s):
     verdicts = accepted(pair(*names, rest_s, compute_s), set_up=["grid"])
     assert all(verdicts) and (len(verdicts) >= 10 or rest_s > 2 * compute_s)  # else there is no telling
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("name", ["restart.{rank}", "restart.{step}.{rank}"])
+def test_a_rank_that_lags_now_and_then_is_waited_for(name, seed):
+    draw = random.Random(seed)
+
+    def cycle(n):
+        ranks, lag_s = draw.sample(range(3), 3), draw.choice([0.01, 1.0]) if n > 1 else 0.01
+        writes = zip(ranks, [0.01, lag_s, 1.5], [TORN, TORN, WHOLE], strict=True)
+        return [(name.format(step=10 * n, rank=rank), 10, rest_s, whole) for rank, rest_s, whole in writes]
+
+    verdicts = accepted(cycle, rounds=30)
+    assert all(verdicts) and len(verdicts) >= 10
 
 
 def test_history_files_at_every_step_do_not_hide_the_set():
@@ -62,12 +79,19 @@ def test_a_file_that_is_written_in_pieces_must_regain_its_size():
     ],
 )
 def test_usual_programs_are_cut(cycle, set_up, least):
-    verdicts = accepted(cycle, ranks=64, set_up=set_up)
+    verdicts = accepted(cycle, set_up=set_up)
     assert all(verdicts) and len(verdicts) >= least
 
 
+def test_files_that_are_named_by_date_are_cut():
+    def cycle(n):
+        return [(f"restart_{datetime(2020, 12, 20) + timedelta(hours=6 * n):%F_%T}", 10, 1, WHOLE)]
+
+    assert len(accepted(cycle, rounds=120)) >= 60
+
+
 def test_a_first_set_counts_after_a_long_silence():
-    sets = RestartSets(1)
+    sets = RestartSets()
     sets.note("restart", 10, 5.0)
     assert sets.doubt(6.0) == "restart"
     assert sets.doubt(6.0 + LONGEST_REST_S) is None

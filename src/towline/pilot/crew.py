@@ -56,7 +56,6 @@ class Crew:
         if self._spec.checkpoint == "files" and not self._spec.restart_marker:
             self.lulls = Lulls(
                 files.cwd,
-                self._spec.ranks,
                 lambda: self.processes.pids().values(),
                 lambda: not context.page.leased or bool(fabric.unreachable()),
             )

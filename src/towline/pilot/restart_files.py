@@ -46,10 +46,8 @@ class _File:
 
 
 class Lulls:
-    def __init__(
-        self, directory: Path, ranks: int, pids: Callable[[], Iterable[int]], stalled: Callable[[], bool]
-    ) -> None:
-        self._sets = RestartSets(ranks)
+    def __init__(self, directory: Path, pids: Callable[[], Iterable[int]], stalled: Callable[[], bool]) -> None:
+        self._sets = RestartSets()
         self._prefix, self._pids, self._stalled = f"{directory.resolve()}/", pids, stalled
         self._looking = asyncio.Lock()
         self._files: dict[str, _File] = {}
