@@ -12,7 +12,7 @@ from towline.coordinator.state.agents import Agents, Fences
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.records import Job, Pilot, Run
-from towline.protocol.base import Incarnation, JobId
+from towline.protocol.base import Endpoint, Incarnation, JobId
 from towline.protocol.jobs import IncarnationStatus
 from towline.protocol.orders import Assignment, Launch, Profile, Stop, TakeCut, Unpark
 from towline.protocol.timeline import RunSpan
@@ -224,7 +224,21 @@ class Runs:
         if run.asked_cut > run.answered_cut:
             cut = TakeCut(incarnation=incarnation, cut=run.asked_cut, copy_to=run.copy_to, whole=run.whole)
             cut.stay_parked = run.stay_parked
+            cut.heirs = self._likely_heirs(run) if run.stay_parked else []
             context.order(lead_site, cut)
+
+    def _likely_heirs(self, run: Run) -> list[Endpoint]:
+        """Idle nodes that could take the job in its present shape. A wrong guess costs only reads within a site."""
+        widest = max(len(node.ranks) for node in run.nodes)
+        idle = [
+            node.endpoint
+            for pilot in self._context.ledger.pilots.values()
+            if pilot.site in run.copy_to and pilot.news.state == "running" and pilot.news.id not in self._on_pilot
+            if not (pilot.released or pilot.news.warned)
+            for node in pilot.news.nodes
+            if node.slots >= widest
+        ]
+        return idle[: len(run.nodes)] if len(idle) >= len(run.nodes) else []
 
     def _launch(self, job: Job, run: Run) -> Launch:
         spec = self._context.ledger.specs[job.id]
