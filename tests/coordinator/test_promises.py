@@ -418,3 +418,13 @@ def test_a_long_outage_of_all_storage_in_the_middle_of_a_copy_restarts_no_job(st
     scene.faults.strike("storage_down", "a", 100), scene.faults.strike("storage_down", "b", 100)
     scene.settle()
     assert scene.record(job).epoch == 1
+
+
+def test_output_is_made_again_if_a_server_goes_down_after_its_site_has_confirmed_it():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=20, checkpoint_every_s=1000)
+    scene.faults.strike("storage_full", "a", 50)
+    scene.wait(45)
+    scene.stores.disks["b"].away.add(scene.record(job).ending.root)
+    scene.until(lambda: scene.record(job).outcome, limit_s=120)
+    assert (scene.record(job).outcome, scene.record(job).epoch) == ("completed", 2)

@@ -12,6 +12,7 @@ from towline.protocol.deployment import (
 )
 from towline.protocol.identity import Identity
 from towline.protocol.providers import LocalConfig
+from towline.sim.deterministic.stores import SERVERS
 from towline.sim.deterministic.users import User, Wish
 from towline.sim.deterministic.world import TIMING, World
 
@@ -23,7 +24,7 @@ class Scene(World):
 
     def __init__(self, sites="abc", compute="bc", replicas=1, seed=1, **settings):
         def site(name):
-            config = SiteConfig(stores=[StoreConfig(address="", path="")])
+            config = SiteConfig(stores=[StoreConfig(address="", path="")] * SERVERS)
             if name in compute:
                 config.provider, config.agents = LocalConfig(), [AgentConfig(address="", path="")]
                 defaults = {"slots_per_node": 2, "node_limit": 2, "max_nodes_per_pilot": 2, "queue_wait_s": 1.0}

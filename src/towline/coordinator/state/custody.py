@@ -79,6 +79,14 @@ class Custody:
             unfit = {site: problem for site, problem in unfit.items() if site in sources}
         return "; ".join(filter(None, unfit.values())) or None
 
+    def is_whole_in_reach(self, copying: Copying) -> bool:
+        """A site that has confirmed it may since have lost touch with the server that holds a part."""
+        sites = self._context.deployment.sites
+        return any(
+            self.storage[site].reachable and self.storage[site].usage.servers_up >= len(sites[site].stores)
+            for site in copying.done
+        )
+
     def is_stranded(self, copying: Copying) -> bool:
         """Whether it still fails everywhere, long after the stores seemed well: a part is on a server that is down."""
         since_s = copying.inexplicable_since_s
@@ -161,7 +169,7 @@ class Custody:
             if site not in copying.done and site not in hopeful
         ]
         copying.trouble = "; ".join(dict.fromkeys(problems))
-        if self.any_reachable(copying.done) or self.hindrance(copying.sources):
+        if self.is_whole_in_reach(copying) or self.hindrance(copying.sources):
             copying.inexplicable_since_s = None
         elif copying.inexplicable_since_s is None:
             copying.inexplicable_since_s = self._context.now_s

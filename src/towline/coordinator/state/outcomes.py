@@ -139,7 +139,7 @@ class Outcomes:
 
     def _is_within_reach(self, copying: Copying) -> bool:
         custody = self._custody
-        if custody.any_reachable(copying.done):
+        if custody.is_whole_in_reach(copying):
             return True
         return all(custody.storage[site].reachable for site in copying.sources) and not custody.is_stranded(copying)
 

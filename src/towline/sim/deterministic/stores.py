@@ -7,6 +7,8 @@ from towline.protocol.store import Collected, Hold, Keep, Usage
 from towline.sim.deterministic.kernel import Kernel
 from towline.store.api import StoreError
 
+SERVERS = 2  # at each site
+
 
 @dataclass
 class Disk:
@@ -83,9 +85,12 @@ class Stores:
     def usage(self, site: str, caller: str) -> Usage | StoreError:
         if not self.answers(site, caller):
             return StoreError(f"{site} does not answer")
-        full = not self.writable(site, site)
+        full, servers_up = not self.writable(site, site), SERVERS - bool(self.disks[site].away)
         return Usage(
-            stored_bytes=len(self.disks[site].chunks), free_bytes=0 if full else 1 << 40, full=full, servers_up=1
+            stored_bytes=len(self.disks[site].chunks),
+            free_bytes=0 if full else 1 << 40,
+            full=full,
+            servers_up=servers_up,
         )
 
     def begin_collection(self, site: str) -> set[Digest]:

@@ -23,7 +23,7 @@ from towline.sim.deterministic.gangs import Gang
 from towline.sim.deterministic.kernel import Kernel
 from towline.sim.deterministic.queues import Queue
 from towline.sim.deterministic.replicas import ControlStore, Leader, Replica
-from towline.sim.deterministic.stores import Stores
+from towline.sim.deterministic.stores import SERVERS, Stores
 from towline.sim.deterministic.users import User, draw_wish
 
 TIMING = Timing(lease_s=10.0, patience_s=25.0, idle_pilot_s=10.0, orphan_s=120.0)
@@ -52,7 +52,7 @@ def draw_deployment(draw: random.Random) -> Deployment:
         return SiteConfig(
             provider=LocalConfig(),
             agents=[AgentConfig(address="", path="")] * draw.choice([1, 1, 2]),
-            stores=[StoreConfig(address="", path="")],
+            stores=[StoreConfig(address="", path="")] * SERVERS,
             kind="batch" if batch else "on_demand",
             slots_per_node=draw.randint(1, 4),
             node_limit=2,
