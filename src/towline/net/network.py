@@ -42,11 +42,6 @@ class Network:
         self._gateways = Hops(self.call)
         self._turnstiles: weakref.WeakValueDictionary[Endpoint, asyncio.Semaphore] = weakref.WeakValueDictionary()
 
-    def gateway_count(self, site: str) -> int:
-        """How many different values of `via` lead to `site` by different gateways."""
-        own = self.deployment.sites.get(self.identity.site)
-        return max(1, len(self.deployment.sites[site].gateways), len(own.gateways) if own else 0)
-
     async def dial(
         self, endpoint: Endpoint, via: int | None = None, *, role: Role | None = None, timeout_s: float = DIAL_LIMIT_S
     ) -> Link:

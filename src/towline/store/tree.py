@@ -134,10 +134,6 @@ async def get_tree(reader: Reader, tree: Digest) -> list[Entry]:
     return await asyncio.to_thread(decode_tree, await reader.get_manifest(tree))
 
 
-async def read_extent(reader: Reader, extent: Extent) -> memoryview:
-    return cut_extent(memoryview(await reader.get(extent.chunk)), extent)
-
-
 def cut_extent(chunk: memoryview, extent: Extent) -> memoryview:
     data = chunk[extent.chunk_offset : extent.chunk_offset + extent.length]
     if len(data) != extent.length:
