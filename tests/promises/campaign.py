@@ -25,7 +25,7 @@ REST_WITHIN_S = 240.0
 
 
 @contextlib.contextmanager
-def under_load(directory, seed, users, lab_trace=None, **options):
+def under_load(directory, seed, users, lab_trace, more_shapes=(), **options):
     """A stage on which each user runs one job after another. The widest jobs are wider than a site."""
     luck = random.Random(seed)
     shapes = [
@@ -37,6 +37,7 @@ def under_load(directory, seed, users, lab_trace=None, **options):
     shapes.append(
         Shape(4, seed, program="restarter", restart_marker=luck.choice(["whole", None]), checkpoint_every="1s")
     )
+    shapes += more_shapes
     with staged(directory, shapes, lab_trace, **options) as stage:
         references = [stage.users.start(stage.users.run, f"twin-{each.name}", each.hurried()) for each in shapes]
         wait_for(lambda: all(task.done() for task in references), REST_WITHIN_S)
@@ -58,10 +59,11 @@ def under_load(directory, seed, users, lab_trace=None, **options):
 
 
 def random_faults(directory, seed, faults, users=4, gap_s=1.5):
-    """Even seeds have short wall limits, and so planned moves. One in four has a lone coordinator and a closed site."""
+    """Even seeds have short wall limits and a heavy job. One in four has a lone coordinator and a closed site."""
     luck, lab_trace = random.Random(seed), three_sites(wall_limit_s=600 if seed % 2 else 40)
     options = {"coordinators": 1, "outbound_only": ["marlin"]} if seed % 4 == 3 else {}
-    with under_load(directory, seed, users, lab_trace, **options) as stage:
+    heavy = [] if seed % 2 else [Shape(3, seed, steps=300, ballast_kb=16384, checkpoint_every="10s")]
+    with under_load(directory, seed, users, lab_trace, heavy, **options) as stage:
         nemesis, struck = Nemesis(stage, seed), 0
         while struck < faults:
             if struck % 20 == 3:
@@ -91,14 +93,16 @@ def lasting_faults(directory, seed, faults, users=3):
     return Record(directory)
 
 
-def storm(directory, seed, foreseen, pilots=80, first_limit_s=45.0, spread_s=60.0):
+def storm(directory, seed, foreseen, pilots=80, first_limit_s=45.0, spread_s=60.0, checkpoint_every=None):
     """Every pilot reaches its limit within `spread_s`, and a quarter outlive their kill. Returns the record.
 
     Towline leaves pilots ahead of limits that it has `foreseen`, so few are hit. Otherwise the limits come unannounced.
     """
     luck = random.Random(seed)
     shapes = [
-        Shape(ranks, luck.randrange(10**6), round(3 * (first_limit_s + spread_s)), 330, checkpoint_every=None)
+        Shape(
+            ranks, luck.randrange(10**6), round(3 * (first_limit_s + spread_s)), 330, checkpoint_every=checkpoint_every
+        )
         for ranks in (2, 4, 8, 12)
     ]
     limits = [

@@ -8,6 +8,7 @@ from tests.promises.workload import digest, own_input
 
 ENDED = ("completed", "failed", "cancelled")
 LAUNCH_S = 10.0  # a gang that is placed has all started within this time, unless a fault strikes
+CALL_OFF_S = 2.0  # or the launch is called off half-way, and then what has started is dead within this time
 
 
 class Breach(NamedTuple):
@@ -108,7 +109,9 @@ class _Job:
             started = {other.rank for other in self.processes if early_s < other.born_s < late_s}
             struck = any(start_s < late_s and early_s < end_s for start_s, end_s in blows_s)
             if len(started) < self.submission.ranks and not struck and late_s < self.record.end_s:
-                yield 2, f"{process} started in a gang of only {sorted(started)}"
+                later = [each for each in self.record.all("alive") if each.began_s > process.born_s + CALL_OFF_S]
+                if not later or process.pid in later[0].pids:
+                    yield 2, f"{process} started in a gang of only {sorted(started)}"
         for gang in self.gangs:
             if len({process.rank for process in gang}) < len(gang):
                 yield 2, f"messages passed between incarnations: {', '.join(map(str, gang))}"

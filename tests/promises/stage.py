@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import os
 import time
 from pathlib import Path
 
@@ -68,12 +69,20 @@ class Stage:
     def await_checkpoints(self, job, count):
         assert wait_for(lambda: len(getattr(self.users.statuses.get(job), "checkpoints", ())) >= count, 120.0)
 
+    def count_heads(self):
+        while True:
+            began_s = now_s()
+            self.recorder.add("alive", began_s=began_s, pids=self.live_ranks())
+            self.users.pause(1.0)
+
     def live_ranks(self):
         found = []
-        for path in self.proc.glob("[0-9]*/stat"):
-            with contextlib.suppress(OSError):
-                if "(chatter)" in (text := path.read_text()) and ") Z " not in text:
-                    found.append(int(path.parent.name))
+        with contextlib.suppress(OSError):  # the power is cut
+            for pid in filter(str.isdecimal, os.listdir(self.proc)):
+                with contextlib.suppress(OSError):
+                    text = (self.proc / pid / "stat").read_text()
+                    if ("(chatter)" in text or "(restarter)" in text) and ") Z " not in text:
+                        found.append(int(pid))
         return found
 
     def come_to_rest(self, tasks, within_s):
@@ -103,4 +112,6 @@ def staged(directory, shapes, lab_trace=None, **options):
         running_lab(directory / "lab", lab_trace or three_sites(), **options) as lab,
         contextlib.closing(Users(lab.home, recorder, workload)) as users,
     ):
-        yield Stage(lab, recorder, workload, users)
+        stage = Stage(lab, recorder, workload, users)
+        users.start(stage.count_heads)
+        yield stage

@@ -17,7 +17,9 @@ def test_random_faults_under_load_break_no_promise(tmp_path):
 
 
 def test_every_member_outlives_a_small_storm(tmp_path):
-    record = campaign.storm(tmp_path, seed=1, foreseen=False, pilots=8, first_limit_s=20.0, spread_s=6.0)
+    record = campaign.storm(
+        tmp_path, seed=1, foreseen=False, pilots=8, first_limit_s=20.0, spread_s=6.0, checkpoint_every="5s"
+    )
     assert judge(record) == []
     counts = campaign.tally(record)
     assert counts["jobs completed"] == len(record.all("submitting")) and counts["processes restored"]

@@ -48,21 +48,21 @@ class Users:
                 task.result()
         self._pool.shutdown(wait=False, cancel_futures=True)
 
-    def _pause(self, seconds):
+    def pause(self, seconds):
         if self._closed.wait(seconds):
             raise Stopped
 
     def _insist(self, what, job, call):
         while True:
-            self._pause(0)
+            self.pause(0)
             try:
                 return call()
             except Exception as error:
-                self._pause(0)
+                self.pause(0)
                 documented = isinstance(error, Refusal | ConnectionError)
                 code = getattr(error, "code", "")
                 self._recorder.add("error", job=job, what=what, code=code, text=repr(error), documented=documented)
-                self._pause(0.3)
+                self.pause(0.3)
 
     def submit(self, name, shape):
         job = self._workload.job(name, shape)
@@ -81,17 +81,17 @@ class Users:
     def collect(self, name, follow=False, remove=False):
         following = self.start(self._follow, name) if follow else None
         while name not in self.statuses or self.statuses[name].state not in ENDED:
-            self._pause(0.05)
+            self.pause(0.05)
         if self.statuses[name].state == "completed":
             self.fetch(name)
         if following:
             following.result()
         if remove:
-            self._pause(1.0)  # for the auditor
+            self.pause(1.0)  # for the auditor
             self._recorder.add("removing", job=name)
             self._removed.add(name)
             while name in self.statuses:  # so that nobody else asks for it any more
-                self._pause(0.05)
+                self.pause(0.05)
             with contextlib.suppress(Refusal, ConnectionError):
                 self._client.remove([self.ids[name]])
 
@@ -129,7 +129,7 @@ class Users:
                     self._recorder.add("status", job=job.name, unchanged_until_s=asked_before_s, status=facts)
             self.statuses = {job.name: job for job in jobs if job.name not in self._removed}
             self._heard_s = asked_s
-            self._pause(0.15)
+            self.pause(0.15)
 
     def has_fresh_news(self):
         return now_s() - self._heard_s < 1.0
@@ -164,4 +164,4 @@ class Users:
             if fresh := self.roots() - audited:
                 self.audit(fresh)
                 audited |= fresh
-            self._pause(min(1.0, 0.1 + 2 * (time.monotonic() - started_s)))
+            self.pause(min(1.0, 0.1 + 2 * (time.monotonic() - started_s)))
