@@ -102,7 +102,7 @@ class _Job:
         blows_s = [(event.at_s, event.at_s) for event in self.record.all("cancelling", self.name)]
         blows_s += [(event.at_s, event.at_s + LAUNCH_S) for event in self.record.all("signalling")]
         for event in self.record.lab_events:
-            if event.event == "fault" or (event.event == "ended" and event.ending != "cancelled"):
+            if event.event == "fault" or (event.event == "ended" and event.ending not in ("cancelled", "exited")):
                 blows_s.append((event.at_s, event.at_s + (getattr(event, "duration_s", 0) or 0)))
         for process in self.processes:
             early_s, late_s = process.born_s - LAUNCH_S, process.born_s + LAUNCH_S
