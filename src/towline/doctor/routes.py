@@ -10,7 +10,6 @@ from collections.abc import Sequence
 from towline.doctor.finding import Finding
 from towline.host.home import Home
 from towline.host.services import Service, services
-from towline.net import sockets
 from towline.net.leader import LeaderConnection
 from towline.net.network import Network
 from towline.protocol.api import BeginUpload, GetSites, SiteStatus, UploadPlan
@@ -34,7 +33,7 @@ async def check_routes(home: Home, identity: Identity, sites: Sequence[str]) -> 
     doors = dict(zip(gateways, await asyncio.gather(*(_knock(network, each) for each in gateways)), strict=True))
     findings = [finding for gateway, finding in doors.items() if finding and gateway.site in sites]
     if identity.is_person and gateways and not any(door and door.verdict == "ok" for door in doors.values()):
-        remedy = "start one site's daemons, and have the `public` or `entry` port of a gateway open to this host"
+        remedy = "mend the route to any one gateway; its `public` or `entry` port must be open to this host"
         return [*findings, Finding("", "entry", "fail", "no gateway answers, so nothing else can be reached", remedy)]
     # Gateways relay to an agent for nobody; the coordinator tells whether it has joined.
     behind = [service for service in wanted if service.kind in ("coordinator", "store")]
@@ -65,10 +64,12 @@ async def _knock(network: Network, service: Service) -> Finding | None:
                 if not (address := gateway.entry or gateway.public):
                     return None
                 remedy += f"; if it runs, open {address} to this host, or remove `public` to make it dial out"
-                (await sockets.connect(address, home.path)).close()
+                (await network.call(address)).close()
             else:
                 (await network.dial(Endpoint(service.site, service.address), role=service.kind)).close()
     except (OSError, Refusal) as error:
+        if "not of this deployment" in str(error):
+            remedy = "its credentials or ours are out of date: write them again with `add-user` or `export`"
         return Finding(service.site, f"route to {service.name}", "fail", str(error) or "no answer", remedy)
     return Finding(service.site, f"route to {service.name}", "ok", "it answers")
 
