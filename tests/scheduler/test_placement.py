@@ -114,6 +114,34 @@ def test_a_job_at_a_silent_site_is_restarted_only_when_there_is_room_elsewhere()
     assert bench.tell(events.JobVacated(job="1"))[0].shares[0].pilot == orders[0].pilot
 
 
+def _stranded_beside_a_full_site(**stranded):
+    bench = Bench(a=site(slots_per_node=2, node_limit=1), b=site(slots_per_node=2, node_limit=1))
+    bench.tell(bench.running("a", "x"))
+    bench.submit("1", 2, **stranded)
+    bench.tell(events.JobStarted(job="1"), bench.running("b", "y"))
+    for job in "23":
+        bench.submit(job, 1)
+    bench.tell(*(events.JobStarted(job=job) for job in "23"), events.SiteChanged(site="a", reachable=False))
+    return bench
+
+
+def test_a_job_at_a_silent_site_is_not_starved_by_younger_and_smaller_ones():
+    bench = _stranded_beside_a_full_site()
+    assert not only(StopJob, bench.wait(600)), "while nobody could overtake it, it keeps its unsaved work"
+    assert [order.job for order in only(StopJob, bench.submit("4", 1))] == ["1"]
+    bench.tell(events.JobVacated(job="1"))
+    orders = bench.wait(600)
+    for job in "23":
+        orders += bench.tell(events.JobEnded(job=job), events.JobVacated(job=job))
+    orders += bench.tell(*(events.JobVacated(job=order.job) for order in only(StopJob, orders)))
+    assert only(PlaceJob, orders)[-1].job == "1"
+
+
+def test_a_job_that_fits_only_at_the_silent_site_stays_paused():
+    bench = _stranded_beside_a_full_site(sites=["a"])
+    assert not only(StopJob, bench.submit("4", 1) + bench.wait(3600))
+
+
 def test_a_new_leader_keeps_running_jobs_and_stops_those_whose_pilots_are_gone():
     bench = Bench(a=site(slots_per_node=2, node_limit=2))
     news = [bench.running("a", "x")]

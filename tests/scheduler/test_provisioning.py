@@ -107,3 +107,10 @@ def test_the_pool_keeps_to_its_budget_and_the_job_ends_elsewhere():
     outcome = simulate(whole, sites=configs)
     assert 22 < outcome.summary.pool_slot_hours <= 24 and outcome.summary.completed == 1
     assert not any(each.redone_s for each in outcome.members[0].interruptions)
+
+
+def test_a_job_does_not_bounce_between_the_pool_and_a_pilot_whose_successor_is_late():
+    sites = [traces.site("pool", 4), traces.site("batch", 4, wall_s=6 * HOUR_S, wait_s=(8 * HOUR_S, 9 * HOUR_S))]
+    pilot = {"site": "batch", "nodes": 2, "start_s": HOUR_S, "end_s": 4 * HOUR_S}
+    outcome = simulate(trace(sites, [member(1, 8, 6 * HOUR_S)], initial_pilots=[pilot]))
+    assert len(outcome.members[0].interruptions) == 2, "to the free pilot, and back when that ends"

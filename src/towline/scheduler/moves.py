@@ -8,11 +8,13 @@ from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Claim, Gang, Job
 from towline.scheduler.placement import busy_sites
 from towline.scheduler.sites import Pilot, Site
-from towline.scheduler.spanning import is_regretted, must_span
+from towline.scheduler.spanning import is_regretted, limits, must_span
 from towline.scheduler.state import State
 
 SPARSE = 0.5  # a pilot with no more than this share in use is worth emptying
 PAYBACK = 3  # a move by choice must win back this many times its cost
+LEAST_GAIN = 0.05  # in a gang's worth, for a move by choice
+LEAST_GAIN_OFF_PAID = 0.005
 
 
 def plan_deadlines(state: State) -> None:
@@ -82,6 +84,18 @@ def _leave_silent_site(state: State, job: Job, site: Site) -> None:
         if gang := room.at_one_site() or room.across_sites():
             state.stop(job, f"{site.name} is out of reach")
             state.claim(job, Claim(gang, [], f"{site.name} is out of reach"))
+        elif sum(limits(job).values()) >= job.spec.ranks and _would_be_overtaken(state, job):
+            state.stop(job, f"{site.name} is out of reach")
+
+
+def _would_be_overtaken(state: State, job: Job) -> bool:
+    """A paused job has no place in the queue, so younger jobs would take every slot that falls free."""
+    sites = limits(job)
+    return any(
+        other.order > job.order and other.gang is None and any(map(other.can_use, sites))
+        for user in state.users.values()
+        for other in user.seekers
+    )
 
 
 def improve(state: State) -> None:
@@ -131,12 +145,18 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
         return False
     gain = costs.worth(job, better, now_s) / costs.worth(job, gang, now_s) - 1
     stay_s = min(left_s, better.deadline_s - now_s, 100 * queue.turn_s(job))
-    least_gain = 0.005 if paid and not any(site.on_demand for site in better.sites) else 0.05
+    is_to_paid = any(site.on_demand for site in better.sites)
+    least_gain = LEAST_GAIN_OFF_PAID if paid and not is_to_paid else LEAST_GAIN
     is_leaving_soon = job.leave_at_s - now_s < state.timing.idle_pilot_s
     longer_by_s = PAYBACK * cost_s if is_leaving_soon else max(PAYBACK * cost_s, (better.deadline_s - now_s) / 3)
-    if expiring and gain > -0.05 and better.deadline_s >= gang.deadline_s + longer_by_s:
+    # Neither of the next two rules may make a move that the other would undo.
+    would_return = (is_to_paid and not paid) or (1 + gain) * (1 + LEAST_GAIN) < 1
+    is_due = gain > -LEAST_GAIN if is_leaving_soon else not would_return
+    usable_s = better.deadline_s - now_s - costs.margin_s(job, better.sites, state.timing)
+    would_stay = usable_s > min(left_s, 2 * state.timing.idle_pilot_s)
+    if expiring and is_due and better.deadline_s >= gang.deadline_s + longer_by_s:
         why = "a pilot with more time had started"
-    elif gain > least_gain and gain * stay_s > PAYBACK * cost_s:
+    elif gain > least_gain and gain * stay_s > PAYBACK * cost_s and would_stay:
         why = "it could run at one site" if len(gang.sites) > len(better.sites) == 1 else "better slots were free"
     elif sparse and gain > -0.02 and stay_s > 4 * queue.turn_s(job) and _packs_tighter(sparse, better):
         why = "its pilot was mostly idle"
