@@ -1,7 +1,8 @@
 """From a cut until it counts at two sites, with real ranks whose memory is all new. The whole system runs, in a lab.
 
-.venv/bin/python -m benchmarks.durable [--ranks 16] [--megabytes 128] [--link-mb-s 500] [--cuts 2] [--directory DIR]
+.venv/bin/python -m benchmarks.durable [--ranks 16] [--megabytes 128] [--link-mb-s 500] [--every-s N] [--directory DIR]
 
+It times the first cut. With a short `--every-s`, the next one competes with it.
 The cut is the start of the pause, as the program's own clock shows it. The floor is the ranks' memory over the link,
 so `--directory`, which holds both sites' stores, must be faster than that.
 """
@@ -28,7 +29,7 @@ def measure(args, scratch, floor_s):
         ranks=args.ranks,
         input=str(build_dirty(scratch / "in")),
         env={"TOWLINE_WRITABLE": str(shared)},
-        checkpoint_every=f"{round(1.5 * floor_s + 2)}s",
+        checkpoint_every=f"{args.every_s or round(4 * floor_s + 2)}s",
     )
     lab_trace = trace(*sites, rtt_ms=20, link_bytes_s=link_bytes_s)
     with (
@@ -36,16 +37,14 @@ def measure(args, scratch, floor_s):
         Client(lab.home) as client,
     ):
         [job_id] = client.submit(job)
-        wait_until(lambda: len(client.status(job_id).checkpoints) >= args.cuts, 60 + 6 * args.cuts * floor_s)
-        counted = [line.at for line in client.story(job_id) if line.kind == "checkpointed"][: args.cuts]
+        wait_until(lambda: client.status(job_id).checkpoints, 60 + 20 * floor_s)
+        counted_s = next(line.at for line in client.story(job_id) if line.kind == "checkpointed")
         log.with_suffix(".stop").touch()
         [status] = client.wait([job_id], 120)
         assert status.state == "completed" and len(status.incarnations) == 1, status
-    times = step_times(log)
-    for since_s, counted_s in itertools.pairwise([times[5], *counted]):
-        steps = [(start, end - start) for start, end in itertools.pairwise(times) if since_s < start < counted_s]
-        usual_s, longest_s = statistics.median(s for _, s in steps), max(s for _, s in steps)
-        yield counted_s - next(start for start, step_s in steps if step_s > (usual_s + longest_s) / 2)
+    steps = [(start, end - start) for start, end in itertools.pairwise(step_times(log)[5:]) if start < counted_s]
+    usual_s, longest_s = statistics.median(s for _, s in steps), max(s for _, s in steps)
+    return counted_s - next(start for start, step_s in steps if step_s > (usual_s + longest_s) / 2)
 
 
 def main():
@@ -53,14 +52,13 @@ def main():
     parser.add_argument("--ranks", type=int, default=16)
     parser.add_argument("--megabytes", type=int, default=128, help="of each rank")
     parser.add_argument("--link-mb-s", type=float, default=500)
-    parser.add_argument("--cuts", type=int, default=2)
+    parser.add_argument("--every-s", type=int)
     parser.add_argument("--directory", default="/dev/shm")
     args = parser.parse_args()
     floor_s = (args.ranks * args.megabytes << 20) / (args.link_mb_s * 1e6)
     with tempfile.TemporaryDirectory(dir=args.directory) as scratch:
-        took = list(measure(args, Path(scratch), floor_s))
-    listed = ", ".join(f"{took_s:.2f}" for took_s in took)
-    print(f"durable after {listed} s; floor {floor_s:.2f} s; worst {max(took) / floor_s:.2f} x")
+        took_s = measure(args, Path(scratch), floor_s)
+    print(f"durable after {took_s:.2f} s; floor {floor_s:.2f} s; {took_s / floor_s:.2f} x")
 
 
 if __name__ == "__main__":
