@@ -2,10 +2,12 @@
 
 import time
 
+import pytest
+
 from tests.promises import campaign
 from tests.promises.checker import judge
 from tests.promises.record import Record
-from tests.promises.stage import staged
+from tests.promises.stage import staged, wait_for
 from tests.promises.workload import Shape
 
 
@@ -45,4 +47,20 @@ def test_checkpoints_go_on_without_a_server_that_alone_holds_part_of_a_cut(tmp_p
         stage.await_checkpoints("job", len(users.statuses["job"].checkpoints) + 3)
         users.cancel("job")
         stage.come_to_rest([users.start(users.collect, "job")], campaign.REST_WITHIN_S)
+    assert judge(Record(tmp_path)) == []
+
+
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+def test_a_job_ends_without_a_server_that_alone_holds_part_of_its_output(tmp_path, fault):
+    shape = Shape(ranks=3, seed=1, steps=60, sites=("pool",))
+    with staged(tmp_path, [shape], agents=1) as stage:
+        task = stage.users.start(stage.users.run, "job", shape)
+        assert stage.await_messages("job", shape.ranks)
+        for site in ("kestrel", "marlin"):
+            stage.lab.fault("storage_full", site=site, duration_s=20.0)
+        assert wait_for(lambda: "output" in (stage.users.statuses["job"].reason or ""), 120.0)
+        time.sleep(2.0)  # for its own site to confirm its copy
+        stage.lab.fault(fault, daemon="store-pool-1")
+        task.result(campaign.REST_WITHIN_S)
+        stage.come_to_rest([task], campaign.REST_WITHIN_S)
     assert judge(Record(tmp_path)) == []
