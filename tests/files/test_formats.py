@@ -2,6 +2,7 @@
 
 import asyncio
 import subprocess
+import sys
 from pathlib import Path
 
 import netCDF4
@@ -18,6 +19,11 @@ BUILDS = {
     "netcdf4.c": ["mpicc.mpich", "-lnetcdf"],
     "parallel_hdf5.c": ["mpicc.mpich", "-I/usr/include/hdf5/mpich", "-lhdf5_mpich"],
 }
+
+
+def held_until(gate, *command):
+    """So that the job cannot end before it has been cut, however slowly the test runs."""
+    return "sh", "-c", f'"$@" && until [ -e {gate} ]; do sleep 0.1; done', "sh", *command
 
 
 def content(path):
@@ -43,7 +49,9 @@ async def test_results_equal_those_of_one_machine(tmp_path, source):
 
     async with Rig(tmp_path / "rig", ["a", "b", "c"]) as rig:
         nodes = await rig.add_nodes("a", "b", "c")
-        spec = await rig.spec(RANKS, "./program", str(STEPS), str(STEP_US), inputs=inputs)
+        spec = await rig.spec(
+            RANKS, *held_until(tmp_path / "gate", "./program", str(STEPS), str(STEP_US)), inputs=inputs
+        )
         checkpoint = None
         for placement in (nodes, nodes[:1], nodes[:0:-1]):
             run = rig.launch(spec, placement, checkpoint)
@@ -52,6 +60,7 @@ async def test_results_equal_those_of_one_machine(tmp_path, source):
             checkpoint = await run.cut()
             await asyncio.sleep(0.15)  # what is written now must be undone
             await run.stop()
+        (tmp_path / "gate").touch()
         exited = await rig.launch(spec, nodes[::-1], checkpoint).report(Exited)
         assert exited.failure is None
         assert await rig.printed(exited) == expected
@@ -65,3 +74,21 @@ async def test_a_message_never_overtakes_a_file_that_its_sender_has_seen(tmp_pat
     async with Rig(tmp_path / "rig", sorted(set(sites))) as rig:
         run = rig.launch(await rig.spec(3, "./relay", "150", inputs=inputs), await rig.add_nodes(*sites))
         assert await rig.printed(await run.report(Exited)) == "missed 0\n" * 3
+
+
+async def test_a_listing_goes_on_after_a_move(tmp_path):
+    (inputs := tmp_path / "inputs").mkdir()
+    for number in range(3000):
+        (inputs / f"file{number}").touch()
+    script = "import os, time; print(*sorted(time.sleep(0.001) or entry.name for entry in os.scandir()))"
+    async with Rig(tmp_path / "rig") as rig:
+        nodes = await rig.add_nodes("a", "a")
+        spec = await rig.spec(1, *held_until(tmp_path / "gate", sys.executable, "-c", script), inputs=inputs)
+        run = rig.launch(spec, nodes[:1])
+        await run.report(Started)
+        await asyncio.sleep(1)
+        checkpoint = await run.cut(stay_parked=True)
+        await run.stop()
+        (tmp_path / "gate").touch()
+        exited = await rig.launch(spec, nodes[1:], checkpoint).report(Exited)
+        assert (await rig.printed(exited)).split() == sorted(path.name for path in inputs.iterdir())

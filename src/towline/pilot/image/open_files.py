@@ -94,7 +94,9 @@ class OpenFiles:
         elif stat.S_ISREG(found.st_mode) and path.startswith(b"/"):
             self._classify_regular(file, path, handle, found)
         elif stat.S_ISDIR(found.st_mode) and found.st_nlink:
-            file.place, file.offset = place, _directory_offset(handle, file.offset, path)
+            file.place = place
+            if place.root != "job":  # where the files library gives positions that hold on every node
+                file.offset = _directory_offset(handle, file.offset, path)
         elif path.startswith(b"pipe:"):
             file.kind, file.number = "pipe", self._pipe_numbers.setdefault(identity(found), len(self.pipes))
             if file.number == len(self.pipes):
