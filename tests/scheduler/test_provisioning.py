@@ -1,3 +1,5 @@
+import itertools
+
 import msgspec
 import pytest
 
@@ -114,3 +116,22 @@ def test_a_job_does_not_bounce_between_the_pool_and_a_pilot_whose_successor_is_l
     pilot = {"site": "batch", "nodes": 2, "start_s": HOUR_S, "end_s": 4 * HOUR_S}
     outcome = simulate(trace(sites, [member(1, 8, 6 * HOUR_S)], initial_pilots=[pilot]))
     assert len(outcome.members[0].interruptions) == 2, "to the free pilot, and back when that ends"
+
+
+@pytest.mark.parametrize("wait_s", [(10, 20), (HOUR_S, 3 * HOUR_S)])
+def test_the_node_limit_holds_where_the_queue_would_grant_more(wait_s):
+    roomy = traces.site("a", 100, wall_s=6 * HOUR_S, wait_s=wait_s, max_nodes_per_pilot=4)
+    whole = trace([roomy], [member(i, 8, 10 * HOUR_S) for i in range(12)])
+    told = {"a": msgspec.structs.replace(site_configs(whole)["a"], node_limit=8)}
+    outcome = simulate(whole, sites=told, timeline=True)
+    assert outcome.summary.completed == 12
+
+    now_s = outcome.timeline.now_s
+    lives = [(pilot.start_s, pilot.end_s or now_s, pilot.nodes) for pilot in outcome.timeline.pilots]
+    instants_s = sorted({at_s for start_s, end_s, _ in lives for at_s in (start_s, end_s)})
+    over_s = sum(
+        until_s - at_s
+        for at_s, until_s in itertools.pairwise(instants_s)
+        if sum(nodes for start_s, end_s, nodes in lives if start_s <= at_s < end_s) > 8
+    )
+    assert over_s < 10, "a pilot beyond the limit is released as soon as it has joined"

@@ -182,6 +182,7 @@ class Ledger:
     def _pilot_changed(self, site: Site, news: PilotNews) -> None:
         state = self._state
         pilot = state.pilots.get(news.id)
+        was_queued = news.id in site.queued
         if pilot is None:
             if news.state == "ended" or news.id in state.released:
                 return
@@ -194,6 +195,8 @@ class Ledger:
         elif news.state == "running" and news.nodes:
             if not pilot.nodes:
                 self._pilot_started(pilot, news)
+                if was_queued and site.node_limit:
+                    self._check_node_limit(pilot)
             if news.ends_in_s is not None:
                 pilot.deadline_s = min(pilot.deadline_s, state.now_s + news.ends_in_s)
             if news.warned and not pilot.warned:
@@ -222,6 +225,16 @@ class Ledger:
         site.running_slots += pilot.slots
         site.free_slots += pilot.slots
         site.refusals, site.retry_at_s, site.last_start_s = 0, -math.inf, now_s
+
+    def _check_node_limit(self, pilot: Pilot) -> None:
+        """A queue holds our requests back at the node limit only if the centre has set the same limit."""
+        site, now_s = pilot.site, self._state.now_s
+        if site.running_nodes <= site.node_limit:
+            return
+        staying = (each for each in site.running.values() if not each.retiring and each.deadline_s > now_s)
+        if sum(each.node_count for each in staying) > site.node_limit:
+            pilot.is_excess = pilot.retiring = True
+            site.overshot_at_s = now_s
 
     def _learn_memory(self, site: Site, memory_bytes: int) -> None:
         """Goes by the largest node seen, and refuses the waiting jobs that turn out never to fit."""

@@ -3,6 +3,7 @@
 Queue waits are long and uncertain, and cancelling a request is free. So a slow site is asked for more than is
 missing, the first pilots to start are kept, and the rest are cancelled. Successors are requested one long wait ahead
 of each deadline. Where a site is at its node limit they cannot start early, and take over the moment there is room.
+A queue that proves not to enforce that limit is asked for no more than fits under it.
 """
 
 import itertools
@@ -13,7 +14,7 @@ from towline.scheduler import costs
 from towline.scheduler.copies import outflow_bytes_s
 from towline.scheduler.demand import Demand, Need
 from towline.scheduler.instructions import RequestPilot
-from towline.scheduler.sites import Pilot, Site
+from towline.scheduler.sites import DAY_S, Pilot, Site
 from towline.scheduler.state import State
 
 REQUESTS_PER_GANG = 4  # at a slow site, for each gang that is missing
@@ -46,7 +47,8 @@ class Provisioning:
 
     def release_retired(self, site: Site) -> None:
         for pilot in [pilot for pilot in site.with_room.values() if pilot.retiring and not pilot.gangs]:
-            self._state.release(pilot, "it was given notice" if pilot.warned else "it is near its wall limit")
+            why = "it was given notice" if pilot.warned else "it is near its wall limit"
+            self._state.release(pilot, "it would exceed the site's node_limit" if pilot.is_excess else why)
 
     def _watch_queue(self, site: Site, refresh: bool) -> None:
         now_s = self._state.now_s
@@ -109,9 +111,12 @@ class Provisioning:
         wanted = math.ceil(site.wanted_slots / config.slots_per_node - 1e-6)
         short = min(max(wanted - held, math.ceil(need.missing_slots / config.slots_per_node), 0), room)
         ahead = self._nodes_ahead(site, need, staying, wanted) if site.open else 0
+        hedge = REQUESTS_PER_GANG if self._is_slow(site) else 1
+        unasked = math.inf
+        if self._state.now_s - site.overshot_at_s < DAY_S:  # not for ever: late news of an end looks the same
+            hedge, ahead, unasked = 1, min(ahead, room - short), self._cancel_beyond(site, room)
         gang_nodes = min(_usual_gang_nodes(need), config.max_nodes_per_pilot)
         size = self._size(site, gang_nodes, max(wanted, short), ahead)
-        hedge = REQUESTS_PER_GANG if self._is_slow(site) else 1
         queued = sorted(site.queued.values(), key=lambda pilot: (pilot.requested_s, pilot.node_count))
 
         # What is left under the node limit may be too small for the usual size, and is asked for separately.
@@ -144,7 +149,17 @@ class Provisioning:
         large = max(size, min(config.max_nodes_per_pilot, short // hedge) // gang_nodes * gang_nodes)
         sizes = self._sizes(site, large if hedge > 1 else size, size, missing, max(wanted, short))
         for nodes in itertools.islice(itertools.chain(fillers, sizes), max(allowed, 0)):
-            self.request(site, nodes)
+            if unasked > 0:
+                unasked -= self.request(site, int(min(nodes, unasked))).node_count
+
+    def _cancel_beyond(self, site: Site, room: int) -> int:
+        """Keeps the oldest requests that fit in `room` together. Returns how much of it they leave."""
+        for pilot in sorted(site.queued.values(), key=lambda pilot: pilot.requested_s):
+            if pilot.node_count > room:
+                self._state.release(pilot, "it would exceed the site's node_limit")
+            else:
+                room -= pilot.node_count
+        return room
 
     def _cancel_surplus(self, site: Site, queued: list[Pilot], queue_nodes: int, size: int, largest: int) -> int:
         """Cancels the youngest first. Returns how many nodes the queue is still short of."""

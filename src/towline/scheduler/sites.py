@@ -47,6 +47,7 @@ class Pilot:
     deadline_s: float = math.inf
     warned: bool = False
     retiring: bool = False  # it takes no more jobs
+    is_excess: bool = False  # it started although the node limit had no room for it
     idle_since_s: float = 0.0
     gangs: dict[Gang, Job] = field(default_factory=dict)  # running or claimed
 
@@ -98,6 +99,7 @@ class Site:
         self.last_start_s = -math.inf
         self.dry_s = 0.0  # how long no pilot has started, although a request had room to
         self.blocked_at_s = -math.inf  # when a request that had waited long enough was last held by our own limit
+        self.overshot_at_s = -math.inf  # when its queue last started a request beyond that limit
 
         preemptions_s = (config.preemptions_per_pilot_hour or 0.0) / 3600
         crashes_s = 1 / min(GUESSED_LIVES_PER_CRASH * self.life_s, DAY_S)
