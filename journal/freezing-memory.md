@@ -15,7 +15,10 @@ of it every 0.09 s. Three runs of two cuts each; fork and buffer alternately, an
 The buffer's stall meets the target in every cut. The total does not, and cannot tell fork from buffer. We had guessed that the freeze
 would be the whole cost. But these ranks use up the machine's memory bandwidth, storing beside them took 11 to 25 s (7 to 12 with the
 ranks parked), and over such a window a 5% drift in step time is a second either way. The store server ran on the same machine, which
-it would not at a site. We did not separate drift from real interference. The buffer was chosen for its bounded stall.
+it would not at a site. We did not separate drift from real interference.
+
+Four such ranks store in 2 to 4 s, so the window is short enough to tell the designs apart. Alternately, nine cuts each on a busy
+machine, fork lost 0.12 to 1.36 s (median 1.02) and the buffer -0.10 to 0.54 s (median 0.21). That and its bounded stall chose the buffer.
 
 Two earlier sittings gave no figure for fork or buffer: their time limits assumed a store several times faster.
 
