@@ -68,3 +68,6 @@ both vote, and a disagreement counts nothing.
 An independent test ran six programs that rest mid-set. Five gave no mixed set in 200 checkpoints. With step-numbered names and a rank that lagged now and then, 14 of 55
 were incomplete: a number above the count of ranks had been taken for a step. Now any number that goes backwards names a part of the set, and a
 file that is one write behind those it used to come with is waited for.
+
+A real model across three sites then got no checkpoint at all. Its text files varied between 12 and 15 bytes, which read as pieces and
+spoilt the count of writes; and its slow start made every later lull look like the shorter kind. The hand-made cases had shown neither.

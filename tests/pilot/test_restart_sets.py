@@ -52,6 +52,17 @@ def test_a_rank_that_lags_now_and_then_is_waited_for(name, seed):
     assert all(verdicts) and len(verdicts) >= 10
 
 
+def test_text_files_whose_sizes_vary_are_not_taken_for_pieces():
+    draw = random.Random(1)
+
+    def cycle(n):
+        writes = zip(range(7), [0.001] * 5 + [0.4, 0.6], strict=True)
+        return [(f"restart.{rank}", draw.randint(11, 15), rest_s, rank == 6) for rank, rest_s in writes]
+
+    verdicts = accepted(cycle, rounds=30)
+    assert all(verdicts) and len(verdicts) >= 28
+
+
 def test_history_files_at_every_step_do_not_hide_the_set():
     def cycle(n):
         steps = [(f"history.{n * 10 + step}", 10, 0.2, WHOLE) for step in range(10)]
@@ -62,7 +73,7 @@ def test_history_files_at_every_step_do_not_hide_the_set():
 
 
 def test_a_file_that_is_written_in_pieces_must_regain_its_size():
-    verdicts = accepted(lambda n: [("restart", 10, 1, TORN), ("restart", 20, 1, WHOLE)])
+    verdicts = accepted(lambda n: [("restart", 100, 1, TORN), ("restart", 200, 1, WHOLE)])
     assert all(verdicts) and len(verdicts) == 11
 
 

@@ -79,8 +79,9 @@ class Lulls:
 
     def _needed_s(self) -> float:
         """Of two kinds of lull, the shorter may be a rest within a set."""
-        longest_s = max((length_s for _, length_s in self._lulls_s), default=0.0)
-        rests_s = (length_s * _MARGIN for _, length_s in self._lulls_s if length_s < longest_s * _CLEARLY_SHORTER)
+        # The longest may be the start, or a stall, which would make every usual lull look short.
+        longest_s, usual_s, *shorter_s = sorted([0.0, 0.0, *(length_s for _, length_s in self._lulls_s)], reverse=True)
+        rests_s = (length_s * _MARGIN for length_s in shorter_s if length_s < usual_s * _CLEARLY_SHORTER)
         return max([SHORTEST_REST_S, min(longest_s / 2, LONGEST_REST_S), *rests_s])
 
     def _newly_open(self) -> list[str]:

@@ -16,7 +16,7 @@ SHORTEST_REST_S = 0.05  # changes that are closer than this are one write
 LONGEST_REST_S = 30.0  # that a program is expected to take within a set, unless it has been seen to take longer
 _LONGEST_TURN_S = 300.0  # files that take turns more slowly are alternate sets
 _CLOSELY, _AT_ONCE = 2, 20  # how much shorter one gap must be than the other to suggest their order, and to settle it
-_WHOLE_SHARE, _PIECE_BYTES = 0.95, 4096  # a file that grows by less has been written anew
+_PIECE_SHARE, _LEAST_PIECE_BYTES, _SURE_PIECE_BYTES = 0.05, 16, 4096
 _PERHAPS_A_RANK = 3
 _USUAL_AFTER = 8  # with so many writes under names that never recur, a new name is no news
 _MAX_FILES, _MAX_SERIES = 50_000, 200
@@ -42,6 +42,11 @@ class Series(NamedTuple):
 
 def _abridged(writes_s: Sequence[float]) -> list[float]:
     return [*writes_s[:1], *writes_s[1:][-3:]]
+
+
+def _lacks_a_piece(size_bytes: int, full_bytes: int) -> bool:
+    """Numbers that are written as text make a whole file's size vary a little."""
+    return full_bytes - size_bytes > min(max(full_bytes * _PIECE_SHARE, _LEAST_PIECE_BYTES), _SURE_PIECE_BYTES)
 
 
 def _has_fallen_behind(later: Series, leader: Series) -> bool:
@@ -84,15 +89,16 @@ class RestartSets:
                 del self._files[next(iter(self._files))]
         file = self._files[path]
         rested = now_s - file.changed_s >= SHORTEST_REST_S
-        piece_bytes = min(_PIECE_BYTES, size_bytes * (1 - _WHOLE_SHARE))
-        continued = bool(file.writes_s) and size_bytes - file.size_bytes > piece_bytes
+        filled = not file.size_bytes and size_bytes > 0
+        grown = not replaced and file.size_bytes > 0 and _lacks_a_piece(file.size_bytes, size_bytes)
+        continued = file.writes > 0 and (filled or grown)
         if replaced or (rested and not continued):
             file.writes_s = _abridged([*file.writes_s, now_s])
             file.writes += 1
             self._series = None
         if size_bytes < file.size_bytes:
             file.full_bytes = file.size_bytes
-        file.in_pieces |= rested and continued and not replaced
+        file.in_pieces |= rested and grown
         file.changed_s, file.size_bytes = now_s, size_bytes
 
     def forget(self, path: str) -> None:
@@ -110,7 +116,7 @@ class RestartSets:
     def _short(self, now_s: float) -> Iterable[str]:
         for path, file in self._files.items():
             recent = now_s - file.changed_s < LONGEST_REST_S
-            if file.in_pieces and recent and file.size_bytes < file.full_bytes * _WHOLE_SHARE:
+            if file.in_pieces and recent and _lacks_a_piece(file.size_bytes, file.full_bytes):
                 yield path
 
     def _untried(self, series: dict[Series, str], now_s: float) -> Iterable[str]:

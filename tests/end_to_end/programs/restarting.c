@@ -1,14 +1,16 @@
-/* restarting STEPS: a model with restart files of its own. It overwrites them every tenth step, and then writes `whole`. */
+/* restarting STEPS [lulls]: a model with restart files of its own. It overwrites them every tenth step, and then writes `whole`.
+ * Most of the time its set is torn. With `lulls` it mostly computes, and its last rank is late with its file. */
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <unistd.h>
 
 int main(int argc, char **argv) {
-    int rank, step = 0, step_ms = getenv("STEP_MS") ? atoi(getenv("STEP_MS")) : 0;
+    int rank, ranks, step = 0, step_ms = getenv("STEP_MS") ? atoi(getenv("STEP_MS")) : 0;
     char name[32];
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Comm_size(MPI_COMM_WORLD, &ranks);
     unsigned state = rank + 1, total;
     snprintf(name, sizeof name, "restart.%d", rank);
     FILE *file = fopen(name, "r");
@@ -17,8 +19,10 @@ int main(int argc, char **argv) {
         MPI_Allreduce(&state, &total, 1, MPI_UNSIGNED, MPI_SUM, MPI_COMM_WORLD);
         state = state * 2654435761u + total + step++;
         if (step % 10) continue;
+        int pause_us = step_ms && access(getenv("HURRY"), F_OK) ? 1000 * step_ms : 0;
+        if (argc > 2) usleep(pause_us * (rank == ranks - 1 ? 5 : 3));
         file = fopen(name, "w");
-        if (step_ms && access(getenv("HURRY"), F_OK)) usleep(1000 * step_ms); /* most of the time, the set is torn */
+        if (argc == 2) usleep(pause_us);
         fprintf(file, "%d %u\n", step, state);
         fclose(file);
         printf("rank %d step %d: %u\n", rank, step, state);
