@@ -108,13 +108,20 @@ class _Job:
             early_s, late_s = process.born_s - LAUNCH_S, process.born_s + LAUNCH_S
             started = {other.rank for other in self.processes if early_s < other.born_s < late_s}
             struck = any(start_s < late_s and early_s < end_s for start_s, end_s in blows_s)
-            if len(started) < self.submission.ranks and not struck and late_s < self.record.end_s:
-                later = [each for each in self.record.all("alive") if each.began_s > process.born_s + CALL_OFF_S]
-                if not later or process.pid in later[0].pids:
-                    yield 2, f"{process} started in a gang of only {sorted(started)}"
+            partial = len(started) < self.submission.ranks and late_s < self.record.end_s
+            if partial and not struck and not self._was_called_off(process):
+                yield 2, f"{process} started in a gang of only {sorted(started)}"
         for gang in self.gangs:
             if len({process.rank for process in gang}) < len(gang):
                 yield 2, f"messages passed between incarnations: {', '.join(map(str, gang))}"
+
+    def _was_called_off(self, process):
+        """Dying young is not enough: it got no message, and its job was placed whole and then stopped."""
+        later = [each for each in self.record.all("alive") if each.began_s > process.born_s + CALL_OFF_S]
+        shown = [each.status for each in self.seen if process.born_s < each.at_s < process.born_s + LAUNCH_S]
+        stopped = [each for each in shown if each["state"] in ("paused", "queued") and each["incarnations"]]
+        whole = stopped and sum(stopped[0]["incarnations"][-1]["sites"].values()) == self.submission.ranks
+        return whole and later and process.pid not in later[0].pids and not process.deliveries()
 
     def never_split(self):
         """A gang is live from its first note until it last asks for a message and gets one."""
