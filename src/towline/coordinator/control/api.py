@@ -9,7 +9,6 @@ from typing import Protocol
 
 MAX_COMMIT_KEYS = 50_000
 MAX_COMMIT_BYTES = 48 << 20
-MAX_RECORD_BYTES = 1 << 20
 
 Changes = Mapping[str, bytes | None]  # None deletes
 
