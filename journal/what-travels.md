@@ -22,4 +22,5 @@ environment is written to the control store and sent to other organisations' mac
 | **Runtime tuning variables, and those whose names occur in the program's binaries and scripts; never secret-looking ones** | Only if the name is built at run time, or read by a library outside the list | Only what the program asks for by name |
 
 The first version matched whole words in binaries. gfortran packs string constants with nothing between them, so that would
-miss exactly the users that matter; in a binary any occurrence now counts.
+miss exactly the users that matter; in a binary any occurrence now counts. It also searched only the script that was named, so a
+variable read by an imported module was silently dropped. Every script, module and library that travels is now searched.

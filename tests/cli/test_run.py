@@ -1,6 +1,8 @@
 import os
+import re
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import psutil
@@ -105,3 +107,34 @@ def test_an_inherited_pipe_is_not_waited_for_but_may_not_speak_late(towline, lat
         run.stdin.write(late)
         assert run.wait() == status
     assert (towline.cwd / "out").exists() == (status == 0)
+
+
+def test_a_variable_that_an_imported_module_reads_is_passed(towline):
+    (towline.cwd / "settings.py").write_text("import os\nvalue = os.environ.get('MY_VISCOSITY', 'default')\n")
+    (towline.cwd / "main.py").write_text("import settings\nprint(settings.value)\n")
+    assert towline("run", "-n", 1, sys.executable, "main.py", MY_VISCOSITY="5").stdout == "5\n"
+
+
+def test_results_that_cannot_be_written_are_kept(towline, tmp_path):
+    (tmp_path / "out/result/in-the-way").mkdir(parents=True)
+    words = "run", "-n", 1, "--output", tmp_path / "out", "--", "sh", "-c", "echo precious > result"
+    home = re.search(r"TOWLINE_HOME=(\S+) towline fetch 1", towline(*words, status=1, TMPDIR=str(tmp_path)).stderr)[1]
+    try:
+        towline("fetch", 1, tmp_path / "again", TOWLINE_HOME=home)
+    finally:
+        towline("down", TOWLINE_HOME=home)
+    assert (tmp_path / "again/result").read_text() == "precious\n"
+
+
+def test_a_file_that_is_edited_during_the_run_is_not_overwritten(towline):
+    (towline.cwd / "notes").write_text("first\n")
+    towline.script("job.sh", "echo started; sleep 2; echo job >> notes")
+    command = [TOWLINE, "run", "-n", "1", "./job.sh"]
+    with subprocess.Popen(
+        command, cwd=towline.cwd, env=towline.env, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE
+    ) as run:
+        assert run.stdout.readline() == b"started\n"
+        (towline.cwd / "notes").write_text("edited by hand\n")
+    assert run.returncode == 0
+    assert (towline.cwd / "notes").read_text() == "first\njob\n"
+    assert (towline.cwd / "notes.yours").read_text() == "edited by hand\n"

@@ -27,6 +27,7 @@ from towline.client.members import Member, expand, fill
 from towline.client.session import default_home
 from towline.embedded import create_embedded, temporary_deployment
 from towline.host.home import Home
+from towline.host.supervisor import keep_marker
 from towline.protocol.base import JobId
 from towline.protocol.jobs import JobSpec
 
@@ -59,8 +60,7 @@ def run(output: str | None, **options: Any) -> None:
         if takes_stdin:
             refuse_late_stdin()
         for job_id, destination in zip(ids, destinations, strict=True):
-            with progress_bar("Fetching") as progress:
-                (client.fetch if output else client.update_inputs)(job_id, destination, progress)
+            _bring_back(client, job_id, destination, whole=bool(output))
         exit_by_outcome(client.jobs(ids))
 
 
@@ -111,7 +111,7 @@ def _slots(members: Sequence[Member]) -> int:
 
 
 def _destinations(members: Sequence[Member], output: str | None) -> list[Path]:
-    """Checked before the run, because a temporary deployment keeps nothing to fetch again."""
+    """Checked before the run, so that a mistake does not show only at its end."""
     if output is None:
         paths = [member.directory for member in members]
         if len(set(paths)) < len(paths):
@@ -125,6 +125,22 @@ def _destinations(members: Sequence[Member], output: str | None) -> list[Path]:
         if not (nearest.is_dir() and os.access(nearest, os.W_OK)):
             raise click.UsageError(f"Results cannot be written to {path}: choose another place with --output")
     return paths
+
+
+def _bring_back(client: Client, job: JobId, destination: Path, *, whole: bool) -> None:
+    try:
+        with progress_bar("Fetching") as progress:
+            if whole:
+                client.fetch(job, destination, progress)
+            else:
+                for path in client.update_inputs(job, destination, progress):
+                    note(f"you and the job both changed a file. Your version is now {path}")
+    except BaseException:
+        if client.home.path != Home(default_home()).path:  # a temporary deployment holds the only copy
+            keep_marker(client.home).touch()
+        again = f"TOWLINE_HOME={shlex.quote(str(client.home.path))} towline fetch {job} DIR"
+        note(f"the results were not all written, but they are kept: {again}")
+        raise
 
 
 def _follow(client: Client, ids: Sequence[JobId]) -> None:

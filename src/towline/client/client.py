@@ -120,9 +120,12 @@ class Client:
         self._run(download.fetch(self._session, status, Path(directory), progress))
         return status
 
-    def update_inputs(self, job: JobId, directory: Path | str, progress: Progress | None = None) -> None:
-        """Does to the directory that was submitted what the job did to its copy."""
-        self._run(download.update_inputs(self._session, self.status(job), Path(directory), progress))
+    def update_inputs(self, job: JobId, directory: Path | str, progress: Progress | None = None) -> list[Path]:
+        """Does to the directory that was submitted what the job did to its copy.
+
+        A file that was also changed here meanwhile is first renamed to NAME.yours. Those new names are returned.
+        """
+        return self._run(download.update_inputs(self._session, self.status(job), Path(directory), progress))
 
     def cancel(self, ids: Sequence[JobId]) -> list[JobStatus]:
         return self._call(api.Cancel(ids=list(ids)), list[JobStatus])

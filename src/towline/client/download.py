@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import stat
 from collections.abc import AsyncIterator, Sequence
@@ -55,13 +56,41 @@ async def fetch(session: Session, job: JobStatus, directory: Path, progress: Pro
         await write_tree(reader, await get_tree(reader, job.inputs.root), directory, progress)
 
 
-async def update_inputs(session: Session, job: JobStatus, directory: Path, progress: Progress | None) -> None:
-    """Does to the input directory what the job did to its copy, as if it had run there."""
-    if job.snapshot and job.inputs:
-        async with open_snapshot(session, job) as (reader, snapshot):
-            before, after = await asyncio.gather(get_tree(reader, job.inputs.root), get_tree(reader, snapshot.files))
-            await _write_changes(reader, changed_entries(after, before), before, directory, progress)
-            _remove_deleted(before, after, directory)
+async def update_inputs(session: Session, job: JobStatus, directory: Path, progress: Progress | None) -> list[Path]:
+    """Does to the input directory what the job did to its copy. Returns the files that were set aside."""
+    if not (job.snapshot and job.inputs):
+        return []
+    async with open_snapshot(session, job) as (reader, snapshot):
+        before, after = await asyncio.gather(get_tree(reader, job.inputs.root), get_tree(reader, snapshot.files))
+        changes = changed_entries(after, before)
+        set_aside = _set_aside_edits(changes, before, directory)
+        await _write_changes(reader, changes, before, directory, progress)
+        _remove_deleted(before, after, directory)
+    return set_aside
+
+
+def _is_as_sent(status: os.stat_result, sent: File | None) -> bool:
+    return sent is not None and (status.st_size, status.st_mtime_ns) == (sent.size_bytes, sent.mtime_ns)
+
+
+def _files_by_path(entries: Sequence[Entry]) -> dict[bytes, File]:
+    files = {entry.path: entry for entry in entries if isinstance(entry, File)}
+    return files | {entry.path: files[entry.target] for entry in entries if isinstance(entry, HardLink)}
+
+
+def _set_aside_edits(changes: Sequence[Entry], before: Sequence[Entry], directory: Path) -> list[Path]:
+    """Renames each file that was changed or made here during the run, and that the job's own would replace."""
+    sent, set_aside = _files_by_path(before), []
+    links = {entry.path for entry in before if isinstance(entry, Symlink)}  # these are replaced, not written through
+    for entry in changes:
+        if entry.path in links or os.path.dirname(entry.path) in links:
+            links.add(entry.path)
+            continue
+        real = (directory / os.fsdecode(entry.path)).resolve()
+        if real.is_file() and not _is_as_sent(real.stat(), sent.get(entry.path)):
+            names = (real.with_name(f"{real.name}.yours{number or ''}") for number in itertools.count())
+            set_aside.append(real.rename(next(name for name in names if not os.path.lexists(name))))
+    return set_aside
 
 
 async def _write_changes(
@@ -94,7 +123,7 @@ def _remove_deleted(before: Sequence[Entry], after: Sequence[Entry], directory: 
     """Spares whatever has been changed here since it was sent."""
     kept = {entry.path for entry in after}
     kinds = {entry.path: type(entry) for entry in after}
-    files = {entry.path: entry for entry in before if isinstance(entry, File)}
+    sent = _files_by_path(before)
     unlinked: list[bytes] = []
     for entry in before:
         real = directory / os.fsdecode(entry.path)
@@ -102,13 +131,12 @@ def _remove_deleted(before: Sequence[Entry], after: Sequence[Entry], directory: 
             continue
         with contextlib.suppress(FileNotFoundError, NotADirectoryError):
             status = real.lstat()
-            sent = files.get(entry.target if isinstance(entry, HardLink) else entry.path)
             if kinds.get(os.path.dirname(entry.path), Directory) is not Directory:
                 unlinked.append(entry.path + b"/")  # its parent has become something else
             elif stat.S_ISLNK(status.st_mode):
                 real.unlink()
                 unlinked.append(entry.path + b"/")
-            elif sent and (status.st_size, status.st_mtime_ns) == (sent.size_bytes, sent.mtime_ns):
+            elif _is_as_sent(status, sent.get(entry.path)):
                 real.unlink()
     for entry in reversed(before):
         if isinstance(entry, Directory) and entry.path not in kept and not entry.path.startswith(tuple(unlinked)):

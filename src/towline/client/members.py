@@ -1,10 +1,11 @@
 """Expands a Job into its members, and checks each one's program. Nothing is sent yet."""
 
 import difflib
+import functools
 import os
 import re
 import shlex
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,7 +13,7 @@ from towline.client.job import Job
 from towline.client.table import read_parameters
 from towline.client.units import parse_duration, parse_members, parse_size
 from towline.programs.elf import Binary
-from towline.programs.environment import forwarded_environment
+from towline.programs.environment import find_code, forwarded_environment
 from towline.programs.resolve import Resolver
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec, SuccessCheck
@@ -56,10 +57,11 @@ def fill(text: str, values: Mapping[str, str], *, shell: bool = False) -> str:
 
 def expand(job: Job) -> list[Member]:
     examined: dict[Path, Binary] = {}
+    code_in = functools.cache(find_code)
     members = []
     for number, parameters in _rows(job).items():
         try:
-            members.append(_member(job, number, parameters, examined))
+            members.append(_member(job, number, parameters, examined, code_in))
         except Refusal as refusal:
             raise Refusal(f"member {number}: {refusal}") if members else refusal from None
     return members
@@ -75,7 +77,13 @@ def _rows(job: Job) -> Mapping[int, dict[str, str]] | Mapping[None, dict[str, st
     return {number: table[number] for number in numbers or table}
 
 
-def _member(job: Job, number: int | None, parameters: dict[str, str], examined: dict[Path, Binary]) -> Member:
+def _member(
+    job: Job,
+    number: int | None,
+    parameters: dict[str, str],
+    examined: dict[Path, Binary],
+    code_in: Callable[[Path], list[Path]],
+) -> Member:
     values = parameters if number is None else {**parameters, "member": str(number)}
 
     def optional(text: str | None, *, shell: bool = False) -> str | None:
@@ -98,6 +106,8 @@ def _member(job: Job, number: int | None, parameters: dict[str, str], examined: 
             raise Refusal(f"the file {source}, for standard input, does not exist")
         if not stdin:
             resolver.bundle["stdin"] = source
+    libraries = [path for name, path in resolver.bundle.items() if name != "stdin"]
+    code = {*resolver.code, *libraries, *code_in(directory)}
     success = optional(job.success_text)
     spec = JobSpec(
         programs=programs,
@@ -106,7 +116,7 @@ def _member(job: Job, number: int | None, parameters: dict[str, str], examined: 
         input_path=str(directory),
         name=fill(job.name, values) or os.path.basename(programs[0].argv[0]),
         member=number,
-        env={**forwarded_environment(resolver.code), **env},
+        env={**forwarded_environment(code), **env},
         time_s=parse_duration(job.time) if job.time else None,
         checkpoint=job.checkpoint,
         checkpoint_every_s=parse_duration(job.checkpoint_every) if job.checkpoint_every else None,

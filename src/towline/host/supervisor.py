@@ -33,6 +33,11 @@ def _pid_file(home: Home) -> Path:
     return home.path / "run" / f"supervisor-{socket.gethostname()}.pid"
 
 
+def keep_marker(home: Home) -> Path:
+    """If this file exists, a temporary home is not deleted."""
+    return home.path / "keep"
+
+
 def running_pid(home: Home) -> int | None:
     with contextlib.suppress(FileNotFoundError), _pid_file(home).open() as file:
         try:
@@ -144,7 +149,7 @@ def main() -> None:
         print(os.getpid(), file=pid_file, flush=True)
         ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
         _supervise(home, [each for each in services(home.deployment) if each.name in args.names], args.temporary)
-        if args.temporary:
+        if args.temporary and not keep_marker(home).exists():
             shutil.rmtree(home.path, ignore_errors=True)
 
 

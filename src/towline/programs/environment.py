@@ -17,11 +17,21 @@ _OF_THIS_MACHINE = re.compile(
     r"|(LD|SSH|XDG|DBUS|SLURM|PBS|PMI|PMIX|FI|UCX|MPIR|GLIBC|TOWLINE|BASH)_.*"
 )
 _SECRET_NAME = re.compile(r"TOKEN|SECRET|PASS(WORD|WD|PHRASE)|CREDENTIAL|(^|_)(API_?)?KEY($|_)|AUTH($|_)|^AWS_", re.I)
+_CODE_NAME = re.compile(r"\.(py|(ba|z|k|c)?sh|pl|R|jl|so(\.[\d.]+)?)$")
 _SECRET_VALUE = re.compile(r"://[^/\s]*@")
 
 
+def find_code(directory: Path) -> list[Path]:
+    """The scripts, modules and libraries in an input directory: a program may load any of them."""
+    found = []
+    for parent, folders, names in os.walk(directory):
+        folders[:] = [name for name in folders if not name.startswith(".") and name != "site-packages"]
+        found += [Path(parent, name) for name in names if _CODE_NAME.search(name)]
+    return [path for path in found if os.path.isfile(path) and os.access(path, os.R_OK)]
+
+
 def forwarded_environment(code: Iterable[Path]) -> dict[str, str]:
-    """`code` holds the job's binaries and scripts."""
+    """`code` holds the job's binaries, libraries and scripts."""
     candidates = frozenset(
         name
         for name, value in os.environ.items()
@@ -34,7 +44,7 @@ def forwarded_environment(code: Iterable[Path]) -> dict[str, str]:
     return {name: os.environ[name] for name in sorted(names)}
 
 
-@functools.lru_cache(maxsize=64)
+@functools.lru_cache(maxsize=4096)
 def _named_in(path: Path, mtime_ns: int, names: frozenset[str]) -> frozenset[str]:
     """Fortran packs its strings with nothing between them, so in a binary any occurrence counts."""
     if not path.stat().st_size:

@@ -17,7 +17,7 @@ function colourOf(job) {
 function fateOf({start_s, end_s, end, warned_s, deadline_s}) {
   if (end !== null && end !== "released") return [end, end_s];
   const nearLimit = deadline_s !== null && deadline_s - (end_s ?? deadline_s) < (deadline_s - start_s) / 4;
-  return warned_s !== null ? ["preempted", end_s ?? warned_s] : ["expired", nearLimit ? deadline_s : null];
+  return warned_s !== null ? ["preempted", end_s ?? warned_s] : ["expired", nearLimit ? end_s ?? deadline_s : null];
 }
 
 class Chart {
