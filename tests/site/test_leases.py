@@ -9,6 +9,7 @@ from towline.protocol.base import Incarnation
 from towline.protocol.orders import Broken, CutStored, Gone, Launch, Started, Stop, TakeCut
 from towline.protocol.pilot import NodeLease, NodeReports
 from towline.protocol.providers import Listed
+from towline.protocol.site import SiteOrders
 from towline.site import events as ev
 from towline.site.memory import Memory
 
@@ -145,14 +146,25 @@ def test_a_coordinator_that_is_behind_is_refused_even_after_a_restart(rig):
     assert not rig.inbox(A) and rig.lease(A, Incarnation("1", 2)).incarnations == []
 
 
-def test_no_launch_leaves_before_its_epoch_is_on_disk(rig):
-    rig.disk_full, other = True, Incarnation("2", 1)
+def test_no_launch_leaves_before_the_write_of_its_epoch_has_ended(rig):
+    other = Incarnation("2", 1)
+    held = rig.state.handle(SiteOrders(term=rig.term, orders=[launch_of(other, A)]), rig.now_s)
+    (save,) = [each for each in held if isinstance(each, ev.Save)]
+    assert save.memory.highest_epochs["2"] == 1 and "Launch(" not in repr(held)
+    assert "Launch(" in repr(rig.state.handle(ev.SaveResult(None), rig.now_s))
+
+
+def test_a_full_disk_stops_no_launch_and_lets_no_old_epoch_in(rig):
+    rig.disk_full = True
     rig.inbox(A).clear()
-    rig.launch(other, A)
-    assert not rig.inbox(A) and "no space" in rig.problem and rig.lease(A).incarnations == [RUN]
+    rig.launch(Incarnation("2", 3), A)
+    assert [type(order) for order in rig.inbox(A)] == [Launch] and "no space" in rig.problem
+    rig.inbox(A).clear()
+    rig.launch(Incarnation("2", 2), A)
+    assert not rig.inbox(A) and rig.lease(A, Incarnation("2", 2)).incarnations == []
     rig.disk_full = False
-    rig.order(launch_of(other, A))
-    assert [type(order) for order in rig.inbox(A)] == [Launch] and rig.disk.highest_epochs["2"] == 1
+    rig.advance(2)
+    assert rig.disk.highest_epochs["2"] == 3 and rig.problem is None
 
 
 def test_a_rush_of_news_is_batched(rig):

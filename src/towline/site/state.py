@@ -271,13 +271,12 @@ class AgentState:
             self._out.append(ev.Save(self.memory()))
 
     def _saved(self, error: str | None, now_s: float) -> None:
+        """An unsaved state is only an older disk, which an agent survives anyway, so a full one holds up no launch."""
         launches, self._saving = self._saving or [], None
-        if error is None:
-            self._disk_problem = None
-            for launch in launches:
-                self.leases.launch(launch)
-        else:  # the coordinator repeats the launches
-            self._disk_problem, self._unsaved = f"the agent cannot write its state, so launches nothing: {error}", True
+        self._disk_problem = error and f"the agent cannot write its state: {error}"
+        self._unsaved |= error is not None
+        for launch in launches:
+            self.leases.launch(launch)
 
     def _speak(self, now_s: float) -> None:
         if not self._welcomed:
