@@ -43,6 +43,7 @@ class _File:
     head: bytes | None = None  # read at its first growth, to tell an append from a longer rewrite
     rewritten: bool = False
     changed_in_place: bool = False
+    replaced: bool = False  # by its latest change, which was then no piece of an earlier write
 
 
 class Lulls:
@@ -120,9 +121,6 @@ class Lulls:
         async with self._looking:
             versions, open_paths = await asyncio.to_thread(self._survey, list(self._pids()))
             self._opened_s = {path: self._opened_s.get(path, now_s()) for path in open_paths}
-            replaced = {
-                path for path, file in self._files.items() if path in versions and versions[path][0] != file.version[0]
-            }
             changed = [path for path, version in versions.items() if self._has_changed(path, version)]
             removed = self._files.keys() - versions.keys()
             inodes = {versions[path][0] for path in changed}
@@ -133,7 +131,7 @@ class Lulls:
             quiet_until_s, self._looked_s = self._looked_s, now_s()  # a gap between two looks is no lull
             self._lulls_s = [lull for lull in self._lulls_s if lull[0] > now_s()]
             for path in sorted(changed):
-                self._sets.note(path, versions[path][1], self._looked_s, replaced=path in replaced)
+                self._sets.note(path, versions[path][1], self._looked_s, replaced=self._files[path].replaced)
             if active := [*changed, *removed, *self._newly_open()]:
                 length_s = quiet_until_s - self._changed_s
                 self._lulls_s.append((now_s() + _REMEMBERED_LENGTHS * length_s, length_s))
@@ -152,19 +150,20 @@ class Lulls:
         if version == before:
             return False
         file.changed_in_place |= version[0] == before[0]
-        file.rewritten |= version[0] != before[0] or version[1] < before[1]
+        file.replaced = version[0] != before[0]
+        file.rewritten |= file.replaced or version[1] < before[1]
         if version[1] == before[1]:  # a rewrite, or an append whose time showed before its size
             file.rewritten |= file.head is None
             return True
-        if not file.rewritten:
-            head = b""
-            with contextlib.suppress(OSError), open(path, "rb") as content:
-                head = content.read(min(_HEAD_BYTES, version[1]))
-            known, file.head = file.head, head
-            if known is None:
-                return True
-            # What another node wrote may read as zeros here.
-            file.rewritten = any(known) and any(head) and not head.startswith(known)
+        head = b""
+        with contextlib.suppress(OSError), open(path, "rb") as content:
+            head = content.read(min(_HEAD_BYTES, version[1]))
+        known, file.head = file.head, head
+        if known is None:
+            return True
+        # What another node wrote may read as zeros here.
+        if version[1] > before[1] and any(known) and any(head) and not head.startswith(known):
+            file.rewritten = file.replaced = True
         if not self._is_log(path):
             return True
         self._changed.discard(path)
