@@ -135,3 +135,10 @@ def test_the_node_limit_holds_where_the_queue_would_grant_more(wait_s):
         if sum(nodes for start_s, end_s, nodes in lives if start_s <= at_s < end_s) > 8
     )
     assert over_s < 10, "a pilot beyond the limit is released as soon as it has joined"
+
+
+def test_an_idle_fragment_makes_way_for_a_whole_request_that_has_waited_its_turn():
+    batch = traces.site("a", 8, wall_s=12 * HOUR_S, wait_s=(3 * HOUR_S, 3.5 * HOUR_S))
+    parts = [{"site": "a", "nodes": 4, "end_s": hours * HOUR_S} for hours in (6, 11)]
+    outcome = simulate(trace([batch], [member(1, 32, 16 * HOUR_S)], initial_pilots=parts))
+    assert outcome.summary.makespan_s < 16.1 * HOUR_S

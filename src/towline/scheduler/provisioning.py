@@ -86,6 +86,7 @@ class Provisioning:
         idle = sorted((p for p in site.with_room.values() if not p.gangs), key=lambda p: (p.deadline_s, -p.slots))
         surplus = sum(p.slots for p in site.running.values() if not p.retiring) - site.wanted_slots
         out_of_requests = len(site.running) >= site.config.max_pilots and need.missing_slots > 0
+        in_the_way = self._in_the_way(site, need, idle)
         chosen = []
         for pilot in idle:
             idle_s = state.now_s - pilot.idle_since_s
@@ -93,7 +94,7 @@ class Provisioning:
                 why = "its site takes no more jobs"
             elif pilot.deadline_s - state.now_s < need.least_life_s < math.inf:
                 why = "it has too little time left for any waiting job"
-            elif out_of_requests and pilot.node_count < site.config.max_nodes_per_pilot:
+            elif pilot in in_the_way or (out_of_requests and pilot.node_count < site.config.max_nodes_per_pilot):
                 why = "a larger pilot is needed in its place"
             elif idle_s >= state.timing.idle_pilot_s and surplus >= pilot.slots:
                 why = "no job needs it"
@@ -102,6 +103,22 @@ class Provisioning:
             surplus -= 0 if pilot.retiring else pilot.slots
             chosen.append((pilot, why))
         return chosen
+
+    def _in_the_way(self, site: Site, need: Need, idle: list[Pilot]) -> list[Pilot]:
+        """Idle pilots, too few for a waiting job, that keep out a larger request which has waited its turn.
+
+        Topping them up would take a whole queue wait, and again at each of their deadlines.
+        """
+        room = site.node_limit - site.running_nodes
+        missing = math.ceil(need.missing_slots / site.config.slots_per_node)
+        if not 0 < missing <= room:
+            return []
+        ripe_by_s = self._state.now_s - site.waits.typical_s
+        sizes = {request.node_count for request in site.queued.values() if request.requested_s < ripe_by_s}
+        for count, freed in enumerate(itertools.accumulate(pilot.node_count for pilot in idle), start=1):
+            if any(max(room + 1, freed + missing) <= size <= room + freed for size in sizes):
+                return idle[:count]
+        return []
 
     def _adjust_queue(self, site: Site, need: Need, leaving: list[Pilot]) -> None:
         config = site.config
