@@ -36,11 +36,21 @@ often. Large pilots fill a site sooner, but one crash then hits six members, and
 - The policy without migration first lost its only copies with the pool's storage, and took 52 to 55 h. That compared storage, not
   scheduling, so it is now spared.
 
-## Still open
+## Whose limit is `node_limit`?
 
-A slow site that is not in full use keeps requests queued for the *mean* number of pilots that it will lose in one long wait. For one or two
-pilots that is too few: in random trace 10049 a job twice waited hours for a replacement, and ended 35% later than without migration. A
-margin of two standard deviations, as the pool has, is the obvious next step. It has not been tried.
+Over-requesting leans on the site to hold requests back at the node limit. The traces' rules say that it does, so the simulator and the lab
+both did, and every test passed. Nothing in the Slurm or PBS provider does. Checking the manual's "never exceeded" against the code found it.
+Told of 8 nodes at a simulated site that would grant 100, with 24 nodes' worth of jobs:
+
+| Queue waits | Before: most nodes, time over the limit | Now | Makespan now | Where the site enforces the limit |
+|---|---|---|---|---|
+| 10 to 20 s | 40, 10 h | 10, 1 s | 30.0 h | 30.0 h |
+| 1 to 3 h | 30, 12 h | 10, 2 s | 39.8 h | 31.4 h |
+
+The first pilot beyond the limit is released unused, and shows that the site must be asked for no more than fits. Always asking so would give
+up the successors at sites that do enforce it, which is the 8 hours in the last row. A setting would be one more thing to get wrong.
+
+Spare requests for a few jobs at a slow site are weighed in [scheduler-never-worse.md](scheduler-never-worse.md).
 
 ## What breaks first at ten times the size
 
