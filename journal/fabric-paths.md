@@ -5,7 +5,14 @@
 Both were built. The product starts every pair on the routers, and gives it a socket of its own after 64 records.
 `alternatives/site-traffic-through-routers.patch` turns the second step off.
 
-SITE_TABLE
+| Two nodes, medians of three runs | Through the routers | Rank to rank | Stock TCP |
+|---|---|---|---|
+| 8 B one way, µs | 176 | 9.3 | 13 |
+| 4 MB one way, ms | 3.1 | 2.6 | 2.0 to 2.4 |
+| 300 reductions a step, ms | 88 | 12.3 | 14 to 18 |
+| Halo step of 40 ms, ms | 41.3 | 40.4 | 40.4 to 40.8 |
+
+For halos alone the routers would have done.
 
 Rank to rank won on latency, which is what a solver's reductions pay for. It costs three things:
 
@@ -38,6 +45,17 @@ ten seconds. One run each, 20 ms round trip, quiet machine:
 | Exchange of 4 MB halos, ms | 29.3 | 27.3 | 35.0 |
 | GB/s across 40 ms | 2.06 | 2.16 | |
 
+I first had every socket changed, which was a mistake. Inside a site Reno added 2 ms to each halo step (41.7 to 42.8 ms against
+40.4), for a reason that I did not find. Switching a rank's socket back to BBR gave a stall of 240 ms in 3 runs of 10. Only
+sockets that lead to another site are changed now.
+
+## The miss: halos during a checkpoint's copy
+
+The step's p99 was 1.09, 1.27, 1.30 and 1.52 times that without, in four runs, three of them on a contended host. The copy is
+paced at 90% of the link and has connections of its own, so the link's queue should be short; but it shares the gateways' threads,
+the emulated link's processes and the machine with the halos. With about a hundred steps in the window, the p99 is nearly the
+worst step. This has not been profiled, and no second design has been tried. A lower pace is the first thing to try.
+
 ## The miss: 4 MB halos
 
 The target is half of stock's time, 17.5 ms. With four ranks a node, 16 MB leaves each node at each step, and would have to
@@ -53,4 +71,4 @@ pass in 7.5 ms. Each half of a router moves about 1 GB/s. Its profile is flat (`
 Stock gives every pair its own core and connection, and has no gateway or cipher. Tried after the first design: the second
 process above, which is kept, and `SO_RCVLOWAT` to wake the receiver once per frame, which cost more than it saved (1.23 and
 1.14 cores per GB/s, against 1.18 and 1.11 without). What would work is a router pair for every one or two ranks, at the price
-of lanes between all of them; FEWER_RANKS
+of lanes between all of them; that is not built.
