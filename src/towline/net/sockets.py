@@ -80,11 +80,14 @@ def tune(sock: socket.socket) -> None:
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 60)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10)
-        # BBR paces each burst of halos at its old estimate, and all but stops for 200 ms every 10 s.
+
+
+def favour_bursts(sock: socket.socket) -> None:
+    """For links between sites. BBR paces each burst of halos at its old estimate, and all but stops every 10 s."""
+    with contextlib.suppress(OSError):
         if sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):
             for name in (b"reno", b"cubic"):  # the last that this account may choose wins
-                with contextlib.suppress(OSError):
-                    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
+                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
 
 
 @contextlib.contextmanager

@@ -13,6 +13,7 @@ import sys
 import msgspec
 
 from towline.net.link import Link
+from towline.net.sockets import favour_bursts
 from towline.pilot.parts import CannotCut, NodeContext
 from towline.pilot.router import control
 from towline.protocol.base import Message
@@ -142,6 +143,8 @@ class Routing:
 
     async def _hand_over(self, half: _Half, via: int, node: int, link: Link) -> None:
         keys = (link.send_key, link.receive_key) if node in self._far else None
+        if keys:
+            favour_bursts(link.sock)
         with link.sock:
             await self._send(
                 half, control.NewLane(node=node, via=via, keys=keys, silence_s=link.silence_s), link.sock.fileno()

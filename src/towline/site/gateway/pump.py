@@ -12,6 +12,8 @@ import select
 import socket
 import threading
 
+from towline.net.sockets import favour_bursts
+
 _PIPE_BYTES = 1 << 20
 _IDLE_PIPES = 4
 _FLAGS = os.SPLICE_F_MOVE | os.SPLICE_F_NONBLOCK
@@ -43,6 +45,8 @@ class Pump:
 
     def join(self, first: socket.socket, second: socket.socket) -> None:
         """Takes both sockets over, and closes them when they are done."""
+        favour_bursts(first)
+        favour_bursts(second)
         self._arrivals.put((first, second))
         os.eventfd_write(self._bell, 1)
 
