@@ -40,3 +40,6 @@ With the read lease, p99 was 86, 87, 108 and 158 ms at a load average of 35 to 6
 in TLS handshakes: each copy under way has its own connection, and 300 checkpoints start 600 at once. Copies now take turns, eight to a
 site, and one that lasts over 0.5 s gives its turn up. One run with four turns gave 58 ms, but three with eight, at a load average of up
 to 71, gave 103 to 1,021 ms. So the machine's noise is larger than the effect, and the gain is not shown.
+
+On an idle machine the same code met the target in all three runs, so what remained was the load of other work. It still misses during
+the eight seconds in which 300 gangs launch at once; that has not been profiled.
