@@ -56,16 +56,20 @@ the newest message instead of the oldest breaks promise 3 and nothing else.
 | Finding | How | Outcome |
 |---|---|---|
 | One store server that stayed down stopped a job's checkpoints for good. It alone held part of a cut, and every later cut named those chunks without sending them. | The 11th store kill of the failover campaign | Fixed: the next cut is whole. It is a test. |
-| The same for final output | By the fix's author | Fixed |
+| The same for final output. The first fix missed a site that had confirmed its copy and then lost a server. | `lasting` | Fixed. It is a test. |
+| A job at a site that stayed cut off waited for idle slots, which younger jobs always took first. | `lasting` | Fixed: it queues by its age. |
+| One agent with a full disk launched nothing, yet jobs were still placed at its site, and they held slots at the others. Every user stood still. | `lasting`, in 4 of 6 labs | Fixed: it launches anyway. Nothing yet times out a launch that no node acknowledges. |
 | `slow_producer \| towline run` gave rank 0 an empty stdin, and exited 0 | A caveat in the manual | Fixed |
-| `--checkpoint files` without a marker could mix the files of two steps | A caveat | Reworked twice. It stays a guess from timing: see `docs/proxy.md`. |
+| A variable that only an imported module reads stayed behind, and the program took its default | A caveat | Fixed |
+| `run` deleted the only copy of the results if writing them back failed, and overwrote a file that the user had edited meanwhile | Trying a caveat's edges | Fixed |
+| `--checkpoint files` without a marker could mix the files of two steps | A caveat | Reworked: six programs that rest mid-set gave no mixed set in 261 checkpoints. It stays a guess, with the limits in `docs/proxy.md`. |
 | A lone coordinator could acknowledge a job that no mirror had | A caveat | Fixed |
 | An EC2 worker's user data held the site's credential | A caveat | Fixed |
 | A rank uses the `libm` of the site where it starts, so last bits can depend on first placement | A caveat | Open, and stated in `docs/unchanged.md` |
 
-The wrong guess: that breaches would come from many overlapping faults. The first 750 found none, because each was healed within
-13 s, and healing hides whatever merely waits for it. The one real hole showed where a single fault was left alone. The `lasting`
-campaign was added for that.
+The wrong guess: that breaches would come from many overlapping faults. Over 3,800 of those found none, because each is healed
+within 16 s, and healing hides whatever merely waits for it. The first real hole showed where a single fault was left alone. The
+`lasting` campaign was added for that, and found three more in its first 170 faults. None gave a wrong answer; all were hangs.
 
 The storm as first written hit almost nothing. With the limits known, Towline had left 74 of 80 pilots before they came. That is
 the product working, but it tests no zombie, so by default the limits now come unannounced.
@@ -86,3 +90,16 @@ Each test that was changed after it failed was read again here, and tried on a c
 | Lab faults: the job is held until the last fault | Stricter. |
 | Lab faults: a wiped site may cost one restart | Looser in that one case, which nothing promised. |
 | Cuts in `MPI_Init`: gates instead of sleeps | As strict. |
+| "Reads with no lease": a directed test instead of 400 seeds | As strict, and no longer luck. |
+| An agent with a full disk launches | The old test demanded the hang. The order of write and launch is still checked. |
+| Files: the test's relay hangs up; messages never overtake files | As strict. |
+| File formats: a gate after the program | Weaker on a slow machine, where the cuts may find the program ended. Reported. |
+
+The checker's own mistakes were reviewed by someone else in turn.
+
+| Mistake | Mended by |
+|---|---|
+| It took a launch that the scheduler called off for a partial gang. | Requiring the job to be placed whole and then stopped, and its ranks dead in 2 s with no message. The first attempt asked only for their death, which the review found weaker. |
+| It took the release of an idle pilot for a fault, and so once missed a broken build. | Counting only real faults. |
+| The small storm came before the first checkpoint, so nothing could be restored. | Checkpoints every 5 s. The full storm keeps the default. |
+| The failover campaign outlasted its pilots, and counted the planned move as a restart. | A longer wall limit. |
