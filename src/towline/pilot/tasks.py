@@ -46,3 +46,21 @@ class Tasks:
         while self._running:
             await cancel_all(self._running)
             await asyncio.sleep(0)  # lets `_ended` run
+
+
+class Signal:
+    """Wakes all who wait for some condition, so that they look at it again."""
+
+    def __init__(self) -> None:
+        self._event = asyncio.Event()
+
+    def notify(self) -> None:
+        self._event.set()
+        self._event.clear()
+
+    async def wait(self) -> None:
+        await self._event.wait()
+
+    async def until(self, condition: Callable[[], object]) -> None:
+        while not condition():
+            await self._event.wait()

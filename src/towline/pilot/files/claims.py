@@ -12,7 +12,7 @@ from towline.pilot.files.changes import Claimed, Recalled, Released
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.model import is_library
 from towline.pilot.files.replica import Replica
-from towline.pilot.files.tasks import Signal
+from towline.pilot.tasks import Signal
 
 
 class Claims:

@@ -13,9 +13,9 @@ from towline.pilot.files.disk import read_at, write_at
 from towline.pilot.files.model import AtNode, InChunk, Source
 from towline.pilot.files.replica import UNASKED, Replica
 from towline.pilot.files.spans import END, Spans
-from towline.pilot.files.tasks import Signal, Tasks
 from towline.pilot.files.wire import dial
 from towline.pilot.parts import NodeContext
+from towline.pilot.tasks import Signal, Tasks
 from towline.protocol.base import Digest, Message, Refusal
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 
@@ -130,7 +130,7 @@ class Content:
                 number = next(self._numbers)
                 for file_id, start, end in load:
                     self._replica.missing[file_id].set(start, end, number)
-                self._tasks.spawn(self._load(number, holder, load))
+                self._tasks.start(self._load(number, holder, load))
 
     def _held_by(self, holder: Digest | int | None, ranges: Iterable[Piece]) -> dict[Piece, int]:
         return {
@@ -234,7 +234,7 @@ class Content:
     async def _serve(self, _: Channel, request: Read) -> list[bytearray | None]:
         if sum(abs(end - start) for _, start, end in request.pieces) > _LOAD_BYTES:
             raise Refusal("a read of file content is too large", "too_large")
-        return await self._tasks.spawn(self._read_all_own(request.pieces))  # so that it ends with the incarnation
+        return await self._tasks.start(self._read_all_own(request.pieces))  # so that it ends with the incarnation
 
     async def _read_all_own(self, pieces: list[Piece]) -> list[bytearray | None]:
         async with self._room_to_serve:

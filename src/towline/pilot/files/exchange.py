@@ -18,9 +18,9 @@ from towline.pilot.files.changes import (
 )
 from towline.pilot.files.hub import Applied, Batch, Hub, Note, Settled
 from towline.pilot.files.replica import Replica
-from towline.pilot.files.tasks import Signal, Tasks
 from towline.pilot.files.wire import Wire, dial
 from towline.pilot.parts import NodeContext
+from towline.pilot.tasks import Signal, Tasks
 
 _PURPOSE = "files"
 _BATCH_CHANGES = 256  # of at most 16 KiB each
@@ -52,13 +52,13 @@ class Exchange:
         self._hub: Hub | None = None
 
     def start(self) -> None:
-        self._tasks.spawn(self._watch_log())
+        self._tasks.start(self._watch_log())
         if self.nodes == 1:
             return
-        self._tasks.spawn(self._read_inbox())
+        self._tasks.start(self._read_inbox())
         if self.node:
             self._wires[0] = Wire(self._inbox.put_nowait)
-            self._tasks.spawn(self._stay_connected())
+            self._tasks.start(self._stay_connected())
             return
         hub = self._hub = Hub(self.nodes, self._context.launch.incarnation.epoch, self._send_from_hub)
         for node in range(1, self.nodes):

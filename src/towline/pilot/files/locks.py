@@ -17,8 +17,8 @@ from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.hub import Probe, Probed
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.spans import END
-from towline.pilot.files.tasks import Signal, Tasks
 from towline.pilot.files.token_holder import FIRST_USE_S
+from towline.pilot.tasks import Signal, Tasks
 
 _FLOCK = struct.Struct("hhqqi4x")
 
@@ -53,7 +53,7 @@ class Locks:
             if any(answer.conflict for answer in answers):
                 self._finish(number)
                 return None
-            self._tasks.spawn(self._finish_when_used(number, file_id, entry.lock_uses))
+            self._tasks.start(self._finish_when_used(number, file_id, entry.lock_uses))
             entry.lock_turn = entry.lock_turn or self._replica.board.stamp()
             if not any(answer.conflict_anywhere for answer in answers):
                 file.free.add((exclusive, whole_file))
@@ -81,7 +81,7 @@ class Locks:
         if probe.origin == self._exchange.node:
             file.last_probe = probe.number
         else:
-            self._tasks.spawn(self._answer(probe, file, file.last_probe))
+            self._tasks.start(self._answer(probe, file, file.last_probe))
 
     async def _answer(self, probe: Probe, file: _File, earlier_probe: int | None) -> None:
         await self._changed.until(lambda: earlier_probe not in self._answers)

@@ -25,10 +25,10 @@ from towline.pilot.files.locks import Locks
 from towline.pilot.files.markers import Markers
 from towline.pilot.files.outside import WRITABLE_VARIABLE, OutsidePolicy, Verdict, refusal
 from towline.pilot.files.replica import Replica
-from towline.pilot.files.tasks import Tasks
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.unobserved import reads_by_itself
 from towline.pilot.parts import NodeContext
+from towline.pilot.tasks import Tasks
 
 _REQUEST = struct.Struct("qQqqqq")
 _ANSWER = struct.Struct("q")
@@ -93,7 +93,7 @@ class Requests:
         if not sender or len(request) < _REQUEST.size:
             return self.exchange.ring()
         if request not in self._under_way:
-            self._under_way[request] = task = self.tasks.spawn(self._decide(request))
+            self._under_way[request] = task = self.tasks.start(self._decide(request))
             task.add_done_callback(lambda _: self._finish(request))
         timer = asyncio.get_running_loop().call_later(_LONGEST_WAIT_S, self._answer, request, _ASK_AGAIN)
         self._waiting[request] = sender, timer

@@ -6,7 +6,7 @@ from towline.pilot.files.board import Token
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.hub import Grant, Want, Yield
 from towline.pilot.files.replica import Replica
-from towline.pilot.files.tasks import Signal, Tasks
+from towline.pilot.tasks import Signal, Tasks
 
 FIRST_USE_S = 0.2  # how long the process that asked for the token is given to use it
 _IDLE_S, _LONGEST_TURN_S = 0.001, 0.1
@@ -36,7 +36,7 @@ class TokenHolder:
         self._changed.notify()
 
     def on_revoke(self) -> None:
-        self._tasks.spawn(self._give_back())
+        self._tasks.start(self._give_back())
 
     async def _linger(self) -> None:
         clock, header = asyncio.get_running_loop().time, self._header

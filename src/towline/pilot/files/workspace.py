@@ -23,10 +23,10 @@ from towline.pilot.files.model import is_library
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
 from towline.pilot.files.snapshot import SHOWN_ROOT, get_listing
-from towline.pilot.files.tasks import Tasks
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.unlinked import Unlinked
 from towline.pilot.parts import Frozen, NodeContext, RankSetup
+from towline.pilot.tasks import Tasks
 from towline.protocol.base import Digest
 
 log = logging.getLogger(__name__)
@@ -93,7 +93,7 @@ class Workspace:
         self._content.start()
         self._exchange.start()
         self._requests.listen(self._context.run_dir / "files.socket")
-        self._tasks.spawn(self._unlinked.run())
+        self._tasks.start(self._unlinked.run())
 
         wanted = list(replica.missing)
         if sum(replica.model.inodes[file_id].size for file_id in wanted) > _BRING_ALL_BELOW_BYTES:
