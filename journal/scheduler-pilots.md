@@ -64,3 +64,12 @@ groups of alike jobs. Before either, the links: they would have to grow tenfold 
 With real processes the prediction held within 2% twice, and missed by 12% at a load average of 86 on 32 cores. Three labs at once on
 one 8-core machine, with Python ranks (`lab up --members`), drove its load average to 61: cuts took 4 to 10 s, and no member had ended
 after 225 s, where 189 s was predicted. One lab alone there took 187 s.
+
+The three runs on 32 overloaded cores, each side by side with the `baseline` commit, before the changes in
+[scheduler-never-worse.md](scheduler-never-worse.md):
+
+| Seed | Predicted | Measured | Difference | The `baseline` commit | Load average |
+|---|---|---|---|---|---|
+| 1 | 189.0 s | 211.8 s | +12% (**missed**; the target is 10%) | 205.4 s | 86 |
+| 2 | 186.1 s | 188.7 s | +1% | 197.3 s | 59 |
+| 3 | 182.1 s | 185.6 s | +2% | 191.8 s | 57 |
