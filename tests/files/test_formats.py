@@ -8,8 +8,8 @@ from pathlib import Path
 import netCDF4
 import pytest
 
-from tests.support.rig import Rig
-from towline.protocol.orders import Exited, Started
+from tests.support.rig import PATIENCE_S, Rig
+from towline.protocol.orders import Broken, Exited
 
 PROGRAMS = Path(__file__).with_name("programs")
 RANKS, STEPS, STEP_US = 4, 40, 50_000
@@ -21,9 +21,28 @@ BUILDS = {
 }
 
 
-def held_until(gate, *command):
-    """So that the job cannot end before it has been cut, however slowly the test runs."""
-    return "sh", "-c", f'"$@" && until [ -e {gate} ]; do sleep 0.1; done', "sh", *command
+class Gates:
+    """One after each of a program's steps (programs/gate.c). They lie outside the job, so they never roll back."""
+
+    def __init__(self, path):
+        path.mkdir()
+        self.path, self.env = path, {"GATES": str(path), "TOWLINE_WRITABLE": str(path)}
+
+    def hold_at(self, *steps):
+        """Only while no rank runs."""
+        for path in self.path.glob("shut-*"):
+            path.unlink()
+        for step in steps:
+            (self.path / f"shut-{step}").touch()
+
+    def open(self, step):
+        (self.path / f"shut-{step}").unlink()
+
+    async def reached(self, run, step, ranks=RANKS):
+        async with asyncio.timeout(PATIENCE_S):
+            while not all((self.path / f"reached-{step}-{rank}").exists() for rank in range(ranks)):
+                assert not run.reports(Broken | Exited)
+                await asyncio.sleep(0.01)
 
 
 def content(path):
@@ -42,25 +61,27 @@ async def test_results_equal_those_of_one_machine(tmp_path, source):
     inputs, stock = tmp_path / "inputs", tmp_path / "stock"
     inputs.mkdir()
     compiler, *flags = BUILDS[source]
-    subprocess.run([compiler, PROGRAMS / source, "-o", inputs / "program", *flags], check=True)
+    subprocess.run([compiler, PROGRAMS / source, PROGRAMS / "gate.c", "-o", inputs / "program", *flags], check=True)
     subprocess.run(["cp", "-a", inputs, stock], check=True)
     command = ["mpiexec.mpich", "-n", str(RANKS), "./program", str(STEPS), "0"]
     expected = subprocess.check_output(command, cwd=stock, text=True, timeout=300)
 
     async with Rig(tmp_path / "rig", ["a", "b", "c"]) as rig:
         nodes = await rig.add_nodes("a", "b", "c")
-        spec = await rig.spec(
-            RANKS, *held_until(tmp_path / "gate", "./program", str(STEPS), str(STEP_US)), inputs=inputs
-        )
+        gates = Gates(tmp_path / "gates")
+        spec = await rig.spec(RANKS, "./program", str(STEPS), str(STEP_US), inputs=inputs, env=gates.env)
         checkpoint = None
-        for placement in (nodes, nodes[:1], nodes[:0:-1]):
+        for placement, first in ((nodes, 1), (nodes[:1], 13), (nodes[:0:-1], 25)):
+            # The cut falls anywhere between two steps, but never before the files are open or after they are closed.
+            last, undone = first + 8, first + 11
+            gates.hold_at(last, undone)
             run = rig.launch(spec, placement, checkpoint)
-            await run.report(Started)
-            await asyncio.sleep(0.3)
+            await gates.reached(run, first)
             checkpoint = await run.cut()
-            await asyncio.sleep(0.15)  # what is written now must be undone
+            gates.open(last)
+            await gates.reached(run, undone)  # what these steps wrote must be undone
             await run.stop()
-        (tmp_path / "gate").touch()
+        gates.hold_at()
         exited = await rig.launch(spec, nodes[::-1], checkpoint).report(Exited)
         assert exited.failure is None
         assert await rig.printed(exited) == expected
@@ -80,15 +101,24 @@ async def test_a_listing_goes_on_after_a_move(tmp_path):
     (inputs := tmp_path / "inputs").mkdir()
     for number in range(3000):
         (inputs / f"file{number}").touch()
-    script = "import os, time; print(*sorted(time.sleep(0.001) or entry.name for entry in os.scandir()))"
+    gates = Gates(tmp_path / "gates")
+    gates.hold_at(0)
+    script = f"""
+import os, time
+listing = os.scandir()
+names = [next(listing).name for _ in range(1500)]
+os.mkdir("{gates.path}/reached-0-0")
+while os.path.exists("{gates.path}/shut-0"):
+    time.sleep(0.01)
+print(*sorted(names + [entry.name for entry in listing]))
+"""
     async with Rig(tmp_path / "rig") as rig:
         nodes = await rig.add_nodes("a", "a")
-        spec = await rig.spec(1, *held_until(tmp_path / "gate", sys.executable, "-c", script), inputs=inputs)
+        spec = await rig.spec(1, sys.executable, "-c", script, inputs=inputs, env=gates.env)
         run = rig.launch(spec, nodes[:1])
-        await run.report(Started)
-        await asyncio.sleep(1)
+        await gates.reached(run, 0, ranks=1)
         checkpoint = await run.cut(stay_parked=True)
         await run.stop()
-        (tmp_path / "gate").touch()
+        gates.open(0)
         exited = await rig.launch(spec, nodes[1:], checkpoint).report(Exited)
         assert (await rig.printed(exited)).split() == sorted(path.name for path in inputs.iterdir())

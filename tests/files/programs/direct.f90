@@ -8,6 +8,10 @@ program direct
       import c_int
       integer(c_int), value :: microseconds
     end subroutine
+    subroutine pass_gate(step, rank) bind(c)
+      import c_int
+      integer(c_int), value :: step, rank
+    end subroutine
   end interface
   integer :: rank, ranks, error, steps, pause_us, step, mine(300), theirs(300), total
   logical :: is_open
@@ -40,6 +44,7 @@ program direct
     end if
     call mpi_barrier(mpi_comm_world, error)
     call usleep(pause_us)
+    call pass_gate(step - 1, rank)
   end do
   rewind (20)
   total = 0

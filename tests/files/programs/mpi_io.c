@@ -12,6 +12,8 @@ static MPI_File open_file(const char *name) {
     return file;
 }
 
+void pass_gate(int step, int rank);
+
 int main(int argc, char **argv) {
     int rank, ranks, values[COUNT];
     long sum = 0;
@@ -37,6 +39,7 @@ int main(int argc, char **argv) {
         fclose(plain);
         MPI_Barrier(MPI_COMM_WORLD);
         usleep(atoi(argv[2]));
+        pass_gate(step, rank);
     }
     MPI_File_close(&collective), MPI_File_close(&sieved), MPI_File_close(&ordered);
     if (!rank) printf("sum %ld\n", sum);

@@ -8,6 +8,8 @@
 enum { WIDTH = 2000 };
 #define CHECK(call) if ((status = (call))) return fprintf(stderr, "line %d: %s\n", __LINE__, nc_strerror(status)), 1
 
+void pass_gate(int step, int rank);
+
 int main(int argc, char **argv) {
     int rank, ranks, status, file, dims[2], history, restart, row[WIDTH] = {0};
     char name[32];
@@ -26,6 +28,7 @@ int main(int argc, char **argv) {
         CHECK(nc_put_var_int(file, restart, row) || nc_sync(file));
         MPI_Barrier(MPI_COMM_WORLD);
         usleep(atoi(argv[2]));
+        pass_gate(step, rank);
     }
     sprintf(name, "history%d.nc", (rank + ranks / 2) % ranks);
     int other, locked = nc_open(name, NC_NOWRITE, &other) != NC_NOERR; /* its writer still has it locked */

@@ -6,6 +6,8 @@
 
 enum { WIDTH = 500 };
 
+void pass_gate(int step, int rank);
+
 int main(int argc, char **argv) {
     int rank, ranks, steps = atoi(argv[1]), row[WIDTH] = {0};
     MPI_Init(&argc, &argv);
@@ -25,6 +27,7 @@ int main(int argc, char **argv) {
         H5Sselect_hyperslab(all, H5S_SELECT_SET, (hsize_t[]){step * ranks + (rank + 1) % ranks, 0}, 0, (hsize_t[]){1, WIDTH}, 0);
         if (H5Dread(field, H5T_NATIVE_INT, one, all, H5P_DEFAULT, row) < 0) return 1;
         usleep(atoi(argv[2]));
+        pass_gate(step, rank);
     }
     if (H5Dclose(field) < 0 || H5Fclose(file) < 0) return 1;
     if (!rank) printf("last %d\n", row[WIDTH - 1]);
