@@ -84,6 +84,9 @@ class Cutter:
     async def _capture(self, stay_parked: bool, final: bool) -> Capture:
         if self._gang.launch.spec.checkpoint == "files" and self._phase != "ranks" and not final:
             raise CannotCut(f"the `{self._phase}` step is running")
+        if self._gang.launch.spec.checkpoint != "files" and not final:  # a lull or a marker does not wait
+            async with asyncio.timeout(self._timing.patience_s):
+                await self._gang.ask_all(gang.CatchUp())  # or the parked ranks would wait for the backlog
         self._attempt += 1
         attempt, started_s = self._attempt, now_s()
         park = gang.Park(attempt=attempt, final=final, whole=self._whole_owed)

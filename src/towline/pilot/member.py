@@ -151,6 +151,8 @@ class Member:
                 return await self._output.contains(text)
             case gang.AwaitLull(wait_s=wait_s):
                 return await self._crew.lulls.wait(wait_s) if self._crew.lulls else None
+            case gang.CatchUp():
+                return await self.files.flush()
             case Follow():
                 return await self._output.follow(request)
             case _:

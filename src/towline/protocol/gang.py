@@ -81,6 +81,10 @@ class AwaitLull(Message):
     wait_s: float
 
 
+class CatchUp(Message):
+    """-> None, once every node has applied what this one has so far done to the files. The ranks run meanwhile."""
+
+
 class Park(Message):
     """-> Standing. `final`: kill what still runs, and cut only the files and the output."""
 
@@ -143,4 +147,4 @@ class EndCut(Message):
 
 
 CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
-Request = Prepare | Begin | Watch | Measure | Search | AwaitLull | Follow | CutStep
+Request = Prepare | Begin | Watch | Measure | Search | AwaitLull | CatchUp | Follow | CutStep
