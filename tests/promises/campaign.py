@@ -143,12 +143,14 @@ def _unharmed_pilots(lab):
 
 
 def lose_each_daemon(directory, spanning, kinds=("kill", "lose_host"), rounds=1):
-    """With the default time-outs, under a job of seven ranks. Each daemon stays away until the job has moved on.
+    """With the default time-outs, under a job of seven ranks. Each stays away until the job has moved on.
 
     Returns the record, whose `outage` events say how long the job stood still, and how long a submission took.
     """
     shape, probe = Shape(ranks=7, seed=1, steps=10**6), Shape(ranks=1, seed=1, steps=1)
-    with staged(directory, [probe], three_sites(wall_limit_s=7200, node_limit=2 if spanning else 3), timing=Timing()) as stage:
+    with staged(
+        directory, [probe], three_sites(wall_limit_s=7200, node_limit=2 if spanning else 3), timing=Timing()
+    ) as stage:
         lab, users, numbers, tasks = stage.lab, stage.users, itertools.count(), []
         users.submit("job", shape)
         stage.await_checkpoints("job", 1)
