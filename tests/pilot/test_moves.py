@@ -163,6 +163,8 @@ async def test_without_a_marker_the_ranks_files_belong_to_one_step(rig):
     script = """if True:
         import os, time
         rank, written = int(os.environ["PMI_RANK"]), None
+        while not 0.3 < time.time() % 2 < 1.9:  # or the ranks would begin at different steps, as no model does
+            time.sleep(0.01)
         held = os.open(f"restart.{rank}", os.O_WRONLY | os.O_CREAT)
         while True:
             if (step := (time.time() - 0.25 * rank) // 2) != written:
