@@ -106,3 +106,14 @@ def test_a_first_set_counts_after_a_long_silence():
     sets.note("restart", 10, 5.0)
     assert sets.doubt(6.0) == "restart"
     assert sets.doubt(6.0 + LONGEST_REST_S) is None
+
+
+@pytest.mark.parametrize("first", ["restart.0", "restart.1"])
+def test_the_order_of_first_writes_that_came_together_is_no_evidence(first):
+    def cycle(number):
+        if number == 1:
+            return [(first, 10, 0.01, TORN), (({"restart.0", "restart.1"} - {first}).pop(), 10, 1.5, WHOLE)]
+        return [("restart.0", 10, 0.25, TORN), ("restart.1", 10, 1.75, WHOLE)]
+
+    verdicts = accepted(cycle)
+    assert all(verdicts) and len(verdicts) >= 10

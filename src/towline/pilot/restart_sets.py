@@ -66,7 +66,8 @@ def _has_its_turn(later: Sequence[float], leader: Sequence[float]) -> bool:
     if len(leader) > 2 and (len(later) < 2 or later[-2] < leader[-3]):
         return False
     lag_s, lead_s = later[-1] - leader[-2], leader[-1] - later[-1]
-    began_later = leader[0] < later[0] and lag_s <= _LONGEST_TURN_S
+    # Two series that began together have no order by that, and `_has_fallen_behind` counts their writes instead.
+    began_later = later[0] - leader[0] >= SHORTEST_REST_S and lag_s <= _LONGEST_TURN_S
     return lag_s * _CLOSELY < lead_s or (began_later and lead_s > max(lag_s / _AT_ONCE, SHORTEST_REST_S))
 
 
