@@ -109,7 +109,7 @@ class _Job:
             started = {other.rank for other in self.processes if early_s < other.born_s < late_s}
             struck = any(start_s < late_s and early_s < end_s for start_s, end_s in blows_s)
             partial = len(started) < self.submission.ranks and late_s < self.record.end_s
-            if partial and not struck and not self._was_called_off(process):
+            if partial and not (struck or self._was_called_off(process) or self._was_cut_at_once(process)):
                 yield 2, f"{process} started in a gang of only {sorted(started)}"
         for gang in self.gangs:
             if len({process.rank for process in gang}) < len(gang):
@@ -122,6 +122,11 @@ class _Job:
         stopped = [each for each in shown if each["state"] in ("paused", "queued") and each["incarnations"]]
         whole = stopped and sum(stopped[0]["incarnations"][-1]["sites"].values()) == self.submission.ranks
         return whole and later and process.pid not in later[0].pids and not process.deliveries()
+
+    def _was_cut_at_once(self, process):
+        """A restored rank is seen only at its next note. A whole gang that resumes from this one shows the rest."""
+        heirs = [gang for gang in self.gangs if any(each.parent is process for each in gang)]
+        return process.parent and any(len({each.rank for each in gang}) == self.submission.ranks for gang in heirs)
 
     def never_split(self):
         """A gang is live from its first note until it last asks for a message and gets one."""
