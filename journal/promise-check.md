@@ -93,13 +93,16 @@ Each test that was changed after it failed was read again here, and tried on a c
 | "Reads with no lease": a directed test instead of 400 seeds | As strict, and no longer luck. |
 | An agent with a full disk launches | The old test demanded the hang. The order of write and launch is still checked. |
 | Files: the test's relay hangs up; messages never overtake files | As strict. |
-| File formats: a gate after the program | Weaker on a slow machine, where the cuts may find the program ended. Reported. |
+| File formats: a gate after the program | Weaker on a slow machine, where the cuts may find the program ended. The gates are now inside the programs. |
+| Restart sets: both ranks start at the same step | As strict. Its second cause was a real bug, and is fixed. |
 
-The checker's own mistakes were reviewed by someone else in turn.
+The checker made mistakes of its own, and their mending went to someone else for review in turn.
 
 | Mistake | Mended by |
 |---|---|
 | It took a launch that the scheduler called off for a partial gang. | Requiring the job to be placed whole and then stopped, and its ranks dead in 2 s with no message. The first attempt asked only for their death, which the review found weaker. |
+| It could go on fetching a job that its user had just removed. | Waiting until the removal is seen. |
 | It took the release of an idle pilot for a fault, and so once missed a broken build. | Counting only real faults. |
 | The small storm came before the first checkpoint, so nothing could be restored. | Checkpoints every 5 s. The full storm keeps the default. |
 | The failover campaign outlasted its pilots, and counted the planned move as a restart. | A longer wall limit. |
+| It took a restored gang that was cut again within 0.2 s for a partial one, twice in one storm. The 9 silent ranks were alive in its own census, but had not yet made a note. | Excusing a restored rank if a whole gang later resumes from it. The same record was judged again. |
