@@ -19,10 +19,6 @@ from towline.cli.main import towline
 
 ROOT = Path(__file__).parents[2]
 PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md"))]
-USERS_PAGES = [
-    ROOT / "docs" / f"{name}.md"
-    for name in ("tutorial", "commands", "jobs", "deployment", "sites", "lab", "monitoring", "operations", "security")
-]
 SECTIONS = [
     re.findall(r"```sh\n(.*?)```", section, re.S) for section in (ROOT / "docs/tutorial.md").read_text().split("\n## ")
 ]
@@ -85,7 +81,7 @@ def test_the_part_with_two_slurm_clusters(tmp_path):
         assert user.type(fetch) == "identical\n"
 
 
-@pytest.mark.parametrize("page", USERS_PAGES, ids=lambda page: page.name)
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
 def test_a_pages_links_lead_somewhere(page):
     for name, anchor in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", page.read_text()):
         target = page.parent / name if name else page
