@@ -105,4 +105,4 @@ The checker made mistakes of its own, and their mending went to someone else for
 | It took the release of an idle pilot for a fault, and so once missed a broken build. | Counting only real faults. |
 | The small storm came before the first checkpoint, so nothing could be restored. | Checkpoints every 5 s. The full storm keeps the default. |
 | The failover campaign outlasted its pilots, and counted the planned move as a restart. | A longer wall limit. |
-| It took a restored gang that was cut again within 0.2 s for a partial one, twice in one storm. The 9 silent ranks were alive in its own census, but had not yet made a note. | Excusing a restored rank if a whole gang later resumes from it. The same record was judged again. |
+| It took a restored gang that was cut again within 0.2 s for a partial one, twice in one storm. The 9 silent ranks were alive in its own census, but had not yet made a note. | Excusing a restored rank if a whole gang later resumes from it. The same record was judged again. The review notes that half a gang whose next cut reused the others' old images would pass this rule, and meet only those on messages and output. |
