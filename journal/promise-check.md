@@ -67,7 +67,7 @@ the newest message instead of the oldest breaks promise 3 and nothing else.
 | An EC2 worker's user data held the site's credential | A caveat | Fixed |
 | A rank uses the `libm` of the site where it starts, so last bits can depend on first placement | A caveat | Open, and stated in `docs/unchanged.md` |
 
-The wrong guess: that breaches would come from many overlapping faults. Over 3,800 of those found none, because each is healed
+The wrong guess: that breaches would come from many overlapping faults. About 5,700 of those found none, because each is healed
 within 16 s, and healing hides whatever merely waits for it. The first real hole showed where a single fault was left alone. The
 `lasting` campaign was added for that, and found three more in its first 170 faults. None gave a wrong answer; all were hangs.
 
