@@ -11,17 +11,14 @@ import msgspec
 
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
+from towline.store.versioned import Versioned, decode_versioned
 
 MANIFEST_VERSION = 1
 MAX_PIECES = 256  # so a manifest holds up to 1 GiB
 _DIGEST_BYTES = 32
 
 
-class _Versioned(msgspec.Struct):
-    version: int
-
-
-class _Stored(_Versioned, omit_defaults=True):
+class _Stored(Versioned, omit_defaults=True):
     payload: bytes = b""
     chunks: bytes = b""  # raw digests, end to end
     manifests: bytes = b""
@@ -46,13 +43,7 @@ def _unpack(packed: bytes) -> list[Digest]:
 
 
 def _decode(data: Data) -> _Stored:
-    try:
-        version = msgspec.msgpack.decode(data, type=_Versioned).version
-        if version != MANIFEST_VERSION:
-            raise StoreError(f"a manifest has version {version}; this Towline reads {MANIFEST_VERSION}", "invalid")
-        return msgspec.msgpack.decode(data, type=_Stored)
-    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        raise StoreError(f"invalid manifest: {error}", "invalid") from None
+    return decode_versioned(data, _Stored, MANIFEST_VERSION, name="manifest", it_has="a manifest has")
 
 
 async def save_manifest(

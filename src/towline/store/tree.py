@@ -17,6 +17,7 @@ import msgspec
 
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Reader, StoreError, Writer
+from towline.store.versioned import Versioned, decode_versioned
 
 TREE_VERSION = 1
 MAX_PATH_BYTES = 4095
@@ -66,11 +67,7 @@ class HardLink(msgspec.Struct, array_like=True, tag="h"):
 Entry = Directory | File | Symlink | HardLink
 
 
-class _Versioned(msgspec.Struct):
-    version: int
-
-
-class _Tree(_Versioned):
+class _Tree(Versioned):
     entries: list[Entry]
 
 
@@ -112,13 +109,7 @@ def encode_tree(entries: list[Entry]) -> bytes:
 
 
 def decode_tree(payload: bytes) -> list[Entry]:
-    try:
-        version = msgspec.msgpack.decode(payload, type=_Versioned).version
-        if version != TREE_VERSION:
-            raise StoreError(f"a tree has version {version}; this Towline reads {TREE_VERSION}", "invalid")
-        entries = msgspec.msgpack.decode(payload, type=_Tree).entries
-    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        raise StoreError(f"invalid tree: {error}", "invalid") from None
+    entries = decode_versioned(payload, _Tree, TREE_VERSION, name="tree", it_has="a tree has").entries
     check_tree(entries)
     return entries
 

@@ -4,12 +4,11 @@ import asyncio
 import os
 from collections.abc import Sequence
 
-import msgspec
-
 from towline.pilot.files.model import TOPS, WORK
 from towline.protocol.base import Digest
 from towline.store.api import Reader, StoreError, Writer
 from towline.store.tree import Directory, Entry, Extent, File, HardLink, Symlink, check_tree, get_tree, put_tree
+from towline.store.versioned import Versioned, decode_versioned
 
 PART_VERSION = 1
 SHOWN_ROOT = "/dev/fd/800"  # ROOT_PATH in native/files/call.h
@@ -18,11 +17,7 @@ _WORK = TOPS[WORK] + b"/"
 _FIRST_ID = 16
 
 
-class _Versioned(msgspec.Struct):
-    version: int
-
-
-class Part(_Versioned):
+class Part(Versioned):
     """The payload of one node's manifest."""
 
     fingerprint: bytes  # of the names, sizes and data ranges as this node knew them
@@ -36,13 +31,7 @@ Listing = list[tuple[int, Entry]]
 
 
 def decode_part(payload: bytes) -> Part:
-    try:
-        version = msgspec.msgpack.decode(payload, type=_Versioned).version
-        if version != PART_VERSION:
-            raise StoreError(f"saved files have version {version}; this Towline reads {PART_VERSION}", "invalid")
-        return msgspec.msgpack.decode(payload, type=Part)
-    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        raise StoreError(f"invalid saved files: {error}", "invalid") from None
+    return decode_versioned(payload, Part, PART_VERSION, name="saved files", it_has="saved files have")
 
 
 def combine(payloads: Sequence[bytes]) -> Listing:
