@@ -12,8 +12,8 @@ from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.capture import CapturedProcess, CapturedRank
 from towline.pilot.image.copies import Copies, put_file
 from towline.pilot.image.records import IMAGE_VERSION, FileCopy, NodeImages, Pages
-from towline.pilot.image.tasks import all_of
 from towline.pilot.parts import CannotCut
+from towline.pilot.tasks import together
 from towline.protocol.base import Digest
 from towline.store.api import Writer
 
@@ -49,7 +49,7 @@ class FrozenImages:
             copies.update(await self._copies.store(writer, outside))
 
         try:
-            await all_of(store_copies(), *(self._store_memory(writer, p) for r in self._ranks for p in r.processes))
+            await together([store_copies(), *(self._store_memory(writer, p) for r in self._ranks for p in r.processes)])
             manifests = {captured.rank: await self._store_rank(writer, captured, copies) for captured in self._ranks}
         finally:
             self.discard()

@@ -25,8 +25,9 @@ from towline.pilot.image.pids import PidTable
 from towline.pilot.image.records import IMAGE_VERSION, RankImage
 from towline.pilot.image.refusals import Patience
 from towline.pilot.image.restore import Restoration, read_images
-from towline.pilot.image.tasks import all_of, to_the_end
+from towline.pilot.image.tasks import to_the_end
 from towline.pilot.parts import CannotCut, Frozen, NodeContext, RankSetup, Stdio
+from towline.pilot.tasks import together
 from towline.protocol.base import Digest
 
 _THREADS = 64  # they mostly wait for a rank
@@ -115,7 +116,7 @@ class Processes:
             self._adopt(rank, entry)
 
         try:
-            await all_of(*(load_rank(rank, image) for rank, image in images.items()))
+            await together(load_rank(rank, image) for rank, image in images.items())
         finally:
             self._parked = Parked({p.pid: p for puppets in restoration.puppets for p in puppets.values()})
 
@@ -219,8 +220,8 @@ class Processes:
         # Half as much again must stay free, for a program that grows while its image is being stored.
         if spare_bytes() - more_bytes >= needed_bytes // 2:
             buffers |= kept
-            await all_of(
-                *(self._run(pages.copy_out, p.puppet, p.space, p.space.batches, kept[p.puppet.pid]) for p in processes)
+            await together(
+                self._run(pages.copy_out, p.puppet, p.space, p.space.batches, kept[p.puppet.pid]) for p in processes
             )
 
     def _on_stored(self, frozen: FrozenImages) -> None:
@@ -251,7 +252,7 @@ class Processes:
     async def close(self) -> None:
         self._watching.cancel()
         await self._keeper.close()
-        await all_of(*(entry.finishing for entry in self._ranks.values()))
+        await together(entry.finishing for entry in self._ranks.values())
         self._frozen = None
         self.release()
         self._drop_kept_buffers()

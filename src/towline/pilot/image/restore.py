@@ -21,8 +21,8 @@ from towline.pilot.image.pids import PidTable
 from towline.pilot.image.puppet import Puppet
 from towline.pilot.image.records import CannotRestore, NodeImages, Place, ProcessState, RankImage, decode
 from towline.pilot.image.reopen import reopen_all
-from towline.pilot.image.tasks import all_of
 from towline.pilot.parts import NodeContext
+from towline.pilot.tasks import together
 from towline.protocol.base import Digest
 from towline.store.api import Reader
 
@@ -33,11 +33,11 @@ _Arguments = TypeVarTuple("_Arguments")
 
 async def read_images(reader: Reader, saved: Sequence[Digest], ranks: Collection[int]) -> dict[int, RankImage]:
     manifests: dict[int, Digest] = {}
-    for payload in await all_of(*map(reader.get_manifest, saved)):
+    for payload in await together(map(reader.get_manifest, saved)):
         manifests |= decode(payload, NodeImages).ranks
     if absent := [rank for rank in ranks if rank not in manifests]:
         raise CannotRestore(f"the checkpoint has no image of rank {absent[0]}")
-    payloads = await all_of(*(reader.get_manifest(manifests[rank]) for rank in ranks))
+    payloads = await together(reader.get_manifest(manifests[rank]) for rank in ranks)
     images = {rank: decode(payload, RankImage) for rank, payload in zip(ranks, payloads, strict=True)}
     if lacking := missing_flags(flag for image in images.values() if image.processes for flag in image.cpu_flags):
         raise CannotRestore(
@@ -93,11 +93,11 @@ class Restoration:
         pids = PidTable(image.restores + 1, restored)
         pids.publish(self.context.run_dir, rank)
 
-        found = await all_of(*map(self.copies.find, image.copies))
+        found = await together(map(self.copies.find, image.copies))
         copies = {copy.path: path for copy, path in zip(image.copies, found, strict=True)}
         with contextlib.ExitStack() as stack:
             unnamed = [await self._restore_unnamed(image, number, stack) for number in range(len(image.unnamed))]
-            await all_of(*(self._restore_memory(puppets[known], states[known], copies, unnamed) for known in states))
+            await together(self._restore_memory(puppets[known], states[known], copies, unnamed) for known in states)
             descriptors = [(puppets[known], state.descriptors) for known, state in states.items()]
             await self._run(reopen_all, image, descriptors, stdio, self.roots, copies, unnamed)
         for known, state in states.items():
@@ -135,4 +135,4 @@ class Restoration:
                 async with self._fetching:
                     await self._run(rebuild.fill, puppet, pages.runs, await self.context.reader.get(pages.chunk))
 
-        await all_of(*(fill() for _ in range(_CHUNKS_AT_ONCE_A_PROCESS)))
+        await together(fill() for _ in range(_CHUNKS_AT_ONCE_A_PROCESS))
