@@ -20,13 +20,13 @@ import numpy
 import uvloop
 
 from towline.host.home import Home
+from towline.host.tasks import for_each
 from towline.net.network import Network
 from towline.protocol.identity import Identity
 from towline.protocol.store import Hold
 from towline.store.admin import StoreAdmin
 from towline.store.api import MAX_CHUNK_BYTES
 from towline.store.client import StoreClient
-from towline.store.tasks import for_each
 from towline.store.tree import get_tree
 from towline.store.tree_in import TreeUploader
 from towline.store.tree_out import write_tree

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from towline.host.clock import now_s
+from towline.host.tasks import together
 from towline.pilot import memory
 from towline.pilot.cores import CoreClaim
 from towline.pilot.environment import build_environment, find_executable, program_of
@@ -17,7 +18,6 @@ from towline.pilot.image import Processes
 from towline.pilot.output import Output
 from towline.pilot.parts import NodeContext, Ranks, Stdio
 from towline.pilot.restart_files import Lulls
-from towline.pilot.tasks import together
 from towline.pilot.verdict import Ending, with_stderr
 from towline.protocol.base import Digest
 from towline.protocol.gang import Failure

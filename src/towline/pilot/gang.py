@@ -6,10 +6,10 @@ import logging
 from typing import Any
 
 from towline.host.clock import now_s
+from towline.host.tasks import together
 from towline.net.channel import Channel
 from towline.pilot.member import Member
 from towline.pilot.parts import Peers
-from towline.pilot.tasks import together
 from towline.protocol import gang
 
 log = logging.getLogger(__name__)

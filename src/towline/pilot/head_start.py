@@ -8,9 +8,9 @@ import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Iterable
 
+from towline.host.tasks import Tasks
 from towline.net.channel import Channel
 from towline.net.link import Link
-from towline.pilot.tasks import Tasks
 from towline.protocol.base import Digest, JobId
 from towline.protocol.gang import Coming
 from towline.store.api import Data, Reader, StoreError, Writer

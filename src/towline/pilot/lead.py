@@ -10,6 +10,7 @@ from collections.abc import Callable
 import msgspec
 
 from towline.host.clock import now_s
+from towline.host.tasks import Tasks, cancel_all
 from towline.pilot.changes import Changes
 from towline.pilot.checkpoints import Checkpoints
 from towline.pilot.cutter import FINAL_CUT, Cutter
@@ -19,7 +20,6 @@ from towline.pilot.parts import CannotCut
 from towline.pilot.profile import profile_of
 from towline.pilot.restart_files import marker_of
 from towline.pilot.success import check_success
-from towline.pilot.tasks import Tasks, cancel_all
 from towline.protocol import gang
 from towline.protocol.base import Refusal
 from towline.protocol.gang import Failure, NodeState

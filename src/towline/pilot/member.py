@@ -12,6 +12,7 @@ import msgspec
 
 from towline.host.clock import now_s
 from towline.host.cpu import missing_flags
+from towline.host.tasks import Tasks, together
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.bundles import unpack_bundle
@@ -28,7 +29,6 @@ from towline.pilot.page import NodePage
 from towline.pilot.parts import CannotCut, NodeContext, Part
 from towline.pilot.restart_files import marker_of
 from towline.pilot.station import Station
-from towline.pilot.tasks import Tasks, together
 from towline.pilot.verdict import Ending, Loss, judge
 from towline.protocol import gang
 from towline.protocol.base import Refusal

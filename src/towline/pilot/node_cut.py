@@ -6,12 +6,12 @@ import sys
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import Any
 
+from towline.host.tasks import cancel_all, together
 from towline.net.link import Link
 from towline.pilot.crew import Crew
 from towline.pilot.head_start import AnnouncingWriter
 from towline.pilot.output import Output
 from towline.pilot.parts import CannotCut, Frozen, Part
-from towline.pilot.tasks import cancel_all, together
 from towline.protocol import gang
 from towline.protocol.base import Digest, Endpoint, Incarnation, Refusal
 from towline.protocol.store import Hold

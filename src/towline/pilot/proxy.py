@@ -7,13 +7,13 @@ import secrets
 from dataclasses import dataclass
 
 from towline.host.clock import now_s
+from towline.host.tasks import Tasks
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.net.network import Network
 from towline.pilot.lead import Lead
 from towline.pilot.member import Member
 from towline.pilot.station import Station
-from towline.pilot.tasks import Tasks
 from towline.pilot.uplink import Uplink
 from towline.protocol.base import Incarnation, PilotId, Refusal
 from towline.protocol.orders import Broken, Gone, Launch, Report, Stop

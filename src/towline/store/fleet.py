@@ -15,11 +15,11 @@ from typing import Any, TypeVar
 from blake3 import blake3
 
 from towline.host.clock import now_s
+from towline.host.tasks import Tasks, for_each
 from towline.net.network import Network
 from towline.protocol.base import Digest, Endpoint, Message
 from towline.protocol.store import Claim, Get
 from towline.store.api import Data, StoreError
-from towline.store.tasks import Background, for_each
 from towline.store.wire import MAX_LEADER_HEADER_BYTES, Chunks, Header, Wire, decode
 
 IDLE_S = 60.0  # how long a connection is kept for reuse
@@ -33,7 +33,7 @@ T = TypeVar("T")
 class Server:
     """One server, and the idle connections to it."""
 
-    def __init__(self, network: Network, site: str, index: int, background: Background) -> None:
+    def __init__(self, network: Network, site: str, index: int, background: Tasks) -> None:
         self.site, self.index = site, index
         self._network, self._background = network, background
         self._endpoint = Endpoint(site, network.deployment.sites[site].stores[index].address)
@@ -117,7 +117,7 @@ def worst(errors: Sequence[StoreError]) -> StoreError:
 class Fleet:
     def __init__(self, network: Network) -> None:
         self.network = network
-        self.background = Background()
+        self.background = Tasks()
         self._servers = {
             name: [Server(network, name, index, self.background) for index in range(len(site.stores))]
             for name, site in network.deployment.sites.items()

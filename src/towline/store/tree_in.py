@@ -11,9 +11,9 @@ from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from towline.host.tasks import for_each
 from towline.protocol.base import Digest, Refusal
 from towline.store.api import MAX_CHUNK_BYTES, Writer
-from towline.store.tasks import for_each
 from towline.store.tree import Directory, Entry, Extent, File, HardLink, Progress, Symlink, put_tree
 
 PACKED_BELOW_BYTES = 256 << 10  # smaller files share chunks

@@ -13,9 +13,9 @@ from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
+from towline.host.tasks import for_each
 from towline.protocol.base import Digest
 from towline.store.api import Reader
-from towline.store.tasks import for_each
 from towline.store.tree import Directory, Entry, Extent, File, HardLink, Progress, Symlink, check_tree, cut_extent
 
 _CHUNKS_AT_ONCE = 16

@@ -7,12 +7,12 @@ with it. A file that has been recalled is not claimed again: each write to it is
 import asyncio
 from collections import defaultdict
 
+from towline.host.tasks import Signal
 from towline.pilot.files.board import FOREIGN, QUIET, SOLE
 from towline.pilot.files.changes import Claimed, Recalled, Released
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.model import is_library
 from towline.pilot.files.replica import Replica
-from towline.pilot.tasks import Signal
 
 
 class Claims:

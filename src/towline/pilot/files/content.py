@@ -7,6 +7,7 @@ import os
 from collections import defaultdict
 from collections.abc import Iterable
 
+from towline.host.tasks import Signal, Tasks
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.files.disk import read_at, write_at
@@ -15,7 +16,6 @@ from towline.pilot.files.replica import UNASKED, Replica
 from towline.pilot.files.spans import END, Spans
 from towline.pilot.files.wire import dial
 from towline.pilot.parts import NodeContext
-from towline.pilot.tasks import Signal, Tasks
 from towline.protocol.base import Digest, Message, Refusal
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 

@@ -5,6 +5,7 @@ import itertools
 from collections import deque
 from collections.abc import Awaitable, Callable, Container, Iterable
 
+from towline.host.tasks import Signal, Tasks
 from towline.net.link import Link
 from towline.pilot.files.board import Bell
 from towline.pilot.files.changes import (
@@ -20,7 +21,6 @@ from towline.pilot.files.hub import Applied, Batch, Hub, Note, Settled
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.wire import Wire, dial
 from towline.pilot.parts import NodeContext
-from towline.pilot.tasks import Signal, Tasks
 
 _PURPOSE = "files"
 _BATCH_CHANGES = 256  # of at most 16 KiB each

@@ -12,13 +12,13 @@ import struct
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+from towline.host.tasks import Signal, Tasks
 from towline.pilot.files.board import UNLOCKED
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.hub import Probe, Probed
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.spans import END
 from towline.pilot.files.token_holder import FIRST_USE_S
-from towline.pilot.tasks import Signal, Tasks
 
 _FLOCK = struct.Struct("hhqqi4x")
 

@@ -14,6 +14,7 @@ import struct
 from dataclasses import dataclass
 from pathlib import Path
 
+from towline.host.tasks import Tasks
 from towline.pilot.files.audit import check_file
 from towline.pilot.files.board import MAX_FILES, OUTSIDE, Token
 from towline.pilot.files.claims import Claims
@@ -28,7 +29,6 @@ from towline.pilot.files.replica import Replica
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.unobserved import reads_by_itself
 from towline.pilot.parts import NodeContext
-from towline.pilot.tasks import Tasks
 
 _REQUEST = struct.Struct("qQqqqq")
 _ANSWER = struct.Struct("q")

@@ -2,11 +2,11 @@
 
 import asyncio
 
+from towline.host.tasks import Signal, Tasks
 from towline.pilot.files.board import Token
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.hub import Grant, Want, Yield
 from towline.pilot.files.replica import Replica
-from towline.pilot.tasks import Signal, Tasks
 
 FIRST_USE_S = 0.2  # how long the process that asked for the token is given to use it
 _IDLE_S, _LONGEST_TURN_S = 0.001, 0.1

@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from towline.host.native import NATIVE_DIR
+from towline.host.tasks import Tasks
 from towline.pilot.directories import remove_tree
 from towline.pilot.files.board import OUTSIDE, Board
 from towline.pilot.files.changes import Change, Claimed, Dropped, Linked, Recalled, Released, Renamed, Wrote
@@ -26,7 +27,6 @@ from towline.pilot.files.snapshot import SHOWN_ROOT, get_listing
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.unlinked import Unlinked
 from towline.pilot.parts import Frozen, NodeContext, RankSetup
-from towline.pilot.tasks import Tasks
 from towline.protocol.base import Digest
 
 log = logging.getLogger(__name__)

@@ -6,6 +6,7 @@ from concurrent.futures import Executor
 
 import msgspec
 
+from towline.host.tasks import together
 from towline.pilot.image import pages
 from towline.pilot.image.address_space import Run
 from towline.pilot.image.buffers import Buffer
@@ -13,7 +14,6 @@ from towline.pilot.image.capture import CapturedProcess, CapturedRank
 from towline.pilot.image.copies import Copies, put_file
 from towline.pilot.image.records import IMAGE_VERSION, FileCopy, NodeImages, Pages
 from towline.pilot.parts import CannotCut
-from towline.pilot.tasks import together
 from towline.protocol.base import Digest
 from towline.store.api import Writer
 

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
+from towline.host.tasks import together
 from towline.pilot.files.outside import WRITABLE_VARIABLE
 from towline.pilot.image import baseline, layout, pages, procfs
 from towline.pilot.image.address_space import MappedFiles
@@ -27,7 +28,6 @@ from towline.pilot.image.refusals import Patience
 from towline.pilot.image.restore import Restoration, read_images
 from towline.pilot.image.tasks import to_the_end
 from towline.pilot.parts import CannotCut, Frozen, NodeContext, RankSetup, Stdio
-from towline.pilot.tasks import together
 from towline.protocol.base import Digest
 
 _THREADS = 64  # they mostly wait for a rank

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import BinaryIO, TypeVar, TypeVarTuple
 
 from towline.host.cpu import missing_flags
+from towline.host.tasks import together
 from towline.pilot.image import layout, rebuild
 from towline.pilot.image.copies import Copies, get_file
 from towline.pilot.image.keeper import Keeper
@@ -22,7 +23,6 @@ from towline.pilot.image.puppet import Puppet
 from towline.pilot.image.records import CannotRestore, NodeImages, Place, ProcessState, RankImage, decode
 from towline.pilot.image.reopen import reopen_all
 from towline.pilot.parts import NodeContext
-from towline.pilot.tasks import together
 from towline.protocol.base import Digest
 from towline.store.api import Reader
 

@@ -7,12 +7,12 @@ import logging
 from collections import defaultdict, deque
 from collections.abc import Iterator, Sequence
 
+from towline.host.tasks import for_each
 from towline.protocol.base import Digest
 from towline.protocol.store import MAX_DIGESTS, Hold, Pull
 from towline.store.api import Data, StoreError
 from towline.store.fleet import Fleet, Server, not_found
 from towline.store.server.shelf import Shelf
-from towline.store.tasks import for_each
 from towline.store.wire import fit_messages
 
 _STREAMS_PER_SITE = 16

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import assert_never, get_args
 
+from towline.host.tasks import uninterrupted
 from towline.net.link import Link
 from towline.protocol.base import Digest
 from towline.protocol.identity import Identity, Role
@@ -38,7 +39,6 @@ from towline.store.server.mirror import answer_mirror
 from towline.store.server.pacing import Pacer
 from towline.store.server.roots import Roots
 from towline.store.server.shelf import Collection, Shelf
-from towline.store.tasks import uninterrupted
 from towline.store.wire import MAX_CHUNKS, MAX_HEADER_BYTES, MAX_LEADER_HEADER_BYTES, Chunks, Header, Wire, decode
 
 _TRANSFERS_AT_ONCE = 32  # of each kind and for each site, so that one cannot starve or deadlock another

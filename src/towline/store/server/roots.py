@@ -4,6 +4,7 @@ import logging
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 
+from towline.host.tasks import batches, for_each
 from towline.protocol.base import Digest
 from towline.protocol.jobs import Stored
 from towline.protocol.store import MAX_DIGESTS, Mark, Marked
@@ -11,7 +12,6 @@ from towline.store.api import Data, StoreError
 from towline.store.fleet import Fleet, Server
 from towline.store.manifest import load_manifest
 from towline.store.server.copying import pull_to
-from towline.store.tasks import batches, for_each
 
 _MANIFESTS_AT_ONCE = 16
 _ROOTS_AT_ONCE = 4

@@ -24,12 +24,12 @@ from typing import NamedTuple, TypeVar
 
 from msgspec.structs import astuple
 
+from towline.host.tasks import batches, for_each, uninterrupted
 from towline.protocol.base import Digest
 from towline.protocol.store import Hold
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
 from towline.store.server.blobs import Blobs
 from towline.store.server.index import Index
-from towline.store.tasks import batches, for_each, uninterrupted
 
 _DISK_THREADS = 24
 _ROWS_AT_ONCE = 256

@@ -1,10 +1,13 @@
-"""Background tasks that end with their owner."""
+"""Bounded concurrency, and background tasks that end with their owner."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+import itertools
+import logging
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 
 T = TypeVar("T")
+log = logging.getLogger(__name__)
 
 
 async def cancel_all(tasks: Iterable[asyncio.Future[Any]]) -> None:
@@ -24,10 +27,40 @@ async def together(work: Iterable[Awaitable[T]]) -> list[T]:
         await cancel_all(tasks)
 
 
+def batches(items: Sequence[T], size: int) -> Iterator[Sequence[T]]:
+    return (items[at : at + size] for at in range(0, len(items), size))
+
+
+async def for_each(items: Iterable[T], work: Callable[[T], Awaitable[object]], at_once: int) -> None:
+    """Starts the items in order. The first failure stops the rest, and is raised as itself."""
+    remaining = iter(items)
+
+    async def drain(first: T) -> None:
+        await work(first)
+        for item in remaining:
+            await work(item)
+
+    firsts = list(itertools.islice(remaining, at_once))
+    if len(firsts) == 1:
+        return await drain(firsts[0])
+    await together(map(drain, firsts))
+
+
+async def uninterrupted(work: Coroutine[object, object, T]) -> T:
+    """Runs to its end even if the caller is cancelled, who then hears nothing of how it went."""
+    task = asyncio.create_task(work)
+    task.add_done_callback(lambda _: task.cancelled() or task.exception())
+    return await asyncio.shield(task)
+
+
+def _log_failure(error: BaseException) -> None:
+    log.error("a background task failed", exc_info=error)
+
+
 class Tasks:
     """`on_error` hears of each task that raises."""
 
-    def __init__(self, on_error: Callable[[BaseException], None]) -> None:
+    def __init__(self, on_error: Callable[[BaseException], None] = _log_failure) -> None:
         self._on_error = on_error
         self._running: set[asyncio.Task[Any]] = set()
 
