@@ -59,8 +59,8 @@ void message_cancel(void *context);
 /* Writes what has been held up. True if anything moved. */
 bool messages_write(void);
 bool messages_are_held_up(void);
-/* True if it made room for senders that the rank's long wait may depend on. */
-bool messages_relieve(int64_t waited_ns);
+/* Makes room for senders that have been held back for long. */
+void messages_relieve(void);
 /* How many sends that MPICH takes for done have not left yet. */
 size_t messages_copied(void);
 struct op *completion_peek(void);
@@ -71,6 +71,7 @@ struct iovec stream_destination(int peer);
 
 /* waiting.c */
 extern __thread bool in_blocking_call;
+int64_t now_ns(void);
 /* One round of reading and writing. If rounds keep finding nothing, it yields the core or sleeps. */
 void progress(void);
 void note_send(void);

@@ -13,6 +13,7 @@
 
 enum kind { EAGER, UNTAGGED, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP };
 enum { OVERHEAD_BYTES = 256 }; /* charged for each message, so that empty ones are bounded too */
+enum { REVIEWS_PER_RELIEF = 10 };
 
 struct frame {
     uint64_t tag, data, size, ticket; /* CREDIT: window and bulk bytes in the first two */
@@ -35,6 +36,8 @@ static struct peer {
     int next_busy;
     int64_t credit, bulk_credit; /* ours, for sending */
     int64_t window, owed, bulk_owed;
+    int64_t unmatched, small_offers;   /* of its messages here */
+    int64_t fewest_unmatched, held_ns; /* while it has small offers */
     struct files_stamp stamp; /* the last that it was sent */
 } *peers;
 
@@ -42,6 +45,7 @@ static struct queue posted[2], unexpected[2], completed; /* indexed by whether t
 static struct limits limits;
 static int first_busy = -1; /* the peers for which something waits to be written */
 static size_t queued_copies, small_offers;
+static bool has_matched; /* since the last review of who is held back */
 
 static void push(struct queue *queue, struct op *op) {
     op->next = NULL;
@@ -170,8 +174,15 @@ static bool is_small_offer(const struct op *message) {
     return message->kind == OFFER && (int64_t)message->size <= limits.small_bytes;
 }
 
+static void count_offer(const struct op *message, int change) {
+    struct peer *peer = &peers[message->peer];
+    if (!is_small_offer(message)) return;
+    if (!peer->small_offers) peer->fewest_unmatched = INT64_MAX;
+    peer->small_offers += change, small_offers += change;
+}
+
 static void ask_for(struct op *message) {
-    small_offers -= is_small_offer(message);
+    count_offer(message, -1);
     struct op ask = {.kind = TAKE, .ticket = message->ticket, .data = (uintptr_t)message};
     push(&peers[message->peer].sends, copy_of(&ask));
     mark_busy(message->peer);
@@ -190,7 +201,8 @@ static void match(struct op *message, const struct op *receive) {
     if (message->moved) memcpy(receive->buffer, message->buffer, MIN(message->moved, receive->room));
     release_buffer(message);
     message->buffer = receive->buffer, message->room = receive->room, message->context = receive->context;
-    message->flags |= receive->flags, message->matched = true;
+    message->flags |= receive->flags, message->matched = has_matched = true;
+    peer->unmatched--;
     if (message->kind == EAGER) owe(message->peer, &peer->owed, message->size + OVERHEAD_BYTES);
     if (message->kind == UNTAGGED) owe(message->peer, &peer->bulk_owed, message->size + OVERHEAD_BYTES);
     if (message->kind == OFFER) ask_for(message);
@@ -208,24 +220,41 @@ static bool widen_window(int rank, int64_t message_bytes) {
     return more > 0;
 }
 
-/* Under MPICH a small send never blocks, and some programs send more than any window before they receive. */
-bool messages_relieve(int64_t waited_ns) {
-    if (waited_ns < limits.stuck_ns || limits.reliefs < 0 || !small_offers) return false;
-    if (!limits.reliefs--) { /* no failure, since a flood at a rank that waits for another is legal and will end */
-        complain("it has buffered all that it may of messages for which it has posted no receive, so their senders wait. "
-                 "If the program stands still from here on, it is deadlocked: post the receives first, or use MPI_Isend");
-        return false;
+/* Each relief is larger than the last, and only memory ends them. */
+static void relieve(void) {
+    static int64_t bytes;
+    bytes += limits.relief_bytes, limits.max_window_bytes += bytes, limits.growth_bytes += bytes;
+    int64_t left = bytes;
+    for (struct op *message = unexpected[true].head; message && left > 0; message = message->next) {
+        if (!is_small_offer(message)) continue;
+        left -= message->size + OVERHEAD_BYTES;
+        widen_window(message->peer, message->size), own_buffer(message), ask_for(message);
     }
-    limits.max_window_bytes += limits.relief_bytes, limits.growth_bytes += limits.relief_bytes;
-    for (struct op *message = unexpected[true].head; message; message = message->next)
-        if (is_small_offer(message) && widen_window(message->peer, message->size)) own_buffer(message), ask_for(message);
-    return true;
+    for (int rank = 0; rank < node->ranks; rank++) peers[rank].held_ns = 0;
+}
+
+/* Under MPICH a small send never blocks, and some programs send more than any window before they receive. A sender
+ * counts as stuck while this rank polls and gets no nearer to the end of what that sender has sent. */
+void messages_relieve(void) {
+    static int64_t reviewed_ns;
+    int64_t review_ns = limits.stuck_ns / REVIEWS_PER_RELIEF;
+    if (!small_offers || (uint64_t)(now_ns() - reviewed_ns) < (uint64_t)review_ns) return; /* a move changes the clock */
+    int64_t held_ns = has_matched ? review_ns / limits.busy_patience : review_ns;
+    bool stuck = has_matched = false;
+    reviewed_ns = now_ns();
+    for (struct peer *peer = peers; peer < peers + node->ranks; peer++) {
+        if (!peer->small_offers) continue;
+        if (peer->unmatched < peer->fewest_unmatched) peer->fewest_unmatched = peer->unmatched, peer->held_ns = 0;
+        else stuck |= (peer->held_ns += held_ns) >= limits.stuck_ns;
+    }
+    if (stuck) relieve();
 }
 
 static struct op *message_begins(int rank, const struct frame *frame) {
     struct op *message = copy_of(&(struct op){.tag = frame->tag, .data = frame->data, .size = frame->size,
         .ticket = frame->ticket, .peer = rank, .kind = frame->kind, .flags = frame->has_data ? FI_REMOTE_CQ_DATA : 0});
-    small_offers += is_small_offer(message);
+    peers[rank].unmatched++;
+    count_offer(message, 1);
     bool tagged = frame->kind != UNTAGGED, widened = frame->kind == OFFER && widen_window(rank, frame->size);
     for (struct op **at = &posted[tagged].head; *at; at = &(*at)->next) {
         if (!matches(*at, message)) continue;

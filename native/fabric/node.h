@@ -14,8 +14,9 @@ struct limits {
     int64_t growth_bytes; /* by which all of a rank's windows together may grow */
     int64_t bulk_bytes;   /* asked-for data in flight from one peer */
     int64_t small_bytes;  /* programs count on messages up to this size being buffered */
-    int64_t stuck_ns;     /* after so long in one wait, a rank makes room for more of those... */
-    int64_t relief_bytes, reliefs; /* ...by this much, at most this often */
+    int64_t stuck_ns;     /* when a sender of those has been held back for so long, a rank makes room... */
+    int64_t relief_bytes; /* ...for this much more than the last time */
+    int64_t busy_patience; /* a rank that is receiving other messages waits so many times as long */
 };
 
 struct node {

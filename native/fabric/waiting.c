@@ -15,7 +15,7 @@ static int64_t idle_since_ns;
 static enum { QUIET, SENT, ANSWERED } exchange;
 static uint64_t exchanges; /* not yet in the mailbox */
 
-static int64_t now_ns(void) {
+int64_t now_ns(void) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
     return now.tv_sec * 1000000000L + now.tv_nsec;
@@ -48,15 +48,14 @@ EXPORT int sched_yield(void) { return in_blocking_call && threads == 1 ? 0 : SYS
 
 void progress(void) {
     bool moved = carriers_read();
+    messages_relieve();
     if (messages_write() || moved) return end_idling();
     if (++empty_polls % POLLS_PER_LOOK) return;
     if (!counted) counted = ++threads;
     if (!in_blocking_call) idle_since_ns = 0;
     else if (!idle_since_ns) idle_since_ns = now_ns();
     int64_t idle_ns = idle_since_ns ? now_ns() - idle_since_ns : 0;
-    if (messages_relieve(idle_ns)) {
-        end_idling();
-    } else if (idle_ns <= node->spin_ns || threads > 1) {
+    if (idle_ns <= node->spin_ns || threads > 1) {
         if (!node->own_cores || empty_polls % (POLLS_PER_LOOK * LOOKS_PER_YIELD_ON_OWN_CORE) == 0) SYS(sched_yield);
     } else if (messages_are_held_up()) { /* nobody rings when a ring has room again */
         carriers_sleep(MIN(MAX(idle_ns / 4, SHORTEST_RETRY_NS), LONGEST_RETRY_NS));

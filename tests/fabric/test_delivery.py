@@ -115,6 +115,19 @@ async def test_credits_do_not_deadlock_programs_that_work_under_mpich(tmp_path, 
         await mesh.finish()
 
 
+@pytest.mark.parametrize(("count", "how"), [(20_000, "waits"), (900, "probes"), (640, "chats"), (900, "isend")])
+async def test_a_flood_that_the_program_needs_buffered_is_buffered(tmp_path, programs, count, how):
+    async with Mesh(tmp_path, spec_of(4, programs / "cases", "hoard", count, how), TWO_SITES) as mesh:
+        await mesh.finish()
+
+
+async def test_a_flood_that_outgrows_memory_ends_with_that_cause(tmp_path, programs):
+    limited = 'exec prlimit --data=$((250 << 20)) "$0" hoard 100000 waits'
+    async with Mesh(tmp_path, spec_of(4, "sh", "-c", limited, programs / "cases"), ONE_NODE) as mesh:
+        assert await mesh.status(0)
+        assert "out of memory for messages" in mesh.printed(0, "err")
+
+
 async def test_reductions_round_alike_under_every_placement(tmp_path, programs):
     results = []
     for layout in ([("a", [0, 1, 2, 3, 4, 5])], [("a", [0, 5]), ("a", [1, 2, 4]), ("b", [3])]):

@@ -54,6 +54,33 @@ static void unsafe(int count) {
     }
 }
 
+/* hoard COUNT HOW: rank 1 sends COUNT messages of 60 KB and then a last one, which rank 0 wants first. Rank 0 `waits`
+ * for that, `probes` for it, or probes and `chats` with rank 2. With `isend`, only the last send of the flood blocks. */
+static void hoard(int count, const char *how) {
+    static int message[15000];
+    int chats = !strcmp(how, "chats"), found = 0;
+    for (int i = 0; me == 1 && i < count; i++) {
+        MPI_Request request;
+        if (!strcmp(how, "isend") && i < count - 1) {
+            MPI_Isend(message, 15000, MPI_INT, 0, 0, WORLD, &request), MPI_Request_free(&request);
+        } else {
+            message[14999] = strcmp(how, "isend") ? i : 0, MPI_Send(message, 15000, MPI_INT, 0, 0, WORLD);
+        }
+    }
+    if (me == 1) MPI_Send(NULL, 0, MPI_INT, 0, 1, WORLD);
+    while (!found && (me ? me == 2 && chats : chats || !strcmp(how, "probes"))) {
+        if (!me) usleep(100), MPI_Iprobe(1, 1, WORLD, &found, IGNORE);
+        if (!me && chats) MPI_Ssend(&found, 1, MPI_INT, 2, 2, WORLD);
+        if (me) MPI_Recv(&found, 1, MPI_INT, 0, 2, WORLD, IGNORE);
+    }
+    if (!me) MPI_Recv(NULL, 0, MPI_INT, 1, 1, WORLD, IGNORE);
+    for (int i = 0; !me && i < count; i++) {
+        MPI_Recv(message, 15000, MPI_INT, 1, 0, WORLD, IGNORE);
+        CHECK(message[14999] == (strcmp(how, "isend") ? i : 0));
+    }
+    MPI_Barrier(WORLD);
+}
+
 /* Rank 0 makes no MPI call until $STOP exists, while the others send until they are blocked. */
 static void deaf(void) {
     static int message[1000];
@@ -129,6 +156,7 @@ int main(int argc, char **argv) {
     if (IS("flood")) flood(atoi(argv[2]), atoi(argv[3]));
     if (IS("overtake")) overtake();
     if (IS("unsafe")) unsafe(atoi(argv[2]));
+    if (IS("hoard")) hoard(atoi(argv[2]), argv[3]);
     if (IS("deaf")) deaf();
     if (IS("threads")) threads();
     if (IS("sums")) sums();

@@ -14,7 +14,7 @@ from towline.pilot.router.node_file import Mailbox, Phase
 from towline.protocol.base import Digest, Record
 from towline.store.api import MAX_CHUNK_BYTES, Reader, Writer
 
-VERSION = 2  # also of `fabric.node`, since a restored rank brings the library that it was started with
+VERSION = 3  # also of `fabric.node`, since a restored rank brings the library that it was started with
 
 
 class _Version(Record):

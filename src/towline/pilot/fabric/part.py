@@ -41,7 +41,7 @@ def _limits(ranks: int) -> Limits:
         small_bytes=64 * _KIB,
         stuck_ns=10**9,
         relief_bytes=8 * _MIB,
-        reliefs=128,
+        busy_patience=8,
     )
 
 

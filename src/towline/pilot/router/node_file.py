@@ -46,7 +46,7 @@ class Limits(NamedTuple):
     small_bytes: int
     stuck_ns: int
     relief_bytes: int
-    reliefs: int
+    busy_patience: int
 
 
 class Phase(enum.IntEnum):
