@@ -36,6 +36,13 @@ def print_outages(record):
     print(f"the job of 7 ranks had {len(record.notes('job').processes)} processes")
 
 
+def report(counts):
+    total = sum(counts, Counter())
+    for name, count in sorted({"breaches": 0, **total}.items()):
+        print(f"{count:>9,} {name}")
+    return 1 if total["breaches"] else 0
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("what", choices=["random", "lasting", "storm", "failover", "judge"])
@@ -62,10 +69,7 @@ def main():
             seeds = range(options.seed, options.seed + options.labs)
             labs = [pool.submit(one_lab, play, directory, seed, options.faults) for seed in seeds]
             counts = [lab.result() for lab in labs]
-    total = sum(counts, Counter())
-    for name, count in sorted({"breaches": 0, **total}.items()):
-        print(f"{count:>9,} {name}")
-    return 1 if total["breaches"] else 0
+    return report(counts)
 
 
 if __name__ == "__main__":

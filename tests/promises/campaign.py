@@ -4,14 +4,13 @@ import asyncio
 import contextlib
 import itertools
 import random
-import threading
 import time
 from collections import Counter
-from dataclasses import replace
 
+from tests.promises.load import REST_WITHIN_S, Load, draw_shapes
 from tests.promises.nemesis import Nemesis
-from tests.promises.record import Record, now_s
-from tests.promises.stage import SITES, TIMING, staged, three_sites, wait_for
+from tests.promises.record import Record, now_s, wait_for
+from tests.promises.stage import SITES, TIMING, staged, three_sites
 from tests.promises.workload import Shape
 from tests.support.lab import site, trace
 from towline.client import Refusal
@@ -21,41 +20,15 @@ from towline.net.leader import find_leader
 from towline.protocol.api import GetSites, SiteStatus
 from towline.protocol.deployment import Timing
 
-REST_WITHIN_S = 240.0
-
 
 @contextlib.contextmanager
 def under_load(directory, seed, users, lab_trace, more_shapes=(), **options):
     """A stage on which each user runs one job after another. The widest jobs are wider than a site."""
-    luck = random.Random(seed)
-    shapes = [
-        Shape(ranks, luck.randrange(10**6), luck.randrange(40, 160), ballast_kb=luck.choice([16, 256, 2048]))
-        for ranks in (2, 3, 4, 5, 7)
-    ]
-    for index in luck.sample(range(len(shapes)), 2):
-        shapes[index] = replace(shapes[index], program="wrapper", checkpoint_every="1s")
-    shapes.append(
-        Shape(4, seed, program="restarter", restart_marker=luck.choice(["whole", None]), checkpoint_every="1s")
-    )
-    shapes += more_shapes
+    shapes = [*draw_shapes(seed, widths=(2, 3, 4, 5, 7)), *more_shapes]
     with staged(directory, shapes, lab_trace, **options) as stage:
-        references = [stage.users.start(stage.users.run, f"twin-{each.name}", each.hurried()) for each in shapes]
-        wait_for(lambda: all(task.done() for task in references), REST_WITHIN_S)
-        enough = threading.Event()
-
-        def use(user):
-            luck, stage.runs[user] = random.Random(f"{seed}/{user}"), 0
-            for number in itertools.takewhile(lambda _: not enough.is_set(), itertools.count()):
-                shape = luck.choice(shapes)
-                if luck.random() < 0.08 and shape.program != "restarter":
-                    shape = replace(shape, fail_at_step=luck.randrange(shape.steps), retries=luck.randrange(2))
-                stage.users.run(f"{user}{number}", shape, follow=luck.random() < 0.4, remove=luck.random() < 0.5)
-                stage.runs[user] += 1
-
-        tasks = [stage.users.start(use, chr(ord("a") + user)) for user in range(users)]
+        stage.load = Load(stage.users, seed, shapes, users)
         yield stage
-        enough.set()
-        stage.come_to_rest(references + tasks, REST_WITHIN_S)
+        stage.come_to_rest(stage.load.wind_down(), REST_WITHIN_S)
 
 
 def random_faults(directory, seed, faults, users=4, gap_s=1.5):
@@ -81,10 +54,10 @@ def lasting_faults(directory, seed, faults, users=3):
     with under_load(directory, seed, users, three_sites(wall_limit_s=3600, node_limit=2)) as stage:
         nemesis = Nemesis(stage, seed)
         for _ in range(faults):
-            fault, before = nemesis.strike_for_good(), stage.runs.copy()
+            fault, before = nemesis.strike_for_good(), stage.load.runs.copy()
 
             def stuck(before=before):
-                return [user for user in stage.runs if stage.runs[user] < before[user] + 2]
+                return [user for user in stage.load.runs if stage.load.runs[user] < before[user] + 2]
 
             wait_for(lambda: not stuck(), REST_WITHIN_S, 0.25)
             stage.recorder.add("outlasted", fault=fault, stuck_users=stuck())
@@ -218,6 +191,7 @@ def tally(record):
                 note.sent_s < process.born_s for note in got if process.parent
             )
     counts.update(f"{audit.what} audited on disk" for audit in record.all("audited"))
+    counts["fetches before the end"] = len(record.all("peeked"))
     counts.update(f"fault: {each.label}" for each in record.all("struck"))
     for event in record.lab_events:
         if event.event == "ended":

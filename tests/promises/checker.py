@@ -22,7 +22,7 @@ def judge(record):
     for submission in record.all("submitting"):
         job = _Job(record, submission)
         rules = job.never_lost, job.ends_rightly, job.whole_gangs, job.never_split, job.messages, job.durable
-        for rule in (*rules, job.resumes_from_newest, job.right_output):
+        for rule in (*rules, job.resumes_from_newest, job.right_output, job.right_so_far):
             firsts = {}
             for promise, text in rule():
                 firsts.setdefault(promise, text)
@@ -39,6 +39,9 @@ def _the_rest(record):
     for census in record.all("census"):
         if census.ranks:
             yield f"ranks live on after every job has ended: {census.ranks}"
+    for left in record.all("left over"):
+        if left.what:
+            yield f"long after every job was removed, this is left: {left.what}"
     filled = [event for event in record.lab_events if event.event == "fault" and "full" in event.kind]
     for event in record.lab_events:
         if event.event == "daemon exited" and not event.expected:
@@ -89,11 +92,15 @@ class _Job:
             yield 1, f"it failed through no fault of its own: {reason}"
         if state == "completed" and self.submission.fail_at_step >= 0:
             yield 1, "it completed, although a rank exits with 3"
+        if state == "failed" and 0 < len(self._noted("f")) <= self.submission.retries:
+            yield 1, "it failed with a retry left"
         for answer in self.record.all("cancel answered", self.name):
             if state in ENDED and answer.state != state:
                 yield 1, f"cancel answered {answer.state}, but it ended {state}"
         for process in self._noted("t"):
             yield 0, f"the queue's signal reached {process}"
+        for process in self._noted("w"):
+            yield 0, f"{process} saw a promise broken, at line {process.notes[-1].peer} of its source"
 
     def _noted(self, kind):
         return [process for process in self.processes if any(note.kind == kind for note in process.notes)]
@@ -118,6 +125,7 @@ class _Job:
     def _was_called_off(self, process):
         """Dying young is not enough: it got no message, and its job was placed whole and then stopped."""
         later = [each for each in self.record.all("alive") if each.began_s > process.born_s + CALL_OFF_S]
+        later = [each for each in later if getattr(each, "host", process.host) == process.host]
         shown = [each.status for each in self.seen if process.born_s < each.at_s < process.born_s + LAUNCH_S]
         stopped = [each for each in shown if each["state"] in ("paused", "queued") and each["incarnations"]]
         whole = stopped and sum(stopped[0]["incarnations"][-1]["sites"].values()) == self.submission.ranks
@@ -177,7 +185,7 @@ class _Job:
                 since_s = self._begun_s(audit)
                 losses = self.record.all("destroyed")
                 excused = {loss.site for loss in losses if since_s < loss.at_s and loss.began_s < audit.at_s}
-                if len(excused | set(audit.sites)) < 2:
+                if len(excused | {*audit.sites, *audit.unseen}) < 2:
                     text = f"its {audit.what} {audit.root[:8]} counted, but is whole only at {audit.sites}"
                     yield 1 if audit.what == "inputs" else 4, f"{text} at {audit.at_s:.1f}"
         for audit in self.record.all("audited at rest", self.name)[-1:]:
@@ -213,6 +221,12 @@ class _Job:
                 yield 0, "its live output differs from what was committed"
             if self.submission.program != "restarter":  # which takes no notes
                 yield from self._one_true_run(result.orders)
+
+    def right_so_far(self):
+        for peek in self.record.all("peeked", self.name):
+            for stock in (each for each in self.record.all("stock") if each.shape == self.submission.shape):
+                if wrong := [name for name, log in peek.logs.items() if not stock.logs.get(name, "").startswith(log)]:
+                    yield 4, f"what was fetched at {peek.at_s:.1f} is no part of an uninterrupted run: {wrong}"
 
     def _one_true_run(self, orders):
         """The committed list of each rank's messages is one that the rank really lived, and the lists agree."""

@@ -1,6 +1,7 @@
 """Reads the store servers' disks with none of the product's code, and hashes all that it reads."""
 
 import contextlib
+import operator
 import shutil
 import sqlite3
 import tempfile
@@ -17,12 +18,16 @@ class Missing(Exception):
     pass
 
 
-class SiteDisks:
-    """The indexes as they are now, and the chunk files as they are when read."""
+class Unseen(Exception):
+    """A disk that may hold it is out of the auditor's reach."""
 
-    def __init__(self, directory, scratch):
-        self._indexes, self._files, self._sound = [], defaultdict(list), set()
-        for store in directory.glob("store-*"):
+
+class Disks:
+    """Some servers' indexes as they are now, and their chunk files as they are when read."""
+
+    def __init__(self, stores, scratch):
+        self._indexes, self._files = [], defaultdict(list)
+        for store in stores:
             with contextlib.suppress(FileNotFoundError):  # it is being wiped
                 self._indexes.append(_copy_of_index(store / "index.sqlite", scratch / store.name))
                 for path in store.glob("chunks/*/*"):
@@ -32,33 +37,58 @@ class SiteDisks:
         for index in self._indexes:
             index.close()
 
+    def count(self):
+        rows = sum(index.execute("SELECT count(*) FROM chunks").fetchone()[0] for index in self._indexes)
+        return max(rows, len(self._files))
+
     def _copies(self, digest):
         for index in self._indexes:
             with contextlib.suppress(sqlite3.DatabaseError):
                 for (data,) in index.execute("SELECT data FROM chunks WHERE digest = ? AND data NOT NULL", [digest]):
                     yield data
-        for path in self._files[digest]:
+        for path in self._files.get(digest, ()):
             with contextlib.suppress(FileNotFoundError):
                 yield path.read_bytes()
 
     def read(self, digest):
-        for data in self._copies(digest):
-            if blake3.blake3(data).hexdigest() == digest:
-                self._sound.add(digest)
-                return data
-        raise Missing(digest)
+        """None if there is no sound copy."""
+        return next((data for data in self._copies(digest) if blake3.blake3(data).hexdigest() == digest), None)
+
+    def has(self, digest):
+        return self.read(digest) is not None
+
+
+class SiteDisks:
+    """All of a site's `Disks`."""
+
+    def __init__(self, parts):
+        self.parts, self._sound = parts, set()
+
+    def _find(self, ask, digest):
+        failure = Missing(digest)
+        for part in self.parts:
+            try:
+                if found := ask(part):
+                    self._sound.add(digest)
+                    return found
+            except Unseen as unseen:
+                failure = unseen
+        raise failure
+
+    def _read(self, digest):
+        return self._find(lambda part: part.read(digest), digest)
 
     def _manifest(self, digest):
-        manifest = msgspec.msgpack.decode(self.read(digest))
+        manifest = msgspec.msgpack.decode(self._read(digest))
         pieces = _digests(manifest, "pieces")
-        return msgspec.msgpack.decode(b"".join(map(self.read, pieces))) if pieces else manifest
+        return msgspec.msgpack.decode(b"".join(map(self._read, pieces))) if pieces else manifest
 
     def holds(self, root):
         """Whether all that the root reaches is here."""
         try:
             manifest = self._manifest(root)
             for chunk in set(_digests(manifest, "chunks")) - self._sound:
-                self.read(chunk)
+                self._find(operator.methodcaller("has", chunk), chunk)
         except Missing:
             return False
         return all(map(self.holds, _digests(manifest, "manifests")))
@@ -99,10 +129,17 @@ def _copy_of_index(path, copy):
 
 
 @contextlib.contextmanager
+def look_at(directory):
+    """Yields the disks of the servers whose paths are in that directory."""
+    with (
+        tempfile.TemporaryDirectory(dir="/dev/shm") as scratch,
+        contextlib.closing(Disks(directory.glob("store-*"), Path(scratch))) as disks,
+    ):
+        yield disks
+
+
+@contextlib.contextmanager
 def look_at_disks(home):
-    """Yields each site's, by its name."""
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as scratch, contextlib.ExitStack() as stack:
-        yield {
-            site.name: stack.enter_context(contextlib.closing(SiteDisks(site, Path(scratch))))
-            for site in (home / "sites").iterdir()
-        }
+    """Yields each site's in a lab, by its name."""
+    with contextlib.ExitStack() as stack:
+        yield {site.name: SiteDisks([stack.enter_context(look_at(site))]) for site in (home / "sites").iterdir()}

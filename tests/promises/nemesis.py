@@ -11,8 +11,8 @@ import signal
 import time
 from pathlib import Path
 
-from tests.promises.record import now_s
-from tests.promises.stage import SITES, TIMING, wait_for
+from tests.promises.record import now_s, wait_for
+from tests.promises.stage import SITES, TIMING
 from tests.promises.users import ENDED
 from towline.client import Refusal
 

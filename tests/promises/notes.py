@@ -1,4 +1,4 @@
-"""Reads what the ranks of programs/chatter.c noted, and works out their gangs without asking the product.
+"""Reads what the ranks of programs/chatter.h noted, and works out their gangs without asking the product.
 
 A restored process is a new one that inherits the first `inherited` notes of its parent. Two processes are of one
 gang if one got a message that the other sent after the receiver's birth, since no checkpoint can have held that.
@@ -9,7 +9,9 @@ from typing import NamedTuple
 
 
 class Note(NamedTuple):
-    kind: str  # i: started; s: sent; r: got; x: got, damaged; t: was signalled; f: fails as told; e: reached the end
+    # i: started; s: sent; r: got; x: got, damaged; t: was signalled; f: fails as told; e: reached the end;
+    # w: saw something wrong, at the line of its source that `peer` gives
+    kind: str
     at_s: float
     peer: int
     message: tuple[int, int]  # the process that sent it, and the serial number of that note

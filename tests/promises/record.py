@@ -14,11 +14,19 @@ def now_s():
     return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
+def wait_for(condition, timeout_s, every_s=0.05):
+    """Returns the condition's first true value, or its last false one."""
+    give_up_s = now_s() + timeout_s
+    while not (value := condition()) and now_s() < give_up_s:
+        time.sleep(every_s)
+    return value
+
+
 class Recorder:
     def __init__(self, directory):
         self.directory = directory
         self.notes = directory / "notes"
-        self.notes.mkdir(parents=True)
+        self.notes.mkdir(parents=True, exist_ok=True)
         self._lock = threading.Lock()
         self.add("opened", unix_s=time.time())
 
@@ -31,13 +39,14 @@ class Record:
     def __init__(self, directory):
         self.directory = directory
         self._events = defaultdict(list)
-        for event in _lines(directory / "record.jsonl"):
+        own, others = lines_of(directory / "record.jsonl"), directory / "machines.jsonl"
+        self.end_s = own[-1].at_s
+        for event in own + (lines_of(others) if others.exists() else []):
             self._events[event.event, None].append(event)
             if hasattr(event, "job"):
                 self._events[event.event, event.job].append(event)
-            self.end_s = event.at_s
         [opened] = self.all("opened")
-        self.lab_events = _lines(directory / "lab" / "logs" / "lab-events.jsonl")
+        self.lab_events = lines_of(directory / "lab" / "logs" / "lab-events.jsonl")
         for event in self.lab_events:
             event.at_s = event.unix_s - opened.unix_s + opened.at_s
 
@@ -48,5 +57,5 @@ class Record:
         return Notes(self.directory / "notes" / job).read()
 
 
-def _lines(path):
+def lines_of(path):
     return [SimpleNamespace(**json.loads(line)) for line in path.read_text().split("\n")[:-1]]

@@ -1,17 +1,15 @@
 """A lab with users and a record: what every campaign is played on."""
 
-import concurrent.futures
 import contextlib
-import os
-import time
 from pathlib import Path
 
 import msgspec
 
+from tests.promises.disks import look_at_disks
 from tests.promises.notes import Notes
-from tests.promises.record import Recorder, now_s
+from tests.promises.record import Recorder, now_s, wait_for
 from tests.promises.users import Users
-from tests.promises.workload import Workload
+from tests.promises.workload import Workload, ranks_in
 from tests.support.lab import running_lab, site, trace
 from towline import lab as labs
 from towline.lab.layout import Plan
@@ -27,20 +25,12 @@ def three_sites(wall_limit_s=600, node_limit=2):
     return trace(*batch, site("pool", kind="on_demand", **shape), jitter_ms=2.0)
 
 
-def wait_for(condition, timeout_s, every_s=0.05):
-    """Returns the condition's first true value, or its last false one."""
-    give_up_s = now_s() + timeout_s
-    while not (value := condition()) and now_s() < give_up_s:
-        time.sleep(every_s)
-    return value
-
-
 class Stage:
     def __init__(self, lab, recorder, workload, users):
         self.lab, self.recorder, self.workload, self.users = lab, recorder, workload, users
         self.proc = Path(f"/proc/{lab.pid()}/root/proc")
         self.cancels, self._notes = [], {}
-        self.runs = {}  # how many jobs each user has seen to their end
+        self.load = None
 
     def cut_the_power(self):
         """Every process dies, and all start cold."""
@@ -76,28 +66,11 @@ class Stage:
             self.users.pause(1.0)
 
     def live_ranks(self):
-        found = []
-        with contextlib.suppress(OSError):  # the power is cut
-            for pid in filter(str.isdecimal, os.listdir(self.proc)):
-                with contextlib.suppress(OSError):
-                    text = (self.proc / pid / "stat").read_text()
-                    if ("(chatter)" in text or "(restarter)" in text) and ") Z " not in text:
-                        found.append(int(pid))
-        return found
+        return ranks_in(self.proc)
 
     def come_to_rest(self, tasks, within_s):
-        """Ends all faults, lets the users finish, and records what is then alive and on disk."""
         self.lab.heal()
-        self.recorder.add("healed")
-        users = self.users
-        if concurrent.futures.wait(tasks + self.cancels, timeout=within_s).not_done:
-            return
-        self.recorder.add("finished")
-        wait_for(lambda: all(len(sites) > 1 for sites in users.audit(users.roots(), "audited at rest")), within_s, 2)
-        completed = [name for name, job in users.statuses.items() if job.state == "completed"]
-        concurrent.futures.wait([users.start(users.fetch, name) for name in completed], timeout=within_s)
-        wait_for(lambda: not self.live_ranks(), within_s)
-        self.recorder.add("census", ranks=self.live_ranks())
+        self.users.come_to_rest(tasks + self.cancels, self.live_ranks, within_s)
 
 
 @contextlib.contextmanager
@@ -110,7 +83,7 @@ def staged(directory, shapes, lab_trace=None, **options):
     options = {"coordinators": 3, "agents": 2, "timing": TIMING, "shared": [str(recorder.notes)], **options}
     with (
         running_lab(directory / "lab", lab_trace or three_sites(), **options) as lab,
-        contextlib.closing(Users(lab.home, recorder, workload)) as users,
+        contextlib.closing(Users(lab.home, recorder, workload, lambda: look_at_disks(lab.home))) as users,
     ):
         stage = Stage(lab, recorder, workload, users)
         users.start(stage.count_heads)

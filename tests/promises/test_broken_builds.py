@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 
 from tests.promises.checker import judge
-from tests.promises.record import Record
-from tests.promises.stage import staged, wait_for
+from tests.promises.record import Record, wait_for
+from tests.promises.stage import staged
 from tests.promises.workload import Shape
 
 NARROW = Shape(ranks=3, seed=1, steps=4000, checkpoint_every="1s")

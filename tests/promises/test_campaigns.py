@@ -6,8 +6,8 @@ import pytest
 
 from tests.promises import campaign
 from tests.promises.checker import judge
-from tests.promises.record import Record
-from tests.promises.stage import staged, wait_for
+from tests.promises.record import Record, wait_for
+from tests.promises.stage import staged
 from tests.promises.workload import Shape
 
 

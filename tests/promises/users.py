@@ -9,9 +9,9 @@ import time
 
 import msgspec
 
-from tests.promises.disks import Missing, look_at_disks
-from tests.promises.record import now_s
-from tests.promises.workload import digest, summary
+from tests.promises.disks import Missing, Unseen
+from tests.promises.record import now_s, wait_for
+from tests.promises.workload import digest, names_in, progress, summary
 from tests.support.scenario import files_of
 from towline.client import Client, Line, Refusal
 
@@ -25,11 +25,11 @@ class Stopped(Exception):
 class Users:
     """Jobs go by their names here. Whatever fails is recorded and tried again, until `close`."""
 
-    def __init__(self, home, recorder, workload):
+    def __init__(self, home, recorder, workload, look_at_disks):
         self.statuses = {}  # the newest of each job that has not been removed
         self.ids = {}
         self._heard_s = 0.0
-        self._home, self._recorder, self._workload = home, recorder, workload
+        self._look_at_disks, self._recorder, self._workload = look_at_disks, recorder, workload
         self._closed, self._removed = threading.Event(), set()
         self._client = Client(home, patience_s=5.0)
         self._pool, self._tasks = concurrent.futures.ThreadPoolExecutor(256), []
@@ -64,26 +64,35 @@ class Users:
                 self._recorder.add("error", job=job, what=what, code=code, text=repr(error), documented=documented)
                 self.pause(0.3)
 
-    def submit(self, name, shape):
-        job = self._workload.job(name, shape)
-        facts = dataclasses.asdict(shape)
-        self._recorder.add("submitting", job=name, shape=shape.name, **facts)
+    def submit(self, key, shape, members=0):
+        """With `members`, an array. Returns the jobs' names."""
+        job, names = self._workload.job(key, shape, members), names_in(key, members)
+        for name in names:
+            self._recorder.add("submitting", job=name, shape=shape.name, **dataclasses.asdict(shape))
         for _ in range(2):  # the second time as a user who missed the answer
-            ids = self._insist("submit", name, lambda: self._client.submit(job))
-            self._recorder.add("acknowledged", job=name, ids=ids)
-            self.ids[name] = ids[0]
-        shutil.rmtree(job.input)
+            ids = self._insist("submit", key, lambda: self._client.submit(job))
+            for name, id in zip(names, ids, strict=True):
+                self._recorder.add("acknowledged", job=name, ids=[id])
+                self.ids[name] = id
+        for name in names:
+            shutil.rmtree(self._recorder.directory / "submitted" / name)
+        return names
 
-    def run(self, name, shape, follow=False, remove=False):
-        self.submit(name, shape)
-        self.collect(name, follow, remove)
+    def run(self, key, shape, members=0, **options):
+        for name in self.submit(key, shape, members):
+            self.collect(name, **options)
 
-    def collect(self, name, follow=False, remove=False):
-        following = self.start(self._follow, name) if follow else None
-        while name not in self.statuses or self.statuses[name].state not in ENDED:
+    def collect(self, name, follow=False, remove=False, peek=False):
+        following, peeked = self.start(self._follow, name) if follow else None, 0
+        while not (job := self.statuses.get(name)) or job.state not in ENDED:
+            if peek and job and len(job.checkpoints) > 2 * peeked:
+                peeked = len(job.checkpoints)
+                self._peek(name)
             self.pause(0.05)
-        if self.statuses[name].state == "completed":
+        if job.state == "completed":
             self.fetch(name)
+        elif job.checkpoints:
+            self._peek(name)
         if following:
             following.result()
         if remove:
@@ -95,17 +104,33 @@ class Users:
             with contextlib.suppress(Refusal, ConnectionError):
                 self._client.remove([self.ids[name]])
 
+    def remove_all(self):
+        for name in self.statuses:
+            self._recorder.add("removing", job=name)
+            self._removed.add(name)
+        self._insist(
+            "remove", None, lambda: (ids := [job.id for job in self._client.jobs()]) and self._client.remove(ids)
+        )
+
     def cancel(self, name):
         self._recorder.add("cancelling", job=name)
         [status] = self._insist("cancel", name, lambda: self._client.cancel([self.ids[name]]))
         self._recorder.add("cancel answered", job=name, state=status.state)
 
     def fetch(self, name):
+        self._recorder.add("fetched", job=name, **summary(*self._read(name)))
+
+    def _peek(self, name):
+        """At a job that has a checkpoint, and no final output that counts as right."""
+        self._recorder.add("peeked", job=name, **progress(*self._read(name)))
+
+    def _read(self, name):
         directory = self._recorder.directory / "fetched" / name
         self._insist("fetch", name, lambda: self._client.fetch(self.ids[name], directory))
         stdout = self._insist("logs", name, lambda: b"".join(self._client.logs(self.ids[name])))
-        self._recorder.add("fetched", job=name, **summary(stdout.decode(errors="replace"), files_of(directory)))
+        files = files_of(directory)
         shutil.rmtree(directory)
+        return stdout.decode(errors="replace"), files
 
     def _follow(self, name):
         def read():
@@ -131,6 +156,19 @@ class Users:
             self._heard_s = asked_s
             self.pause(0.15)
 
+    def come_to_rest(self, tasks, live_ranks, within_s):
+        """Once all faults have ended: lets the users finish, and records what is then alive and on disk."""
+        self._recorder.add("healed")
+        if concurrent.futures.wait(tasks, timeout=within_s).not_done:
+            return False
+        self._recorder.add("finished")
+        wait_for(lambda: all(len(sites) > 1 for sites in self.audit(self.roots(), "audited at rest")), within_s, 2)
+        completed = [name for name, job in self.statuses.items() if job.state == "completed"]
+        concurrent.futures.wait([self.start(self.fetch, name) for name in completed], timeout=within_s)
+        wait_for(lambda: not live_ranks(), within_s)
+        self._recorder.add("census", ranks=live_ranks())
+        return True
+
     def has_fresh_news(self):
         return now_s() - self._heard_s < 1.0
 
@@ -147,13 +185,19 @@ class Users:
     def audit(self, roots, event="audited"):
         """Returns the sites at which each root is whole."""
         began_s, found = now_s(), []
-        with look_at_disks(self._home) as disks:
+        with self._look_at_disks() as disks:
             for name, what, root in roots:
-                sites, printed = [site for site in disks if disks[site].holds(root)], {}
+                sites, unseen, printed = [], [], {}
+                for site in disks:
+                    try:
+                        sites += [site] * disks[site].holds(root)
+                    except Unseen:
+                        unseen.append(site)
                 if sites and what == "checkpoint":
-                    with contextlib.suppress(Missing):
+                    with contextlib.suppress(Missing, Unseen):
                         printed = disks[sites[0]].printed_bytes(root)
-                self._recorder.add(event, job=name, what=what, root=root, sites=sites, began_s=began_s, printed=printed)
+                facts = {"what": what, "root": root, "sites": sites, "unseen": unseen, "printed": printed}
+                self._recorder.add(event, job=name, began_s=began_s, **facts)
                 found.append(sites)
         return found
 

@@ -1,6 +1,8 @@
 """The jobs of a campaign, and what stock `mpiexec` makes of them."""
 
+import contextlib
 import hashlib
+import os
 import random
 import shutil
 import subprocess
@@ -10,6 +12,7 @@ from pathlib import Path
 from tests.support.scenario import stock_run
 from towline.client import Job
 
+_SOURCES = list(Path(__file__).with_name("programs").glob("*.c"))
 _WRAPPER = '#!/bin/sh -e\necho in >> "trail.$PMI_RANK"\n./chatter "$@"\necho out >> "trail.$PMI_RANK"\n'
 _STEP = "echo {0} >> steps; sleep 1; echo {0} done >> steps"
 
@@ -24,7 +27,7 @@ class Shape:
     fail_at_step: int = -1
     retries: int = 0
     sites: tuple[str, ...] = ()
-    program: str = "chatter"  # or `restarter`; or `wrapper`, which is chatter in a script, with steps before and after
+    program: str = "chatter"  # or another in programs/; or `wrapper`: chatter in a script, with steps before and after
     restart_marker: str | None = None
     checkpoint_every: str | None = "2s"
 
@@ -47,28 +50,32 @@ class Workload:
         self._recorder, self._inputs = recorder, recorder.directory / "inputs"
         self._inputs.mkdir()
         (self._inputs / "input.0").write_text("5eed\n")
+        (self._inputs / "stdin").write_bytes(bytes(range(256)) * 64)
         (self._inputs / "wrapper").write_text(_WRAPPER)
         (self._inputs / "wrapper").chmod(0o755)
-        for source in Path(__file__).with_name("programs").glob("*.c"):
+        for source in _SOURCES:
             subprocess.run(["mpicc.mpich", "-O2", source, "-o", self._inputs / source.stem], check=True)
 
     def record_stock_run(self, shape):
         stdout, files = stock_run(self._inputs, shape.ranks, shape.hurried().command)
         if shape.program == "wrapper":
             files["steps"] = b"before\nbefore done\nafter\nafter done\n"
-        self._recorder.add("stock", shape=shape.name, **summary(stdout, files))
+        self._recorder.add("stock", shape=shape.name, **summary(stdout, files), **progress(stdout, files))
 
-    def job(self, name, shape):
+    def job(self, key, shape, members=0):
         """Each has an input of its own, so that no earlier job's copies can stand in for it."""
-        inputs = shutil.copytree(self._inputs, self._recorder.directory / "submitted" / name)
-        (inputs / "own").write_bytes(own_input(name))
-        notes = self._recorder.notes
+        submitted, notes = self._recorder.directory / "submitted", self._recorder.notes
+        for name in names_in(key, members):
+            (shutil.copytree(self._inputs, submitted / name) / "own").write_bytes(own_input(name))
+        name = key + ".{member}" * bool(members)
         return Job(
             command=shape.command,
             ranks=shape.ranks,
             name=name,
-            key=name,
-            input=str(inputs),
+            key=key,
+            input=str(submitted / name),
+            array=f"1-{members}" if members else None,
+            stdin=str(self._inputs / "stdin") if shape.program == "sharer" else None,
             checkpoint_every=shape.checkpoint_every,
             sites=list(shape.sites),
             checkpoint="files" if shape.program == "restarter" else "process",
@@ -78,6 +85,22 @@ class Workload:
             after=_STEP.format("after") if shape.program == "wrapper" else None,
             env={"NOTES": str(notes / name), "TOWLINE_WRITABLE": str(notes)},
         )
+
+
+def ranks_in(proc):
+    """The pids of the live ones in that /proc."""
+    found, names = [], [f"({source.stem})" for source in _SOURCES]
+    with contextlib.suppress(OSError):  # the power is cut
+        for pid in filter(str.isdecimal, os.listdir(proc)):
+            with contextlib.suppress(OSError):
+                _, name, state = (proc / pid / "stat").read_text().split()[:3]
+                if name in names and state != "Z":
+                    found.append(int(pid))
+    return found
+
+
+def names_in(key, members):
+    return [f"{key}.{member + 1}" for member in range(members)] or [key]
 
 
 def own_input(name):
@@ -98,3 +121,12 @@ def summary(stdout, files):
         "files": {name: digest(data) for name, data in files.items() if not name.startswith("order.")},
         "orders": {name: data.decode(errors="replace") for name, data in files.items() if name.startswith("order.")},
     }
+
+
+def progress(stdout, files):
+    """What only ever grows: each rank's states, and the files that are appended to in a fixed order."""
+    logs = {name: data.decode(errors="replace") for name, data in files.items() if name.startswith(("log.", "visits."))}
+    for line in stdout.splitlines():
+        if line.startswith("state") and len(words := line.split()) == 6:
+            logs[f"stdout of {words[2]}"] = logs.get(f"stdout of {words[2]}", "") + words[5][:4]
+    return {"logs": logs}

@@ -1,0 +1,158 @@
+"""What runs on each host and node: Towline's daemons or one pilot after another, a witness, and local faults."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+from tests.promises.machines import witness
+from tests.promises.machines.layout import Layout
+from tests.promises.machines.pulse import Pulse
+from tests.promises.record import Recorder, now_s
+from tests.promises.workload import ranks_in
+from towline.host.home import Home
+from towline.site.providers.base import Site
+
+_AUDIT_S = 2.0  # after a restart the disks are looked at first, before repair can hide a loss
+
+
+class Machine:
+    """Start it again after each fault that ends it. `disk` says what it then finds: kept, empty or older."""
+
+    def __init__(self, home, name, directory, state, disk):
+        self._layout, self._name, self._home = Layout.load(home), name, directory / "home"
+        self._child = None
+        self._recorder, site = Recorder(directory), self._layout.machines[name]
+        if not self._home.exists():
+            shutil.copytree(home, self._home)
+            (self._home / "logs").mkdir(exist_ok=True)
+            (self._home / "state").symlink_to(state)
+        self._site = Site(Home(self._home), site)
+        self._recorder.add("started", host=os.uname().nodename, site=site, lost=disk != "kept")
+        _put_in_disk(state, directory / "older", disk)
+        witness.serve((name, self._layout.witness_port), state, directory)
+        self._pulse = Pulse(self._layout, name, self._recorder)
+
+    def run(self, gap_s, step_clock):
+        """A local fault strikes about every `gap_s`, while the users say that they are at work."""
+        for work in (self._host if self._name in self._layout.hosts else self._node, self._look_around):
+            threading.Thread(target=work, daemon=True).start()
+        luck = random.Random()
+        kinds = [self._kill, self._freeze] * 2 + [self._step_clock] * step_clock
+        kinds += [] if self._name in self._layout.hosts else [self._warn]
+        while True:
+            time.sleep(luck.expovariate(1 / gap_s) if gap_s else 3600)
+            if gap_s and self._child and self._pulse.heard.get(self._layout.users, {}).get("at_work"):
+                began_s = now_s()
+                if label := luck.choice(kinds)(luck):
+                    self._recorder.add("struck", label=label, began_s=began_s)
+
+    def _look_around(self):
+        nodes = self._layout.sites[self._site.name].nodes
+        while True:
+            began_s, pids = now_s(), ranks_in(Path("/proc"))
+            self._pulse.facts["ranks"] = len(pids)
+            if self._name in nodes:
+                self._recorder.add("alive", began_s=began_s, pids=pids, host=os.uname().nodename)
+            pilots = [self._pulse.heard.get(node, {}).get("pilot") for node in nodes]
+            (self._home / "queue.new").write_text("".join(f"{pilot} running 1\n" for pilot in pilots if pilot))
+            (self._home / "queue.new").replace(self._home / "queue")
+            time.sleep(0.5)
+
+    def _host(self):
+        time.sleep(_AUDIT_S)
+        self._child = subprocess.Popen(
+            [sys.executable, "-m", "towline", "up", "--foreground"],
+            env=os.environ | {"TOWLINE_HOME": str(self._home)},
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        for line in self._child.stdout:
+            if "ended with status" in line:
+                daemon, *_, status = line.rpartition(": ")[2].split()
+                self._recorder.add("exited", daemon=daemon, status=int(status))
+        self._recorder.add("exited", daemon="the supervisor", status=self._child.wait())
+
+    def _node(self):
+        while True:
+            pilot = f"p{random.getrandbits(40):x}"
+            self._pulse.facts["pilot"] = self._site.queue_name(pilot)
+            with (self._home / "logs" / "pilots.log").open("ab") as log:
+                command = [sys.executable, *self._site.proxy_arguments(pilot), "0"]
+                self._child = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+            status, self._child, self._pulse.facts["pilot"] = self._child.wait(), None, None
+            self._recorder.add("pilot ended", status=status)
+            time.sleep(1.0)
+
+    def _victim(self, luck):
+        """A name, and a process that this one started: one of the host's daemons, or the node's proxy."""
+        if self._name not in self._layout.hosts:
+            return "pilot", self._child and self._child.pid
+        with contextlib.suppress(OSError, IndexError):
+            pid = luck.choice(_children(self._child.pid))
+            return Path(f"/proc/{pid}/cmdline").read_text().split("\0")[2].rpartition(".")[2], pid
+        return "", None
+
+    def _kill(self, luck):
+        name, pid = self._victim(luck)
+        return pid and _signal([pid], signal.SIGKILL) and f"kill {name}"
+
+    def _freeze(self, luck):
+        name, pid = self._victim(luck)
+        if pid and _signal(pids := _family(pid), signal.SIGSTOP):
+            time.sleep(self._site.home.deployment.timing.lease_s * luck.uniform(0.2, 3.5))
+            _signal(pids, signal.SIGCONT)
+            return f"freeze {name}"
+
+    def _warn(self, luck):
+        """As a queue does: to every process, and then the kill."""
+        config, (_, pid) = self._site.config, self._victim(luck)
+        number, grace_s = luck.choice([(signal.SIGTERM, config.kill_after_term_s), (signal.SIGUSR1, config.notice_s)])
+        if pid and _signal(_family(pid), number):
+            time.sleep(grace_s)
+            _signal(_family(pid), signal.SIGKILL)
+            return f"{number.name} and kill pilot"
+
+    def _step_clock(self, luck):
+        """The machine's own, so ranks and etcd see it too. It stays wrong until the next step."""
+        beat, offset_s = self._pulse.heard[self._layout.users], luck.choice([-1, 1]) * 10 ** luck.uniform(0, 7.5)
+        time.clock_settime(time.CLOCK_REALTIME, beat["unix_s"] + offset_s)
+        return "clock step"
+
+
+def _put_in_disk(state, older, disk):
+    if disk != "kept":
+        shutil.rmtree(state, ignore_errors=True)
+    if disk == "older" and older.exists():
+        shutil.move(older, state)
+    elif state.exists() and not older.exists():
+        shutil.copytree(state, older, ignore=shutil.ignore_patterns("*.sock", "*:*"))
+    state.mkdir(parents=True, exist_ok=True)
+    if disk != "kept":
+        os.sync()
+
+
+def _children(pid):
+    with contextlib.suppress(OSError):
+        return [int(word) for path in Path(f"/proc/{pid}/task").glob("*/children") for word in path.read_text().split()]
+    return []
+
+
+def _family(pid):
+    return [pid, *(each for child in _children(pid) for each in _family(child))]
+
+
+def _signal(pids, number):
+    """Returns whether the first was there."""
+    sent = []
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+            sent.append(pid)
+    return pids[0] in sent
