@@ -25,6 +25,7 @@ def changed(change):
         (lambda t: t["sites"][0].update(name="../x"), "$.sites[0].name"),
         (lambda t: t["members"][2].pop("run_s"), "missing required field `run_s` - at `$.members[2]`"),
         (lambda t: t["members"].append(t["members"][0]), "member m1 appears 2 times"),
+        (lambda t: t.update(version=2, novelty=1), "has version 2; this Towline reads 1"),
         (lambda t: t["links"].pop(), "no entry between marlin and pool"),
         (lambda t: t["faults"].append({"kind": "link_cut", "at_s": 1, "duration_s": 1}), "needs `from`"),
         (lambda t: t["faults"].append({"kind": "queue_down", "at_s": 1, "duration_s": 1, "site": "x"}), "no site 'x'"),
@@ -35,6 +36,10 @@ def test_a_mistake_is_named(change, words):
     with pytest.raises(TraceError) as caught:
         parse_trace(changed(change), "my.json")
     assert str(caught.value).startswith("my.json: ") and words in str(caught.value)
+
+
+def test_a_trace_without_a_version_is_version_1():
+    assert parse_trace(changed(lambda t: t.update(version=1))) == load_trace(DEMO)
 
 
 def test_files_as_editors_save_them(tmp_path):

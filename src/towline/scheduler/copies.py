@@ -8,7 +8,7 @@ import math
 from towline.scheduler import events
 from towline.scheduler.instructions import CopyCut
 from towline.scheduler.jobs import Cut, Job
-from towline.scheduler.sites import Link, Site
+from towline.scheduler.sites import WORST_SLOWNESS, Link, Site
 from towline.scheduler.state import State
 
 LINK_SHARE = 0.35  # of a site's links, for periodic copies
@@ -144,7 +144,7 @@ class Copies:
             if cut.number == event.cut and cut.expected_copy_s > SHORT_S:
                 for link in _link_bytes(job, cut.sites, cut.copy_to):
                     slowness = link.slowness * (state.now_s - cut.since_s) / cut.expected_copy_s
-                    link.slowness = min(max(0.8 * link.slowness + 0.2 * slowness, 1.0), 10.0)
+                    link.slowness = min(max(0.8 * link.slowness + 0.2 * slowness, 1.0), WORST_SLOWNESS)
 
     def settle(self, job: Job, number: int, older_too: bool = True) -> list[Cut]:
         """Takes a cut off the job's books, and by default those before it."""

@@ -4,7 +4,7 @@ import math
 
 from towline.protocol.base import JobId, PilotId
 from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
-from towline.scheduler import admission, explain, moves, queue
+from towline.scheduler import admission, experience, explain, moves, queue
 from towline.scheduler.checkpoints import Checkpoints
 from towline.scheduler.events import Event, JobSubmitted
 from towline.scheduler.instructions import Instruction
@@ -128,6 +128,16 @@ class Scheduler:
         """The run time that the job's newest checkpoint holds."""
         known = self.state.jobs.get(job)
         return known.saved_s if known else 0.0
+
+    def experience(self, now_s: float) -> bytes:
+        """What has been learned, for the next leader: at most about 2 kB a site. An old one is nearly as good."""
+        self.state.advance(now_s)
+        return experience.summarize(self.state)
+
+    def recall(self, now_s: float, record: bytes) -> None:
+        """Takes up an earlier leader's `experience`, before any event. Raises ExperienceError."""
+        self.state.advance(now_s)
+        experience.recall(self.state, record)
 
     def used_slot_hours(self, site: str) -> float:
         return self.state.sites[site].used_slot_s / 3600

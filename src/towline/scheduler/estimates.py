@@ -35,6 +35,16 @@ class Waits:
         if wait_s > 0:
             self._given_up.append(wait_s)
 
+    @property
+    def samples_s(self) -> tuple[list[float], list[float]]:
+        """The waits of requests that started, and of those that were given up."""
+        return list(self._started), list(self._given_up)
+
+    def resume(self, started_s: Iterable[float], given_up_s: Iterable[float]) -> None:
+        self._started.extend(started_s)
+        self._given_up.extend(given_up_s)
+        self.update(())
+
     def update(self, waiting_s: Iterable[float]) -> None:
         """`waiting_s`: how long each request that is still queued is known to have needed."""
         unfinished = [*self._given_up, *waiting_s]
@@ -65,6 +75,15 @@ class Rate:
     @property
     def per_s(self) -> float:
         return self._events / self._exposure_s
+
+    @property
+    def evidence(self) -> tuple[float, float]:
+        """Events, and the seconds of exposure in which they came."""
+        return self._events, self._exposure_s
+
+    @evidence.setter
+    def evidence(self, evidence: tuple[float, float]) -> None:
+        self._events, self._exposure_s = evidence
 
     def expose(self, seconds: float) -> None:
         self._exposure_s += seconds

@@ -3,9 +3,9 @@
 An event about a job or pilot that the scheduler does not know, or that no longer applies, is ignored. Events about
 an incarnation (started, stalled, profiled, cuts) must be about the job's newest one.
 
-After a failover, build a fresh scheduler and tell it: SiteChanged and StorageChanged for each site, PilotChanged for
-each pilot, JobSubmitted for each job that has not ended, then JobFound (and JobStopping, if so) for each incarnation
-that may still have ranks. Only then call `decide`.
+After a failover, build a fresh scheduler, let it `recall` the last stored `experience`, and tell it: SiteChanged and
+StorageChanged for each site, PilotChanged for each pilot, JobSubmitted for each job that has not ended, then JobFound
+(and JobStopping, if so) for each incarnation that may still have ranks. Only then call `decide`.
 """
 
 import msgspec

@@ -28,6 +28,7 @@ class State:
         self.now_s = -math.inf
         self.jobs: dict[JobId, Job] = {}
         self.users: dict[str, User] = {}
+        self.recent_slots: dict[str, float] = {}  # a moving average for each user, also after their last job
         self.pilots: dict[PilotId, Pilot] = {}
         self.released: dict[PilotId, None] = {}  # late news of these must not bring them back
         self.placed: dict[Job, None] = {}

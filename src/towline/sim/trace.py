@@ -13,6 +13,7 @@ import msgspec
 
 from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
 
+TRACE_VERSION = 1
 MAX_TRACE_BYTES = 64 << 20
 
 Amount = Annotated[float, msgspec.Meta(ge=0, le=1e15)]
@@ -221,7 +222,12 @@ class Fault(Part):
         return luck.sample(running, min(self.pilots or 0, len(running)))
 
 
+class _Versioned(msgspec.Struct):
+    version: int = 1  # traces were first written without one
+
+
 class Trace(Part, kw_only=True):
+    version: int = TRACE_VERSION
     name: str
     about: str = ""
     seed: int = 0
@@ -284,7 +290,10 @@ def parse_trace(data: bytes, source: str = "trace") -> Trace:
     if len(data) > MAX_TRACE_BYTES:
         raise TraceError(f"{source}: larger than {MAX_TRACE_BYTES >> 20} MiB")
     try:
-        return msgspec.json.decode(data.removeprefix(codecs.BOM_UTF8).decode(), type=Trace)
+        text = data.removeprefix(codecs.BOM_UTF8).decode()
+        if (found := msgspec.json.decode(text, type=_Versioned).version) != TRACE_VERSION:
+            raise TraceError(f"{source}: the trace has version {found}; this Towline reads {TRACE_VERSION}")
+        return msgspec.json.decode(text, type=Trace)
     except UnicodeDecodeError:
         raise TraceError(f"{source}: not UTF-8 text; save it as UTF-8") from None
     except (msgspec.DecodeError, RecursionError) as error:

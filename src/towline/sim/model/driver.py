@@ -23,10 +23,12 @@ class Policy(Protocol):
     def wake_at_s(self) -> float | None: ...
     def progress_s(self, job: JobId) -> float: ...
     def used_slot_hours(self, site: str) -> float: ...
+    def experience(self, now_s: float) -> bytes: ...
+    def recall(self, now_s: float, record: bytes) -> None: ...
 
 
 class Driver:
-    """`new_policy` takes a prefix for pilots' names. A coordinator that crashes loses its policy and all it learned."""
+    """`new_policy` takes a prefix for pilots' names. A coordinator that crashes keeps only the policy's record."""
 
     def __init__(self, world: World, new_policy: Callable[[str], Policy]) -> None:
         self._world, self._clock = world, world.clock
@@ -36,6 +38,7 @@ class Driver:
         self._timer = Timer()
         self._deciding = False
         self._used_slot_hours = dict.fromkeys(world.sites, 0.0)
+        self._experience = b""
         self._heard = dict.fromkeys(world.sites, True)
         self.decision_times_s: list[float] = []
         self.jobs = {member.id: Job(member) for member in world.trace.members}
@@ -145,6 +148,7 @@ class Driver:
             self._stores.lose(fault.site)
         elif fault.kind == "coordinator_crash" and self.policy:
             self._used_slot_hours = {name: self.policy.used_slot_hours(name) for name in world.sites}
+            self._experience = self.policy.experience(self._clock.now_s)
             self.policy = None
             self._term += 1
         self._conditions_changed()
@@ -178,6 +182,7 @@ class Driver:
 
     def _fail_over(self) -> None:
         self.policy = self._new_policy(f"t{self._term}-")
+        self.policy.recall(self._clock.now_s, self._experience)
         self._deciding = False
         self._tell_sites()
         for pilots in self.queues.live.values():

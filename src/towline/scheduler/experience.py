@@ -1,0 +1,94 @@
+"""What the scheduler has learned, as one small record that outlives a leader.
+
+It holds only what takes hours to learn again. CPU features and node memory are left out: every pilot reports them,
+and a stale value would keep jobs off a site for good.
+"""
+
+import heapq
+import math
+from typing import Annotated
+
+import msgspec
+
+from towline.scheduler.estimates import SAMPLES_KEPT
+from towline.scheduler.sites import DAY_S, WORST_SLOWNESS, Site
+from towline.scheduler.state import State
+
+EXPERIENCE_VERSION = 1
+MAX_EXPERIENCE_BYTES = 1 << 20
+USERS_KEPT = 1000  # the heaviest
+
+Amount = Annotated[float, msgspec.Meta(ge=0, le=1e18)]
+Positive = Annotated[float, msgspec.Meta(ge=1e-9, le=1e18)]
+WaitsMs = Annotated[list[Annotated[int, msgspec.Meta(ge=0, le=10**15)]], msgspec.Meta(max_length=SAMPLES_KEPT)]
+
+
+class ExperienceError(Exception):
+    """The record cannot be used, and nothing was taken from it."""
+
+
+class _Site(msgspec.Struct, kw_only=True):
+    started_ms: WaitsMs
+    given_up_ms: WaitsMs
+    losses: tuple[Positive, Positive]  # events, and seconds of exposure
+    surprises: tuple[Positive, Positive]
+    node_bytes_s: Positive | None
+    overshot_age_s: Amount | None
+    link_slowness: dict[str, Annotated[float, msgspec.Meta(ge=1, le=WORST_SLOWNESS)]]
+
+
+class _Versioned(msgspec.Struct):
+    version: int
+
+
+class _Experience(_Versioned):
+    sites: dict[str, _Site]
+    recent_slots: dict[str, Amount]  # by user
+
+
+def summarize(state: State) -> bytes:
+    heaviest = heapq.nlargest(USERS_KEPT, state.recent_slots.items(), key=lambda item: item[1])
+    sites = {name: _summarize_site(site, state.now_s) for name, site in state.sites.items()}
+    return msgspec.msgpack.encode(_Experience(EXPERIENCE_VERSION, sites, dict(heaviest)))
+
+
+def _summarize_site(site: Site, now_s: float) -> _Site:
+    started_s, given_up_s = site.waits.samples_s
+    return _Site(
+        started_ms=[round(1000 * wait_s) for wait_s in started_s],
+        given_up_ms=[round(1000 * wait_s) for wait_s in given_up_s],
+        losses=site.losses.evidence,
+        surprises=site.surprises.evidence,
+        node_bytes_s=site.node_bytes_s if site.node_rate_is_measured else None,
+        overshot_age_s=now_s - site.overshot_at_s if now_s - site.overshot_at_s < DAY_S else None,
+        link_slowness={target.name: link.slowness for target, link in site.links.items() if link.slowness > 1},
+    )
+
+
+def recall(state: State, data: bytes) -> None:
+    """Sites that have since left the deployment are skipped, and new ones keep their first guesses."""
+    experience = _decode(data)
+    state.recent_slots.update(experience.recent_slots)
+    for name, learned in experience.sites.items():
+        if site := state.sites.get(name):
+            site.waits.resume((ms / 1000 for ms in learned.started_ms), (ms / 1000 for ms in learned.given_up_ms))
+            site.losses.evidence, site.surprises.evidence = learned.losses, learned.surprises
+            if learned.node_bytes_s:
+                site.note_node_rate(learned.node_bytes_s)
+            site.overshot_at_s = -math.inf if learned.overshot_age_s is None else state.now_s - learned.overshot_age_s
+            for target, link in site.links.items():
+                link.slowness = learned.link_slowness.get(target.name, 1.0)
+
+
+def _decode(data: bytes) -> _Experience:
+    if len(data) > MAX_EXPERIENCE_BYTES:
+        raise ExperienceError(f"the scheduler's record is larger than {MAX_EXPERIENCE_BYTES} bytes")
+    try:
+        found = msgspec.msgpack.decode(data, type=_Versioned).version
+        if found != EXPERIENCE_VERSION:
+            raise ExperienceError(
+                f"the scheduler's record has version {found}; this Towline reads {EXPERIENCE_VERSION}"
+            )
+        return msgspec.msgpack.decode(data, type=_Experience)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise ExperienceError(f"the scheduler's record is damaged: {error}") from None
