@@ -14,7 +14,6 @@
 
 enum { MAX_SOCKETS = 32, RECORDS_PER_READ = 64, NODE_RECORD_BYTES = 32 << 10, STAGING_BYTES = 16 << 10 };
 enum { PAUSES_BEFORE_SLEEP = 1000 };
-enum { OUTBOUND = -1, INBOUND = -2 }; /* the router's halves */
 
 struct node *node;
 struct mailbox *own;
@@ -113,11 +112,11 @@ bool is_remote(int peer) { return !routes[peer].mailbox; }
 
 /* The fence pairs with the sleeper's, so that it sees our record or we see its flag. It stalls for a cache line's round
  * trip, so ranks with cores of their own, which rarely sleep, go without and watch their rings a little longer. */
-static void wake(_Atomic uint64_t *sleeps, int who) {
-    if (who < 0 || !node->own_cores) atomic_thread_fence(memory_order_seq_cst);
+static void wake(_Atomic uint64_t *sleeps, bool fence, const char *bell, int number) {
+    if (fence) atomic_thread_fence(memory_order_seq_cst);
     atomic_signal_fence(memory_order_seq_cst);
     if (!*sleeps || !atomic_exchange(sleeps, 0)) return;
-    struct sockaddr_un address = path_of(who == OUTBOUND ? "bell.outbound" : who == INBOUND ? "bell.inbound" : "bell.", who);
+    struct sockaddr_un address = path_of(bell, number);
     SYS(sendto, BELL, "", 0, MSG_DONTWAIT, &address, sizeof address);
 }
 
@@ -155,9 +154,10 @@ static bool ring_read(int name) {
     int count = 0;
     for (struct record *record; count < RECORDS_PER_READ && (record = next_record(name)); count++) {
         stream_read(record->peer, record->bytes, record->length);
+        if (name < FROM_NODE) own->peers[record->peer].pieces++;
         _Atomic uint64_t *consumed = &own->rings[name].consumed;
         atomic_store_explicit(consumed, *consumed + span_of(record->length), memory_order_release);
-        if (name == FROM_ROUTER) own->peers[record->peer].pieces++, wake(&own->router_wants_room, INBOUND);
+        if (name < FROM_NODE) wake(&own->router_wants_room[name - FROM_ROUTER], true, "bell.inbound.", name - FROM_ROUTER);
         if (completion_peek()) return true; /* the program may now post the receive for what comes next */
     }
     return count;
@@ -176,11 +176,11 @@ size_t carrier_write(int peer, const struct iovec pieces[2]) {
     long length;
     if (route->mailbox) {
         length = ring_write(route->mailbox, own_ring, &route->consumed, rank, NODE_RECORD_BYTES, pieces);
-        wake(&route->mailbox->sleeps, peer);
+        wake(&route->mailbox->sleeps, !node->own_cores, "bell.", peer);
     } else if (!route->writes_socket) {
         length = ring_write(own, TO_ROUTER, &router_consumed, peer, node->ring_bytes / 4, pieces);
         own->peers[peer].pieces += length > 0;
-        wake(&node->router_sleeps, OUTBOUND);
+        wake(&node->router_sleeps[own->plane], true, "bell.outbound.", own->plane);
     } else {
         struct msghdr message = {.msg_iov = (struct iovec *)pieces, .msg_iovlen = 2};
         length = SYS(sendmsg, route->socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
@@ -279,14 +279,15 @@ bool carriers_read(void) {
         hear_bell();
         for (int i = 1; i < polled_count; i++) routes[polled_peers[i]].may_have_spill = true;
     }
-    bool any = ring_read(FROM_ROUTER);
+    bool any = false;
+    for (int plane = 0; plane < node->planes; plane++) any |= ring_read(FROM_ROUTER + plane);
     for (int name = FROM_NODE; name < rings_in_use; name++) any |= ring_read(name);
     return (polled_count > 1 && sockets_read()) || any;
 }
 
 static bool rings_are_empty(void) {
-    for (int name = 0; name < rings_in_use; name++)
-        if (name != TO_ROUTER && next_record(name)) return false;
+    for (int name = FROM_ROUTER; name < rings_in_use; name++)
+        if (next_record(name)) return false;
     return true;
 }
 

@@ -19,14 +19,17 @@ struct limits {
     int64_t busy_patience; /* a rank that is receiving other messages waits so many times as long */
 };
 
+/* A router has up to this many planes, which share nothing. All that a rank sends takes one of them. */
+enum { MAX_PLANES = 4 };
+
 struct node {
     uint64_t salt; /* odd, and drawn anew for each incarnation */
     uint64_t epoch;
     int64_t ranks, ring_bytes;
     int64_t first_mailbox_at, mailbox_bytes, rings_at; /* the last counts from the start of a mailbox */
-    int64_t own_cores, spin_ns;
+    int64_t own_cores, spin_ns, planes;
     struct limits limits;
-    _Alignas(256) _Atomic uint64_t router_sleeps;
+    _Alignas(256) _Atomic uint64_t router_sleeps[MAX_PLANES];
     OWN_LINE int64_t mailbox_of[]; /* by rank; -1 for a rank on another node */
 };
 
@@ -38,15 +41,16 @@ struct record {
 };
 
 /* The node's ranks take turns at the rings from FROM_NODE on. Two that share one pass its counter's line between them. */
-enum { FROM_ROUTER, TO_ROUTER, FROM_NODE, NODE_RINGS = 8, RINGS = FROM_NODE + NODE_RINGS };
+enum { TO_ROUTER, FROM_ROUTER, FROM_NODE = FROM_ROUTER + MAX_PLANES, NODE_RINGS = 8, RINGS = FROM_NODE + NODE_RINGS };
 enum phase { BEFORE_MPI, IN_MPI, AFTER_MPI };
 
 struct mailbox {
     OWN_LINE _Atomic uint64_t sleeps;  /* whoever clears it rings the rank's bell */
     _Atomic uint64_t notices;          /* counts sockets sent to the bell, and spills written */
-    _Atomic uint64_t router_wants_room;
+    _Atomic uint64_t router_wants_room[MAX_PLANES];
     OWN_LINE uint64_t phase;
     uint64_t exchanges, waited_ns;
+    uint64_t plane; /* the one that reads TO_ROUTER */
     struct ring {
         OWN_LINE _Atomic uint64_t reserved;
         OWN_LINE _Atomic uint64_t consumed;

@@ -13,7 +13,7 @@ from towline.pilot.fabric.direct import DirectSockets
 from towline.pilot.fabric.routing import Routing
 from towline.pilot.parts import Frozen, NodeContext, RankSetup
 from towline.pilot.router.control import Routes
-from towline.pilot.router.node_file import RINGS, Limits, Mailbox, NodeFile, Phase, pack_record
+from towline.pilot.router.node_file import MAX_PLANES, RINGS, Limits, Mailbox, NodeFile, Phase, pack_record
 from towline.protocol.base import Digest, Record
 
 _KIB, _MIB = 1 << 10, 1 << 20
@@ -75,6 +75,8 @@ class Fabric:
 
     async def start(self, saved: Sequence[Digest] | None) -> None:
         context, ranks = self._context, len(self._node_of)
+        # Inside a site, busy pairs leave the router for sockets of their own, so one plane is enough.
+        planes = min(MAX_PLANES, max(len(node.ranks) for node in context.launch.nodes)) if self._far else 1
         self._mailboxes = NodeFile.create(
             context.run_dir,
             context.launch.incarnation.epoch,
@@ -84,6 +86,7 @@ class Fabric:
             _limits(ranks),
             own_cores=bool(context.cores),
             spin_s=_SPIN_ON_OWN_CORE_S if context.cores else _SPIN_ON_SHARED_CORE_S,
+            planes=planes,
         ).mailboxes
         (context.run_dir / environment.TOPOLOGY_NAME).write_text(environment.TOPOLOGY)
         self._listen_for_reports()
@@ -91,7 +94,7 @@ class Fabric:
         if others:
             sites = (context.home.deployment.sites[node.endpoint.site] for node in context.launch.nodes)
             gateways = max(1, *(len(site.gateways) for site in sites))
-            routes = Routes(node_of=self._node_of, far=sorted(self._far), gateways=gateways)
+            routes = Routes(node_of=self._node_of, far=sorted(self._far), gateways=gateways, planes=planes)
             self._routing = Routing(context, routes)
         if near := others - self._far:
             self._direct = DirectSockets(context, self._mailboxes, self._node_of, near)

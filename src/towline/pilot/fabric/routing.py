@@ -12,13 +12,14 @@ import sys
 
 import msgspec
 
+from towline.host.tasks import together
 from towline.net.link import Link
 from towline.net.sockets import favour_bursts
 from towline.pilot.parts import CannotCut, NodeContext
 from towline.pilot.router import control
 from towline.protocol.base import Message
 
-_PURPOSE = "fabric-lane"
+_PURPOSE = "fabric-lane-{plane}"
 _FIRST_RETRY_S, _LAST_RETRY_S = 0.02, 1.0
 _ROOM_RETRY_S = 0.002
 _END_LIMIT_S = 1.0
@@ -39,11 +40,11 @@ class Routing:
         self._answers: dict[int, asyncio.Future[None]] = {}
         self._dials: set[asyncio.Task[None]] = set()
         self._ended = False
-        self.unreachable: list[int] = []
+        self._unreachable: dict[_Half, list[int]] = {}
         (context.run_dir / control.ROUTES).write_bytes(msgspec.msgpack.encode(routes))
-        pairs = [socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(2)]
-        with pairs[0][1], pairs[1][1]:
-            fds = [theirs.fileno() for _, theirs in pairs]
+        pairs = [socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(2 * routes.planes)]
+        with contextlib.ExitStack() as stack:
+            fds = [stack.enter_context(theirs).fileno() for _, theirs in pairs]
             self._process = subprocess.Popen(
                 [sys.executable, "-m", "towline.pilot.router", *map(str, fds)],
                 stdin=subprocess.DEVNULL,
@@ -51,8 +52,14 @@ class Routing:
                 cwd=context.run_dir,
                 env=os.environ | _ALLOCATOR,
             )
-        self._outbound, self._inbound = (self._attend(ours) for ours, _ in pairs)
-        context.peers.listen(_PURPOSE, functools.partial(self._hand_over, self._inbound, 0))
+        halves = [self._attend(ours) for ours, _ in pairs]
+        self._outbound, self._inbound = halves[::2], halves[1::2]  # by plane
+        for plane, half in enumerate(self._inbound):
+            context.peers.listen(_PURPOSE.format(plane=plane), functools.partial(self._hand_over, half, 0))
+
+    @property
+    def unreachable(self) -> list[int]:
+        return sorted({node for nodes in self._unreachable.values() for node in nodes})
 
     def _attend(self, sock: socket.socket) -> _Half:
         sock.setblocking(False)
@@ -61,16 +68,17 @@ class Routing:
         return half
 
     async def settle(self) -> None:
-        await self._ask(self._outbound, control.Settle(ticket=next(self._tickets)))
+        await together(self._ask(half, control.Settle(ticket=next(self._tickets))) for half in self._outbound)
 
     async def held(self, ranks: list[int]) -> dict[int, bytes]:
         """The records that have reached this node and that its ranks have not read. They stay where they are."""
-        await self._ask(self._inbound, control.CopyHeld(ticket=next(self._tickets)))
+        await together(self._ask(half, control.CopyHeld(ticket=next(self._tickets))) for half in self._inbound)
         held = {}
         for rank in ranks:
-            path = self._context.run_dir / f"held.{rank}"
-            held[rank] = path.read_bytes()
-            path.unlink()
+            paths = [self._context.run_dir / f"held.{plane}.{rank}" for plane in range(len(self._inbound))]
+            held[rank] = b"".join(path.read_bytes() for path in paths)
+            for path in paths:
+                path.unlink()
         return held
 
     async def close(self) -> None:
@@ -83,7 +91,7 @@ class Routing:
         if self._ended:
             return
         self._ended = True
-        for half in (self._outbound, self._inbound):
+        for half in self._outbound + self._inbound:
             self._loop.remove_reader(half.sock)
             half.sock.close()
         for dial in self._dials:
@@ -121,23 +129,23 @@ class Routing:
                 if (answer := self._answers.get(ticket)) and not answer.done():
                     answer.set_result(None)
             case control.Dial(node=node, via=via):
-                dial = asyncio.create_task(self._dial(node, via))
+                dial = asyncio.create_task(self._dial(self._outbound.index(half), node, via))
                 self._dials.add(dial)
                 dial.add_done_callback(self._dials.discard)
             case control.Unreachable(nodes=nodes):
-                self.unreachable = nodes
+                self._unreachable[half] = nodes
 
-    async def _dial(self, node: int, via: int) -> None:
-        # Each pair of nodes starts at a different gateway, so that trunks with one lane are spread over them all.
-        gateway = via + node + self._context.node
+    async def _dial(self, plane: int, node: int, via: int) -> None:
+        # Each trunk starts at a different gateway, so that those with few lanes are spread over them all.
+        gateway = via + plane + node + self._context.node
         delay_s = _FIRST_RETRY_S
         while True:
             try:
-                link = await self._context.peers.dial(node, _PURPOSE, gateway)
+                link = await self._context.peers.dial(node, _PURPOSE.format(plane=plane), gateway)
             except OSError as error:
                 log.debug("cannot reach node %d: %r", node, error)
             else:
-                return await self._hand_over(self._outbound, via, node, link)
+                return await self._hand_over(self._outbound[plane], via, node, link)
             await asyncio.sleep(delay_s)
             delay_s = min(2 * delay_s, _LAST_RETRY_S)
 

@@ -1,6 +1,7 @@
-"""Started by a proxy in an incarnation's run directory, with the descriptors of two control sockets as arguments.
+"""Started by a proxy in an incarnation's run directory. The arguments are descriptors of control sockets: for each
+plane, that of its sending half and that of its receiving half.
 
-Sending and receiving share nothing, so each gets a process, and with it a core.
+Planes and halves share nothing, so each half gets a process, and with it a core.
 """
 
 import contextlib
@@ -24,17 +25,20 @@ def main() -> None:
     for number in (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2):
         signal.signal(number, signal.SIG_IGN)
     routes = msgspec.msgpack.decode(Path(control.ROUTES).read_bytes(), type=control.Routes)
-    outbound, inbound = (socket.socket(fileno=int(fd)) for fd in sys.argv[1:])
+    fds = [int(fd) for fd in sys.argv[1:]]
     gc.freeze()
-    child = os.fork()
-    (inbound if child else outbound).close()
+    index = next((index for index in range(1, len(fds)) if not os.fork()), 0)
+    sock = socket.socket(fileno=fds.pop(index))
+    for fd in fds:
+        os.close(fd)
+    plane, receives = divmod(index, 2)
     with contextlib.suppress(EOFError, ConnectionError):  # the proxy has hung up
-        if child:
-            Outbound(control.Control(outbound, Decoder(control.ToOutbound)), routes).run()
+        if receives:
+            Inbound(control.Control(sock, Decoder(control.ToInbound)), routes, plane).run()
         else:
-            Inbound(control.Control(inbound, Decoder(control.ToInbound)), routes).run()
-    if child:
-        os.waitpid(child, 0)
+            Outbound(control.Control(sock, Decoder(control.ToOutbound)), routes, plane).run()
+    for _ in () if index else fds:
+        os.wait()
     os._exit(0)
 
 

@@ -1,4 +1,4 @@
-"""What a proxy and the two halves of its router say to each other, one message to a packet of a Unix socket."""
+"""What a proxy and the processes of its router say to each other, one message to a packet of a Unix socket."""
 
 import socket
 from collections.abc import Sequence
@@ -16,6 +16,7 @@ class Routes(Record):
     node_of: list[int]  # by rank
     far: list[int]  # the nodes at other sites
     gateways: int
+    planes: int  # the same on every node
 
 
 class NewLane(Message):
@@ -34,7 +35,7 @@ class Settle(Message):
 
 
 class CopyHeld(Message):
-    """Answered once the records that wait for each rank have been copied to `held.RANK`."""
+    """Answered once the records that wait for each rank have been copied to `held.PLANE.RANK`."""
 
     ticket: int
 

@@ -16,7 +16,8 @@ from towline.pilot.router.wire import Wire
 class Deliveries:
     """Takes all that it is given. What a ring has no room for waits here, bounded by the receiver's credits."""
 
-    def __init__(self, mailboxes: Mapping[int, Mailbox], node_of: Sequence[int]) -> None:
+    def __init__(self, mailboxes: Mapping[int, Mailbox], node_of: Sequence[int], plane: int) -> None:
+        self._plane = plane
         self._mailboxes = mailboxes
         self._node_of = node_of
         self._overflow: dict[int, deque[tuple[int, memoryview]]] = {}
@@ -28,7 +29,7 @@ class Deliveries:
             if receiver not in self._mailboxes or node not in self._node_of[sender : sender + 1]:
                 raise ValueError(f"node {node} sent a record from rank {sender} to rank {receiver}")
             if receiver not in self._overflow:
-                data = data[self._mailboxes[receiver].from_router.write(sender, data) :]
+                data = data[self._mailboxes[receiver].from_router[self._plane].write(sender, data) :]
                 self._served.add(receiver)
             if data:
                 self._overflow.setdefault(receiver, deque()).append((sender, memoryview(bytes(data))))
@@ -37,11 +38,11 @@ class Deliveries:
         """Moves overflow into rings that have room again."""
         for receiver, waiting in list(self._overflow.items()):
             mailbox = self._mailboxes[receiver]
-            mailbox.ask_for_room()
+            mailbox.ask_for_room(self._plane)
             memory_fence()
             while waiting:
                 sender, data = waiting[0]
-                if written := mailbox.from_router.write(sender, data):
+                if written := mailbox.from_router[self._plane].write(sender, data):
                     self._served.add(receiver)
                 if written < len(data):
                     waiting[0] = sender, data[written:]
@@ -57,15 +58,16 @@ class Deliveries:
         return [rank for rank in served if self._mailboxes[rank].claim_wake_up()]
 
     def unread(self, rank: int) -> Iterator[tuple[int, memoryview]]:
-        yield from self._mailboxes[rank].from_router.records(consume=False)
+        yield from self._mailboxes[rank].from_router[self._plane].records(consume=False)
         yield from self._overflow.get(rank, ())
 
 
 class Inbound(Loop[control.ToInbound]):
-    def __init__(self, proxy: control.Control[control.ToInbound], routes: control.Routes) -> None:
-        super().__init__(proxy, "bell.inbound")
+    def __init__(self, proxy: control.Control[control.ToInbound], routes: control.Routes, plane: int) -> None:
+        super().__init__(proxy, f"bell.inbound.{plane}")
+        self._plane = plane
         self._mailboxes = NodeFile(Path()).mailboxes
-        self._deliveries = Deliveries(self._mailboxes, routes.node_of)
+        self._deliveries = Deliveries(self._mailboxes, routes.node_of, plane)
         self._receivers: dict[int, Receiver] = defaultdict(Receiver)
         self._node_at: dict[Wire, int] = {}
         self._counts: dict[Wire, int] = {}
@@ -88,7 +90,7 @@ class Inbound(Loop[control.ToInbound]):
             self._node_at[wire], self._counts[wire] = order.node, 0
             return
         for rank in self._mailboxes:
-            with open(f"held.{rank}", "wb") as file:
+            with open(f"held.{self._plane}.{rank}", "wb") as file:
                 file.writelines(pack_record(*record) for record in self._deliveries.unread(rank))
         self._proxy.send(control.Done(ticket=order.ticket))
 

@@ -14,16 +14,17 @@ from pathlib import Path
 from typing import NamedTuple
 
 NAME = "fabric.node"
-RINGS = 10  # in each mailbox
+MAX_PLANES = 4
+RINGS = 1 + MAX_PLANES + 8  # in each mailbox
 
-_HEADER = struct.Struct("<17Q")
+_HEADER = struct.Struct("<18Q")
 _RECORD = struct.Struct("<QII")  # stamp, peer, length
 _PEER_AND_LENGTH = struct.Struct("<II")
 _ALIGNMENT = 64
 
 # Positions in 64-bit words: in the file, and then in a mailbox.
 _ROUTER_SLEEPS, _MAILBOX_OF = 32, 48
-_SLEEPS, _NOTICES, _ROUTER_WANTS_ROOM, _PHASE, _EXCHANGES, _WAITED_NS = 0, 1, 2, 16, 17, 18
+_SLEEPS, _NOTICES, _ROUTER_WANTS_ROOM, _PHASE, _EXCHANGES, _WAITED_NS, _PLANE = 0, 1, 2, 16, 17, 18, 19
 _FIRST_RING, _RING_WORDS, _CONSUMED = 32, 32, 16
 _PEERS = _FIRST_RING + RINGS * _RING_WORDS
 
@@ -112,7 +113,7 @@ class Mailbox:
     def __init__(self, memory: memoryview, ranks: int, rings_at: int, ring_bytes: int, salt: int) -> None:
         self._words = memory[:rings_at].cast("Q")
         self._ranks = ranks
-        self.from_router, self.to_router, *self.from_node = (
+        self.to_router, *inboxes = (
             Ring(
                 memory[rings_at + index * ring_bytes :][:ring_bytes],
                 self._words[_FIRST_RING + index * _RING_WORDS :],
@@ -120,6 +121,7 @@ class Mailbox:
             )
             for index in range(RINGS)
         )
+        self.from_router, self.from_node = inboxes[:MAX_PLANES], inboxes[MAX_PLANES:]  # the first by plane
 
     def claim_wake_up(self) -> bool:
         """After a `memory_fence`. True: the rank sleeps, and the caller must ring its bell."""
@@ -128,9 +130,18 @@ class Mailbox:
         self._words[_SLEEPS] = 0
         return True
 
-    def ask_for_room(self) -> None:
-        """The rank will ring the router's bell when it has read from `from_router`."""
-        self._words[_ROUTER_WANTS_ROOM] = 1
+    def ask_for_room(self, plane: int) -> None:
+        """The rank will ring the plane's bell when it has read from its ring."""
+        self._words[_ROUTER_WANTS_ROOM + plane] = 1
+
+    @property
+    def plane(self) -> int:
+        """The one that takes what this rank sends."""
+        return self._words[_PLANE]
+
+    @plane.setter
+    def plane(self, plane: int) -> None:
+        self._words[_PLANE] = plane
 
     def post_notice(self) -> None:
         """Makes the rank look for a new socket at its bell, and for spill files."""
@@ -185,21 +196,24 @@ class NodeFile:
         *,
         own_cores: bool,
         spin_s: float,
+        planes: int = 1,
     ) -> "NodeFile":
         """`ring_bytes` is a power of two. The file is sparse: a ring takes memory only once it is used."""
         first_at = _round_up(8 * (_MAILBOX_OF + ranks), mmap.PAGESIZE)
         rings_at = _round_up(8 * (_PEERS + 2 * ranks), mmap.PAGESIZE)
         mailbox_bytes = rings_at + RINGS * ring_bytes
         salt = secrets.randbits(64) | 1
-        header = _HEADER.pack(
-            salt, epoch, ranks, ring_bytes, first_at, mailbox_bytes, rings_at, own_cores, int(spin_s * 1e9), *limits
-        )
+        layout = ranks, ring_bytes, first_at, mailbox_bytes, rings_at
+        header = _HEADER.pack(salt, epoch, *layout, own_cores, int(spin_s * 1e9), planes, *limits)
         index_of = {rank: index for index, rank in enumerate(local)}
         table = struct.pack(f"<{ranks}q", *(index_of.get(rank, -1) for rank in range(ranks)))
         with open(os.open(run_dir / NAME, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
             file.write(header.ljust(8 * _MAILBOX_OF, b"\0") + table)
             file.truncate(first_at + len(local) * mailbox_bytes)
-        return cls(run_dir)
+        created = cls(run_dir)
+        for rank, index in index_of.items():
+            created.mailboxes[rank].plane = index % planes
+        return created
 
-    def set_router_sleeps(self, sleeps: bool) -> None:
-        self._words[_ROUTER_SLEEPS] = sleeps
+    def set_router_sleeps(self, plane: int, sleeps: bool) -> None:
+        self._words[_ROUTER_SLEEPS + plane] = sleeps

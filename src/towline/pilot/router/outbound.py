@@ -15,17 +15,18 @@ from towline.pilot.router.wire import Wire
 _SEND_AT_BYTES = 64 << 10
 _TICK_S = 0.005
 _UNREACHABLE_S = 1.0
-_SPREAD_AFTER_PACKETS = 32  # a trunk that is used this much gets a lane through every gateway
+_SPREAD_AFTER_PACKETS = 32  # a trunk that is used this much gets a lane through a second gateway
 _BYTES_PER_LANE = 512 << 10  # in flight; one TCP stream carries little more than its buffer per round trip
 _MAX_LANES = 16
 
 
 class Outbound(Loop[control.ToOutbound]):
-    def __init__(self, proxy: control.Control[control.ToOutbound], routes: control.Routes) -> None:
-        super().__init__(proxy, "bell.outbound")
+    def __init__(self, proxy: control.Control[control.ToOutbound], routes: control.Routes, plane: int) -> None:
+        super().__init__(proxy, f"bell.outbound.{plane}")
+        self._plane = plane
         self._node_of, self._far, self._gateways = routes.node_of, set(routes.far), routes.gateways
         self._file = NodeFile(Path())
-        self._rings = [(rank, mailbox.to_router) for rank, mailbox in self._file.mailboxes.items()]
+        self._rings = [(rank, box.to_router) for rank, box in self._file.mailboxes.items() if box.plane == plane]
         self._senders: dict[int, Sender] = defaultdict(Sender)
         self._lanes: dict[Wire, tuple[Lane, control.NewLane]] = {}
         self._lane_counts: dict[int, int] = defaultdict(int)  # open or being dialled
@@ -44,11 +45,11 @@ class Outbound(Loop[control.ToOutbound]):
             if self._settling is not None and not any(sender.pending for sender in self._senders.values()):
                 self._proxy.send(control.Done(ticket=self._settling))
                 self._settling = None
-            self._file.set_router_sleeps(True)
+            self._file.set_router_sleeps(self._plane, True)
             memory_fence()
             has_work = any(ring.has_records for _, ring in self._rings)
             events = self._wait(0 if has_work else _TICK_S if self._busy else -1)
-            self._file.set_router_sleeps(False)
+            self._file.set_router_sleeps(self._plane, False)
             self._handle(events)
 
     def _collect(self) -> None:
@@ -70,7 +71,7 @@ class Outbound(Loop[control.ToOutbound]):
         sender.send(packet, monotonic())
         self._flush()
         self._busy.add(node)
-        spread = self._gateways if sender.sent > _SPREAD_AFTER_PACKETS else 1
+        spread = min(2, self._gateways) if sender.sent > _SPREAD_AFTER_PACKETS else 1
         self._widen(node, max(spread, sender.pending_bytes // _BYTES_PER_LANE))
 
     def _widen(self, node: int, lanes: int) -> None:
