@@ -1,3 +1,5 @@
+import pytest
+
 from tests.support import traces
 from tests.support.scheduling import Bench, ended, only, site
 from tests.support.traces import HOUR_S, member, trace
@@ -95,3 +97,13 @@ def test_when_a_notice_cannot_cover_everyone_as_many_are_saved_as_the_storage_al
     outcome = simulate(trace([pool], members))
     # Each cut takes the storage 8 s. Taken together, all ten would miss the kill.
     assert sum(job.interruptions[0].cause.endswith("was given notice") for job in outcome.members) >= 4
+
+
+@pytest.mark.parametrize("size_bytes", [0, 300])
+def test_a_tiny_cut_that_took_long_says_nothing_of_bandwidth(size_bytes):
+    bench = Bench(a=site(node_bytes_s=2e9))
+    bench.grant(bench.submit("1", 1))
+    bench.tell(events.JobStarted(job="1"))
+    bench.wait(4000)
+    bench.tell(events.CutStored(job="1", cut=1, sites=["a"], size_bytes=size_bytes, store_s=5))
+    assert bench.scheduler.state.sites["a"].node_bytes_s == 2e9

@@ -18,6 +18,7 @@ from towline.scheduler.state import State
 
 STORAGE_SHARE = 0.55  # of a site's storage bandwidth, for periodic cuts on average
 PEAK_STORAGE_SHARE = 0.7  # and at any moment: the rest is for jobs that stand still in a move
+TELLING_BYTES = 64 << 20  # a smaller part that took long was held up by something other than bandwidth
 
 
 class Checkpoints:
@@ -145,8 +146,8 @@ class Checkpoints:
         job.size_bytes = event.size_bytes or job.size_bytes
         if job.gang and job.gang.sites.keys() >= set(cut.sites):
             job.store_s = blend(job.store_s, event.store_s)
-            if event.store_s > 8 * costs.LATENCY_S and len(job.gang.sites) == 1:
-                node_bytes = event.size_bytes * max(ranks for _, ranks in job.gang.parts) / job.spec.ranks
+            node_bytes = event.size_bytes * max(ranks for _, ranks in job.gang.parts) / job.spec.ranks
+            if event.store_s > 8 * costs.LATENCY_S and node_bytes >= TELLING_BYTES and len(job.gang.sites) == 1:
                 job.gang.main_site.note_node_rate(node_bytes / (event.store_s - costs.LATENCY_S))
         else:  # it was written over a link, which is free again
             state.end_copy(cut)
