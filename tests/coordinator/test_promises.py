@@ -8,6 +8,7 @@ from towline.protocol.base import Refusal
 from towline.protocol.orders import Broken
 from towline.sim.deterministic.gangs import Gang
 from towline.sim.deterministic.world import TIMING
+from towline.site.leases import Leases
 
 
 def test_an_undisturbed_job_keeps_two_checkpoints_and_then_only_its_output():
@@ -428,3 +429,14 @@ def test_output_is_made_again_if_a_server_goes_down_after_its_site_has_confirmed
     scene.stores.disks["b"].away.add(scene.record(job).ending.root)
     scene.until(lambda: scene.record(job).outcome, limit_s=120)
     assert (scene.record(job).outcome, scene.record(job).epoch) == ("completed", 2)
+
+
+def test_a_launch_that_no_node_acknowledges_is_made_again_and_uses_no_retry(monkeypatch):
+    scene = Scene()
+    with monkeypatch.context() as patch:
+        patch.setattr(Leases, "launch", lambda *_: None)  # as when the agent's disk hangs
+        job = scene.submit()
+        scene.until(lambda: scene.record(job).epoch == 2, limit_s=3 * scene.deployment.timing.patience_s)
+    scene.settle()
+    assert "its launch was not acknowledged at" in scene.story(job)
+    assert (scene.record(job).outcome, scene.record(job).retries_used) == ("completed", 0)

@@ -6,7 +6,7 @@ import pytest
 
 from tests.support.agent_rig import RUN, TIMING, Rig, launch_of
 from towline.protocol.base import Incarnation
-from towline.protocol.orders import Broken, CutStored, Gone, Launch, Started, Stop, TakeCut
+from towline.protocol.orders import Accepted, Broken, CutStored, Gone, Launch, Started, Stop, TakeCut
 from towline.protocol.pilot import NodeLease, NodeReports
 from towline.protocol.providers import Listed
 from towline.protocol.site import SiteOrders
@@ -47,7 +47,7 @@ def test_the_same_epoch_goes_on_after_an_outage(rig):
     assert rig.lease(A).incarnations == []
     rig.connect()
     assert rig.lease(A).incarnations == [RUN]
-    assert rig.hello.reports == [Started(incarnation=RUN)] and not rig.told(Gone | Broken)
+    assert rig.hello.reports == [Accepted(incarnation=RUN), Started(incarnation=RUN)] and not rig.told(Gone | Broken)
 
 
 def test_gone_follows_the_last_nodes_word_and_the_reports_before_it(rig):
@@ -61,23 +61,46 @@ def test_gone_follows_the_last_nodes_word_and_the_reports_before_it(rig):
     assert rig.reports == [cut, Gone(incarnation=RUN)]
 
 
-def test_a_refused_port_proves_death_at_once(rig):
-    rig.lose(A, port=False)
-    rig.lose(B, port=False)
+def test_the_end_of_a_lifeline_proves_death_at_once(rig):
+    rig.lose(A, died=True)
+    rig.lose(B, died=True)
     stop(rig)
     assert rig.pilots["p"].end == "lost" and [type(report) for report in rig.reports] == [Broken, Gone]
 
 
-def test_a_port_that_never_accepted_proves_nothing():
+@pytest.mark.parametrize("from_the_start", [True, False])
+def test_a_firewall_proves_nothing(from_the_start):
     rig = Rig()
-    rig.ports[A] = False  # a firewall rejects the probes
+    rig.firewalled = {A} if from_the_start else set()
     rig.run_pilot("p")
     rig.launch(RUN, A)
     lease = rig.lease(A)
-    rig.lose(A, port=False)
+    rig.firewalled = {A}
+    rig.lose(A, died=False)
     stop(rig)
     rig.advance(lease.lease_s)
     assert not rig.told(Gone)
+
+
+def test_a_lifeline_that_broke_is_tied_again(rig):
+    rig.lifelines.remove(A)
+    rig.give(ev.LifelineEnd(A, died=False))
+    rig.advance(1)
+    assert A in rig.lifelines and rig.pilots["p"].state == "running"
+
+
+def test_a_launch_is_accepted_once_every_node_lists_it_and_a_deaf_node_loses_its_pilot():
+    rig, other = Rig(), Incarnation("2", 1)
+    rig.run_pilot("p", nodes=2)
+    rig.launch(RUN, A, B)
+    rig.lease(A), rig.advance(1)
+    assert rig.accepted == []
+    rig.lease(B), rig.advance(TIMING.patience_s)
+    assert (rig.accepted, rig.pilots["p"].state) == ([RUN], "running")
+    rig.launch(other, A, B)
+    rig.lease(A, other), rig.advance(TIMING.patience_s / 2 + 1)
+    assert rig.pilots["p"].detail == "node 1 does not acknowledge a launch"
+    assert other in [report.incarnation for report in rig.told(Broken)]
 
 
 def test_the_queues_word_is_no_proof(rig):
@@ -213,13 +236,12 @@ def test_gone_is_true_through_random_faults(seed):
             rig.leased.remove(current)
             stopped.add(current)
         elif draw < 0.5 and node in rig.beating:
-            rig.lose(node, port=luck.choice([True, None]))
+            rig.lose(node, died=luck.choice([False, None]))
         elif draw < 0.7 and node not in rig.beating:
-            rig.ports[node] = True
             rig.join(node, incarnations=list(held[node]))
         elif draw < 0.72 and len(held) > 4 and node in rig.beating:
             del held[node]
-            rig.lose(node, port=False)
+            rig.lose(node, died=True)
         elif draw < 0.76:
             rig.disk, connected = luck.choice([rig.disk, Memory()]), False
             rig.start()

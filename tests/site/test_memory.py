@@ -23,8 +23,8 @@ def test_memory_comes_back_as_it_was_saved(memory, tmp_path):
 
 
 def test_an_unknown_version_is_refused():
-    with pytest.raises(Refusal, match="version 2"):
-        decode_memory(b'{"version": 2, "pilots": "reshaped"}', "file")
+    with pytest.raises(Refusal, match="version 99"):
+        decode_memory(b'{"version": 99, "pilots": "reshaped"}', "file")
 
 
 def test_damage_is_refused_or_harmless(memory):

@@ -115,7 +115,7 @@ def test_a_release_reaches_the_proxies_before_the_queue():
     rig.run_pilot("p")
     rig.order(ReleasePilot(id="p"))
     assert (rig.inbox(("p", 0)), rig.cancelled, rig.pilots["p"].end) == ([Release()], [], "released")
-    rig.lose(("p", 0), port=False)
+    rig.lose(("p", 0), died=True)
     rig.order(request())
     rig.advance(1)
     assert (rig.cancelled, rig.submitted) == (["p"], ["p"])
@@ -147,6 +147,7 @@ def test_one_silent_node_loses_the_pilot_only_after_patience():
     rig = Rig()
     rig.run_pilot("p", nodes=2)
     rig.launch(RUN, ("p", 0))
+    rig.lease(("p", 0))
     rig.beating.remove(("p", 1))
     rig.advance(TIMING.patience_s - 1)
     assert rig.pilots["p"].state == "running"
@@ -170,7 +171,7 @@ def test_a_requeued_pilot_is_lost_but_a_twin_is_only_turned_away():
     rig.links["p", 0] = first
     rig.advance(1)
     assert rig.pilots["p"].state == "running"
-    rig.lose(("p", 0), port=None)
+    rig.lose(("p", 0), died=None)
     assert rig.join(("p", 0), instance="requeued").code == RELEASED
     rig.advance(1)
     assert rig.pilots["p"].end == "lost"

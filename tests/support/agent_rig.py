@@ -5,7 +5,7 @@ import itertools
 from towline.protocol.base import Endpoint, Incarnation
 from towline.protocol.deployment import Timing
 from towline.protocol.jobs import JobSpec, Program
-from towline.protocol.orders import Assignment, Launch
+from towline.protocol.orders import Accepted, Assignment, Launch
 from towline.protocol.pilot import Join, NodeOrders, RenewNodeLease
 from towline.protocol.providers import Listed
 from towline.protocol.site import NodeInfo, RequestPilot, SiteLease, SiteOrders
@@ -38,17 +38,17 @@ class Rig:
         self.queue_down = self.queue_hides = self.submit_times_out = self.disk_full = False
         self.refusal = None
         self.submitted, self.cancelled, self.polls = [], [], 0
-        self.ports = {}  # what a probe of each node finds
+        self.firewalled = set()  # the nodes to which no lifeline can be tied
         self.leased, self.renews = [], True
         self.pilots, self.reports, self.problem, self.hung_up = {}, [], None, None
-        self.disk = Memory()
+        self.disk, self.accepted = Memory(), []
         self.numbers = itertools.count()
         self.start()
         self.connect()
         self.advance(TIMING.lease_s)  # past the lease that a new agent assumes
 
     def start(self):
-        self.links, self.inboxes, self.beating = {}, {}, set()
+        self.links, self.inboxes, self.beating, self.lifelines = {}, {}, set(), set()
         self.state = AgentState("here", TIMING, POLL_S, self.disk, self.now_s, self.has_standby)
         self.give(ev.Tick())
 
@@ -75,15 +75,18 @@ class Rig:
                 return ev.Renewal(SiteLease(term=self.term, lease_s=TIMING.lease_s, incarnations=list(self.leased)))
             case ev.Tell(news):
                 self.pilots |= {pilot.id: pilot for pilot in news.pilots}
-                self.reports += news.reports
+                self.accepted += [each.incarnation for each in news.reports if isinstance(each, Accepted)]
+                self.reports += [each for each in news.reports if not isinstance(each, Accepted)]
                 self.problem = news.problem
             case ev.HangUp(reason):
                 self.hung_up = reason
                 return ev.Disconnection()
             case ev.Send(link, message):
                 self.inboxes[link] += message.orders if isinstance(message, NodeOrders) else [message]
-            case ev.Probe(node):
-                return ev.ProbeResult(node, self.ports.get(node))
+            case ev.TieLifeline(node) if node in self.firewalled:
+                return ev.LifelineEnd(node, died=False)
+            case ev.TieLifeline(node):
+                self.lifelines.add(node)
             case ev.Submit(request):
                 return self.submit(request)
             case ev.Poll():
@@ -120,7 +123,6 @@ class Rig:
     def join(self, node, instance="first", **fields):
         link = self.links[node] = next(self.numbers)
         self.inboxes[link] = []
-        self.ports.setdefault(node, True)
         self.beating.add(node)
         info = NodeInfo(endpoint=endpoint(*node), slots=2, cpu_flags=["sse2"])
         return self.say(node, Join(pilot=node[0], node=node[1], instance=instance, info=info, up_s=1.0, **fields))
@@ -131,11 +133,13 @@ class Rig:
     def inbox(self, node):
         return self.inboxes[self.links[node]]
 
-    def lose(self, node, port):
-        """Its connection closes, and from now on a probe finds `port`."""
+    def lose(self, node, died):
+        """Its connection closes. Its lifeline ends too, unless `died` is None."""
         self.beating.discard(node)
-        self.ports[node] = port
         self.give(ev.ProxyHangUp(self.links[node]))
+        if died is not None and node in self.lifelines:
+            self.lifelines.remove(node)
+            self.give(ev.LifelineEnd(node, died))
 
     def run_pilot(self, id, nodes=1, wall_s=None):
         self.order(RequestPilot(id=id, nodes=nodes, wall_s=wall_s))

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks
+from towline.net import lifeline
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.net.network import Network
@@ -161,6 +162,8 @@ class Proxy:
         """Serves one caller at the proxy's port."""
         if link.peer.role == "proxy":
             await self._station.switchboard.answer(link)
+        elif link.peer.role == "agent":
+            await lifeline.hold(link, self._instance)
         elif link.peer.is_person:
             await Channel(link, Follow, self._follow).wait_closed()
         else:

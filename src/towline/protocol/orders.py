@@ -56,6 +56,12 @@ class Stop(Message):
 Order = Launch | TakeCut | Unpark | Stop
 
 
+class Accepted(Message):
+    """From an agent: every node at its site has taken the Launch."""
+
+    incarnation: Incarnation
+
+
 class Started(Message):
     """From the lead: every rank runs."""
 
@@ -130,4 +136,4 @@ class Gone(Message):
     incarnation: Incarnation
 
 
-Report = Started | Stalled | Profile | CutStored | CutFailed | Exited | Broken | Gone
+Report = Accepted | Started | Stalled | Profile | CutStored | CutFailed | Exited | Broken | Gone

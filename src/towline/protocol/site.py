@@ -39,6 +39,8 @@ class SiteHello(Message):
     reports: list[Report]
     highest_term: int
     highest_epochs: dict[JobId, int]
+    highest_promise: int = 0  # of any SiteLease
+    heard_all: bool = False  # every proxy of every pilot that it or the queue knows of has joined
 
 
 class Welcome(Record):
@@ -53,6 +55,8 @@ class SiteLease(Record):
     term: int
     lease_s: float
     incarnations: list[Incarnation]  # all that may run at this site
+    unbroken_only: bool = False  # of those, only the ones whose lease here has not ended yet
+    promise: int = 0  # a lone coordinator's newest revision that users were told of and that must never be lost
 
 
 class SiteNews(Message):

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from typing import assert_never
 
 from towline.host.clock import now_s
-from towline.net import sockets
+from towline.net import lifeline
 from towline.net.channel import Channel
 from towline.net.leader import find_leader
 from towline.net.link import Link
@@ -127,8 +127,8 @@ class ActingAgent:
                 log.error("refusing the coordinator: %s", instruction.reason)
                 if self._leader:
                     self._leader.close(instruction.reason)
-            case ev.Probe():
-                self._spawn(self._probe(instruction))
+            case ev.TieLifeline():
+                self._spawn(self._watch_lifeline(instruction))
             case ev.Submit():
                 self._spawn(self._submit(instruction))
             case ev.Poll():
@@ -207,18 +207,8 @@ class ActingAgent:
             if leader is self._leader:
                 self._handle(ev.Renewal(lease))
 
-    async def _probe(self, probe: ev.Probe) -> None:
-        listening: bool | None = True
-        try:
-            async with asyncio.timeout(self._lease_s / 4):
-                (await sockets.connect(probe.endpoint.address, self._network.home.path)).close()
-        except (ConnectionRefusedError, FileNotFoundError):
-            listening = False
-        except OSError:
-            listening = None
-        if listening is not False:
-            await asyncio.sleep(0.02)  # lets a dying process finish before it is probed again
-        self._handle(ev.ProbeResult(probe.node, listening))
+    async def _watch_lifeline(self, tie: ev.TieLifeline) -> None:
+        self._handle(ev.LifelineEnd(tie.node, await lifeline.watch(self._network, tie.endpoint, tie.instance)))
 
     async def _submit(self, submit: ev.Submit) -> None:
         result = ev.SubmitResult(submit.request.id)

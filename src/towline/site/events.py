@@ -58,11 +58,11 @@ class ProxyHangUp:
 
 
 @dataclass
-class ProbeResult:
-    """`listening` False: the node's kernel says that nothing listens there. None: no answer."""
+class LifelineEnd:
+    """`died`: it was tied, and the proxy's process has ended. Otherwise it broke, or could not be tied."""
 
     node: NodeKey
-    listening: bool | None
+    died: bool
 
 
 @dataclass
@@ -94,7 +94,7 @@ Event = (
     | SiteOrders
     | FromProxy
     | ProxyHangUp
-    | ProbeResult
+    | LifelineEnd
     | SubmitResult
     | PollResult
     | SaveResult
@@ -138,11 +138,12 @@ class Send:
 
 
 @dataclass
-class Probe:
-    """Connect to the proxy's own port, and close again. -> ProbeResult"""
+class TieLifeline:
+    """To that instance of a proxy, as `net/lifeline.py` does. -> LifelineEnd, whenever it ends"""
 
     node: NodeKey
     endpoint: Endpoint
+    instance: str
 
 
 @dataclass
@@ -171,4 +172,4 @@ class Save:
     memory: Memory
 
 
-Instruction = Greet | Renew | Tell | HangUp | Answer | Send | Probe | Submit | Poll | Cancel | Save
+Instruction = Greet | Renew | Tell | HangUp | Answer | Send | TieLifeline | Submit | Poll | Cancel | Save

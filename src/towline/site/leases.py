@@ -6,11 +6,12 @@
 - An earlier or rival agent may have granted leases that this one knows nothing of, until `blind_until_s`.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from towline.protocol.base import Incarnation, JobId
-from towline.protocol.orders import Broken, Gone, Launch, Order, Report, Stop, TakeCut, Unpark
+from towline.protocol.orders import Accepted, Broken, Gone, Launch, Order, Report, Stop, TakeCut, Unpark
 from towline.protocol.pilot import NodeLease
 from towline.protocol.site import SiteLease
 from towline.site.events import NodeKey
@@ -28,6 +29,7 @@ class Run:
     lead: NodeKey | None = None
     holders: dict[NodeKey, float] = field(default_factory=dict)  # nodes that may have ranks, and when each lease ends
     reports: dict[type, Report] = field(default_factory=dict)  # the newest of each kind
+    awaited: dict[NodeKey, float] = field(default_factory=dict)  # nodes yet to take the launch, and since when
     stopped: bool = False
 
 
@@ -49,9 +51,12 @@ class Leases:
             run.holders = {node: max(until_s, self.blind_until_s) for node, until_s in run.holders.items()}
 
     def renew(self, lease: SiteLease, asked_at_s: float, now_s: float) -> None:
-        self._leased, self._leased_until_s = set(lease.incarnations), asked_at_s + lease.lease_s
+        named = set(lease.incarnations)
+        unbroken = self._leased if now_s < self._leased_until_s else set()
+        self._leased = named & unbroken if lease.unbroken_only else named
+        self._leased_until_s = asked_at_s + lease.lease_s
         for incarnation, run in list(self.runs.items()):
-            if not (run.launched or run.stopped or incarnation in self._leased) and run.known_at_s < asked_at_s:
+            if not (run.launched or run.stopped or incarnation in named) and run.known_at_s < asked_at_s:
                 self.stop(incarnation, now_s)  # a proxy brought it from a past that the coordinator has left behind
 
     def grant(self, node: NodeKey, asked: list[Incarnation], now_s: float) -> NodeLease:
@@ -71,6 +76,8 @@ class Leases:
             run = self._begin(incarnation, now_s)
         if run and not run.stopped:
             run.holders.setdefault(node, self.blind_until_s)
+            if run.awaited.pop(node, None) is not None and not run.awaited:
+                self._keep(run, Accepted(incarnation=incarnation))
         else:
             self._order(node, Stop(incarnation=incarnation))
         return run
@@ -101,16 +108,19 @@ class Leases:
             for node in self.nodes_of(launch):
                 # Even with no lease, ranks take slots, so Gone waits for the node's own word if it can.
                 run.holders[node] = max(run.holders.get(node, 0.0), now_s + self._lease_s)
+                run.awaited[node] = math.inf
         return not run.stopped
 
     def nodes_of(self, launch: Launch) -> list[NodeKey]:
         return [(node.pilot, node.node) for node in launch.nodes if node.endpoint.site == self._site]
 
-    def launch(self, launch: Launch) -> None:
+    def launch(self, launch: Launch, now_s: float) -> None:
         if (run := self.runs.get(launch.incarnation)) and not run.stopped:
             for node in self.nodes_of(launch):
                 if node in run.holders:
                     self._order(node, launch)
+                if node in run.awaited:
+                    run.awaited[node] = min(run.awaited[node], now_s)
 
     def tell_lead(self, order: TakeCut | Unpark) -> None:
         if (run := self.runs.get(order.incarnation)) and not run.stopped:
@@ -151,11 +161,20 @@ class Leases:
             if run.holders.pop(node, None) is not None:
                 self._settle(incarnation, run, now_s)
 
-    def review(self, now_s: float) -> list[NodeKey]:
-        """Returns the nodes that a Gone still waits for."""
+    def review(self, now_s: float) -> None:
         for incarnation, run in list(self.runs.items()):
             self._settle(incarnation, run, now_s)
-        return [node for run in self.runs.values() if run.stopped for node in run.holders]
+
+    def deaf_nodes(self, sent_before_s: float) -> list[NodeKey]:
+        """Those that have yet to take a launch which was first sent before then."""
+        live = (run for run in self.runs.values() if not run.stopped)
+        return [node for run in live for node, sent_s in run.awaited.items() if sent_s < sent_before_s]
+
+    def excuse_absence(self, node: NodeKey) -> None:
+        """It has just joined, and may have missed the launches so far."""
+        for run in self.runs.values():
+            if node in run.awaited:
+                run.awaited[node] = math.inf
 
     def _settle(self, incarnation: Incarnation, run: Run, now_s: float) -> None:
         if not run.stopped or (not run.launched and now_s < self.blind_until_s):

@@ -8,7 +8,7 @@ from towline.host.disk import replace_file
 from towline.protocol.base import Endpoint, JobId, Record, Refusal
 from towline.protocol.providers import PilotRequest
 
-MEMORY_VERSION = 1
+MEMORY_VERSION = 2
 MAX_MEMORY_BYTES = 32 << 20
 MAX_JOBS_REMEMBERED = 20_000
 
@@ -19,7 +19,6 @@ class KnownNode(Record):
     slots: int
     memory_bytes: int
     cpu: int  # index in `Memory.cpus`
-    answers_probes: bool
 
 
 class KnownPilot(Record):
@@ -31,6 +30,7 @@ class Memory(Record):
     version: int = MEMORY_VERSION
     reign: int = 0  # counts the times that an agent of this site has begun to act
     highest_term: int = 0
+    highest_promise: int = 0
     highest_epochs: dict[JobId, int] = {}
     pilots: list[KnownPilot] = []
     cpus: list[list[str]] = []  # the distinct sets of flags
@@ -77,6 +77,5 @@ def merge_memories(own: Memory, acting: Memory) -> Memory:
     """The acting agent knows the pilots best, but it may have started from an older disk."""
     epochs = {job: max(epoch, own.highest_epochs.get(job, 0)) for job, epoch in acting.highest_epochs.items()}
     epochs = dict(list((own.highest_epochs | epochs).items())[-MAX_JOBS_REMEMBERED:])
-    return msgspec.structs.replace(
-        acting, highest_term=max(own.highest_term, acting.highest_term), highest_epochs=epochs
-    )
+    term, promise = max(own.highest_term, acting.highest_term), max(own.highest_promise, acting.highest_promise)
+    return msgspec.structs.replace(acting, highest_term=term, highest_promise=promise, highest_epochs=epochs)

@@ -16,11 +16,9 @@ class Node:
     info: NodeInfo
     heard_at_s: float
     link: int | None = None
-    # A firewall can refuse a connection just as a dead proxy's kernel does, so a refusal proves death only on a
-    # port that has been seen to accept.
-    answers_probes: bool = False
-    probing: bool = False
-    probes: int = 0  # since it was last heard
+    has_lifeline: bool = False  # or one is being tied
+    retie_at_s: float = 0.0
+    retie_gap_s: float = 0.0
     dead: bool = False
 
 
@@ -93,7 +91,6 @@ class Pilot:
                     slots=node.info.slots,
                     memory_bytes=node.info.memory_bytes,
                     cpu=cpus.setdefault(tuple(node.info.cpu_flags), len(cpus)),
-                    answers_probes=node.answers_probes,
                 )
                 for node in nodes
             ],
@@ -106,7 +103,7 @@ class Pilot:
             info = NodeInfo(
                 endpoint=node.endpoint, slots=node.slots, memory_bytes=node.memory_bytes, cpu_flags=cpus[node.cpu]
             )
-            pilot.nodes[index] = Node(node.instance, info, now_s, answers_probes=node.answers_probes)
+            pilot.nodes[index] = Node(node.instance, info, now_s)
         if pilot.whole:
             pilot.state = "running"
         else:

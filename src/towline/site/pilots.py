@@ -1,9 +1,9 @@
-"""The site's pilots, judged from three witnesses: their proxies, the queue, and probes of their nodes.
+"""The site's pilots, judged from three witnesses: their proxies, the queue, and lifelines to their nodes.
 
 - A pilot runs once all its proxies have joined, whatever the queue says or fails to say.
 - While heartbeats flow, only the queue's explicit word ends it, and not before a kill that it was warned of.
 - A silent pilot ends as soon as anything explains the silence, and after `patience_s` if nothing does.
-- That a pilot has ended is no proof that its processes have. Only a refused probe is.
+- That a pilot has ended is no proof that its processes have. Only the end of a lifeline is.
 """
 
 from collections.abc import Callable
@@ -12,11 +12,10 @@ from towline.protocol.base import PilotId, Refusal
 from towline.protocol.deployment import Timing
 from towline.protocol.pilot import RELEASED, Join, Release
 from towline.protocol.providers import Listed, PilotRequest
-from towline.site.events import Cancel, Instruction, NodeKey, Probe, Send
+from towline.site.events import Cancel, Instruction, NodeKey, Send, TieLifeline
 from towline.site.pilot import End, Node, Pilot
 
 MAX_ENDED = 4096  # kept so that a repeated request is not submitted again
-_QUICK_PROBES = 3  # a dying proxy may close its connection a moment before its port
 _START_PATIENCES = 4  # set-up lines and a cold shared file system make a start slow
 _RELEASE_GRACE_S = 1.0  # for proxies to clean up before the queue kills them
 
@@ -53,10 +52,8 @@ class Pilots:
         node = pilot.nodes.setdefault(join.node, Node(join.instance, join.info, now_s))
         if node.link is not None:
             self.links.pop(node.link, None)
-        node.link, node.heard_at_s, node.probes = link, now_s, 0
+        node.link, node.heard_at_s, node.retie_at_s = link, now_s, now_s
         self.links[link] = (pilot.id, join.node)
-        if not node.answers_probes:
-            self.probe((pilot.id, join.node))
         if pilot.starting_at_s is None:
             pilot.starting_at_s = now_s
             self.wants_poll = True  # the queue knows the deadline better
@@ -86,28 +83,24 @@ class Pilots:
     def hang_up(self, link: int) -> None:
         if (key := self.links.pop(link, None)) and (node := self.node(key)):
             node.link = None
-            self.probe(key)
 
-    def probe(self, key: NodeKey) -> None:
-        if (node := self.node(key)) and not node.probing and not node.dead:
-            node.probing = True
-            node.probes += 1
-            self._do(Probe(key, node.info.endpoint))
+    def heard(self, key: NodeKey, node: Node, now_s: float) -> None:
+        node.heard_at_s = now_s
+        if not (node.has_lifeline or node.dead) and now_s >= node.retie_at_s:
+            node.has_lifeline = True
+            self._do(TieLifeline(key, node.info.endpoint, node.instance))
 
-    def probed(self, key: NodeKey, listening: bool | None, now_s: float) -> bool:
+    def lifeline_ended(self, key: NodeKey, died: bool, now_s: float) -> bool:
         """Returns whether the node's proxy, and so each of its ranks, is proven dead."""
         pilot, node = self.get(key[0]), self.node(key)
         if not pilot or not node:
             return False
-        node.probing = False
-        if listening:
-            node.answers_probes = True
-            if node.link is None and node.probes < _QUICK_PROBES:
-                self.probe(key)
-        elif listening is False and node.answers_probes:
-            node.dead = True
+        node.has_lifeline, node.dead = False, died
+        node.retie_at_s = now_s + node.retie_gap_s
+        node.retie_gap_s = min(2 * node.retie_gap_s + self._timing.lease_s / 20, self._timing.patience_s)
+        if died:
             self.end(pilot, self._likely_end(pilot, now_s), f"the proxy of node {key[1]} has ended", now_s)
-        return node.dead
+        return died
 
     def listed(self, pilot: Pilot, listed: Listed, asked_at_s: float, now_s: float) -> None:
         pilot.listed, pilot.misses = listed, 0
@@ -154,10 +147,7 @@ class Pilots:
         ):
             detail = f"it started, but only {len(pilot.nodes)} of its proxies reached the agent"
         else:
-            for index, node in pilot.nodes.items():
-                if now_s - node.heard_at_s > timing.lease_s / 2:
-                    self.wants_poll = True
-                    self.probe((pilot.id, index))
+            self.wants_poll |= quiet and bool(pilot.nodes)
             return
         self.end(pilot, self._likely_end(pilot, now_s), detail, now_s)
 

@@ -29,6 +29,7 @@ class AgentState:
     ) -> None:
         self.ready = False  # to greet a coordinator: it has found out what runs here, or has waited long enough
         self.highest_term, self._reign = memory.highest_term, memory.reign
+        self._highest_promise = memory.highest_promise
         self._timing, self._has_standby = timing, has_standby
         self._out: list[ev.Instruction] = []
         self._orders: dict[int, list[Order]] = {}
@@ -67,6 +68,7 @@ class AgentState:
         return Memory(
             reign=self._reign,
             highest_term=self.highest_term,
+            highest_promise=self._highest_promise,
             highest_epochs=dict(self.leases.highest_epochs),
             pilots=pilots,
             cpus=[list(flags) for flags in cpus],
@@ -79,7 +81,7 @@ class AgentState:
         self._apply(event, now_s)
         if now_s >= self._review_at_s:
             self._review(now_s)
-        self.ready = self.ready or self._knows_site(now_s)
+        self.ready = self.ready or now_s - self._began_at_s > self._timing.lease_s / 5 or self._has_heard_all()
         self.requests.advance(now_s)
         self._save(now_s)
         self._speak(now_s)
@@ -96,8 +98,8 @@ class AgentState:
                 self._from_proxy(event.link, event.message, now_s)
             case ev.ProxyHangUp():
                 self.pilots.hang_up(event.link)
-            case ev.ProbeResult():
-                if self.pilots.probed(event.node, event.listening, now_s):
+            case ev.LifelineEnd():
+                if self.pilots.lifeline_ended(event.node, event.died, now_s):
                     self.leases.node_died(event.node, now_s)
             case ev.Connection():
                 self._greet(now_s)
@@ -109,6 +111,8 @@ class AgentState:
                 asked_at_s, self._renewal_asked_at_s = self._renewal_asked_at_s, None
                 if asked_at_s is not None and self._accept_term(event.lease.term, now_s):
                     self.leases.renew(event.lease, asked_at_s, now_s)
+                    if event.lease.promise > self._highest_promise:
+                        self._highest_promise, self._unsaved = event.lease.promise, True
             case SiteOrders():
                 if self._accept_term(event.term, now_s):
                     for order in event.orders:
@@ -125,13 +129,13 @@ class AgentState:
     def _review(self, now_s: float) -> None:
         self._review_at_s = now_s + min(self._timing.lease_s / 20, _MAX_RENEWAL_GAP_S / 2)
         self.pilots.review(now_s)
-        for key in self.leases.review(now_s):
-            if (node := self.pilots.node(key)) and node.link is None:
-                self.pilots.probe(key)
+        self.leases.review(now_s)
+        for key in self.leases.deaf_nodes(now_s - self._timing.patience_s / 2):
+            pilot, node = self.pilots.get(key[0]), self.pilots.node(key)
+            if pilot and node and now_s - node.heard_at_s < self._timing.lease_s / 2:
+                self.pilots.end(pilot, "lost", f"node {key[1]} does not acknowledge a launch", now_s)
 
-    def _knows_site(self, now_s: float) -> bool:
-        if now_s - self._began_at_s > self._timing.lease_s / 5:
-            return True
+    def _has_heard_all(self) -> bool:
         return self.requests.has_polled and all(
             pilot.whole and len(pilot.links) == len(pilot.nodes)
             for pilot in self.pilots.live.values()
@@ -147,7 +151,9 @@ class AgentState:
             incarnations=list(self.leases.runs),
             reports=[report for run in self.leases.runs.values() for report in run.reports.values()],
             highest_term=self.highest_term,
+            highest_promise=self._highest_promise,
             highest_epochs=dict(self.leases.highest_epochs),
+            heard_all=self._has_heard_all(),
         )
         self._out.append(ev.Greet(hello))
 
@@ -225,10 +231,11 @@ class AgentState:
             if isinstance(message, RenewNodeLease):
                 self._out.append(ev.Answer(link, Refusal("this connection has not joined, or has been replaced")))
             return
-        pilot.nodes[key[1]].heard_at_s = now_s
+        self.pilots.heard(key, pilot.nodes[key[1]], now_s)
         match message:
             case Join():
                 self._out.append(ev.Answer(link, None))
+                self.leases.excuse_absence(key)
                 for incarnation in message.incarnations:
                     self.leases.adopt(key, incarnation, now_s)
             case RenewNodeLease() if pilot.state == "ended":
@@ -276,7 +283,7 @@ class AgentState:
         self._disk_problem = error and f"the agent cannot write its state: {error}"
         self._unsaved |= error is not None
         for launch in launches:
-            self.leases.launch(launch)
+            self.leases.launch(launch, now_s)
 
     def _speak(self, now_s: float) -> None:
         if not self._welcomed:

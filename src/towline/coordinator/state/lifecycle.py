@@ -69,6 +69,8 @@ class Lifecycle:
         if not any(node.endpoint.site == site for node in run.nodes):
             return
         match report:
+            case orders.Accepted():
+                self.runs.accepted(job, site)
             case orders.Started():
                 self.runs.started(job, report.launch_s)
             case orders.Stalled():

@@ -32,6 +32,8 @@ class Active:
     job: Job
     run: Run
     sites: list[str]
+    awaited: list[str]  # the sites whose nodes have not all taken the launch
+    awaited_s: float
     ordered_s: float = float("-inf")
     fences: Fences = field(default_factory=dict)
     stalled: str | None = None
@@ -106,6 +108,10 @@ class Runs:
                 self._context.order(site, Stop(incarnation=incarnation))
         for active in here.values():
             self.send_soon(active.job)
+
+    def accepted(self, job: Job, site: str) -> None:
+        if (active := self.active.get(job.id)) and site in active.awaited:
+            active.awaited.remove(site)
 
     def started(self, job: Job, launch_s: float) -> None:
         run = job.run
@@ -192,7 +198,10 @@ class Runs:
             active.silent_site = silent_site
             context.touch(active.job.id)
         if silent_site:  # the scheduler gives up on the site once the job has somewhere else to go
-            active.stalled_s = context.now_s
+            active.stalled_s = active.awaited_s = context.now_s
+        elif active.run.phase == "starting" and active.awaited and context.now_s > active.awaited_s + timing.patience_s:
+            where = " and ".join(active.awaited)
+            self._disturb(active, f"its launch was not acknowledged at {where} within {timing.patience_s:g} s")
         elif active.stalled and context.now_s > active.stalled_s + timing.patience_s:
             self._disturb(active, f"it stood still for over {timing.patience_s:g} s: {active.stalled}")
 
@@ -253,7 +262,7 @@ class Runs:
         )
 
     def _activate(self, job: Job, run: Run) -> Active:
-        active = self.active[job.id] = Active(job, run, list(run.sites))
+        active = self.active[job.id] = Active(job, run, list(run.sites), list(run.sites), self._context.now_s)
         for site in active.sites:
             self._at_site.setdefault(site, {})[job.id] = active
         for pilot in run.pilots:

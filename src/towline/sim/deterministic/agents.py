@@ -3,6 +3,7 @@
 import itertools
 from typing import TYPE_CHECKING
 
+from towline.protocol.base import Endpoint
 from towline.protocol.identity import Identity
 from towline.protocol.site import SiteLease, SiteOrders, Welcome
 from towline.sim.deterministic.kernel import End, Host, connect
@@ -36,6 +37,7 @@ class Agent:
         self._asked_s: float | None = None
         self._links: dict[End, int] = {}
         self._nodes: dict[int, tuple[End, Node]] = {}
+        self._lifelines: dict[Endpoint, ev.NodeKey] = {}
         self._numbers = itertools.count()
         self._speaking = False
         self._tick()
@@ -59,7 +61,7 @@ class Agent:
 
     def node_hung_up(self, end: End) -> None:
         if (link := self._links.pop(end, None)) is not None:
-            del self._nodes[link]
+            self.host.after(0.1, self._feel, self._nodes.pop(link)[1].info.endpoint)
             self._handle(ev.ProxyHangUp(link))
 
     def _tick(self) -> None:
@@ -106,8 +108,8 @@ class Agent:
                 uplink.send(leader.hear_news, self, news)
             case ev.HangUp() if uplink:
                 self.host.soon(uplink.close)
-            case ev.Probe(key, endpoint):
-                self.host.after(0.1, lambda: self._handle(ev.ProbeResult(key, queue.probe(endpoint))))
+            case ev.TieLifeline():
+                self.host.after(0.1, self._tie, instruction)
             case ev.Submit(request):
                 self.host.soon(self._handle, queue.submit(request))
             case ev.Poll():
@@ -117,9 +119,19 @@ class Agent:
             case ev.Save(memory):
                 self.host.soon(self._save, memory)
 
+    def _tie(self, tie: ev.TieLifeline) -> None:
+        if self._world.queues[self.host.site].probe(tie.endpoint):
+            self._lifelines[tie.endpoint] = tie.node
+        else:
+            self._handle(ev.LifelineEnd(tie.node, died=False))
+
+    def _feel(self, endpoint: Endpoint) -> None:
+        if self._world.queues[self.host.site].probe(endpoint) is False and endpoint in self._lifelines:
+            self._handle(ev.LifelineEnd(self._lifelines.pop(endpoint), died=True))
+
     def _save(self, memory: Memory) -> None:
         self.saved.append(memory)
         self._handle(ev.SaveResult())
 
 
-_NEWS = (ev.FromProxy, ev.ProbeResult, ev.PollResult, ev.SubmitResult, SiteOrders)
+_NEWS = (ev.FromProxy, ev.LifelineEnd, ev.PollResult, ev.SubmitResult, SiteOrders)

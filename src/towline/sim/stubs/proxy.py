@@ -5,6 +5,7 @@ import secrets
 from dataclasses import dataclass, field
 
 from towline.host.clock import now_s
+from towline.net import lifeline
 from towline.net.network import Network
 from towline.pilot.uplink import Uplink
 from towline.protocol import orders
@@ -32,7 +33,7 @@ class _Tenant:
 
 class StubProxy:
     def __init__(self, network: Network, store: StoreClient, pilot: PilotId, node: int) -> None:
-        self._store, self._pilot, self._node = store, pilot, node
+        self._network, self._store, self._pilot, self._node = network, store, pilot, node
         self._site = network.identity.site
         self._slots = network.deployment.sites[self._site].slots_per_node
         self._uplink = Uplink(network, self)
@@ -41,10 +42,12 @@ class StubProxy:
         self._stopped: set[Incarnation] = set()
 
     async def run(self) -> None:
-        """Until it is released or cancelled. Its port is there for the agent's probes."""
+        """Until it is released or cancelled. Its port is there for the agent's lifeline."""
         self._running = asyncio.current_task()
-        server = await asyncio.start_server(lambda _, writer: writer.close(), "127.0.0.1", 0)
-        self._endpoint = Endpoint(self._site, f"127.0.0.1:{server.sockets[0].getsockname()[1]}")
+        server = await self._network.listen(
+            "127.0.0.1:0", lambda link: lifeline.hold_while_running(link, self._instance)
+        )
+        self._endpoint = Endpoint(self._site, server.address)
         try:
             await self._uplink.run()
         finally:
