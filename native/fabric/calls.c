@@ -4,8 +4,7 @@
 
 /* Every argument of these calls fits a word, and passing on more than the caller gave does no harm. */
 #define ARGS(T) T a, T b, T c, T d, T e, T f, T g, T h, T i, T j, T k, T l
-enum { MPI_COMM_WORLD = 0x44000000 };
-
+enum { MPI_COMM_WORLD = 0x44000000, MPI_COMM_NULL = 0x04000000, MPI_COMM_TYPE_HW_UNGUIDED = 3 };
 
 /* A blocking call that is missing here costs CPU time while it waits, and nothing else. */
 #define BLOCKS_AS(name) \
@@ -25,9 +24,24 @@ COUNTED(Bcast) COUNTED(Reduce) COUNTED(Allreduce) COUNTED(Scan) COUNTED(Exscan) 
 COUNTED(Reduce_scatter_block) COUNTED(Gather) COUNTED(Gatherv) COUNTED(Scatter) COUNTED(Scatterv) COUNTED(Allgather)
 COUNTED(Allgatherv) COUNTED(Alltoall) COUNTED(Alltoallv) COUNTED(Alltoallw) COUNTED(Neighbor_allgather)
 COUNTED(Neighbor_allgatherv) COUNTED(Neighbor_alltoall) COUNTED(Neighbor_alltoallv) COUNTED(Neighbor_alltoallw)
-BLOCKS(Comm_dup) BLOCKS(Comm_split) BLOCKS(Comm_split_type) BLOCKS(Comm_create) BLOCKS(Cart_create)
+BLOCKS(Comm_dup) BLOCKS(Comm_split) BLOCKS(Comm_create) BLOCKS(Cart_create)
 BLOCKS(Comm_create_group) BLOCKS(Comm_create_from_group) BLOCKS(Intercomm_create) BLOCKS(Win_create) BLOCKS(Win_allocate)
 BLOCKS(Win_fence) BLOCKS(Win_wait) BLOCKS(Win_free) BLOCKS(File_open) BLOCKS(File_close)
+
+/* MPICH numbers the nodes of each MPI_COMM_WORLD from 0, and so takes spawned processes to share their parents'. */
+#define SPLITS_BY_HARDWARE(name) \
+    EXPORT int name(int comm, int type, int key, int info, int *part) { \
+        int result = NEXT(name)(comm, type, key, info, part), together = result ? MPI_COMM_NULL : *part; \
+        if (together == MPI_COMM_NULL || type > MPI_COMM_TYPE_HW_UNGUIDED || !spans_worlds(together)) return result; \
+        result = PMPI_Comm_split(together, shim_rank(), 0, (long)part, 0, 0, 0, 0, 0, 0, 0, 0); \
+        return CALL(PMPI_Comm_free, &together), result; \
+    }
+#define CALL(name, ...) ((int (*)())dlsym(RTLD_DEFAULT, #name))(__VA_ARGS__)
+static bool spans_worlds(int part) {
+    int size = 1;
+    return CALL(PMPI_Comm_size, part, &size), size > 1;
+}
+SPLITS_BY_HARDWARE(MPI_Comm_split_type) SPLITS_BY_HARDWARE(PMPI_Comm_split_type)
 
 /* Programs count on Init and Finalize to synchronise, as they do under other launchers. */
 static void meet(void) { PMPI_Barrier(MPI_COMM_WORLD, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0); }

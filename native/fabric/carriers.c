@@ -59,17 +59,21 @@ static void *map_file(const char *path, size_t *size) {
     return (void *)at;
 }
 
+void *map_run_file(const char *name, int number, size_t *size) { return map_file(path_of(name, number).sun_path, size); }
+
 static void attach(void) {
-    if (!(node = map_file(path_of("fabric.node", -1).sun_path, &node_bytes))) die("the proxy has gone");
+    if (!(node = map_run_file("fabric.node", -1, &node_bytes))) die("the proxy has gone");
     shim_exclude(node, node_bytes);
-    own_ring = FROM_NODE + node->mailbox_of[rank] % NODE_RINGS;
+    own_ring = FROM_NODE + node->mailbox_of[home_of(rank)] % NODE_RINGS;
     rings_in_use = FROM_NODE + MIN((node_bytes - node->first_mailbox_at) / node->mailbox_bytes, NODE_RINGS);
-    if (!routes) routes = take(node->ranks * sizeof *routes);
+    if (!routes) routes = take((node->ranks + MAX_GUESTS_MET) * sizeof *routes);
+    memset(routes + node->ranks, 0, guests_met * sizeof *routes);
     for (int peer = 0; peer < node->ranks; peer++) {
         int64_t index = node->mailbox_of[peer];
         routes[peer] = (struct route){index < 0 ? NULL : (void *)node + node->first_mailbox_at + index * node->mailbox_bytes};
     }
-    own = routes[rank].mailbox;
+    own = rank < FIRST_GUEST ? routes[rank].mailbox : guest_mailbox(peer_of(rank));
+    if (!own) die("a spawned process may run only one MPI program");
     has_saved = true, notices_seen = router_consumed = 0, polled_count = 1;
     polled[0] = (struct pollfd){shim_hide_fd(SYS(socket, AF_UNIX, SOCK_DGRAM)), POLLIN};
     SYS(setsockopt, BELL, SOL_SOCKET, SO_SNDBUF, &(int){1 << 20}, sizeof(int)); /* unheard rings count against it */
@@ -84,6 +88,7 @@ static void attach_again(void) {
     if (!own) return;
     shim_exclude(node, 0);
     SYS(munmap, node, node_bytes);
+    guests_unmap(true);
     attach();
     bind_bell();
 }
@@ -108,7 +113,7 @@ void tell_proxy(const char *what, long number) {
     SYS(close, fd);
 }
 
-bool is_remote(int peer) { return !routes[peer].mailbox; }
+bool is_remote(int peer) { return node->mailbox_of[home_of(id_of(peer))] < 0; }
 
 /* The fence pairs with the sleeper's, so that it sees our record or we see its flag. It stalls for a cache line's round
  * trip, so ranks with cores of their own, which rarely sleep, go without and watch their rings a little longer. */
@@ -153,8 +158,8 @@ static struct record *next_record(int name) {
 static bool ring_read(int name) {
     int count = 0;
     for (struct record *record; count < RECORDS_PER_READ && (record = next_record(name)); count++) {
-        stream_read(record->peer, record->bytes, record->length);
-        if (name < FROM_NODE) own->peers[record->peer].pieces++;
+        stream_read(peer_of(record->peer), record->bytes, record->length);
+        if (name < FROM_NODE) own->peers[home_of(record->peer)].pieces++;
         _Atomic uint64_t *consumed = &own->rings[name].consumed;
         atomic_store_explicit(consumed, *consumed + span_of(record->length), memory_order_release);
         if (name < FROM_NODE) wake(&own->router_wants_room[name - FROM_ROUTER], true, "bell.inbound.", name - FROM_ROUTER);
@@ -174,12 +179,15 @@ static void socket_failed(int peer) {
 size_t carrier_write(int peer, const struct iovec pieces[2]) {
     struct route *route = &routes[peer];
     long length;
+    int id = id_of(peer);
+    if (id >= FIRST_GUEST && !is_remote(peer) && !(route->mailbox = guest_mailbox(peer)))
+        return pieces[0].iov_len + pieces[1].iov_len;
     if (route->mailbox) {
         length = ring_write(route->mailbox, own_ring, &route->consumed, rank, NODE_RECORD_BYTES, pieces);
-        wake(&route->mailbox->sleeps, !node->own_cores, "bell.", peer);
+        wake(&route->mailbox->sleeps, !node->own_cores, "bell.", id);
     } else if (!route->writes_socket) {
-        length = ring_write(own, TO_ROUTER, &router_consumed, peer, node->ring_bytes / 4, pieces);
-        own->peers[peer].pieces += length > 0;
+        length = ring_write(own, TO_ROUTER, &router_consumed, id, node->ring_bytes / 4, pieces);
+        own->peers[home_of(id)].pieces += length > 0;
         wake(&node->router_sleeps[own->plane], true, "bell.outbound.", own->plane);
     } else {
         struct msghdr message = {.msg_iov = (struct iovec *)pieces, .msg_iovlen = 2};
@@ -187,7 +195,7 @@ size_t carrier_write(int peer, const struct iovec pieces[2]) {
         if (length < 0 && length != -EAGAIN && route->socket > 0) socket_failed(peer);
         if (length < 0) return 0;
     }
-    own->peers[peer].sent_bytes += length;
+    own->peers[home_of(id)].sent_bytes += length;
     return length;
 }
 
@@ -198,7 +206,7 @@ static bool replay(const char *path) {
     if (!file) return false;
     for (size_t at = 0; at < size;) {
         struct record *record = (void *)(file + at);
-        stream_read(record->peer, record->bytes, record->length);
+        stream_read(peer_of(record->peer), record->bytes, record->length);
         at += span_of(record->length);
     }
     SYS(munmap, file, size);

@@ -24,11 +24,23 @@ _Noreturn void die(const char *cause);
 void *take(size_t size);
 void give_back(void *block, size_t size);
 
+/* guests.c. A process has an id: its rank, or a guest's number as in protocol/guests.py. A `peer` is an index. */
+enum { FIRST_GUEST = 1 << 30, GUESTS_PER_RANK = 1 << 13, MAX_GUESTS_MET = 1 << 14 };
+extern int guests_met;
+static inline int home_of(int id) { return id < FIRST_GUEST ? id : (id - FIRST_GUEST) / GUESTS_PER_RANK; }
+int peer_of(int id);
+int id_of(int peer);
+/* Of a guest on this node. Null once it has ended. */
+struct mailbox *guest_mailbox(int peer);
+void guests_unmap(bool all);
+
 /* carriers.c */
 extern struct node *node;
 extern struct mailbox *own;
 void carriers_open(void);
 bool is_remote(int peer);
+/* Null if there is no such file. */
+void *map_run_file(const char *name, int number, size_t *size);
 /* Returns how much of the two pieces was taken. */
 size_t carrier_write(int peer, const struct iovec pieces[2]);
 bool carriers_read(void);
@@ -53,6 +65,7 @@ struct op { /* a send, a receive, or a message that has begun to arrive */
     bool owns_buffer, matched;
 };
 void messages_open(void);
+void messages_meet(int peer);
 void message_send(const struct op *send);
 void message_receive(const struct op *receive);
 void message_cancel(void *context);

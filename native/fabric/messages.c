@@ -371,10 +371,13 @@ size_t messages_copied(void) { return queued_copies; }
 struct op *completion_peek(void) { return completed.head; }
 void completion_drop(void) { give_back(pull(&completed, &completed.head), sizeof(struct op)); }
 
+void messages_meet(int peer) {
+    int64_t window = limits.first_window_bytes;
+    if (peers) peers[peer] = (struct peer){.credit = window, .window = window, .bulk_credit = limits.bulk_bytes};
+}
+
 void messages_open(void) {
     limits = node->limits;
-    peers = take(node->ranks * sizeof *peers);
-    for (int rank = 0; rank < node->ranks; rank++)
-        peers[rank] = (struct peer){
-            .credit = limits.first_window_bytes, .window = limits.first_window_bytes, .bulk_credit = limits.bulk_bytes};
+    peers = take((node->ranks + MAX_GUESTS_MET) * sizeof *peers);
+    for (int peer = 0; peer < node->ranks + guests_met; peer++) messages_meet(peer);
 }

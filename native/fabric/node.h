@@ -30,6 +30,7 @@ struct node {
     int64_t own_cores, spin_ns, planes;
     struct limits limits;
     _Alignas(256) _Atomic uint64_t router_sleeps[MAX_PLANES];
+    uint64_t guests_changed; /* counts, for the router */
     OWN_LINE int64_t mailbox_of[]; /* by rank; -1 for a rank on another node */
 };
 
@@ -42,7 +43,7 @@ struct record {
 
 /* The node's ranks take turns at the rings from FROM_NODE on. Two that share one pass its counter's line between them. */
 enum { TO_ROUTER, FROM_ROUTER, FROM_NODE = FROM_ROUTER + MAX_PLANES, NODE_RINGS = 8, RINGS = FROM_NODE + NODE_RINGS };
-enum phase { BEFORE_MPI, IN_MPI, AFTER_MPI };
+enum phase { BEFORE_MPI, IN_MPI, AFTER_MPI, ENDED /* only a guest, and the proxy writes it */ };
 
 struct mailbox {
     OWN_LINE _Atomic uint64_t sleeps;  /* whoever clears it rings the rank's bell */
@@ -55,7 +56,7 @@ struct mailbox {
         OWN_LINE _Atomic uint64_t reserved;
         OWN_LINE _Atomic uint64_t consumed;
     } rings[RINGS];
-    struct traffic { uint64_t sent_bytes, pieces; } peers[]; /* pieces: to and from the router */
+    struct traffic { uint64_t sent_bytes, pieces; } peers[]; /* by home; pieces: to and from the router */
 };
 
 #endif

@@ -1,11 +1,13 @@
 /* MPICH's start-up. It asks its launcher for the job's shape and for each rank's address (PMI 1.1, lines of text on
- * the descriptor PMI_FD). An address is just the rank's number, so every answer is known in advance and is given here,
+ * the descriptor PMI_FD). An address is just the process's id, so every answer is known in advance and is given here,
  * inside the process. No rank waits for another, and no launcher holds state that a checkpoint would miss. */
 #include "fabric.h"
+#include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 enum { PMI_FD = 2000000001 }; /* as in the environment, and never a real descriptor */
@@ -13,10 +15,11 @@ enum { MAX_LINE_BYTES = 1000 };
 static char answer[MAX_LINE_BYTES];
 
 #define ANSWER(...) (void)snprintf(answer, sizeof answer, __VA_ARGS__)
+#define IS(text) !strncmp(request, text, sizeof text - 1)
 
 void complain(const char *cause) {
     char line[512];
-    SYS(write, 2, line, snprintf(line, sizeof line, "towline: rank %d: %.400s\n", shim_rank(), cause));
+    SYS(write, 2, line, snprintf(line, sizeof line, "towline: rank %d: %.400s\n", home_of(shim_rank()), cause));
 }
 
 void die(const char *cause) {
@@ -24,10 +27,17 @@ void die(const char *cause) {
     for (;;) SYS(exit_group, 1);
 }
 
+static const char *variable(const char *name, const char *otherwise) { return getenv(name) ?: otherwise; }
+
+/* The processes of one MPI_COMM_WORLD have consecutive ids. */
+static int first_of_world(void) { return shim_rank() - atoi(variable("PMI_RANK", "0")); }
+
 static void answer_get(const char *key) {
     unsigned rank;
     if (sscanf(key, "-allgather-%*d-%u", &rank) == 1)
-        ANSWER("cmd=get_result rc=0 value=%08X\n", __builtin_bswap32(rank));
+        ANSWER("cmd=get_result rc=0 value=%08X\n", __builtin_bswap32(first_of_world() + rank));
+    else if (!strncmp(key, "PARENT_ROOT_PORT_NAME", 21))
+        ANSWER("cmd=get_result rc=0 value=%s\n", getenv("TOWLINE_PARENT_PORT"));
     else if (!strncmp(key, "PMI_process_mapping", 19)) /* a node each, so that nothing depends on the placement */
         ANSWER("cmd=get_result rc=0 value=(vector,(0,%s,1))\n", getenv("PMI_SIZE"));
     else if (!strncmp(key, "PMI_hwloc_xmlfile", 17)) /* the real hardware is slow to list, and changes at each move */
@@ -50,25 +60,36 @@ static void answer_name_request(const char *verb, const char *request) {
     else ANSWER("cmd=%s_result rc=0 port=%s\n", verb, *port ? port : "none");
 }
 
+/* The proxy starts the processes, and answers with a plus or with why it has not. */
+static void answer_spawn(const char *request, size_t length) {
+    char cause[400] = "";
+    shim_enter();
+    int fd = shim_connect("spawn.sock", SOCK_STREAM);
+    SYS(sendto, fd, &(int32_t){shim_rank()}, sizeof(int32_t), MSG_NOSIGNAL);
+    for (long sent; length && ((sent = SYS(sendto, fd, request, length, MSG_NOSIGNAL)) > 0 || sent == -EINTR);)
+        request += MAX(sent, 0), length -= MAX(sent, 0);
+    SYS(shutdown, fd, SHUT_WR);
+    while (SYS(read, fd, cause, sizeof cause - 1) == -EINTR) continue;
+    shim_close_fd(fd);
+    shim_leave();
+    if (*cause != '+') complain(*cause ? cause : "MPI_Comm_spawn failed: the proxy could not be reached");
+    ANSWER("cmd=spawn_result rc=%d\n", *cause != '+');
+}
+
 static void answer_request(const char *request) {
-#define IS(text) !strncmp(request, text, sizeof text - 1)
     if (IS("cmd=get ")) answer_get(strstr(request, " key=") + 5);
     else if (IS("cmd=init ")) ANSWER("cmd=response_to_init rc=0 pmi_version=1 pmi_subversion=1\n");
     else if (IS("cmd=get_maxes")) ANSWER("cmd=maxes rc=0 kvsname_max=256 keylen_max=64 vallen_max=1024\n");
     else if (IS("cmd=get_appnum")) ANSWER("cmd=appnum rc=0 appnum=%s\n", getenv("TOWLINE_APPNUM"));
-    else if (IS("cmd=get_my_kvsname")) ANSWER("cmd=my_kvsname rc=0 kvsname=towline\n");
-    else if (IS("cmd=get_universe_size")) ANSWER("cmd=universe_size rc=0 size=%s\n", getenv("PMI_SIZE"));
+    else if (IS("cmd=get_my_kvsname")) ANSWER("cmd=my_kvsname rc=0 kvsname=towline-%d\n", first_of_world());
+    else if (IS("cmd=get_universe_size")) ANSWER("cmd=universe_size rc=0 size=%s\n", variable("MPIEXEC_UNIVERSE_SIZE", "-1"));
     else if (IS("cmd=put ")) ANSWER("cmd=put_result rc=0\n");
     else if (IS("cmd=barrier_in")) ANSWER("cmd=barrier_out rc=0\n");
     else if (IS("cmd=finalize")) ANSWER("cmd=finalize_ack rc=0\n");
     else if (IS("cmd=publish_name")) answer_name_request("publish", request);
     else if (IS("cmd=unpublish_name")) answer_name_request("unpublish", request);
     else if (IS("cmd=lookup_name")) answer_name_request("lookup", request);
-    else if (IS("mcmd=spawn")) {
-        complain("MPI_Comm_spawn is not supported, because a job's ranks are all placed at once: "
-                 "start every executable with the job (-n 8 a : -n 2 b)");
-        ANSWER("cmd=spawn_result rc=1 msg=not_supported\n");
-    } else if (IS("cmd=abort")) {
+    else if (IS("cmd=abort")) {
         int code = atoi(strstr(request, "exitcode=") + 9);
         shim_enter(); /* an image taken now would forget the abort */
         tell_proxy(" abort ", code);
@@ -79,7 +100,9 @@ static void answer_request(const char *request) {
 EXPORT ssize_t write(int fd, const void *bytes, size_t length) {
     if (fd != PMI_FD) return NEXT(write)(fd, bytes, length);
     char request[MAX_LINE_BYTES] = "";
-    answer_request(memcpy(request, bytes, MIN(length, sizeof request - 1)));
+    memcpy(request, bytes, MIN(length, sizeof request - 1));
+    if (IS("mcmd=spawn")) answer_spawn(bytes, length);
+    else answer_request(request);
     return length;
 }
 
@@ -111,3 +134,14 @@ EXPORT void *mmap(void *at, size_t length, int protection, int flags, int fd, of
 
 /* A signal handler may be the first to read or write, and must not be the one to look them up. */
 __attribute__((constructor)) static void find_next(void) { (void)!read(-1, NULL, 0), (void)!write(-1, "", 0); }
+
+/* MPICH takes spawned processes with one host name to share a node, and programs group ranks by
+ * MPI_Get_processor_name. Either would make the order of a sum depend on the placement, so each process is a host. */
+EXPORT int gethostname(char *name, size_t room) {
+    Dl_info caller;
+    if (!dladdr(__builtin_return_address(0), &caller) || !strstr(caller.dli_fname, "/libmpi.so"))
+        return NEXT(gethostname)(name, room);
+    int id = shim_rank();
+    snprintf(name, room, id < FIRST_GUEST ? "rank-%d" : "rank-%d-%d", home_of(id), id % GUESTS_PER_RANK);
+    return 0;
+}

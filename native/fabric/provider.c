@@ -10,7 +10,7 @@
 enum { INJECT_BYTES = 8192, MAX_QUEUED_COPIES = 1024 };
 static int open_endpoints;
 
-/* An address is the rank, plus one because MPICH reads 0 as "not yet known". */
+/* An address is the peer, plus one because MPICH reads 0 as "not yet known". */
 static int peer_at(fi_addr_t address) { return address == FI_ADDR_UNSPEC ? ANY_PEER : (int)address - 1; }
 
 static ssize_t send_message(uint64_t flags, const void *buffer, size_t size, fi_addr_t to, uint64_t tag, uint64_t data,
@@ -75,12 +75,12 @@ static int own_name(fid_t endpoint, void *name, size_t *length) {
 }
 
 static int insert_names(struct fid_av *av, const void *names, size_t count, fi_addr_t *out, uint64_t flags, void *context) {
-    for (size_t i = 0; out && i < count; i++) out[i] = ((const int32_t *)names)[i] + 1;
+    for (size_t i = 0; out && i < count; i++) out[i] = peer_of(((const int32_t *)names)[i]) + 1;
     return count;
 }
 
 static int look_up_name(struct fid_av *av, fi_addr_t address, void *name, size_t *length) {
-    memcpy(name, &(int32_t){peer_at(address)}, *length = MIN(*length, sizeof(int32_t)));
+    memcpy(name, &(int32_t){id_of(peer_at(address))}, *length = MIN(*length, sizeof(int32_t)));
     return 0;
 }
 

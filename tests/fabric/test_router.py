@@ -148,7 +148,7 @@ def test_a_sealed_wire_yields_nothing_that_was_not_sent(seed):
 def post(tmp_path):
     """The router of node 0, which has rank 0. Rank 1 is on node 1, and rank 2 on node 2."""
     file = NodeFile.create(tmp_path, 1, 3, [0], 4096, Limits(*[1] * 8), own_cores=False, spin_s=0)
-    return Deliveries(file.mailboxes, [0, 1, 2], 0), file.mailboxes[0].from_router[0]
+    return Deliveries(file, [0, 1, 2], 0), file.mailboxes[0].from_router[0]
 
 
 def test_streams_keep_their_order_through_a_ring_that_overflows(post):

@@ -51,7 +51,6 @@ async def test_an_exit_without_finalize_is_noticed_behind_a_script(tmp_path, pro
 @pytest.mark.parametrize(
     ("script", "cause"),
     [
-        ("{0}/cases spawn", "MPI_Comm_spawn is not supported"),
         ("{0}/cases appnum && {0}/cases appnum", "only one MPI program"),
     ],
 )

@@ -4,15 +4,19 @@ import asyncio
 import contextlib
 import errno
 import os
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from towline.host.clock import now_s
-from towline.host.tasks import together
+from towline.host.tasks import Tasks, together
 from towline.pilot import memory
+from towline.pilot.changes import Changes
 from towline.pilot.cores import CoreClaim
 from towline.pilot.environment import build_environment, find_executable, program_of
-from towline.pilot.fabric import Fabric
+from towline.pilot.fabric import Fabric, spawn_server
+from towline.pilot.fabric.environment import setup_for
+from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
 from towline.pilot.files import Workspace
 from towline.pilot.image import Processes
 from towline.pilot.output import Output
@@ -21,10 +25,13 @@ from towline.pilot.restart_files import Lulls
 from towline.pilot.verdict import Ending, with_stderr
 from towline.protocol.base import Digest
 from towline.protocol.gang import Failure
+from towline.protocol.guests import home_of, is_guest, name_of
 from towline.protocol.snapshot import Phase
 
 SHELL = Path("/bin/sh")
 MEMORY_CHECK_S = 0.5
+MAX_RUNNING_GUESTS = 256  # of one rank
+_FORGET_POLL_S = 0.05
 _PROGRAM_ERRORS = (errno.ENOENT, errno.EACCES, errno.ENOEXEC, errno.ENOTDIR, errno.EISDIR, errno.E2BIG, errno.ELOOP)
 
 
@@ -59,6 +66,10 @@ class Crew:
                 lambda: self.processes.pids().values(),
                 lambda: not context.page.leased or bool(fabric.unreachable()),
             )
+        self._changes = Changes()
+        self._tasks = Tasks(lambda error: context.break_off(f"spawned processes could not be served: {error!r}"))
+        self._spawn_listener = spawn_server.listen(context.run_dir)
+        self._tasks.start(spawn_server.serve(self._spawn_listener, self._spawn_guests))
         self._parked = False
         self._closing: asyncio.Future[None] | None = None
         self._oom_kills = memory.oom_kills()
@@ -71,7 +82,7 @@ class Crew:
         return [rank] if command and self._context.node == 0 else []
 
     def name_of(self, rank: int) -> str:
-        return {-1: "the `before` step", self._spec.ranks: "the `after` step"}.get(rank, f"rank {rank}")
+        return {-1: "the `before` step", self._spec.ranks: "the `after` step"}.get(rank) or name_of(rank)
 
     async def spawn(self, phase: Phase) -> None:
         ranks = self.ranks_of(phase)
@@ -86,12 +97,13 @@ class Crew:
 
     async def load(self, phase: Phase, saved: Sequence[Digest]) -> None:
         """The processes stay parked."""
-        if ranks := self.ranks_of(phase):
+        if ranks := [*self.ranks_of(phase), *self._fabric.guests()]:
             if 0 in ranks and self._spec.stdin and self._stdin.exists():
                 await self._files.materialize(self._stdin)
             with contextlib.ExitStack() as stack:
                 stdio = {rank: stack.enter_context(self._stdio(rank)) for rank in ranks}
                 await self.processes.load(saved, stdio)
+            self._parked = True
             self._adopt(ranks)
 
     async def _fetch(self, name: str) -> None:
@@ -121,6 +133,41 @@ class Crew:
             site = self._context.launch.nodes[self._context.node].endpoint.site
             raise CannotStart(f"{argv[0]} could not be started at {site}: {error.strerror or error}") from None
 
+    async def _spawn_guests(self, caller: int, request: SpawnRequest) -> None:
+        home, cwd = home_of(caller), self._files.cwd
+        running = sum(not status.done() for each, status in self._family(home).items() if each != home)
+        if running + request.count > MAX_RUNNING_GUESTS:
+            raise CannotSpawn(
+                f"a rank and its offspring may have at most {MAX_RUNNING_GUESTS} spawned processes at once, since these"
+                " share the rank's node. Spawn from several ranks, or start them with the job: -n 8 a : -n 2 b"
+            )
+        counts = [command.count for command in request.commands]
+        commands = [command for command in request.commands for _ in range(command.count)]
+        for index, guest in enumerate(self._fabric.add_guests(home, request.count)):
+            setups = [self.processes.rank_setup(guest), self._files.rank_setup(guest)]
+            setups.append(setup_for(counts, index, request.parent_port))
+            env = build_environment(self._spec, cwd, self._bundle, setups, os.environ)
+            argv = commands[index].shell_argv
+            try:
+                with self._stdio(guest) as stdio:
+                    await self.processes.spawn(guest, SHELL, argv, env, cwd, stdio)
+            except OSError as error:
+                self._context.fail(f"{name_of(guest)} could not be started: {error.strerror}")
+                raise CannotSpawn(error.strerror) from None
+            self._adopt([guest])
+
+    def _family(self, home: int) -> dict[int, asyncio.Future[int]]:
+        return {each: status for each, status in self._statuses.items() if home_of(each) == home}
+
+    async def _forget_when_ended(self, guest: int) -> None:
+        """One that has failed stays, to be judged. A cut must find a guest in all parts or in none."""
+        await asyncio.shield(self._statuses[guest])
+        if self._ending(guest).clean:
+            while self._parked or self._fabric.has_unsent(guest) or not self.processes.forget(guest):
+                await asyncio.sleep(_FORGET_POLL_S)
+            self._fabric.remove_guest(guest)
+            del self._statuses[guest]
+
     @contextlib.contextmanager
     def _stdio(self, rank: int) -> Iterator[Stdio]:
         source = self._stdin if rank == 0 and self._stdin.exists() else Path(os.devnull)  # a program may remove it
@@ -132,9 +179,12 @@ class Crew:
                 os.close(fd)
 
     def _adopt(self, ranks: Sequence[int]) -> None:
-        self._statuses = {rank: asyncio.ensure_future(self.processes.wait(rank)) for rank in ranks}
         pids, width = self.processes.pids(), self._spec.cores_per_rank
         for index, rank in enumerate(ranks):
+            self._statuses[rank] = asyncio.ensure_future(self.processes.wait(rank))
+            self._statuses[rank].add_done_callback(lambda _: self._changes.announce())
+            if is_guest(rank):
+                self._tasks.start(self._forget_when_ended(rank))
             if pid := pids.get(rank):
                 memory.sacrifice_first(pid)
                 if rank in self._mpi_ranks:
@@ -153,8 +203,21 @@ class Crew:
         self.processes.release()
 
     async def ending(self, rank: int) -> Ending:
-        status = await asyncio.shield(self._statuses[rank])
-        unfinished = self._fabric.rank_exited(rank) if rank in self._mpi_ranks else None
+        """The first bad one of the rank and its guests, or else the rank's, once all have ended."""
+
+        def found() -> list[Ending]:
+            family = self._family(rank)
+            endings = [self._ending(each) for each, status in family.items() if status.done()]
+            return [ending for ending in endings if not ending.clean] or (
+                endings if len(endings) == len(family) else []
+            )
+
+        await self._changes.until(found)
+        return found()[0]
+
+    def _ending(self, rank: int) -> Ending:
+        status = self._statuses[rank].result()
+        unfinished = self._fabric.rank_exited(rank) if home_of(rank) in self._mpi_ranks else None
         if self._fabric.aborted.done():
             return self.abort()
         return Ending(self.name_of(rank), rank, status, unfinished=unfinished)
@@ -166,7 +229,7 @@ class Crew:
     async def any_ended_badly(self) -> bool:
         """A checkpoint of such a process would bring its death back with every restore."""
         live = self.processes.pids()
-        return any([await asyncio.shield(status) for rank, status in self._statuses.items() if rank not in live])
+        return any([await asyncio.shield(status) for rank, status in list(self._statuses.items()) if rank not in live])
 
     def resident_bytes(self) -> int:
         return sum(map(memory.resident_bytes, self.processes.pids().values()))
@@ -183,14 +246,22 @@ class Crew:
         while True:
             await asyncio.sleep(MEMORY_CHECK_S)
             self.oom_killed()
-            for rank, pid in self.processes.pids().items():
-                if limit_bytes and rank in self._mpi_ranks and (used := memory.resident_bytes(pid)) > limit_bytes:
+            used_bytes: Counter[int] = Counter()
+            for each, pid in self.processes.pids().items() if limit_bytes else ():
+                used_bytes[home_of(each)] += memory.resident_bytes(pid)
+            for rank, used in used_bytes.items():
+                if limit_bytes and rank in self._mpi_ranks and used > limit_bytes:
                     text = f"rank {rank} ran out of memory: it uses {used >> 20} MiB of {limit_bytes >> 20} asked for"
                     return Failure(text=with_stderr(text, self._output.stderr_tail(rank)))
 
     async def close(self) -> None:
         """May be called again."""
-        self._closing = self._closing or asyncio.ensure_future(self.processes.close())
+        self._closing = self._closing or asyncio.ensure_future(self._close())
         await asyncio.shield(self._closing)
+
+    async def _close(self) -> None:
+        await self._tasks.close()
+        self._spawn_listener.close()
+        await self.processes.close()
         while self._statuses:
             self._statuses.popitem()[1].cancel()

@@ -23,6 +23,7 @@ from towline.pilot.success import check_success
 from towline.protocol import gang
 from towline.protocol.base import Refusal
 from towline.protocol.gang import Failure, NodeState
+from towline.protocol.guests import home_of
 from towline.protocol.jobs import Stored
 from towline.protocol.orders import Exited, Report, Stalled, Started, TakeCut, Unpark
 from towline.protocol.snapshot import Follow, Phase, Printed
@@ -181,8 +182,8 @@ class Lead:
 
     async def _gather_output(self, request: Follow, wait_s: float, until: str) -> list[Printed]:
         async def read(node: int) -> list[Printed]:
-            ranks = [*self._launch.nodes[node].ranks, -1, self._spec.ranks]
-            seen = {rank: request.seen[rank] for rank in ranks if rank in request.seen}
+            ranks = {*self._launch.nodes[node].ranks, -1, self._spec.ranks}
+            seen = {rank: offsets for rank, offsets in request.seen.items() if home_of(rank) in ranks}
             share = msgspec.structs.replace(request, seen=seen, wait_s=wait_s)
             with contextlib.suppress(Refusal, StoreError):
                 return list(await self._gang.ask(node, share, list[Printed]))

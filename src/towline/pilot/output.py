@@ -15,6 +15,7 @@ import msgspec
 
 from towline.pilot.changes import Changes
 from towline.protocol.base import Digest
+from towline.protocol.guests import home_of
 from towline.protocol.snapshot import Follow, Printed, RankOutput, Stream
 from towline.store.api import Reader, Writer
 
@@ -37,7 +38,7 @@ class Spool:
 
     def append(self, data: bytes) -> None:
         if self._fd is None:
-            self._fd = os.open(self._path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
+            self._fd = os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
         while data:
             written = os.write(self._fd, data)
             self.size_bytes += written
@@ -49,7 +50,13 @@ class Spool:
             if offset < size_bytes:
                 return bytes((await self._reader.get(chunk))[offset : offset + most_bytes])
             offset -= size_bytes
-        return b"" if self._fd is None else os.pread(self._fd, most_bytes, offset)
+        return self._read_spool(offset, most_bytes)
+
+    def _read_spool(self, offset: int, most_bytes: int) -> bytes:
+        if self.size_bytes == self._restored.size_bytes:
+            return b""
+        with self._path.open("rb") as file:
+            return os.pread(file.fileno(), most_bytes, offset)
 
     async def contains(self, text: bytes) -> bool:
         offset, overlap = 0, b""
@@ -61,10 +68,8 @@ class Spool:
         return False
 
     def tail(self) -> str:
-        if self._fd is None:
-            return ""
         start = max(0, self.size_bytes - self._restored.size_bytes - TAIL_BYTES)
-        lines = os.pread(self._fd, TAIL_BYTES, start).decode(errors="replace").rstrip().splitlines()
+        lines = self._read_spool(start, TAIL_BYTES).decode(errors="replace").rstrip().splitlines()
         return "\n".join(lines[-TAIL_LINES:])
 
     async def store(self, size_bytes: int, writer: Writer) -> Stream:
@@ -128,15 +133,20 @@ class Output:
             for payload in payloads
             for output in msgspec.msgpack.decode(payload, type=list[RankOutput])
         }
-        for rank in sorted(ranks):
-            stdout, stderr = restored.get(rank, (Stream(), Stream()))
-            self._spools[rank] = (
-                Spool(self._directory / f"{rank}.out", stdout, self._reader),
-                Spool(self._directory / f"{rank}.err", stderr, self._reader),
-            )
+        homes = set(ranks)
+        for rank in sorted(homes.union(rank for rank in restored if home_of(rank) in homes)):
+            self._add(rank, *restored.get(rank, (Stream(), Stream())))
+
+    def _add(self, rank: int, stdout: Stream, stderr: Stream) -> None:
+        self._spools[rank] = (
+            Spool(self._directory / f"{rank}.out", stdout, self._reader),
+            Spool(self._directory / f"{rank}.err", stderr, self._reader),
+        )
 
     def open_pipes(self, rank: int) -> tuple[int, int]:
         """The ends for the rank's stdout and stderr, which the caller closes."""
+        if rank not in self._spools:  # a new guest
+            self._add(rank, Stream(), Stream())
         stdout, stderr = map(self._open_pipe, self._spools[rank])
         return stdout, stderr
 
@@ -164,7 +174,7 @@ class Output:
     def _close_pipe(self, fd: int) -> None:
         asyncio.get_running_loop().remove_reader(fd)
         os.close(fd)
-        del self._pipes[fd]
+        self._pipes.pop(fd).close()
 
     def _drain(self) -> None:
         for fd in list(self._pipes):
@@ -186,7 +196,7 @@ class Output:
 
     async def contains(self, text: str) -> bool:
         self._drain()
-        for stdout, _ in self._spools.values():
+        for stdout, _ in list(self._spools.values()):
             if await stdout.contains(text.encode()):
                 return True
         return False
@@ -215,6 +225,3 @@ class Output:
     def close(self) -> None:
         for fd in list(self._pipes):
             self._close_pipe(fd)
-        for pair in self._spools.values():
-            for spool in pair:
-                spool.close()

@@ -108,7 +108,7 @@ class Stdio:
 
 
 class Ranks(Protocol):
-    """This node's rank processes, with their children. They die with the proxy, and get none of its signals."""
+    """This node's ranks and guests, with their children. They die with the proxy, and get none of its signals."""
 
     async def spawn(
         self, rank: int, executable: Path, argv: Sequence[str], env: Mapping[str, str], cwd: Path, stdio: Stdio
@@ -122,6 +122,9 @@ class Ranks(Protocol):
 
     async def wait(self, rank: int) -> int:
         """The rank's exit status, or minus the signal that killed it."""
+
+    def forget(self, guest: int) -> bool:
+        """Leaves one that has ended out of later images. False: not yet, since a process that it started lives on."""
 
     def pids(self) -> Mapping[int, int]:
         """Of the live ranks."""

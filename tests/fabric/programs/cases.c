@@ -151,7 +151,6 @@ int main(int argc, char **argv) {
 #define IS(name) !strcmp(argv[1], name)
     if (IS("sessions")) return sessions_only(), 0;
     join(IS("threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE);
-    MPI_Comm children;
     int *number, found;
     if (IS("flood")) flood(atoi(argv[2]), atoi(argv[3]));
     if (IS("overtake")) overtake();
@@ -163,6 +162,5 @@ int main(int argc, char **argv) {
     if (IS("appnum")) MPI_Comm_get_attr(WORLD, MPI_APPNUM, &number, &found), printf("%d of %d\n", *number, ranks);
     if (IS("abort") && me == 1) MPI_Abort(WORLD, atoi(argv[2]));
     if (IS("vanish") && me == 1) exit(0);
-    if (IS("spawn")) MPI_Comm_spawn("true", MPI_ARGV_NULL, 1, MPI_INFO_NULL, 0, MPI_COMM_SELF, &children, MPI_ERRCODES_IGNORE);
     MPI_Finalize();
 }

@@ -3,11 +3,11 @@
 import functools
 import importlib.metadata
 import itertools
+from collections.abc import Sequence
 from pathlib import Path
 
 from towline.host.native import NATIVE_DIR
 from towline.pilot.parts import RankSetup
-from towline.protocol.jobs import JobSpec
 
 _LIBMPI = "libmpi.so.12"
 
@@ -51,11 +51,14 @@ def library_dirs() -> tuple[Path, ...]:
     raise FileNotFoundError(f"the Python package mpich is installed without {_LIBMPI}")
 
 
-def setup_for(spec: JobSpec, rank: int) -> RankSetup:
-    ends = itertools.accumulate(program.ranks for program in spec.programs)
-    program = next(index for index, end in enumerate(ends) if rank < end)
+def setup_for(counts: Sequence[int], rank: int, parent_port: str | None = None) -> RankSetup:
+    """For one process of an MPI_COMM_WORLD that has `counts` of each executable. A spawned one has a `parent_port`."""
+    program = next(index for index, end in enumerate(itertools.accumulate(counts)) if rank < end)
+    env = {"PMI_RANK": str(rank), "PMI_SIZE": str(sum(counts)), "TOWLINE_APPNUM": str(program)}
+    if parent_port:
+        env |= {"PMI_SPAWNED": "1", "TOWLINE_PARENT_PORT": parent_port}
     return RankSetup(
-        env=_SETTINGS | {"PMI_RANK": str(rank), "PMI_SIZE": str(spec.ranks), "TOWLINE_APPNUM": str(program)},
+        env=_SETTINGS | env,
         # Once MPICH is loaded under both of its names, no RPATH can bring in another.
         preload=[NATIVE_DIR / "libtowline-fabric.so", NATIVE_DIR / "abi" / "libmpich.so.12"],
         library_dirs=list(library_dirs()),

@@ -10,8 +10,9 @@ from pathlib import Path
 
 import msgspec
 
-from towline.pilot.router.node_file import Mailbox, Phase
+from towline.pilot.router.node_file import NodeFile, Phase
 from towline.protocol.base import Digest, Record
+from towline.protocol.guests import home_of, is_guest
 from towline.store.api import MAX_CHUNK_BYTES, Reader, Writer
 
 VERSION = 3  # also of `fabric.node`, since a restored rank brings the library that it was started with
@@ -25,6 +26,7 @@ class _Receiver(Record):
     rank: int
     phase: Phase
     chunks: list[Digest]
+    spawned: int  # how many guests a rank has had
 
 
 class _Manifest(_Version):
@@ -34,16 +36,18 @@ class _Manifest(_Version):
 class InFlight:
     """A `Frozen`."""
 
-    def __init__(self, records: dict[int, bytes], phases: Mapping[int, Phase]) -> None:
+    def __init__(self, records: dict[int, bytes], phases: Mapping[int, Phase], spawned: Mapping[int, int]) -> None:
         self._records = records
         self._phases = phases
+        self._spawned = spawned
 
     async def store(self, writer: Writer) -> Digest:
         receivers = []
         for rank, records in self._records.items():
             starts = range(0, len(records), MAX_CHUNK_BYTES)
             chunks = [await writer.put(memoryview(records)[at : at + MAX_CHUNK_BYTES]) for at in starts]
-            receivers.append(_Receiver(rank=rank, phase=self._phases[rank], chunks=chunks))
+            spawned = self._spawned.get(rank, 0)
+            receivers.append(_Receiver(rank=rank, phase=self._phases[rank], chunks=chunks, spawned=spawned))
         payload = msgspec.msgpack.encode(_Manifest(version=VERSION, receivers=receivers))
         return await writer.put_manifest(payload, [chunk for receiver in receivers for chunk in receiver.chunks])
 
@@ -56,20 +60,26 @@ def saved_path(run_dir: Path, rank: int) -> Path:
     return run_dir / f"saved.{rank}"
 
 
-async def restore(saved: Sequence[Digest], reader: Reader, run_dir: Path, mailboxes: Mapping[int, Mailbox]) -> None:
+async def restore(saved: Sequence[Digest], reader: Reader, run_dir: Path, file: NodeFile) -> dict[int, int]:
+    """Adds the guests that were alive. Returns how many guests each rank has had."""
     receivers: dict[int, _Receiver] = {}
     for payload in await asyncio.gather(*map(reader.get_manifest, saved)):
         if (version := msgspec.msgpack.decode(payload, type=_Version).version) != VERSION:
             raise ValueError(f"the checkpoint's messages are in format {version}, and this Towline reads {VERSION}")
         receivers |= {each.rank: each for each in msgspec.msgpack.decode(payload, type=_Manifest).receivers}
+    mailboxes = file.mailboxes
     if missing := mailboxes.keys() - receivers.keys():
         raise ValueError(f"the checkpoint has no record of the messages for rank {min(missing)}")
+    for guest in filter(is_guest, receivers):
+        if home_of(guest) in mailboxes:
+            file.add_guest(guest)
 
     async def fetch(receiver: _Receiver) -> None:
         mailboxes[receiver.rank].phase = receiver.phase
         for chunk in receiver.chunks:
             data = await reader.get(chunk)
-            with open(saved_path(run_dir, receiver.rank), "ab") as file:
-                file.write(data)
+            with open(saved_path(run_dir, receiver.rank), "ab") as unread:
+                unread.write(data)
 
     await asyncio.gather(*(fetch(receivers[rank]) for rank in mailboxes))
+    return {rank: receivers[rank].spawned for rank in mailboxes if receivers[rank].spawned}

@@ -11,10 +11,12 @@ from collections.abc import Sequence
 from towline.pilot.fabric import environment, in_flight
 from towline.pilot.fabric.direct import DirectSockets
 from towline.pilot.fabric.routing import Routing
+from towline.pilot.fabric.spawn_request import CannotSpawn
 from towline.pilot.parts import Frozen, NodeContext, RankSetup
 from towline.pilot.router.control import Routes
 from towline.pilot.router.node_file import MAX_PLANES, RINGS, Limits, Mailbox, NodeFile, Phase, pack_record
 from towline.protocol.base import Digest, Record
+from towline.protocol.guests import GUESTS_PER_RANK, guests_of, home_of, is_guest
 
 _KIB, _MIB = 1 << 10, 1 << 20
 _MAX_RING_BYTES, _MIN_RING_BYTES = _MIB, 16 * _KIB
@@ -69,6 +71,7 @@ class Fabric:
         site = nodes[context.node].endpoint.site
         self._far = {index for index, node in enumerate(nodes) if node.endpoint.site != site}
         self._mailboxes: dict[int, Mailbox] = {}
+        self._spawned: dict[int, int] = {}  # how many guests each rank has had
         self._reports: socket.socket | None = None
         self._routing: Routing | None = None
         self._direct: DirectSockets | None = None
@@ -77,7 +80,7 @@ class Fabric:
         context, ranks = self._context, len(self._node_of)
         # Inside a site, busy pairs leave the router for sockets of their own, so one plane is enough.
         planes = min(MAX_PLANES, max(len(node.ranks) for node in context.launch.nodes)) if self._far else 1
-        self._mailboxes = NodeFile.create(
+        self._file = NodeFile.create(
             context.run_dir,
             context.launch.incarnation.epoch,
             ranks,
@@ -87,7 +90,8 @@ class Fabric:
             own_cores=bool(context.cores),
             spin_s=_SPIN_ON_OWN_CORE_S if context.cores else _SPIN_ON_SHARED_CORE_S,
             planes=planes,
-        ).mailboxes
+        )
+        self._mailboxes = self._file.mailboxes
         (context.run_dir / environment.TOPOLOGY_NAME).write_text(environment.TOPOLOGY)
         self._listen_for_reports()
         others = set(range(len(context.launch.nodes))) - {context.node}
@@ -97,9 +101,11 @@ class Fabric:
             routes = Routes(node_of=self._node_of, far=sorted(self._far), gateways=gateways, planes=planes)
             self._routing = Routing(context, routes)
         if near := others - self._far:
-            self._direct = DirectSockets(context, self._mailboxes, self._node_of, near)
+            self._direct = DirectSockets(context, dict(self._mailboxes), self._node_of, near)
         if saved:
-            await in_flight.restore(saved, context.reader, context.run_dir, self._mailboxes)
+            self._spawned = await in_flight.restore(saved, context.reader, context.run_dir, self._file)
+        if self.guests():
+            self._file.share_cores(_SPIN_ON_SHARED_CORE_S)
 
     def _listen_for_reports(self) -> None:
         self._reports = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
@@ -120,14 +126,39 @@ class Fabric:
                         self._context.break_off(f"the connection between ranks {int(rank)} and {int(peer)} has broken")
 
     def rank_setup(self, rank: int) -> RankSetup:
-        return environment.setup_for(self._context.launch.spec, rank)
+        return environment.setup_for([program.ranks for program in self._context.launch.spec.programs], rank)
+
+    def guests(self) -> list[int]:
+        return list(filter(is_guest, self._mailboxes))
+
+    def add_guests(self, home: int, count: int) -> range:
+        """Numbers the processes of a new MPI_COMM_WORLD, and makes their mailboxes."""
+        guests = guests_of(home)[self._spawned.get(home, 0) :][:count]
+        if len(guests) < count:
+            raise CannotSpawn(f"a rank and its offspring may spawn at most {GUESTS_PER_RANK:,} processes in a job")
+        self._spawned[home] = self._spawned.get(home, 0) + count
+        self._file.share_cores(_SPIN_ON_SHARED_CORE_S)
+        for guest in guests:
+            self._file.add_guest(guest)
+        return guests
+
+    def has_unsent(self, guest: int) -> bool:
+        return self._mailboxes[guest].to_router.has_records
+
+    def remove_guest(self, guest: int) -> None:
+        """Not during a cut."""
+        self._file.remove_guest(guest)
+        (self._context.run_dir / f"bell.{guest}").unlink(missing_ok=True)
 
     def rank_exited(self, rank: int) -> str | None:
         """Call when a rank has exited, or reads as exited after a restore. A text: it left MPI unfinished."""
         self._read_reports()
         if self.aborted.done() and not self.aborted.cancelled() and self.aborted.result()[0] == rank:
             return f"called MPI_Abort with code {self.aborted.result()[1]}"
-        return "exited without calling MPI_Finalize" if self._mailboxes[rank].phase is Phase.IN_MPI else None
+        phase = self._mailboxes[rank].phase
+        if phase is Phase.BEFORE_MPI and is_guest(rank):
+            return "never called MPI_Init, which MPI_Comm_spawn waits for"
+        return "exited without calling MPI_Finalize" if phase is Phase.IN_MPI else None
 
     def unreachable(self) -> list[int]:
         """The nodes that have acknowledged none of the messages waiting for them, for over a second."""
@@ -137,7 +168,7 @@ class Fabric:
         if not self._mailboxes:
             return Traffic()
         pairs = [
-            (rank, peer, sent)
+            (home_of(rank), peer, sent)
             for rank, mailbox in self._mailboxes.items()
             for peer, sent in enumerate(mailbox.sent_bytes())
             if sent
@@ -163,7 +194,7 @@ class Fabric:
         await asyncio.gather(*(carrier.settle() for carrier in (self._routing, self._direct) if carrier))
 
     async def freeze(self) -> Frozen:
-        held = await self._routing.held(self._local) if self._routing else {}
+        held = await self._routing.held(list(self._mailboxes)) if self._routing else {}
         spilled = self._direct.freeze() if self._direct else {}
         records = {}
         for rank, mailbox in self._mailboxes.items():
@@ -172,7 +203,8 @@ class Fabric:
             pieces = [saved.read_bytes() if saved.exists() else b"", held.get(rank, b""), spilled.get(rank, b"")]
             pieces += (pack_record(*record) for ring in mailbox.from_node for record in ring.records(consume=False))
             records[rank] = b"".join(pieces)
-        return in_flight.InFlight(records, {rank: mailbox.phase for rank, mailbox in self._mailboxes.items()})
+        phases = {rank: mailbox.phase for rank, mailbox in self._mailboxes.items()}
+        return in_flight.InFlight(records, phases, dict(self._spawned))
 
     def thaw(self) -> None:
         if self._direct:

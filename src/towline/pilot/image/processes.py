@@ -134,10 +134,22 @@ class Processes:
             await asyncio.sleep(_LINGER_POLL_S)
         return status
 
+    def _orphans(self) -> list[int]:
+        firsts = {entry.pid for entry in self._ranks.values()}
+        return [pid for pid in procfs.children(self._keeper.pid) if pid not in firsts]
+
+    def forget(self, guest: int) -> bool:
+        for pid in self._orphans():
+            with contextlib.suppress(OSError):
+                environment = procfs.read(pid, "environ").split(b"\0")
+                if b"TOWLINE_RANK=%d" % guest in environment or environment == [b""]:  # the latter: inside exec
+                    return False
+        del self._ranks[guest]
+        return True
+
     def _is_held_open(self, outputs: Sequence[Identity]) -> bool:
         outputs = [output for output in outputs if output != identity(os.stat(os.devnull))]
-        firsts = {entry.pid for entry in self._ranks.values()}
-        orphans = [pid for pid in procfs.children(self._keeper.pid) if pid not in firsts]
+        orphans = self._orphans()
         for pid in orphans:
             orphans += procfs.children(pid)
             with contextlib.suppress(OSError):

@@ -2,37 +2,47 @@
 
 import contextlib
 from collections import defaultdict, deque
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from towline.pilot.router import control
 from towline.pilot.router.loop import Loop
-from towline.pilot.router.node_file import Mailbox, NodeFile, memory_fence, pack_record
+from towline.pilot.router.node_file import NodeFile, memory_fence, pack_record
 from towline.pilot.router.packets import NUMBER, records_in
 from towline.pilot.router.trunk import Receiver
 from towline.pilot.router.wire import Wire
+from towline.protocol.guests import home_of
 
 
 class Deliveries:
     """Takes all that it is given. What a ring has no room for waits here, bounded by the receiver's credits."""
 
-    def __init__(self, mailboxes: Mapping[int, Mailbox], node_of: Sequence[int], plane: int) -> None:
+    def __init__(self, file: NodeFile, node_of: Sequence[int], plane: int) -> None:
         self._plane = plane
-        self._mailboxes = mailboxes
+        self._file, self._mailboxes = file, file.mailboxes
         self._node_of = node_of
         self._overflow: dict[int, deque[tuple[int, memoryview]]] = {}
         self._served: set[int] = set()
 
     def deliver(self, node: int, contents: memoryview) -> None:
         """Raises ValueError for records that `node` cannot have sent."""
+        self.follow_guests()
         for sender, receiver, data in records_in(contents):
-            if receiver not in self._mailboxes or node not in self._node_of[sender : sender + 1]:
+            home = home_of(sender)
+            if home_of(receiver) not in self._mailboxes or node not in self._node_of[home : home + 1]:
                 raise ValueError(f"node {node} sent a record from rank {sender} to rank {receiver}")
+            if receiver not in self._mailboxes:  # a guest that has ended
+                continue
             if receiver not in self._overflow:
                 data = data[self._mailboxes[receiver].from_router[self._plane].write(sender, data) :]
                 self._served.add(receiver)
             if data:
                 self._overflow.setdefault(receiver, deque()).append((sender, memoryview(bytes(data))))
+
+    def follow_guests(self) -> None:
+        if self._file.refresh():
+            self._overflow = {rank: waiting for rank, waiting in self._overflow.items() if rank in self._mailboxes}
+            self._served &= self._mailboxes.keys()
 
     def refill(self) -> None:
         """Moves overflow into rings that have room again."""
@@ -66,8 +76,9 @@ class Inbound(Loop[control.ToInbound]):
     def __init__(self, proxy: control.Control[control.ToInbound], routes: control.Routes, plane: int) -> None:
         super().__init__(proxy, f"bell.inbound.{plane}")
         self._plane = plane
-        self._mailboxes = NodeFile(Path()).mailboxes
-        self._deliveries = Deliveries(self._mailboxes, routes.node_of, plane)
+        file = NodeFile(Path())
+        self._mailboxes = file.mailboxes
+        self._deliveries = Deliveries(file, routes.node_of, plane)
         self._receivers: dict[int, Receiver] = defaultdict(Receiver)
         self._node_at: dict[Wire, int] = {}
         self._counts: dict[Wire, int] = {}
@@ -89,6 +100,7 @@ class Inbound(Loop[control.ToInbound]):
             wire = self._open(order, fds[0])
             self._node_at[wire], self._counts[wire] = order.node, 0
             return
+        self._deliveries.follow_guests()
         for rank in self._mailboxes:
             with open(f"held.{self._plane}.{rank}", "wb") as file:
                 file.writelines(pack_record(*record) for record in self._deliveries.unread(rank))

@@ -3,6 +3,7 @@
 Each pair of ranks has a byte stream, which Python never looks into. It travels in records: (peer, bytes).
 """
 
+import contextlib
 import enum
 import mmap
 import os
@@ -13,7 +14,10 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from towline.protocol.guests import is_guest
+
 NAME = "fabric.node"
+_GUEST_PREFIX = "mailbox."  # and its number: a file that holds one mailbox
 MAX_PLANES = 4
 RINGS = 1 + MAX_PLANES + 8  # in each mailbox
 
@@ -23,7 +27,7 @@ _PEER_AND_LENGTH = struct.Struct("<II")
 _ALIGNMENT = 64
 
 # Positions in 64-bit words: in the file, and then in a mailbox.
-_ROUTER_SLEEPS, _MAILBOX_OF = 32, 48
+_OWN_CORES, _SPIN_NS, _ROUTER_SLEEPS, _GUESTS_CHANGED, _MAILBOX_OF = 7, 8, 32, 32 + MAX_PLANES, 48
 _SLEEPS, _NOTICES, _ROUTER_WANTS_ROOM, _PHASE, _EXCHANGES, _WAITED_NS, _PLANE = 0, 1, 2, 16, 17, 18, 19
 _FIRST_RING, _RING_WORDS, _CONSUMED = 32, 32, 16
 _PEERS = _FIRST_RING + RINGS * _RING_WORDS
@@ -54,6 +58,7 @@ class Phase(enum.IntEnum):
     BEFORE_MPI = 0
     IN_MPI = 1
     AFTER_MPI = 2
+    ENDED = 3
 
 
 def _round_up(size: int, unit: int) -> int:
@@ -172,10 +177,16 @@ class Mailbox:
         return self._words[_PEERS + 1 : _PEERS + 2 * self._ranks : 2].tolist()
 
 
+def _map(path: Path) -> memoryview:
+    with open(path, "r+b") as file:
+        return memoryview(mmap.mmap(file.fileno(), 0))
+
+
 class NodeFile:
+    """Only the proxy adds and removes guests. Others see that in `mailboxes` after a `refresh`."""
+
     def __init__(self, run_dir: Path) -> None:
-        with open(run_dir / NAME, "r+b") as file:
-            memory = memoryview(mmap.mmap(file.fileno(), 0))
+        memory = _map(run_dir / NAME)
         salt, _, ranks, ring_bytes, first_at, mailbox_bytes, rings_at, *_ = _HEADER.unpack_from(memory)
         self._words = memory[:first_at].cast("q")
         self.mailboxes = {
@@ -183,6 +194,38 @@ class NodeFile:
             for rank, index in enumerate(self._words[_MAILBOX_OF : _MAILBOX_OF + ranks])
             if index >= 0
         }
+        self._run_dir, self._mailbox_bytes, self._shape = run_dir, mailbox_bytes, (ranks, rings_at, ring_bytes, salt)
+        self._guests_seen = 0
+        self.refresh()
+
+    def add_guest(self, guest: int) -> None:
+        unfinished = self._run_dir / "new-mailbox"
+        unfinished.touch(0o600)
+        os.truncate(unfinished, self._mailbox_bytes)
+        self.mailboxes[guest] = Mailbox(_map(unfinished), *self._shape)
+        unfinished.rename(self._run_dir / f"{_GUEST_PREFIX}{guest}")
+        self._words[_GUESTS_CHANGED] += 1
+
+    def remove_guest(self, guest: int) -> None:
+        self.mailboxes.pop(guest).phase = Phase.ENDED
+        (self._run_dir / f"{_GUEST_PREFIX}{guest}").unlink()
+        self._words[_GUESTS_CHANGED] += 1
+
+    def refresh(self) -> bool:
+        """True if guests have come or gone."""
+        if (changed := self._words[_GUESTS_CHANGED]) == self._guests_seen:
+            return False
+        self._guests_seen = changed
+        paths = {int(path.name.removeprefix(_GUEST_PREFIX)): path for path in self._run_dir.glob(f"{_GUEST_PREFIX}*")}
+        for guest in [each for each in self.mailboxes if is_guest(each) and each not in paths]:
+            del self.mailboxes[guest]
+        for guest in paths.keys() - self.mailboxes.keys():
+            with contextlib.suppress(FileNotFoundError):
+                self.mailboxes[guest] = Mailbox(_map(paths[guest]), *self._shape)
+        return True
+
+    def share_cores(self, spin_s: float) -> None:
+        self._words[_OWN_CORES], self._words[_SPIN_NS] = False, int(spin_s * 1e9)
 
     @classmethod
     def create(

@@ -7,10 +7,11 @@ from time import monotonic
 
 from towline.pilot.router import control
 from towline.pilot.router.loop import Loop
-from towline.pilot.router.node_file import NodeFile, memory_fence
+from towline.pilot.router.node_file import NodeFile, Ring, memory_fence
 from towline.pilot.router.packets import ADDRESS, NUMBER
 from towline.pilot.router.trunk import Lane, Sender
 from towline.pilot.router.wire import Wire
+from towline.protocol.guests import home_of
 
 _SEND_AT_BYTES = 64 << 10
 _TICK_S = 0.005
@@ -26,7 +27,7 @@ class Outbound(Loop[control.ToOutbound]):
         self._plane = plane
         self._node_of, self._far, self._gateways = routes.node_of, set(routes.far), routes.gateways
         self._file = NodeFile(Path())
-        self._rings = [(rank, box.to_router) for rank, box in self._file.mailboxes.items() if box.plane == plane]
+        self._known_rings: list[tuple[int, Ring]] = []
         self._senders: dict[int, Sender] = defaultdict(Sender)
         self._lanes: dict[Wire, tuple[Lane, control.NewLane]] = {}
         self._lane_counts: dict[int, int] = defaultdict(int)  # open or being dialled
@@ -47,17 +48,23 @@ class Outbound(Loop[control.ToOutbound]):
                 self._settling = None
             self._file.set_router_sleeps(self._plane, True)
             memory_fence()
-            has_work = any(ring.has_records for _, ring in self._rings)
+            has_work = any(ring.has_records for _, ring in self._rings())
             events = self._wait(0 if has_work else _TICK_S if self._busy else -1)
             self._file.set_router_sleeps(self._plane, False)
             self._handle(events)
 
+    def _rings(self) -> list[tuple[int, Ring]]:
+        if self._file.refresh() or not self._known_rings:
+            boxes = self._file.mailboxes.items()
+            self._known_rings = [(rank, box.to_router) for rank, box in boxes if box.plane == self._plane]
+        return self._known_rings
+
     def _collect(self) -> None:
         """Empties the ranks' rings. Small records for one node share a packet."""
         packets: dict[int, bytearray] = defaultdict(lambda: bytearray(NUMBER.size))
-        for rank, ring in self._rings:
+        for rank, ring in self._rings():
             for peer, data in ring.records(consume=True) if ring.has_records else ():
-                node = self._node_of[peer]
+                node = self._node_of[home_of(peer)]
                 packet = packets[node]
                 packet += ADDRESS.pack(rank, peer, len(data))
                 packet += data
