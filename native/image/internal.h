@@ -55,7 +55,7 @@ struct thread {
 struct xsave_layout { unsigned offset[XSAVE_PARTS], size[XSAVE_PARTS]; };
 
 /* shim.c */
-extern TLS volatile int no_cut_depth, cut_deferred;
+extern TLS volatile int no_cut_depth, cut_deferred, can_be_parked;
 extern volatile int restores;
 void map_page(void);
 void run_hooks(void);
@@ -83,6 +83,7 @@ void set_up_signals(void);
 int host_signal(int signal);
 int program_signal(int signal);
 const sigset_t *host_signals(const sigset_t *set, sigset_t *copy);
+void allow_parking(int how);
 unsigned long block_signals(void);
 void restore_signals(unsigned long mask);
 #define HOST_SIGNALS(set) host_signals(set, &(sigset_t){0})

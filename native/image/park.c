@@ -8,8 +8,7 @@
 #include <sys/prctl.h>
 #include <sys/un.h>
 
-/* There is a limit because a thread in a no-cut section may need a lock that a parked thread holds. It is long enough
- * for libc's threads for asynchronous I/O, which block every signal, to end after their idle second. */
+/* There is a limit because a thread in a no-cut section may need a lock that a parked thread holds. */
 static const long GATHER_LIMIT_NS = 1500000000;
 /* It exists only while the proxy is parking processes. */
 static const struct sockaddr_un proxy = {AF_UNIX, RUN_DIR "/image.sock"};
@@ -86,7 +85,7 @@ static void lead(void) {
 static void on_park(int signal, siginfo_t *info, void *context) {
     struct thread self = {.frame = context};
     if (finish_return(context)) return;
-    our_interruptions++;
+    our_interruptions++, can_be_parked = 1;
     /* A gatherer's signal can outlast its cut, and must not start another. */
     int may_lead = info->si_code != SI_TKILL || cut_deferred, error = errno;
     if (no_cut_depth) return (void)(cut_deferred = 1);
@@ -106,5 +105,5 @@ void set_up_parking(void) {
     struct sigaction action = {.sa_sigaction = on_park, .sa_flags = SA_SIGINFO | SA_RESTART};
     memset(&action.sa_mask, -1, sizeof action.sa_mask); /* sigfillset would leave out libc's own signals */
     NEXT(sigaction)(SIG_PARK, &action, 0);
-    SYS(rt_sigprocmask, SIG_UNBLOCK, &(long){BIT(SIG_PARK)}, 0, sizeof(long));
+    allow_parking(SIG_UNBLOCK);
 }

@@ -8,7 +8,7 @@
 
 enum { FIRST_HIDDEN_FD = 900, MAX_HOOKS = 8 };
 struct report report;
-TLS volatile int no_cut_depth, cut_deferred;
+TLS volatile int no_cut_depth, cut_deferred, can_be_parked;
 volatile int restores;
 static char executable[4096];
 static struct node_page *page;
@@ -24,7 +24,12 @@ void shim_await_lease(void) {
     while (page && host_ns(CLOCK_BOOTTIME) >= page->lease_until_ns) SYS(nanosleep, &((struct timespec){0, 2000000}));
 }
 
-void shim_enter(void) { no_cut_depth++; }
+/* libc starts threads of its own with every signal blocked, for asynchronous I/O and name lookups. The first thing that
+ * such a thread does is to use a file, which brings it here. */
+void shim_enter(void) {
+    no_cut_depth++;
+    if (!can_be_parked) can_be_parked = 1, allow_parking(SIG_UNBLOCK);
+}
 
 void shim_leave(void) {
     if (--no_cut_depth == 0 && cut_deferred) SYS(tgkill, SYS(getpid), SYS(gettid), SIG_PARK);

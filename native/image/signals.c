@@ -50,7 +50,7 @@ unsigned long block_signals(void) {
 
 void restore_signals(unsigned long mask) { SYS(rt_sigprocmask, SIG_SETMASK, &mask, 0, sizeof mask); }
 
-static void allow_parking(int how) { SYS(rt_sigprocmask, how, &(long){BIT(SIG_PARK)}, 0, sizeof(long)); }
+void allow_parking(int how) { SYS(rt_sigprocmask, how, &(long){BIT(SIG_PARK)}, 0, sizeof(long)); }
 
 /* Every handler of the program runs below this one, which mends the signal's frame if a restore came in between. */
 static void deliver(int signal, siginfo_t *info, void *frame) {

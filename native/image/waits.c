@@ -1,5 +1,6 @@
 /* The blocking calls that the kernel does not restart after a signal. The program must not notice being parked. */
 #include "internal.h"
+#include <aio.h>
 #include <linux/futex.h>
 #include <poll.h>
 #include <semaphore.h>
@@ -72,6 +73,15 @@ EXPORT int epoll_pwait(int fd, struct epoll_event *events, int count, int ms, co
 
 EXPORT int epoll_wait(int fd, struct epoll_event *events, int count, int ms) {
     return epoll_pwait(fd, events, count, ms, 0);
+}
+
+EXPORT int aio_suspend(const struct aiocb *const requests[], int count, const struct timespec *limit) {
+    long end_ns = end_of(limit);
+    return UNBROKEN(NEXT(aio_suspend)(requests, count, UNTIL(end_ns)), EINTR_IN_ERRNO);
+}
+
+EXPORT int aio_suspend64(const struct aiocb64 *const requests[], int count, const struct timespec *limit) {
+    return aio_suspend((const struct aiocb *const *)requests, count, limit);
 }
 
 /* ---- waits until an instant ---- */

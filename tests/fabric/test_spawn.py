@@ -72,7 +72,7 @@ print(os.path.basename(os.getcwd()))"""
     [
         ("spawn('parent.Disconnect(); sys.exit(3)').Disconnect()", 3, "process 0 of rank 0 exited with status 3"),
         ("spawn('os._exit(0)').Barrier()", 1, "exited without calling MPI_Finalize"),
-        ("spawn('MPI.COMM_WORLD.Abort(7)').Barrier()", 7, "process 0 of rank 0 called MPI_Abort with status 7"),
+        ("spawn('MPI.COMM_WORLD.Abort(7)', 2).Barrier()", 7, "of rank 0 called MPI_Abort with status 7"),
         ("MPI.COMM_SELF.Spawn('no-such-program')", 127, "no-such-program: not found"),
         ("MPI.COMM_SELF.Spawn('true')", 1, "never called MPI_Init"),
         ("spawn('', 257)", 1, "at most 256 spawned processes at once"),
