@@ -41,7 +41,7 @@ class Envelope(msgspec.Struct, array_like=True):
 
 
 @functools.cache
-def _decoder(shape: Any) -> msgspec.msgpack.Decoder[Any]:
+def decoder_of(shape: Any) -> msgspec.msgpack.Decoder[Any]:
     return msgspec.msgpack.Decoder(shape)
 
 
@@ -101,8 +101,8 @@ class Channel(asyncio.BufferedProtocol):
                 del self._calls[number]
         try:
             if envelope.kind == "refusal":
-                raise Refusal(*_decoder(tuple[str, str]).decode(envelope.body))
-            return _decoder(reply).decode(envelope.body)
+                raise Refusal(*decoder_of(tuple[str, str]).decode(envelope.body))
+            return decoder_of(reply).decode(envelope.body)
         except _UNDECODABLE as error:
             raise ConnectionError(f"{self.peer} sent a malformed reply: {error}") from None
 
@@ -179,7 +179,7 @@ class Channel(asyncio.BufferedProtocol):
             self._transport.write(frame)
 
     def _receive(self, plain: bytes) -> None:
-        envelope: Envelope = _decoder(Envelope).decode(plain)
+        envelope: Envelope = decoder_of(Envelope).decode(plain)
         if envelope.kind in ("reply", "refusal"):
             if (answer := self._calls.get(envelope.number)) and not answer.done():
                 answer.set_result(envelope)
@@ -188,7 +188,7 @@ class Channel(asyncio.BufferedProtocol):
         elif envelope.kind != "pong":
             if self._handler is None:
                 raise ConnectionError("it sent a request where none is taken")
-            message = _decoder(self._accepts).decode(envelope.body)
+            message = decoder_of(self._accepts).decode(envelope.body)
             try:
                 result = self._handler(self, message)
                 if inspect.isawaitable(result):
