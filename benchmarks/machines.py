@@ -27,9 +27,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("what", choices=["prepare", "machine", "users", "gather", "judge"])
     parser.add_argument("home", type=Path, help="`prepare` writes it; copy it to every machine")
-    parser.add_argument(
-        "path", type=Path, help="the layout for `prepare`; else a directory, the same on all"
-    )
+    parser.add_argument("path", type=Path, help="the layout for `prepare`; else a directory, the same on all")
     parser.add_argument("--name", help="this machine's, in the layout")
     parser.add_argument("--state", type=Path, help="where its daemons keep their data")
     parser.add_argument("--disk", choices=["kept", "empty", "older"], default="kept")

@@ -35,6 +35,7 @@ class Hops(Generic[H]):
             except OSError as error:
                 raise ConnectionError(f"none of {len(hops)} gateways answers; the last said: {error}") from None
             self._shun(left[: left.index(hop)])
+            self._shunned_until_s.pop(hop, None)
             left.remove(hop)
             try:
                 return await callee.ask(request)

@@ -14,7 +14,7 @@ from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from towline.host.home import Home
-from towline.net import handshake, sockets
+from towline.net import handshake, sockets, vigil
 from towline.net.handshake import Callee, Credential, Request
 from towline.net.hops import Hops
 from towline.net.link import Link
@@ -39,7 +39,7 @@ class Network:
         self.credential = Credential(home, identity)
         self.silence_s = max(3.0, self.deployment.timing.lease_s / 2)
         self._turns = itertools.count(secrets.randbelow(1024))
-        self._gateways = Hops(self.call)
+        self._gateways = Hops(self.call if identity.is_person else self.call_gateway)  # a laptop's network may hiccup
         self._turnstiles: weakref.WeakValueDictionary[Endpoint, asyncio.Semaphore] = weakref.WeakValueDictionary()
 
     async def dial(
@@ -71,6 +71,11 @@ class Network:
     async def call(self, address: str) -> Callee:
         return await handshake.call(await sockets.connect(address, self.home.path), self.credential)
 
+    async def call_gateway(self, address: str) -> Callee:
+        """The connection ends within two seconds if that host vanishes."""
+        vigil.watch(address, sock := await sockets.connect(address, self.home.path))
+        return await handshake.call(sock, self.credential)
+
     async def open(self, address: str, request: Request) -> Link:
         """One hop: a direct connection and its handshake."""
         return await (await self.call(address)).ask(request)
@@ -82,6 +87,7 @@ class Network:
             async with asyncio.timeout(DIAL_LIMIT_S):
                 caller = await handshake.answer(sock, self.credential)
                 if caller.request.kind == "introduce" and caller.peer.role == "gateway":
+                    vigil.watch(caller.peer, sock)
                     await caller.welcome()
                     caller = await handshake.answer(sock, self.credential)
                 if caller.request.kind != "talk":

@@ -1,11 +1,13 @@
 """What the router's two processes share: one thread that waits on a control socket, a bell and many wires."""
 
+import contextlib
 import functools
 import select
 import socket
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
+from towline.net import vigil
 from towline.pilot.router.control import Control, NewLane
 from towline.pilot.router.wire import Wire
 
@@ -53,6 +55,9 @@ class Loop(Generic[Order]):
     def _open(self, lane: NewLane, fd: int) -> Wire:
         sock = socket.socket(fileno=fd)
         sock.setblocking(False)
+        if lane.keys:
+            with contextlib.suppress(OSError):  # it has ended already, as its first read will show
+                vigil.watch(sock.getpeername()[0], sock)
         wire = Wire(sock, lane.keys)
         self._watch(sock, functools.partial(self._serve, wire))
         return wire

@@ -12,7 +12,7 @@ import os
 import socket
 
 from towline.host.home import Home
-from towline.net import handshake, sockets
+from towline.net import handshake, sockets, vigil
 from towline.net.handshake import Callee, Caller, Request, Unreachable
 from towline.net.hops import Hops
 from towline.net.link import Link
@@ -20,6 +20,7 @@ from towline.net.listener import Listener
 from towline.net.network import DIAL_LIMIT_S, Network, rotated
 from towline.protocol.base import Endpoint
 from towline.protocol.identity import Identity
+from towline.site.gateway.detours import Detours
 from towline.site.gateway.pump import Pump
 from towline.site.gateway.spares import SPARE_LIFE_S, SPARES_PER_PEER, Spares
 
@@ -38,6 +39,7 @@ class Gateway:
         self._pumps = itertools.cycle([Pump() for _ in range(min(_MAX_PUMPS, len(os.sched_getaffinity(0))))])
         self._spares = Spares()
         self._hops = Hops(self._call)
+        self._detours = Detours(self._is_linked)
 
     async def run(self) -> None:
         config = self._config
@@ -51,12 +53,15 @@ class Gateway:
                     tasks.create_task(self._offer_spares(address, tasks))
                 await asyncio.Future()
         finally:
+            self._detours.close()
             for listener in listeners:
                 listener.close()
 
     async def _answer(self, sock: socket.socket) -> None:
         async with asyncio.timeout(DIAL_LIMIT_S):
             caller = await handshake.answer(sock, self._network.credential)
+        if caller.peer.role == "gateway":
+            vigil.watch(caller.peer, sock)
         await self._serve(caller)
 
     async def _serve(self, caller: Caller) -> None:
@@ -85,18 +90,29 @@ class Gateway:
             except OSError as error:
                 raise Unreachable(f"cannot reach {target.address} at {target.site}: {error}") from None
         others = [name for name in self._sites if detours and name not in (self._site, target.site)]
-        hops = [
-            (name, index)
-            for name in (target.site, *others)
-            for index, gateway in rotated(list(enumerate(self._sites[name].gateways)), request.via)
-            if gateway.public or self._config.public
-        ]
-        return await self._hops.relay(hops, request)
+        direct = self._hops_to(target.site, request.via)
+        hops = direct + [hop for name in others for hop in self._hops_to(name, request.via)]
+        link = await self._hops.relay(hops, request)
+        if direct and link.peer.site != target.site:
+            self._detours.add(target.site, link.sock)
+        return link
+
+    def _hops_to(self, site: str, via: int) -> list[Hop]:
+        gateways = rotated(list(enumerate(self._sites[site].gateways)), via)
+        return [(site, index) for index, gateway in gateways if gateway.public or self._config.public]
+
+    async def _is_linked(self, site: str) -> bool:
+        try:
+            async with asyncio.timeout(DIAL_LIMIT_S):
+                (await self._hops.relay(self._hops_to(site, 0), Request("talk"))).close()
+        except OSError:
+            return False
+        return True
 
     async def _call(self, hop: Hop) -> Callee:
         site, index = hop
         if public := self._sites[site].gateways[index].public:
-            return await self._network.call(public)
+            return await self._network.call_gateway(public)
         return await handshake.call(await self._spares.take(site, index), self._network.credential)
 
     def _peers_to_dial(self) -> list[str]:
@@ -109,7 +125,7 @@ class Gateway:
         while True:
             try:
                 async with asyncio.timeout(DIAL_LIMIT_S):
-                    sock = (await self._network.open(address, Request("spare"))).sock
+                    sock = (await (await self._network.call_gateway(address)).ask(Request("spare"))).sock
                 with sockets.closed_on_error(sock):
                     async with asyncio.timeout(SPARE_LIFE_S):
                         caller = await handshake.answer(sock, self._network.credential)
