@@ -26,7 +26,7 @@ enum {
 };
 
 /* Mirrored in pilot/files/requests.py. */
-enum { RING, DRAIN, TOKEN, RECALL, FETCH, PRESERVE, LOCK, CLOSING, EXECUTE, WRITE_OUTSIDE, UNSEEN, UNSUPPORTED };
+enum { RING, DRAIN, TOKEN, RECALL, FETCH, PRESERVE, LOCK, CLOSED, EXECUTE, WRITE_OUTSIDE, UNSEEN, UNSUPPORTED };
 enum { LOCK_EXCLUSIVE = 1, LOCK_WHOLE_FILE = 2 };
 enum { SHARED_MAPPING, SPECIAL_FILE, NAMING_NAMELESS };
 struct request {
@@ -42,7 +42,8 @@ struct call {
     int path_at;      /* the request also names this path, if there is one; "" stands for the descriptor itself */
     const char *path;
     struct lock *held[2];
-    uint64_t signal_mask, done_id; /* done_id: the call was made on this file, and only the proxy is waited for */
+    uint64_t signal_mask, closed_id; /* closed_id: the call has finished this file, and only the proxy is waited for */
+    long result;                     /* of that call */
     int masked, ring, raced;
 };
 
@@ -71,7 +72,7 @@ void note_status(struct entry *entry, const struct stat *status);
 long change_by_path(struct call *call, int kind, int at, const char *path, int flags, int64_t size);
 long on_read(struct call *), on_write(struct call *), on_resize(struct call *), on_touch(struct call *);
 long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *), on_close(struct call *);
-long on_sync(struct call *);
+long on_sync(struct call *), report_closed(struct call *);
 /* names.c */
 long on_open(struct call *), on_make(struct call *), on_link(struct call *), on_unlink(struct call *);
 long on_rename(struct call *), on_execute(struct call *);

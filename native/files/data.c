@@ -181,11 +181,18 @@ long on_sync(struct call *call) {
     return !SYS(fstat, call->arg[0], &status) && entry_of(&status) ? 0 : PASS;
 }
 
-/* Only while the proxy waits for a file to be written. */
+long report_closed(struct call *call) {
+    struct request request = {CLOSED, call->closed_id, .detail = shim_rank()};
+    return consent(call, request, board->epoch) == ASK ? ASK : call->result;
+}
+
+/* Only while the proxy waits for restart markers. */
 long on_close(struct call *call) {
+    if (call->closed_id) return report_closed(call);
     struct stat status;
     int fd = call->arg[call->number != SYS_close];
     struct entry *entry = entry_of_fd(fd, &status);
     if (!entry || (SYS(fcntl, fd, F_GETFL) & O_ACCMODE) == O_RDONLY) return PASS;
-    return consent(call, (struct request){CLOSING, entry->id}, board->epoch) == ASK ? ASK : PASS;
+    call->closed_id = entry->id, call->result = perform(call);
+    return AGAIN;
 }

@@ -174,7 +174,7 @@ long on_unlink(struct call *call) {
 long on_rename(struct call *call) {
     long *a = call->arg;
     struct place old, new;
-    if (call->done_id) return consent(call, (struct request){CLOSING, call->done_id}, board->epoch) == ASK ? ASK : 0;
+    if (call->closed_id) return report_closed(call);
     long result = locate(call, a[0], (char *)a[1], &old) ?: locate(call, a[2], (char *)a[3], &new);
     if (result || !old.status.st_mode) return result ?: -ENOENT;
     if (!old.parent && !new.parent) return outside(call, &new);
@@ -184,7 +184,7 @@ long on_rename(struct call *call) {
     if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: displace(call, &new))) return result;
     record(call, old.entry, (struct record){RENAMED, .a = old.parent->id, .b = new.parent->id}, old.name, new.name);
     if (!board->watching) return 0;
-    call->done_id = old.entry->id;
+    call->closed_id = old.entry->id;
     return AGAIN;
 }
 

@@ -18,7 +18,7 @@ from towline.pilot.page import NodePage
 from towline.pilot.parts import NodeContext
 from towline.protocol.base import Endpoint, Incarnation
 from towline.protocol.identity import Identity
-from towline.protocol.jobs import JobSpec
+from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.orders import Assignment, Launch
 from towline.store.tree import get_tree
 from towline.store.tree_in import TreeUploader
@@ -163,12 +163,13 @@ class Job:
         self.failures, self.breaks = [], []
         self._outputs = itertools.count()
 
-    async def start(self, nodes, saved=None, *, delay_s=0.0, env=None):
+    async def start(self, nodes, saved=None, *, delay_s=0.0, **options):
         """Ends the running incarnation. Returns one process on each node."""
         await self.stop()
         self.epoch += 1
         self.switch, self._stamps = Switch(delay_s), Stamps()
-        spec = JobSpec(programs=[], inputs=await TreeUploader(self.store).put_directory(self.inputs), env=env or {})
+        ranks = Program(ranks=nodes, argv=["puppet"], executable="puppet", source="site")
+        spec = JobSpec(programs=[ranks], inputs=await TreeUploader(self.store).put_directory(self.inputs), **options)
         places = [Assignment(pilot="p", node=n, endpoint=Endpoint("a", ""), ranks=[n]) for n in range(nodes)]
         launch = Launch(incarnation=Incarnation("1", self.epoch), user="u", spec=spec, nodes=places, input_sites=[])
         for node in range(nodes):
@@ -189,7 +190,8 @@ class Job:
         setup = self.spaces[node].rank_setup(node)
         preload = ":".join(map(str, [NATIVE_DIR / "libtowline-image.so", *setup.preload]))
         run_dir = str(self.path / f"e{self.epoch}n{node}")
-        return {"PATH": os.environ["PATH"], "LD_PRELOAD": preload, "TOWLINE_RUN_DIR": run_dir, **setup.env}
+        shim = {"LD_PRELOAD": preload, "TOWLINE_RUN_DIR": run_dir, "TOWLINE_RANK": str(node)}
+        return {"PATH": os.environ["PATH"], **shim, **setup.env}
 
     def header(self, node):
         return self.spaces[node]._replica.board.header

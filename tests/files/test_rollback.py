@@ -94,21 +94,6 @@ async def test_holes_and_odd_names_survive(job):
     assert await b("Path('reserved').read_bytes()") == bytes(5000)
 
 
-@pytest.mark.parametrize(
-    "finish", ["open('set.done', 'w').close()", "open('t', 'w').close(), os.rename('t', 'set.done')"]
-)
-async def test_the_writer_of_a_restart_marker_is_held_until_the_cut(job, finish):
-    _, b = await job.start(2)
-    written = asyncio.create_task(job.spaces[1].written("*.done"))
-    await asyncio.sleep(0)
-    writing = asyncio.create_task(b(f"Path('restart').write_text('whole'), {finish}, Path('restart').write_text('')"))
-    assert await written == "set.done"
-    await asyncio.sleep(0.2)
-    assert (job.spaces[1].cwd / "restart").read_text() == "whole"
-    await job.spaces[1].settle()
-    await writing
-
-
 async def test_a_cut_can_do_without_the_chunks_of_earlier_ones(job):
     a, b = await job.start(2)
     await a("Path('f').write_bytes(data)", data=DATA)

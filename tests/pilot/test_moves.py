@@ -2,7 +2,6 @@
 
 import asyncio
 import sys
-import time
 
 import pytest
 
@@ -114,16 +113,6 @@ async def test_the_lead_outlasts_its_gateways(two_sites):
     await run.report(Stalled, lambda report: report.reason is None)
 
 
-async def test_without_a_marker_no_file_is_saved_half_written(rig):
-    script = "exec 3>> log; while :; do { echo begun; sleep 0.3; echo whole; } > restart; echo >&3; sleep 0.1; done"
-    run = rig.launch(await rig.spec(1, "sh", "-c", script, checkpoint="files"), await rig.add_nodes("a"))
-    await run.report(Started)
-    await asyncio.sleep(1.5)
-    for _ in range(4):
-        assert (await rig.fetch(await run.cut()) / "restart").read_text() == "begun\nwhole\n"
-        await asyncio.sleep(0.15)
-
-
 async def test_a_job_that_cannot_be_cut_learns_so_unasked(rig):
     script = "import socket, time; kept = socket.socket(); time.sleep(600)"
     run = rig.launch(await rig.spec(1, sys.executable, "-c", script), await rig.add_nodes("a"))
@@ -158,41 +147,21 @@ async def test_a_reader_of_live_output_cannot_break_a_job_whose_store_is_away(ri
     assert printed[0].data == b"early\n"
 
 
-async def test_without_a_marker_the_ranks_files_belong_to_one_step(rig):
-    """Rank 1 lags behind rank 0 in each burst, and overwrites a file that it keeps open. Both log all the time."""
-    script = """if True:
-        import os, time
-        rank, written = int(os.environ["PMI_RANK"]), None
-        while not 0.3 < time.time() % 2 < 1.9:  # or the ranks would begin at different steps, as no model does
-            time.sleep(0.01)
-        held = os.open(f"restart.{rank}", os.O_WRONLY | os.O_CREAT)
-        while True:
-            if (step := (time.time() - 0.25 * rank) // 2) != written:
-                os.pwrite(held, b"%d" % (written := step), 0)
-            with open(f"log.{rank}", "a") as log:
-                print(step, file=log)
-            time.sleep(0.05)
-    """
-    spec = await rig.spec(2, sys.executable, "-c", script, checkpoint="files")
+@pytest.mark.parametrize("write", ["echo $i > $1", "echo $i > new.$1; mv new.$1 $1"])
+async def test_a_rest_within_a_set_is_not_taken_for_its_end(rig, write):
+    """Each rank writes two files in place, at its own pace. They meet only before the next set."""
+    script = f"""put() {{ {write}; }}; me=$PMI_RANK
+    for i in $(seq 999); do
+        sleep 0.$((3 * me)); put ocean.$me; sleep 0.3; put ice.$me
+        mkdir met.$i.$me; until [ -d met.$i.$((1 - me)) ]; do sleep 0.05; done
+    done"""
+    spec = await rig.spec(2, "sh", "-c", script, checkpoint="files", restart_marker="ice.?", markers_per_rank=1)
     run = rig.launch(spec, await rig.add_nodes("a", "a"))
     await run.report(Started)
-    await asyncio.sleep(4)
     for _ in range(3):
-        await asyncio.sleep(2.1 - time.time() % 2)  # just after rank 0 has written
         saved = await rig.fetch(await run.cut())
-        assert (saved / "restart.0").read_text() == (saved / "restart.1").read_text()
-
-
-@pytest.mark.parametrize("write", ["echo $i > $1", "echo $i > new; mv new $1"])
-async def test_without_a_marker_a_rest_within_a_set_is_not_taken_for_its_end(rig, write):
-    script = f"put() {{ {write}; }}; for i in $(seq 999); do put ocean; sleep 0.6; put ice; sleep 0.6; done"
-    run = rig.launch(await rig.spec(1, "sh", "-c", script, checkpoint="files"), await rig.add_nodes("a"))
-    await run.report(Started)
-    await asyncio.sleep(0.4)
-    for _ in range(5):
-        saved = await rig.fetch(await run.cut())
-        assert (saved / "ocean").read_text() == (saved / "ice").read_text()
-        await asyncio.sleep(0.45)
+        steps = [(saved / name).read_text() for name in ("ocean.0", "ice.0", "ocean.1", "ice.1")]
+        assert len(set(steps)) == 1 and steps[0]
 
 
 @pytest.mark.parametrize("final", [False, True])

@@ -25,7 +25,12 @@ _OPTIONS = [
     click.option("--key", help="Submitting again with the same key returns the same jobs."),
     click.option("--checkpoint", type=click.Choice(["process", "files"]), help="Default: process."),
     click.option("--checkpoint-every", metavar="D", help="Default: chosen from the measured cost and risk."),
-    click.option("--restart-marker", metavar="GLOB", help="With `files`: the file that completes a restart set."),
+    click.option(
+        "--restart-marker", metavar="GLOB", help="Needed with `files`: the file that completes a restart set."
+    ),
+    click.option("--markers-per-rank", type=int, metavar="N", help="If each rank ends a set on N markers of its own."),
+    click.option("--marker-ranks", type=int, metavar="N", help="If only N ranks do. Default: all."),
+    click.option("--restart-files", metavar="GLOB", help="Their restart files. Default: all that they write."),
     click.option("--cores-per-rank", type=int, metavar="N", help="For threads. Default: 1."),
     click.option("--memory-per-rank", metavar="SIZE", help="Such as 2G."),
     click.option(

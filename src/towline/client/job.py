@@ -51,6 +51,9 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     checkpoint: Literal["process", "files"] = "process"
     checkpoint_every: str | None = None
     restart_marker: str | None = None
+    markers_per_rank: int | None = None
+    marker_ranks: int | None = None
+    restart_files: str | None = None
     cores_per_rank: int = 1
     memory_per_rank: str | None = None
     sites: list[str] = []
@@ -78,12 +81,31 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             raise ValueError("`cores_per_rank` must be at least 1")
         if self.retries < 0:
             raise ValueError("`retries` cannot be negative")
-        if self.restart_marker and self.checkpoint != "files":
-            raise ValueError('`restart_marker` needs checkpoint = "files"')
+        self._check_restart_rule()
         if self.success_file and not self.success_text:
             raise ValueError("`success_file` needs `success_text`")
         if not all(name and "=" not in name for name in self.env):
             raise ValueError("`env` has a name that is empty or holds =")
+
+    def _check_restart_rule(self) -> None:
+        for field in ("restart_marker", "markers_per_rank", "marker_ranks", "restart_files"):
+            if getattr(self, field) is not None and self.checkpoint != "files":
+                raise ValueError(f'`{field}` needs checkpoint = "files"')
+        if self.checkpoint == "files" and not self.restart_marker:
+            raise ValueError(
+                "a job that restarts from its own files must say when a set of them is whole. Name the file that is"
+                " written last with `restart_marker`, and if each rank ends on files of its own, say how many with"
+                " `markers_per_rank`. docs/restart-files.md has examples for MITgcm, NEMO, WRF and GROMACS"
+            )
+        for field in ("restart_marker", "restart_files"):
+            if os.path.normpath(getattr(self, field) or ".").startswith(("/", "../")):
+                raise ValueError(f"`{field}` must be a path in the working directory, relative to it")
+        if self.markers_per_rank is not None and self.markers_per_rank < 1:
+            raise ValueError("`markers_per_rank` must be at least 1")
+        if self.marker_ranks is not None and not self.markers_per_rank:
+            raise ValueError("`marker_ranks` needs `markers_per_rank`")
+        if self.marker_ranks is not None and not 0 < self.marker_ranks <= sum(each.ranks for each in self.commands):
+            raise ValueError("`marker_ranks` must be from 1 to the number of ranks")
 
     @property
     def commands(self) -> list[Command]:

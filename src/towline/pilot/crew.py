@@ -21,7 +21,6 @@ from towline.pilot.files import Workspace
 from towline.pilot.image import Processes
 from towline.pilot.output import Output
 from towline.pilot.parts import NodeContext, Ranks, Stdio
-from towline.pilot.restart_files import Lulls
 from towline.pilot.verdict import Ending, with_stderr
 from towline.protocol.base import Digest
 from towline.protocol.gang import Failure
@@ -59,13 +58,6 @@ class Crew:
         if self._spec.stdin:
             self._stdin = files.cwd / self._spec.stdin
         self._statuses: dict[int, asyncio.Future[int]] = {}
-        self.lulls: Lulls | None = None
-        if self._spec.checkpoint == "files" and not self._spec.restart_marker:
-            self.lulls = Lulls(
-                files.cwd,
-                lambda: self.processes.pids().values(),
-                lambda: not context.page.leased or bool(fabric.unreachable()),
-            )
         self._changes = Changes()
         self._tasks = Tasks(lambda error: context.break_off(f"spawned processes could not be served: {error!r}"))
         self._spawn_listener = spawn_server.listen(context.run_dir)
@@ -90,8 +82,6 @@ class Crew:
             programs = (program_of(self._spec, rank) for rank in ranks)
             for executable in {program.executable for program in programs if program.source == "input"}:
                 await self._fetch(executable)
-            if self.lulls:
-                await self.lulls.start()
         await together(map(self._spawn, ranks))
         self._adopt(ranks)
 
@@ -195,8 +185,6 @@ class Crew:
         if not self._parked:
             await self.processes.park()
             self._parked = True
-        if self.lulls:
-            await self.lulls.require()
 
     def release(self) -> None:
         self._parked = False

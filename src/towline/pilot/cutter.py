@@ -14,7 +14,6 @@ from towline.pilot.gang import Gang
 from towline.pilot.member import FABRIC, FILES
 from towline.pilot.node_cut import site_to_write
 from towline.pilot.parts import CannotCut, Part
-from towline.pilot.restart_files import marker_of
 from towline.protocol import gang
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.jobs import Stored
@@ -64,11 +63,7 @@ class Cutter:
         give_up_s = now_s() + patience_s
         if final and not await self._store.all_answer(self._written_at):  # no later cut could make up for it
             self.start_afresh()
-        needs_lull = self._gang.launch.spec.checkpoint == "files" and not (final or marker_of(self._gang.launch.spec))
         for tries in itertools.count():
-            if needs_lull:
-                with contextlib.suppress(Refusal):
-                    await self._gang.ask_all(gang.AwaitLull(wait_s=max(0.0, give_up_s - now_s())))
             started_s = now_s()
             try:
                 async with self._turn, self._ended_on_refusal():
@@ -77,14 +72,14 @@ class Cutter:
                 if error.lasting or now_s() >= give_up_s:
                     raise
             # The ranks must get most of the time, or they would never reach a point where a cut is possible.
-            backoff_s = _FIRST_RETRY_S if needs_lull else min(_FIRST_RETRY_S * 2 ** min(tries, 10), _LAST_RETRY_S)
+            backoff_s = min(_FIRST_RETRY_S * 2 ** min(tries, 10), _LAST_RETRY_S)
             await asyncio.sleep(max(now_s() - started_s, backoff_s))
         raise AssertionError
 
     async def _capture(self, stay_parked: bool, final: bool) -> Capture:
         if self._gang.launch.spec.checkpoint == "files" and self._phase != "ranks" and not final:
             raise CannotCut(f"the `{self._phase}` step is running")
-        if self._gang.launch.spec.checkpoint != "files" and not final:  # a lull or a marker does not wait
+        if self._gang.launch.spec.checkpoint != "files" and not final:  # a marker does not wait
             async with asyncio.timeout(self._timing.patience_s):
                 await self._gang.ask_all(gang.CatchUp())  # or the parked ranks would wait for the backlog
         self._attempt += 1
@@ -93,12 +88,12 @@ class Cutter:
         async with asyncio.timeout(None if final else self._timing.patience_s):
             standings = await self._gang.ask_all(park, gang.Standing)
             self._whole_owed &= not park.whole
-            if marker_of(self._gang.launch.spec) and not (final or any(node.at_marker for node in standings)):
+            if self._gang.launch.spec.restart_marker and not (final or any(node.at_marker for node in standings)):
                 raise CannotCut("the program has gone on since it wrote its restart marker")
             parts: dict[str, Part] = {FILES: self._gang.own.files, FABRIC: self._gang.own.fabric}
             for name in standings[0].parts:
                 if not final and not parts[name].may_cut([node.parts[name] for node in standings]):
-                    raise CannotCut("some ranks are starting or finishing")
+                    raise CannotCut("the set is not whole" if name == FILES else "some ranks are starting or finishing")
             await self._gang.ask_all(gang.Settle(attempt=attempt))
         await self._gang.ask_all(gang.Freeze(attempt=attempt, stay_parked=stay_parked))
         pause_s = now_s() - started_s

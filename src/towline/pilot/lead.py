@@ -18,7 +18,6 @@ from towline.pilot.gang import Gang
 from towline.pilot.member import Member
 from towline.pilot.parts import CannotCut
 from towline.pilot.profile import profile_of
-from towline.pilot.restart_files import marker_of
 from towline.pilot.success import check_success
 from towline.protocol import gang
 from towline.protocol.base import Refusal
@@ -116,7 +115,7 @@ class Lead:
         await self._changes.until(lambda: self._failure or all(state.finished == phase for state in self._states))
 
     async def _serve_cuts(self) -> None:
-        if marker_of(self._spec):
+        if self._spec.restart_marker:
             await self._checkpoints.serve_markers(lambda: any(state.marked for state in self._states))
         else:
             self._fail(Failure(text=await self._checkpoints.serve_orders()))

@@ -27,7 +27,6 @@ from towline.pilot.node_cut import IMAGES, NodeCut, NodeCuts
 from towline.pilot.output import Output
 from towline.pilot.page import NodePage
 from towline.pilot.parts import CannotCut, NodeContext, Part
-from towline.pilot.restart_files import marker_of
 from towline.pilot.station import Station
 from towline.pilot.verdict import Ending, Loss, judge
 from towline.protocol import gang
@@ -149,8 +148,6 @@ class Member:
                 return msgspec.convert(traffic | {"resident_bytes": self._crew.resident_bytes()}, gang.Usage)
             case gang.Search(text=text):
                 return await self._output.contains(text)
-            case gang.AwaitLull(wait_s=wait_s):
-                return await self._crew.lulls.wait(wait_s) if self._crew.lulls else None
             case gang.CatchUp():
                 return await self.files.flush()
             case Follow():
@@ -208,16 +205,13 @@ class Member:
             self._crew.release()
         else:
             self._phase = phase
-            if phase == "ranks" and (marker := marker_of(self._spec)):
-                self._watchers.start(self._watch_marker(marker))
+            if phase == "ranks" and self._spec.restart_marker:
+                self._watchers.start(self._watch_marker())
             await self._crew.spawn(phase)
         self._watchers.start(self._watch_phase(phase))
         if phase == "ranks":
             self._watchers.start(self._watch_abort())
             self._watchers.start(self._watch_memory())
-            if self._crew.lulls:
-                self._watchers.start(self._crew.lulls.watch())
-                self._watchers.start(self._crew.lulls.spread_changes(self.files.flush))
 
     async def _watch_phase(self, phase: Phase) -> None:
         async def succeeds(rank: int) -> bool:
@@ -247,11 +241,11 @@ class Member:
         elif self._state.failure is None:
             self.break_off(verdict.reason, verdict.cause)
 
-    async def _watch_marker(self, pattern: str) -> None:
+    async def _watch_marker(self) -> None:
         """Parks at once, before the program can begin to overwrite the restart set that it has just finished."""
         heeded_s = -MARKER_GAP_S
         while True:
-            await self.files.written(pattern)
+            await self.files.whole_set()
             if self._phase == "ranks" and not self._cuts.busy and now_s() - heeded_s >= MARKER_GAP_S:
                 heeded_s = now_s()
                 with contextlib.suppress(CannotCut):

@@ -75,12 +75,6 @@ class Search(Message):
     text: str
 
 
-class AwaitLull(Message):
-    """-> None, once the program rests from writing files, or after `wait_s`. At once if the job's cuts need no lull."""
-
-    wait_s: float
-
-
 class CatchUp(Message):
     """-> None, once every node has applied what this one has so far done to the files. The ranks run meanwhile."""
 
@@ -147,4 +141,4 @@ class EndCut(Message):
 
 
 CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
-Request = Prepare | Begin | Watch | Measure | Search | AwaitLull | CatchUp | Follow | CutStep
+Request = Prepare | Begin | Watch | Measure | Search | CatchUp | Follow | CutStep

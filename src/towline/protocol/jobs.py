@@ -39,7 +39,10 @@ class JobSpec(Record):
     time_s: float | None = None
     checkpoint: Literal["process", "files"] = "process"
     checkpoint_every_s: float | None = None
-    restart_marker: str | None = None  # `files` mode: a glob; a restart set is whole once a match is written
+    restart_marker: str | None = None  # `files` mode: a glob for the files that end a rank's share of a restart set
+    markers_per_rank: int | None = None  # None: one rank writes one marker for the whole set
+    marker_ranks: int | None = None  # how many ranks write markers; None: all, given `markers_per_rank`
+    restart_files: str | None = None  # a glob; None: every file that such a rank writes may be a restart file
     cores_per_rank: int = 1
     memory_per_rank_bytes: int | None = None
     sites: list[str] = []  # empty: any

@@ -1,5 +1,5 @@
-/* restarting STEPS [lulls]: a model with restart files of its own. It overwrites them every tenth step, and then writes `whole`.
- * Most of the time its set is torn. With `lulls` it mostly computes, and its last rank is late with its file. */
+/* restarting STEPS: a model with restart files of its own. It overwrites them every tenth step, and then writes `whole`.
+ * Most of the time its set is torn. */
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -20,13 +20,12 @@ int main(int argc, char **argv) {
         state = state * 2654435761u + total + step++;
         if (step % 10) continue;
         int pause_us = step_ms && access(getenv("HURRY"), F_OK) ? 1000 * step_ms : 0;
-        if (argc > 2) usleep(pause_us * (rank == ranks - 1 ? 5 : 3));
-        file = fopen(name, "w");
-        if (argc == 2) usleep(pause_us);
-        fprintf(file, "%d %u\n", step, state);
-        fclose(file);
         printf("rank %d step %d: %u\n", rank, step, state);
         fflush(stdout);
+        file = fopen(name, "w");
+        usleep(pause_us + pause_us * rank / ranks);
+        fprintf(file, "%d %u\n", step, state);
+        fclose(file);
         MPI_Barrier(MPI_COMM_WORLD);
         if (rank == 0) fclose(fopen("whole", "w"));
     }

@@ -67,9 +67,15 @@ class Dropped(_Change):
     """No process on the sender has this unlinked file open."""
 
 
+class Marked(_Change):
+    """With this marker, a rank has finished its share of a restart set."""
+
+    rank: int
+
+
 NameChange = Created | Linked | Removed | Renamed
 ContentChange = Wrote | Resized | Touched
-Change = NameChange | ContentChange | Claimed | Recalled | Released | Dropped
+Change = NameChange | ContentChange | Claimed | Recalled | Released | Dropped | Marked
 
 encode_changes = msgspec.msgpack.Encoder().encode
 decode_changes = msgspec.msgpack.Decoder(list[Change]).decode

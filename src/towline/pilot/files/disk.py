@@ -2,7 +2,9 @@
 
 import asyncio
 import errno
+import fcntl
 import os
+import signal
 import stat
 from collections.abc import Callable
 
@@ -50,6 +52,17 @@ def _open_despite_mode(at: int, path: bytes, flags: int) -> int:
             os.chmod(same, mode)
     finally:
         os.close(handle)
+
+
+def is_in_use(fd: int, lease: int) -> bool:
+    """Whether the file is open elsewhere: for writing with F_RDLCK, in any way with F_WRLCK. `fd` is read-only."""
+    try:
+        fcntl.fcntl(fd, fcntl.F_SETSIG, signal.SIGURG)  # SIGIO, for a broken lease, would end this process
+        fcntl.fcntl(fd, fcntl.F_SETLEASE, lease)
+        fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+    except OSError:
+        return True
+    return False
 
 
 def write_now(fd: int, data: bytes, offset: int) -> None:

@@ -12,6 +12,7 @@ from towline.pilot.files.changes import (
     Change,
     ContentChange,
     Created,
+    Marked,
     NameChange,
     Wrote,
     decode_changes,
@@ -147,7 +148,9 @@ class Exchange:
             elif isinstance(note, Batch):
                 header.batches_begun += 1
                 if note.origin == self.node:
-                    self._replica.confirm(self._unconfirmed.popleft())
+                    self._replica.confirm(own := self._unconfirmed.popleft())
+                    if own and isinstance(own[-1], Marked):  # `flush` puts it last
+                        await self.on_change(own[-1], self.node)
                 else:
                     changes = decode_changes(note.changes)
                     await self._apply(changes, note.origin)

@@ -1,46 +1,163 @@
-"""Tells when a process on this node has finished writing a file of a certain name."""
+"""Finds the moments at which the program's restart set is whole, for `--checkpoint files`.
+
+Each node tells the others of the shares that its ranks finish. The process that finishes the last one is held until the
+cut has begun. Holding only makes success likely: what counts is the check that is made once all ranks are parked.
+"""
 
 import asyncio
 import contextlib
-import fnmatch
+import fcntl
 import os
+from collections import Counter, deque
+from collections.abc import Sequence
 
-from towline.pilot.files.model import TOPS, WORK
+import msgspec
+
+from towline.host.clock import now_s
+from towline.host.tasks import Tasks
+from towline.pilot.files.changes import Marked
+from towline.pilot.files.disk import is_in_use
+from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.replica import Replica
+from towline.pilot.files.restart_sets import Rule, Shares
+from towline.pilot.parts import NodeContext
 
 _LONGEST_HOLD_S = 5.0
+_LOOK_AGAIN_S = 0.05
+MOST_MISSES, PATIENCE_S = 4, 60.0  # a job fails once it has gone past both without a whole set
+
+
+class _Standing(msgspec.Struct):
+    shares: dict[int, int]
+    obstacle: str | None
+
+
+class _Misses:
+    def __init__(self) -> None:
+        self._count, self._since_s = 0, 0.0
+
+    def too_many(self, *, missed: bool) -> bool:
+        self._since_s = self._since_s if self._count else now_s()
+        self._count = self._count + 1 if missed else 0
+        return self._count >= MOST_MISSES and now_s() - self._since_s >= PATIENCE_S
 
 
 class Markers:
-    def __init__(self, replica: Replica) -> None:
-        self._replica = replica
-        self._waiters: dict[asyncio.Future[str], bytes] = {}
-        self._announced: tuple[int, bytes, int] | None = None
+    def __init__(self, context: NodeContext, replica: Replica, exchange: Exchange, tasks: Tasks) -> None:
+        self._context, self._replica, self._exchange, self._tasks = context, replica, exchange, tasks
+        self._rule = Rule(context.launch.spec)
+        self._shares = Shares(self._rule, replica.model, context.fail)
+        self._everywhere: Counter[int] = Counter()  # finished shares, by rank
+        self._ordered = exchange.nodes > 1 and self._rule.writers > 1
+        self._unordered: deque[asyncio.Future[bool]] = deque()  # one for each held process
+        self._lingering: set[int] = set()
+        self._waiter: asyncio.Future[None] | None = None
         self._parked = asyncio.Event()
+        self._uneven, self._spoiled = _Misses(), _Misses()
 
-    async def written(self, pattern: str) -> str:
-        self._replica.board.header.watching = True
-        waiter: asyncio.Future[str] = asyncio.get_running_loop().create_future()
-        self._waiters[waiter] = os.fsencode(os.path.normpath(pattern))
-        try:
-            return await waiter
-        finally:
-            del self._waiters[waiter]
+    async def whole_set(self) -> None:
+        if not self._replica.board.header.watching:
+            self._replica.drain()  # what the `before` step wrote is no share
+            self._replica.on_own_change = self._shares.on_change
+            self._replica.board.header.watching = True
+        self._waiter = asyncio.get_running_loop().create_future()
+        await self._waiter
 
-    async def on_closing(self, file_id: int) -> None:
-        """Holds the process until the cut has begun, or it could start on the next restart set first."""
-        top, _, path = self._replica.model.path(file_id).partition(b"/")
-        event = (file_id, path, self._replica.model.inodes[file_id].mtime_ns)
-        if top != TOPS[WORK] or event == self._announced:  # the process asks again after it was parked
+    async def on_closed(self, file_id: int, rank: int) -> None:
+        """A process has closed a descriptor through which it could write the file, or has renamed the file."""
+        if file_id not in self._shares.changed or not 0 <= rank < self._context.launch.spec.ranks:
             return
-        for waiter, pattern in self._waiters.items():
-            if not waiter.done() and fnmatch.fnmatchcase(path, pattern):
-                waiter.set_result(os.fsdecode(path))
-                self._announced = event
-                self._parked.clear()
-        if event == self._announced:
+        if not self._rule.is_marker(self._replica.model.path(file_id)):
+            self._shares.on_closed(file_id, rank)
+        elif not await self._has_writers(file_id):
+            await self._count_marker(file_id, rank)
+        elif file_id not in self._lingering:
+            self._lingering.add(file_id)
+            self._tasks.start(self._await_last_writer(file_id, rank))
+
+    async def _has_writers(self, file_id: int) -> bool:
+        """A shell closes the first descriptor of a redirection before anything is written."""
+        if not self._replica.is_file(file_id):
+            return False
+        fd = await self._replica.open(file_id, os.O_RDONLY)
+        try:
+            return is_in_use(fd, fcntl.F_RDLCK)
+        finally:
+            os.close(fd)
+
+    async def _await_last_writer(self, file_id: int, rank: int) -> None:
+        """It may exit without closing the file. One that does close it must get in first, so that it is held."""
+        looks = 0
+        while file_id in self._shares.changed and looks < 2:
+            await asyncio.sleep(_LOOK_AGAIN_S)
+            looks = 0 if await self._has_writers(file_id) else looks + 1
+        self._lingering.remove(file_id)
+        await self._count_marker(file_id, rank)
+
+    async def _count_marker(self, file_id: int, rank: int) -> None:
+        self._replica.drain()
+        if file_id not in self._shares.changed or not self._shares.on_closed(file_id, rank):
+            return
+        self._exchange.flush(marked := Marked(file_id, rank))
+        if self._ordered:  # by the hub, so that only one node takes its share for the last
+            self._unordered.append(completes := asyncio.get_running_loop().create_future())
+            whole = await completes
+        else:
+            whole = self._count_share(marked)
+        if whole and self._waiter and not self._waiter.done():
+            self._waiter.set_result(None)
+            self._parked.clear()
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._parked.wait(), _LONGEST_HOLD_S)
 
+    def on_marked(self, marked: Marked, origin: int) -> None:
+        """In the hub's order."""
+        if origin != self._exchange.node:
+            self._count_share(marked)
+        elif self._ordered:
+            whole, completes = self._count_share(marked), self._unordered.popleft()
+            if not completes.done():
+                completes.set_result(whole)
+
+    def _count_share(self, marked: Marked) -> bool:
+        shares = self._everywhere
+        leads = shares[marked.rank] == max(shares.values(), default=0)
+        shares[marked.rank] += 1
+        whole = self._rule.is_whole(shares)
+        if len(shares) > self._rule.writers:
+            self._context.fail(
+                f"{len(shares)} ranks write files that match the restart marker, where the job names"
+                f" {self._rule.writers}, so it does not show that a set is whole. Give --markers-per-rank and"
+                " --marker-ranks, or a marker that one rank writes after all have finished."
+            )
+        elif (whole or leads) and self._uneven.too_many(missed=not whole):
+            self._context.fail(
+                f"no restart set becomes whole: {len(shares)} of the {self._rule.writers} ranks that should write"
+                f" markers have done so, for {min(shares.values())} to {max(shares.values())} sets each."
+                " Check --restart-marker, --markers-per-rank and --marker-ranks."
+            )
+        return whole
+
     def on_parked(self) -> None:
         self._parked.set()
+
+    def forget(self, file_id: int) -> None:
+        self._shares.forget(file_id)
+
+    def standing(self) -> str:
+        """With this node's ranks parked."""
+        self._replica.drain()
+        return msgspec.json.encode(_Standing(dict(self._shares.finished), self._shares.obstacle())).decode()
+
+    def may_cut(self, standings: Sequence[str]) -> bool:
+        nodes = [msgspec.json.decode(standing, type=_Standing) for standing in standings]
+        shares = {rank: count for node in nodes for rank, count in node.shares.items()}
+        obstacle = next((node.obstacle for node in nodes if node.obstacle), None)
+        if not obstacle and not self._rule.is_whole(shares):
+            obstacle = "some ranks had written another set"
+        if self._spoiled.too_many(missed=bool(obstacle)):
+            self._context.fail(
+                f"no restart set stays whole until the ranks have stopped; the last time, {obstacle}."
+                " If that file is no restart file, name those that are with --restart-files."
+            )
+        return not obstacle

@@ -45,6 +45,7 @@ class Replica:
         self.outbox: list[Change] = []
         self.fresh = Fresh(0)
         self.on_written: Callable[[int, bool], None] = lambda file_id, appended: None  # once a drain, for each file
+        self.on_own_change: Callable[[Change], None] | None = None
         self.preserve: Callable[[int, int, int, int], Awaitable[None]]  # comes before this overwrites a range
         self._unconfirmed: dict[int, deque[ContentChange]] = {}
 
@@ -87,6 +88,8 @@ class Replica:
                 last_write.pop(file_id, None)
                 changes.append((Resized if kind == records.RESIZED else Touched)(file_id, a, mtime_ns))
         for change in changes:
+            if self.on_own_change:
+                self.on_own_change(change)
             self._adopt(change)
         for file_id, appended in written.items():
             self.on_written(file_id, appended)

@@ -39,7 +39,7 @@ _ASK_AGAIN = 0
 _LOCK_EXCLUSIVE, _LOCK_WHOLE_FILE = 1, 2
 
 Kind = enum.IntEnum(
-    "Kind", "RING DRAIN TOKEN RECALL FETCH PRESERVE LOCK CLOSING EXECUTE WRITE_OUTSIDE UNSEEN UNSUPPORTED", start=0
+    "Kind", "RING DRAIN TOKEN RECALL FETCH PRESERVE LOCK CLOSED EXECUTE WRITE_OUTSIDE UNSEEN UNSUPPORTED", start=0
 )
 _UNSUPPORTED = (
     (
@@ -129,8 +129,8 @@ class Requests:
                 exclusive, whole_file = bool(detail & _LOCK_EXCLUSIVE), bool(detail & _LOCK_WHOLE_FILE)
                 turn = await self.locks.may_lock(file_id, start, end, exclusive=exclusive, whole_file=whole_file)
                 return -errno.EAGAIN if turn is None else turn
-            case Kind.CLOSING:
-                await self.markers.on_closing(file_id)
+            case Kind.CLOSED:
+                await self.markers.on_closed(file_id, rank=detail)
                 return int(self._header.epoch)
             case Kind.EXECUTE:
                 await self.prepare_to_execute(real_path, preloaded=bool(detail))

@@ -3,11 +3,11 @@
 import asyncio
 import fcntl
 import os
-import signal
 from collections import Counter
 from collections.abc import Callable
 
 from towline.pilot.files.changes import Dropped
+from towline.pilot.files.disk import is_in_use
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.model import UNLINKED
 from towline.pilot.files.replica import Replica
@@ -70,14 +70,9 @@ class Unlinked:
             return False
         fd = await self._replica.open(file_id, os.O_RDONLY)
         try:
-            fcntl.fcntl(fd, fcntl.F_SETSIG, signal.SIGURG)  # SIGIO, for a broken lease, would end this process
-            fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_WRLCK)  # granted only to a file's sole user
-            fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_UNLCK)
-        except OSError:
-            return True
+            return is_in_use(fd, fcntl.F_WRLCK)
         finally:
             os.close(fd)
-        return False
 
     async def _forget(self) -> None:
         replica = self._replica

@@ -10,7 +10,7 @@ from towline.host.native import NATIVE_DIR
 from towline.host.tasks import Tasks
 from towline.pilot.directories import remove_tree
 from towline.pilot.files.board import OUTSIDE, Board
-from towline.pilot.files.changes import Change, Claimed, Dropped, Linked, Recalled, Released, Renamed, Wrote
+from towline.pilot.files.changes import Change, Claimed, Dropped, Linked, Marked, Recalled, Released, Renamed, Wrote
 from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
 from towline.pilot.files.cut import Cuts
@@ -60,7 +60,7 @@ class Workspace:
         self._content = Content(context, replica, tasks)
         self._cuts = Cuts(replica, leads=context.node == 0, on_error=self._on_error)
         self._unlinked = Unlinked(replica, exchange, self._on_forgotten)
-        self._markers = Markers(replica)
+        self._markers = Markers(context, replica, exchange, tasks)
         self._requests = Requests(
             context,
             replica,
@@ -78,11 +78,14 @@ class Workspace:
         if not alone:
             replica.on_written = self._claims.on_written
         self._laying_out: asyncio.Future[None] | None = None
+        self._own_restarts = context.launch.spec.checkpoint == "files"
         self._closed = False
 
     async def start(self, saved: Sequence[Digest] | None) -> None:
         """`saved` is a tree, then the parts that it was merged from. With the tree alone, scratch starts empty."""
         spec, replica = self._context.launch.spec, self._replica
+        if self._own_restarts and not spec.restart_marker:  # from a client that did not check
+            self._context.fail("--checkpoint files needs --restart-marker: submit the job again with one")
         listing = await get_listing(saved or [spec.inputs], self._context.reader)
         self._laying_out = asyncio.get_running_loop().run_in_executor(None, lay_out, replica, listing)
         try:
@@ -125,12 +128,9 @@ class Workspace:
         self._exchange.flush()
         return self._replica.root / os.fsdecode(self._replica.model.path(entry.id))
 
-    async def written(self, pattern: str) -> str:
-        """Waits until a process on this node closes a file that it wrote, or renames one, that matches the glob.
-
-        Returns its path. That process is held until the next `settle`.
-        """
-        return await self._markers.written(pattern)
+    async def whole_set(self) -> None:
+        """Waits until a process on this node completes a restart set. That process is held until the next `settle`."""
+        await self._markers.whole_set()
 
     def pass_over(self) -> None:
         """Lets that process go on without a cut."""
@@ -145,10 +145,10 @@ class Workspace:
         self._cuts.forget_stored()
 
     def standing(self) -> str:
-        return ""
+        return self._markers.standing() if self._own_restarts else ""
 
     def may_cut(self, standings: Sequence[str]) -> bool:
-        return True
+        return not self._own_restarts or self._markers.may_cut(standings)
 
     async def settle(self) -> None:
         self._markers.on_parked()
@@ -189,6 +189,8 @@ class Workspace:
     async def _on_change(self, change: Change, origin: int) -> None:
         if isinstance(change, Dropped):
             self._unlinked.on_dropped(change.id)
+        elif isinstance(change, Marked):
+            self._markers.on_marked(change, origin)
         elif isinstance(change, Claimed | Recalled | Released):
             await self._claims.on_change(change, origin)
 
@@ -204,6 +206,7 @@ class Workspace:
         self._claims.forget(file_id)
         self._content.forget(file_id)
         self._locks.forget(file_id)
+        self._markers.forget(file_id)
 
     def _on_error(self, error: BaseException) -> None:
         if self._closed:

@@ -1,0 +1,120 @@
+"""Says whether a program's own restart files are whole, from what the job declared. Nothing here is a guess.
+
+A rank's *share* of a set ends when it has closed its markers. The set is whole while every rank that writes markers
+has finished equally many shares, and none has gone on to harm its latest one. docs/restart-files.md has the rules.
+"""
+
+import fnmatch
+import os
+from collections import Counter, defaultdict
+from collections.abc import Callable, Mapping
+
+from towline.pilot.files.changes import Change, Created, Linked, Removed, Renamed, Resized, Touched, Wrote
+from towline.pilot.files.errors import readable
+from towline.pilot.files.model import TOPS, WORK, Model
+from towline.protocol.jobs import JobSpec
+
+_WORK = TOPS[WORK] + b"/"
+
+
+class Rule:
+    def __init__(self, spec: JobSpec) -> None:
+        self.markers_per_rank = spec.markers_per_rank or 1
+        self.writers = spec.marker_ranks or (spec.ranks if spec.markers_per_rank else 1)
+        self._marker, self._files = spec.restart_marker or "", spec.restart_files or "*"
+
+    def is_marker(self, path: bytes) -> bool:
+        return _matches(path, self._marker)
+
+    def may_belong(self, path: bytes) -> bool:
+        return _matches(path, self._files) or self.is_marker(path)
+
+    def is_whole(self, shares: Mapping[int, int]) -> bool:
+        """`shares`: how many each rank has finished."""
+        return len(shares) == self.writers and len(set(shares.values())) == 1
+
+
+def _matches(path: bytes, pattern: str) -> bool:
+    return path.startswith(_WORK) and fnmatch.fnmatchcase(path[len(_WORK) :], os.fsencode(os.path.normpath(pattern)))
+
+
+class Shares:
+    """What the ranks of one node have done in this incarnation."""
+
+    def __init__(self, rule: Rule, model: Model, fail: Callable[[str], None]) -> None:
+        self._rule, self._model, self._fail = rule, model, fail
+        self.finished: Counter[int] = Counter()  # by rank
+        self.changed: set[int] = set()  # since they were last closed
+        self._markers: Counter[int] = Counter()  # of each rank's unfinished share
+        self._under_way: dict[int, set[int]] = defaultdict(set)  # the files of that share
+        self._latest: dict[int, set[int]] = {}  # and of its last finished one
+        self._sealed_bytes: dict[int, int] = {}
+        self._harmed: dict[int, bytes] = {}
+        self._empty_markers: set[int] = set()
+
+    def on_change(self, change: Change) -> None:
+        """Before the model takes the change."""
+        if isinstance(change, Renamed) and (
+            replaced := self._model.inodes[change.new_parent].children.get(change.new_name)
+        ):
+            self._harm(replaced)
+        if isinstance(change, Wrote) and change.id in self._empty_markers:
+            self._fail(
+                f"the restart marker {readable(self._model.path(change.id))} was closed while empty and then written"
+                " to, as MPI-IO does, so closing it does not show that a set is whole. Name a file that comes later."
+            )
+        if isinstance(change, Resized):
+            self._empty_markers.discard(change.id)
+        appended = isinstance(change, Wrote) and change.start >= self._sealed_bytes.get(change.id, 0)
+        if not (appended or isinstance(change, Created | Linked | Touched)):
+            self._harm(change.id)
+        if not isinstance(change, Removed):
+            self.changed.add(change.id)
+
+    def _harm(self, file_id: int) -> None:
+        if file_id in self._sealed_bytes and file_id not in self._harmed:
+            self._harmed[file_id] = self._model.path(file_id)
+
+    def on_closed(self, file_id: int, rank: int) -> bool:
+        """For a changed file that no process here has open for writing any more. True if it ends the rank's share."""
+        self.changed.remove(file_id)
+        self._under_way[rank].add(file_id)
+        if not self._rule.is_marker(self._model.path(file_id)):
+            return False
+        if not self._model.inodes[file_id].size:
+            self._empty_markers.add(file_id)
+        self._markers[rank] += 1
+        if self._markers[rank] < self._rule.markers_per_rank:
+            return False
+        del self._markers[rank]
+        self._seal(rank)
+        self.finished[rank] += 1
+        return True
+
+    def _seal(self, rank: int) -> None:
+        inodes, share = self._model.inodes, self._under_way.pop(rank)
+        earlier = self._latest.get(rank, set())
+        self._latest[rank] = {
+            file_id for file_id in share if file_id in inodes and self._rule.may_belong(self._model.path(file_id))
+        }
+        for file_id in earlier.difference(*self._latest.values()):
+            self._sealed_bytes.pop(file_id, None)
+            self._harmed.pop(file_id, None)
+        for file_id in self._latest[rank]:
+            self._sealed_bytes[file_id] = inodes[file_id].size
+            self._harmed.pop(file_id, None)
+
+    def forget(self, file_id: int) -> None:
+        for files in (self.changed, self._empty_markers, *self._under_way.values()):
+            files.discard(file_id)
+
+    def obstacle(self) -> str | None:
+        """Why this node's shares are not whole just now."""
+        for path in self._harmed.values():
+            return f"{readable(path)} was changed after its writer's marker"
+        for rank in self._markers:
+            return f"rank {rank} had written only some of its {self._rule.markers_per_rank} markers"
+        for path in (self._model.path(file_id) for file_id in self.changed if file_id in self._model.inodes):
+            if self._rule.is_marker(path):
+                return f"the marker {readable(path)} was not yet closed"
+        return None

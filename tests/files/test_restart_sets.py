@@ -1,0 +1,183 @@
+"""With `--checkpoint files`, only what the job has declared makes a restart set whole."""
+
+import asyncio
+import random
+
+import pytest
+
+from towline.client import Job
+from towline.pilot.files import markers
+
+
+class Watched:
+    """Stands in for the nodes' members and their lead."""
+
+    def __init__(self, job):
+        self.job, self.verdicts, self.tasks = job, [], []
+
+    async def start(self, nodes, **rule):
+        ranks = await self.job.start(nodes, checkpoint="files", **rule)
+        self.tasks = [asyncio.create_task(self._watch(space)) for space in self.job.spaces]
+        await asyncio.sleep(0)
+        return ranks
+
+    async def _watch(self, space):
+        while True:
+            await space.whole_set()
+            self.verdicts.append(self.is_whole())
+            space.pass_over()
+
+    def is_whole(self):
+        return self.job.spaces[0].may_cut([space.standing() for space in self.job.spaces])
+
+
+@pytest.fixture
+async def watched(job):
+    yield (watched := Watched(job))
+    for task in watched.tasks:
+        task.cancel()
+
+
+@pytest.mark.parametrize(
+    ("options", "words"),
+    [
+        ({}, "must say when a set of them is whole.*restart_marker"),
+        ({"markers_per_rank": 1}, "must say when"),
+        ({"restart_marker": "/tmp/whole"}, "in the working directory"),
+        ({"restart_marker": "m", "markers_per_rank": 0}, "at least 1"),
+        ({"restart_marker": "m", "marker_ranks": 2}, "needs `markers_per_rank`"),
+        ({"restart_marker": "m", "markers_per_rank": 1, "marker_ranks": 5}, "number of ranks"),
+    ],
+)
+def test_a_job_that_does_not_say_when_a_set_is_whole_is_refused(options, words):
+    with pytest.raises(ValueError, match=words):
+        Job(command="./model", ranks=4, checkpoint="files", **options)
+
+
+async def test_so_is_one_from_a_client_that_did_not_check(job):
+    await job.start(1, checkpoint="files")
+    assert "needs --restart-marker" in job.failures.pop()
+
+
+@pytest.mark.parametrize("finish", ["echo 1 > set.done", "echo 1 > t; mv t set.done", "echo 1 | cat > set.done"])
+async def test_the_writer_of_the_last_marker_is_held_until_the_cut(job, finish):
+    _, b = await job.start(2, checkpoint="files", restart_marker="*.done")
+    whole = asyncio.create_task(job.spaces[1].whole_set())
+    await asyncio.sleep(0)
+    writing = asyncio.create_task(b.shell(f"echo whole > restart; {finish}; : > restart"))
+    await whole
+    await asyncio.sleep(0.2)
+    assert [(job.spaces[1].cwd / name).read_text() for name in ("restart", "set.done")] == ["whole\n", "1\n"]
+    await job.spaces[1].settle()
+    await writing
+
+
+def mitgcm(rank, step):
+    """Two tiles a rank, a file reopened for each field, and two sets in turn."""
+    names = [f"pickup.ckpt{'AB'[step % 2]}.{rank}.{tile}" for tile in range(2)]
+    for field in range(2):
+        for name in names:
+            yield f"fd = os.open('{name}.data', os.O_RDWR | os.O_CREAT); os.pwrite(fd, b'x', {field}); os.close(fd)"
+    yield from (f"Path('{name}.meta').write_text('{step}')" for name in names)
+
+
+def nemo(rank, step):
+    yield f"file = open('run_{step}_restart_{rank}.nc', 'w')"
+    yield "file.write('fields'), file.flush()"
+    yield "file.close()"
+
+
+def wrf(rank, step):
+    yield from (f"Path('wrfrst_d0{domain}_{step}').write_text('fields')" for domain in (1, 2, 3) if not rank)
+
+
+def gromacs(rank, step):
+    if not rank:
+        yield f"Path('state_step{step}.cpt').write_text('state')"
+        yield "os.path.exists('state.cpt') and os.rename('state.cpt', 'state_prev.cpt')"
+        yield f"os.rename('state_step{step}.cpt', 'state.cpt')"
+
+
+@pytest.mark.parametrize(
+    ("model", "rule"),
+    [
+        (mitgcm, {"restart_marker": "pickup.*.meta", "markers_per_rank": 2}),
+        (nemo, {"restart_marker": "*_restart_[0-9]*.nc", "markers_per_rank": 1}),
+        (wrf, {"restart_marker": "wrfrst_d*", "markers_per_rank": 3, "marker_ranks": 1}),
+        (gromacs, {"restart_marker": "state.cpt"}),
+    ],
+)
+async def test_each_whole_set_of_a_model_is_found_and_nothing_else(watched, model, rule):
+    ranks, draw = await watched.start(3, **rule), random.Random(1)
+    for step in range(5):
+        calls = [list(model(rank, step)) for rank in range(3)]
+        while any(calls):
+            assert watched.verdicts == [True] * step
+            rank = draw.choice([rank for rank in range(3) if calls[rank]])
+            await ranks[rank](f"{calls[rank].pop(0)}; None")
+    assert watched.verdicts == [True] * 5
+
+
+async def test_a_rank_that_is_a_set_ahead_does_not_stand_in_for_another(watched):
+    a, b = await watched.start(2, restart_marker="r.*", markers_per_rank=1)
+    await a.shell("echo 1 > r.1.a; echo 2 > r.2.a")
+    await b.shell("echo 1 > r.1.b")
+    assert not watched.verdicts and not watched.is_whole()
+    await b.shell("echo 2 > r.2.b")
+    assert watched.verdicts == [True]
+
+
+@pytest.mark.parametrize(
+    ("then", "options", "whole"),
+    [
+        ("open('data.a', 'w')", {}, False),
+        ("os.pwrite(os.open('data.a', os.O_WRONLY), b'2', 0)", {}, False),
+        ("os.unlink('data.a')", {}, False),
+        ("Path('t').write_text('2'), os.rename('t', 'data.a')", {}, False),
+        ("held = open('meta.next', 'w')", {}, False),
+        ("Path('status').write_text('2')", {}, False),
+        ("Path('status').write_text('2')", {"restart_files": "data.*"}, True),
+        ("open('status', 'a').write('2'), Path('history').write_text('2')", {}, True),
+        ("open('meta.a', 'r+').close()", {}, True),
+    ],
+)
+async def test_a_set_is_passed_over_if_an_early_rank_has_harmed_its_share(watched, then, options, whole):
+    a, b = await watched.start(2, restart_marker="meta.*", markers_per_rank=1, **options)
+    await a.shell("echo 1 > status; echo 1 > data.a; echo 1 > meta.a")
+    await a(f"{then}; None")
+    await b.shell("echo 1 > data.b; echo 1 > meta.b")
+    assert watched.verdicts == [whole]
+
+
+async def test_a_marker_whose_writer_exits_without_closing_it_counts(watched):
+    (a,) = await watched.start(1, restart_marker="done")
+    await a.shell("(exec > done; sleep 0.3; echo 1; kill -9 $BASHPID) || true")
+    async with asyncio.timeout(20):
+        while not watched.verdicts:
+            await asyncio.sleep(0.02)
+    assert watched.verdicts == [True] and (watched.job.spaces[0].cwd / "done").read_text() == "1\n"
+
+
+@pytest.mark.parametrize(
+    ("rule", "scripts", "words"),
+    [
+        ({}, ["echo > m.0", "echo > m.1"], "2 ranks write files that match"),
+        ({}, [": > m.0; echo >> m.0", ":"], "closed while empty"),
+        ({"markers_per_rank": 1}, ["for i in 1 2 3 4; do echo > m.0; done", ":"], "1 of the 2 ranks"),
+    ],
+)
+async def test_a_rule_that_does_not_fit_the_program_fails_the_job(watched, monkeypatch, rule, scripts, words):
+    monkeypatch.setattr(markers, "PATIENCE_S", 0)
+    for rank, script in zip(await watched.start(2, restart_marker="m.*", **rule), scripts, strict=True):
+        await rank.shell(script)
+    assert words in watched.job.failures[0]
+    watched.job.failures.clear()
+
+
+async def test_so_does_a_set_that_never_stays_whole(watched, monkeypatch):
+    monkeypatch.setattr(markers, "PATIENCE_S", 0)
+    a, b = await watched.start(2, restart_marker="m.*", markers_per_rank=1)
+    for _ in range(markers.MOST_MISSES):
+        await a.shell("echo > status; echo > m.0; echo > status")
+        await b.shell("echo > m.1")
+    assert "status was changed" in (reason := watched.job.failures.pop()) and "--restart-files" in reason
