@@ -7,6 +7,7 @@ import signal
 
 import pytest
 
+from towline.coordinator.state.bulletin import WITHHELD
 from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Timing
@@ -161,6 +162,34 @@ async def test_a_lone_coordinator_catches_up_from_its_mirrors(rig, tmp_path, dis
     rig.start("store-a-0")
     status = await checkpointed_again(ann, running)
     assert (len(status.incarnations), status.checkpoints[: len(counted)]) == (1, counted)
+
+
+async def test_jobs_move_with_the_other_site_away_and_nothing_shown_is_lost_with_the_coordinators_site(rig, tmp_path):
+    ann = rig.user("ann")
+    moved, doomed = await ann.submit("sleep 1000", 4, members=2, checkpoint_every_s=0.3, sites=["a"])
+    await checkpointed_again(ann, doomed), await checkpointed_again(ann, moved)
+    rig.kill("store-b-0")
+    refusal = await refusal_of(ann.leader.call(api.Cancel(ids=[doomed]), list[JobStatus]))
+    assert "not confirmed" in str(refusal) and (await ann.status(doomed))[0].state == "running"
+    (fresh,) = await ann.status(moved)
+    if fresh.reason != WITHHELD:  # it is, if a checkpoint counted just as the store died
+        for pilot in await ann.leader.call(api.GetPilots(), list[api.PilotStatus]):
+            (tmp_path / f"kill-{pilot.id}").touch()
+        await until(ann, moved, lambda status: status.state == "running" and len(status.incarnations) > 1)
+    shown = await ann.status()
+
+    rig.kill(LONE, "store-a-0")
+    shutil.rmtree(tmp_path / "coordinator"), shutil.rmtree(tmp_path / "sites/a/store-0")
+    rig.start(LONE, "store-a-0")
+    ann.leader.patience_s = 3
+    with pytest.raises(ConnectionError):
+        await ann.status()
+    ann.leader.patience_s = 60
+    rig.start("store-b-0")
+    for before in shown:
+        status = await checkpointed_again(ann, before.id)
+        assert status.checkpoints[: len(before.checkpoints)] == before.checkpoints
+        assert status.incarnations[-1].epoch >= before.incarnations[-1].epoch
 
 
 async def test_a_wiped_mirror_is_filled_again(rig, tmp_path):

@@ -33,6 +33,7 @@ async def waits(task):
 
 async def test_a_commit_is_replicated_only_once_two_sites_have_it_and_any_server_of_a_site_will_do(stores):
     term = await with_empty_disk(stores, "first").campaign()
+    await term.replicated()
     stores.kill("b", 0), stores.kill("b", 1)
     await term.commit(changes(1, job=b"acknowledged"))
     replicated = asyncio.create_task(term.replicated())
@@ -69,6 +70,57 @@ async def test_after_its_whole_site_is_wiped_it_catches_up_as_soon_as_the_other_
     replicated.cancel()
     await term.resign()
     assert (await (await store.campaign()).load())["job"] == b"acknowledged"
+
+
+async def test_a_site_that_is_rolled_back_whole_cannot_outgrow_what_was_replicated(stores, tmp_path):
+    own_site = [stores.home.path / "disk", stores.path("a", 0), stores.path("a", 1)]
+
+    async def restart(store, change_disk):
+        await store.close()
+        stores.kill("a", 0), stores.kill("a", 1)
+        for path in own_site:
+            change_disk(path, tmp_path / f"older-{path.name}")
+        await stores.start("a", 0), await stores.start("a", 1)
+        return MirroredStore(SqliteStore(own_site[0]), stores.network("coordinator", "a"))
+
+    store = MirroredStore(SqliteStore(own_site[0]), stores.network("coordinator", "a"))
+    await (await store.campaign()).replicated()
+    store = await restart(store, shutil.copytree)
+    term = await store.campaign()
+    await term.replicated()
+    stores.kill("b", 0)
+    await term.commit(changes(1, job=b"shown"))
+    await term.replicated()
+    stores.kill("b", 1)
+    store = await restart(store, lambda path, older: (shutil.rmtree(path), older.rename(path)))
+    await stores.start("b", 0)  # which lags
+    term = await stores.closing(store).campaign()
+    for revision in range(1, 50):
+        await term.commit(changes(revision, job=b"never shown"))
+    replicated = asyncio.create_task(term.replicated())
+    assert await waits(replicated)
+    replicated.cancel()
+    await stores.start("b", 1)
+    await term.ended()
+    await term.resign()
+    assert (await (await store.campaign()).load())["job"] == b"shown"
+
+
+async def test_a_longer_tail_that_was_lost_does_not_replace_a_replicated_commit(stores):
+    term = await with_empty_disk(stores, "first").campaign()
+    await term.replicated()
+    stores.kill("b", 0), stores.kill("b", 1)
+    for revision in range(1, 50):
+        await term.commit(changes(revision, job=b"never shown"))
+    await term.resign()
+    stores.kill("a", 0), stores.kill("a", 1)
+    await stores.start("b", 0), await stores.start("b", 1)
+    term = await with_empty_disk(stores, "second").campaign()
+    await term.commit(changes(1, job=b"shown"))
+    await term.replicated()
+    await term.resign()
+    await stores.start("a", 0), await stores.start("a", 1)
+    assert (await (await with_empty_disk(stores, "third").campaign()).load())["job"] == b"shown"
 
 
 async def test_records_larger_than_a_message_reach_a_mirror_and_come_back(stores):

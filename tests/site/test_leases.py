@@ -82,6 +82,19 @@ def test_a_firewall_proves_nothing(from_the_start):
     assert not rig.told(Gone)
 
 
+@pytest.mark.parametrize("outage_s", [1, TIMING.lease_s + 1])
+def test_a_coordinator_in_doubt_renews_only_a_lease_that_has_not_ended(rig, outage_s):
+    rig.give(ev.Disconnection())
+    rig.advance(outage_s)
+    rig.unbroken_only = True
+    rig.connect()
+    rig.advance(2 * TIMING.lease_s)
+    assert rig.lease(A).incarnations == ([RUN] if outage_s < TIMING.lease_s else [])
+    rig.unbroken_only = False
+    rig.advance(2)
+    assert rig.lease(A).incarnations == [RUN]
+
+
 def test_a_lifeline_that_broke_is_tied_again(rig):
     rig.lifelines.remove(A)
     rig.give(ev.LifelineEnd(A, died=False))

@@ -39,7 +39,7 @@ class Rig:
         self.refusal = None
         self.submitted, self.cancelled, self.polls = [], [], 0
         self.firewalled = set()  # the nodes to which no lifeline can be tied
-        self.leased, self.renews = [], True
+        self.leased, self.renews, self.unbroken_only = [], True, False
         self.pilots, self.reports, self.problem, self.hung_up = {}, [], None, None
         self.disk, self.accepted = Memory(), []
         self.numbers = itertools.count()
@@ -72,7 +72,9 @@ class Rig:
                 self.hello, self.pilots = hello, {news.id: news for news in hello.pilots}
                 return ev.Greeting(self.term)
             case ev.Renew() if self.renews:
-                return ev.Renewal(SiteLease(term=self.term, lease_s=TIMING.lease_s, incarnations=list(self.leased)))
+                lease = SiteLease(term=self.term, lease_s=TIMING.lease_s, incarnations=list(self.leased))
+                lease.unbroken_only = self.unbroken_only
+                return ev.Renewal(lease)
             case ev.Tell(news):
                 self.pilots |= {pilot.id: pilot for pilot in news.pilots}
                 self.accepted += [each.incarnation for each in news.reports if isinstance(each, Accepted)]

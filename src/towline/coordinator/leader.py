@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any, TypeVar
 
 from towline.coordinator.control.api import Deposed, Term
@@ -36,7 +36,9 @@ class Leader:
         self.agents: dict[str, Channel] = {}  # the one connection of each site
         self.next_term_above = 0
         self._state = state
-        self._revision = state.ledger.meta.revision  # as committed
+        self._revision, self._promised = state.ledger.meta.revision, state.ledger.meta.promised  # as committed
+        self._has_promised = asyncio.Event()
+        self._replication: set[asyncio.Future[None]] = set()
         self._stores = StoreErrands(StoreAdmin(network, term.number, lambda: self._revision), self)
         self._has_rivals = len(network.deployment.coordinators) > 1  # else the lock on its disk keeps others out
         self._silent_until_s = began_s + FIRST_SILENCE_S * self._has_rivals
@@ -51,7 +53,7 @@ class Leader:
 
     async def run(self) -> None:
         """Ends by raising: Deposed, or whatever went wrong."""
-        works = (self._pump(), self._renew_read_lease(), self.term.ended(), self._over)
+        works = (self._pump(), self._renew_read_lease(), self._release_promises(), self.term.ended(), self._over)
         tasks = [asyncio.ensure_future(work) for work in works]
         try:
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -97,17 +99,27 @@ class Leader:
             await future
 
     async def replicated(self) -> None:
-        """Like `committed`, and the commit would also survive the loss of this replica's disk."""
+        """Like `committed`, and each promise so far would also survive the loss of this replica's disk or site."""
         await self.committed()
-        try:
-            await asyncio.wait_for(self.term.replicated(), self._state.context.timing.lease_s)
-        except TimeoutError:
-            if self._over.done():
-                raise not_leader() from None
-            text = (
-                "the jobs are recorded on the coordinator's disk, but not yet at two sites; they may run all the same"
-            )
-            raise Refusal(f"{text}. Check `towline status`, or submit again with the same --key", "storage") from None
+        if not await self._await_replication(self._promised, self._state.context.timing.lease_s):
+            raise Refusal("it is recorded at one site only, until the store of another answers", "storage")
+
+    async def caught_up(self) -> None:
+        """Returns once the records are known to hold every promise of earlier terms."""
+        if not await self._await_replication(0, self._state.context.timing.lease_s / 8):
+            raise not_leader("it cannot tell whether its disk is current until the other sites' stores answer")
+
+    async def _await_replication(self, promised: int, limit_s: float) -> bool:
+        context = self._state.context
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(limit_s):
+                while context.is_mirrored and (context.replicated is None or context.replicated < promised):
+                    with self._future() as future:
+                        self._replication.add(future)
+                        future.add_done_callback(self._replication.discard)
+                        await future
+                return True
+        return False
 
     async def confirmed(self) -> None:
         """Returns once what was just read from the bulletin is known to be the newest."""
@@ -158,6 +170,20 @@ class Leader:
             self._confirmed_s = max(self._confirmed_s, asked_s)
             await asyncio.sleep(READ_LEASE_S / 5 if self._has_rivals else 3600)
 
+    async def _release_promises(self) -> None:
+        while True:
+            self._has_promised.clear()
+            promised = self._promised
+            if self._state.context.is_mirrored:
+                await self.term.replicated()
+                self._wake_watchers(self._state.replicated(promised))
+                _resolve(self._replication)
+            await self._has_promised.wait()
+
+    def _wake_watchers(self, jobs: Collection[JobId]) -> None:
+        for job in [*jobs, None] if jobs else ():
+            _resolve(self._watchers.get(job, ()))
+
     async def _pump(self) -> None:
         while not self._over.done():
             self._wake.clear()
@@ -175,11 +201,12 @@ class Leader:
                 log.info("a batch was slow", extra={"records": len(batch.changes), **times})
             if now_s() < self._silent_until_s:
                 await asyncio.sleep(self._silent_until_s - now_s() + 0.001)
-            self._revision = batch.revision
+            if batch.promised > self._promised:
+                self._has_promised.set()
+            self._revision, self._promised = batch.revision, batch.promised
             self._state.bulletin.publish(batch)
             _resolve(barrier)
-            for job in [*batch.statuses, None] if batch.statuses else ():
-                _resolve(self._watchers.get(job, ()))
+            self._wake_watchers(batch.statuses)
             await asyncio.sleep(0)  # so that a Welcome leaves before the orders that follow from its hello
             for instruction in batch.instructions:
                 self._carry_out(instruction)

@@ -13,6 +13,7 @@ from towline.coordinator.state.core import Coordinator
 from towline.coordinator.state.desk import Deferred
 from towline.host.clock import now_s
 from towline.net.channel import Channel
+from towline.net.leader import NOT_LEADER
 from towline.net.link import Link
 from towline.net.network import Network
 from towline.protocol import api
@@ -28,6 +29,13 @@ REST_S = 0.2
 MAX_PLAN_PAUSE_S = 60.0
 
 _AgentMessage = SiteHello | RenewLease | SiteNews
+_NOT_ABOUT_JOBS = (api.GetSites, api.GetPilots, api.Drain, api.AcceptLoss)
+_SUBMIT_AGAIN = "the jobs may run, but are not acknowledged, so submit them again with the same --key"
+_ADVICE: dict[type, str] = {
+    **dict.fromkeys((api.BeginUpload, api.Submit, api.Rerun), _SUBMIT_AGAIN),
+    api.Cancel: "the jobs are being stopped, but the cancel is not confirmed",
+    api.Remove: "the removal is not confirmed",
+}
 _READS = (api.GetJobs, api.AwaitChange, api.GetStory, api.Explain, api.GetSites, api.GetPilots, api.GetTimeline)
 
 
@@ -73,6 +81,8 @@ class Replica:
     async def ask(self, who: Identity, request: api.Request) -> Any:
         """Answers as `protocol/api.py` says. An answer or a refusal never rests on anything uncommitted."""
         leader = self._leading()
+        if not isinstance(request, _NOT_ABOUT_JOBS):
+            await leader.caught_up()
         if isinstance(request, api.AwaitChange):
             return await _await_change(leader, who, request)
         with REQUEST_SECONDS.labels(type(request).__name__).time():
@@ -91,8 +101,10 @@ class Replica:
         try:
             began_s = now_s()
             records = await term.load()
+            deployment = self._network.deployment
+            lone = len(deployment.coordinators) == 1
             state = Coordinator(
-                self._network.deployment, term.number, records, now_s(), time.time(), self._plan_after_s
+                deployment, term.number, records, now_s(), time.time(), self._plan_after_s, mirrored=lone
             )
             log.info("leading", extra={"term": term.number, "records": len(records), "load_s": now_s() - began_s})
             del records
@@ -157,19 +169,36 @@ async def _ask(leader: Leader, who: Identity, request: api.Request) -> Any:
         answer = refusal
     if isinstance(answer, Deferred):
         answer = await leader.submitted(answer.ticket)
-    if _acknowledges(request, answer):
-        await leader.replicated()
-        return answer
     if isinstance(request, api.GetJobs | api.AwaitChange) and not isinstance(answer, Refusal):
         await leader.confirmed()
         return answer
-    return await _once_committed(leader, answer)
+    await _once_committed(leader, answer)
+    if _tells_of_a_promise(leader, who, request, answer):
+        try:
+            await leader.replicated()
+        except Refusal as refusal:
+            advice = _ADVICE.get(type(request), "the job has changed, but this is not shown yet")
+            raise refusal if refusal.code == NOT_LEADER else Refusal(f"{advice}: {refusal}", refusal.code) from None
+    return answer
 
 
-def _acknowledges(request: api.Request, answer: object) -> bool:
-    if isinstance(answer, api.UploadPlan):
-        return bool(answer.jobs)
-    return isinstance(request, api.Submit | api.Rerun) and isinstance(answer, list) and bool(answer)
+def _tells_of_a_promise(leader: Leader, who: Identity, request: api.Request, answer: Any) -> bool:
+    """Of one that is not replicated yet."""
+    bulletin = leader.read(lambda state: state.bulletin)
+    match request:
+        case api.BeginUpload():
+            names = answer.jobs
+        case api.Submit() | api.Rerun():
+            names = answer
+        case api.Cancel():
+            names = [job.id for job in answer]
+        case api.Remove():
+            return bulletin.withholds_any
+        case api.GetStory() | api.Explain():
+            names = bulletin.find(who, [request.id])
+        case _:
+            names = []
+    return any(map(bulletin.withholds, names))
 
 
 async def _await_change(leader: Leader, who: Identity, request: api.AwaitChange) -> Any:

@@ -21,7 +21,7 @@ T = TypeVar("T")
 class Driver(Protocol):
     def apply(self, change: Callable[[Coordinator], T]) -> T: ...
 
-    async def committed(self) -> None: ...
+    async def replicated(self) -> None: ...
 
     def give_up(self, error: Exception) -> None: ...
 
@@ -76,7 +76,7 @@ class StoreErrands:
 
     async def _keep(self, site: str) -> Keep:
         keep = self._driver.apply(lambda state: state.keep(site))
-        await self._driver.committed()
+        await self._driver.replicated()
         return keep
 
     def _start(

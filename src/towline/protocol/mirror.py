@@ -28,13 +28,9 @@ class UpdateMirror(Message):
 
 
 class RefillMirror(Message):
-    """-> None. Page `index` of all records. The last page replaces the old ones, in one step.
-
-    Refused as `behind` if the mirror holds a later revision than the one that this term began with.
-    """
+    """-> None. Page `index` of all records. The last page replaces the old ones, in one step."""
 
     mark: MirrorMark
-    first_revision: int
     index: int
     last: bool
     records: dict[str, bytes]

@@ -37,7 +37,10 @@ class Term(Protocol):
         """Returns only if, at some instant after the call, a quorum knew of no later term. Else raises Deposed."""
 
     async def replicated(self) -> None:
-        """Returns once every commit so far would survive the loss of this replica's disk, where that is possible."""
+        """Returns once this term is known to hold all that was ever replicated, and its commits so far are too.
+
+        They then survive the loss of this replica's disk or site, where the deployment makes that possible.
+        """
 
     async def ended(self) -> None:
         """Returns once the term is known to be lost, so that an idle leader steps down too."""

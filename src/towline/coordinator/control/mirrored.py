@@ -1,30 +1,36 @@
 """SQLite with mirrors on store servers, so that a lone coordinator survives the loss of its disk, or an older one.
 
-- A commit goes to the local disk first, and then to the mirrors: two servers at each of up to three sites. So a mirror
-  is never ahead of a disk that has lost nothing. It is `replicated` once a mirror at each of two sites has it.
-- A term begins only after every mirror has answered, at all sites but one. That includes one of any two that took a
-  commit. If a mirror is ahead, its records replace the local ones.
+The mirrors are two servers at each of up to three sites. Those away from the coordinator's own site are *witnesses*;
+with one site, all are.
 
-A commit waits only for mirrors that are within reach, so that leases and moves go on without them. If the disk is
-lost while they are away, the sites notice: see `state/history.py`.
+- A commit goes to the local disk, and then to the mirrors. It waits only for those within reach, so that leases and
+  moves go on without them. It is `replicated` once its term is proven and a witness has it.
+- A term begins once the mirrors of all sites but one have answered, from the best records among them and the disk.
+- A term is *proven* once every witness has answered with no better records, and one of them has taken the term's
+  number. It then holds all that was ever replicated, and no other proven term has its number.
+- Records are ranked by their newest proven commit. So what an unproven term adds never hides a replicated commit.
+
+Commits that are not replicated can be lost with the disk. `state/bulletin.py` shows users nothing that must last
+until it is replicated, and `state/history.py` recovers from the loss of the rest.
 """
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Iterator, Mapping
+import math
+from collections.abc import Iterator
+
+import msgspec
 
 from towline.coordinator.control.api import Changes, ControlStore, Deposed, Term
-from towline.coordinator.state.ledger import read_meta
+from towline.coordinator.control.mirror import LINEAGE_KEY, Lineage, Mirror, ask_lineage, read_all, read_lineage
 from towline.net.network import Network
-from towline.protocol.mirror import MIRROR_PAGE_BYTES, MirrorMark, MirrorPage, ReadMirror, RefillMirror, UpdateMirror
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet, Server
 
 log = logging.getLogger(__name__)
 
 MAX_SITES, SERVERS_PER_SITE = 3, 2
-MAX_BACKLOG_BYTES = 4 * MIRROR_PAGE_BYTES
 FIRST_RETRY_S, LAST_RETRY_S = 0.02, 1.0
 
 
@@ -36,23 +42,25 @@ class MirroredStore:
         self._copies = network.deployment.copies
         sites = network.deployment.storage_sites[:MAX_SITES]
         self._servers = [server for site in sites for server in self._fleet.servers(site)[:SERVERS_PER_SITE]]
+        self._witnesses = [each for each in self._servers if each.site != network.identity.site] or self._servers
         self._term: MirroredTerm | None = None
 
     async def campaign(self, above: int = 0) -> Term:
         term = await self._local.campaign(above)  # so that a standby asks the mirrors only once it is its turn
         records = await term.load()
-        revision = read_meta(records).revision
-        marks = await self._survey(is_new=not records)
-        highest_term = max(mark.term for mark in marks.values())
+        own = read_lineage(records)
+        found = await self._survey(is_new=not records)
+        highest_term = max(lineage.term for lineage in found.values())
         if term.number <= highest_term:
             term = await self._local.campaign(highest_term)
-        if marks[best := max(marks, key=lambda server: marks[server].revision)].revision > revision:
-            newer = await _read_all(best, marks[best])
-            await term.commit(dict.fromkeys(records) | newer)
-            log.warning("this disk was at revision %d; caught up to %d from %s", revision, marks[best].revision, best)
-            revision = marks[best].revision
-        self._term = MirroredTerm(term, revision, self._servers, self._copies, self._wait_s)
-        await self._term.mirrored()
+        if found[best := max(found, key=lambda server: found[server].rank)].rank > own.rank:
+            await term.commit(dict.fromkeys(records) | await read_all(best, found[best]))
+            log.warning(
+                "this disk was at revision %d; caught up to %d from %s", own.revision, found[best].revision, best
+            )
+            own = found[best]
+        self._term = MirroredTerm(term, own, self._servers, self._witnesses, self._wait_s)
+        await self._term.begin()
         return self._term
 
     async def close(self) -> None:
@@ -61,24 +69,24 @@ class MirroredStore:
         await self._fleet.close()
         await self._local.close()
 
-    def _suffice(self, marks: dict[Server, MirrorMark], is_new: bool) -> bool:
+    def _suffice(self, found: dict[Server, Lineage], is_new: bool) -> bool:
         """An empty mirror may have lost its disk, so it vouches for nothing unless the deployment seems to be new."""
-        is_new = is_new and not any(mark.term for mark in marks.values())
-        unsure = {each.site for each in self._servers if each not in marks or not (marks[each].term or is_new)}
-        return len(marks) == len(self._servers) or len(unsure) < self._copies
+        is_new = is_new and not any(lineage.term for lineage in found.values())
+        unsure = {each.site for each in self._servers if each not in found or not (found[each].term or is_new)}
+        return len(found) == len(self._servers) or len(unsure) < self._copies
 
-    async def _survey(self, is_new: bool) -> dict[Server, MirrorMark]:
+    async def _survey(self, is_new: bool) -> dict[Server, Lineage]:
         """Those beyond the needed ones are given a moment as well."""
-        marks: dict[Server, MirrorMark] = {}
+        found: dict[Server, Lineage] = {}
         enough = asyncio.Event()
 
         async def ask(server: Server) -> None:
             for retry_s in _retries():
                 with contextlib.suppress(StoreError):
-                    marks[server] = (await server.call(ReadMirror(), MirrorPage)).mark
+                    found[server] = await ask_lineage(server)
                     break
                 await asyncio.sleep(min(retry_s, self._wait_s / 4))
-            if self._suffice(marks, is_new):
+            if self._suffice(found, is_new):
                 enough.set()
 
         asking = [asyncio.create_task(ask(server)) for server in self._servers]
@@ -87,85 +95,54 @@ class MirroredStore:
                 try:
                     await asyncio.wait_for(enough.wait(), 8 * self._wait_s)
                 except TimeoutError:
-                    silent = ", ".join(str(server) for server in self._servers if server not in marks)
+                    silent = ", ".join(str(server) for server in self._servers if server not in found)
                     log.warning("cannot tell whether this disk is current until a mirror answers: %s", silent)
             await asyncio.wait(asking, timeout=self._wait_s)
         finally:
             for task in asking:
                 task.cancel()
-        return marks
-
-
-class _Follower:
-    """Keeps one mirror up to date."""
-
-    def __init__(self, server: Server, revision: int) -> None:
-        self.server = server
-        self.revision = -1  # that the mirror is known to have, in this term
-        self.in_reach = True
-        self.news = asyncio.Event()
-        self.base: int | None = revision  # None: it needs a refill
-        self.backlog: dict[str, bytes | None] = {}  # all that has changed since `base`
-        self.backlog_bytes = 0
-
-    def add(self, changes: Changes) -> None:
-        self.backlog.update(changes)
-        self.backlog_bytes += sum(len(key) + len(value or b"") for key, value in changes.items())
-        if self.backlog_bytes > MAX_BACKLOG_BYTES:
-            self.restart(None)
-        self.news.set()
-
-    def restart(self, base: int | None) -> None:
-        self.base, self.backlog, self.backlog_bytes = base, {}, 0
+        return found
 
 
 class MirroredTerm:
-    def __init__(self, local: Term, revision: int, servers: list[Server], copies: int, wait_s: float) -> None:
-        self.number = local.number
-        self.load, self.confirm = local.load, local.confirm
-        self._local, self._copies, self._wait_s = local, copies, wait_s
+    def __init__(
+        self, local: Term, first: Lineage, servers: list[Server], witnesses: list[Server], wait_s: float
+    ) -> None:
+        self.number, self.confirm = local.number, local.confirm
+        self._local, self._wait_s = local, wait_s
+        self._first = self._lineage = first
+        self._is_proven = False
+        self._first_proven = math.inf  # the revision of its first commit since
         self._overtaken = asyncio.Event()
-        self._first_revision = self._revision = revision
         self._writing = asyncio.Lock()
         self._progress = asyncio.Event()
-        self._followers = [_Follower(server, revision) for server in servers]
-        self._tasks = [asyncio.create_task(self._follow(follower)) for follower in self._followers]
+        self._mirrors = {Mirror(server, first.revision): asyncio.Event() for server in servers}  # with its news
+        self._witnesses = [mirror for mirror in self._mirrors if mirror.server in witnesses]
+        self._tasks: list[asyncio.Task[None]] = []
+
+    async def begin(self) -> None:
+        await self._write({})
+        self._tasks = [asyncio.create_task(self._follow(mirror, news)) for mirror, news in self._mirrors.items()]
+        self._tasks.append(asyncio.create_task(self._prove()))
+        await self._mirrored()
+
+    async def load(self) -> dict[str, bytes]:
+        records = await self._local.load()
+        del records[LINEAGE_KEY]
+        return records
 
     async def commit(self, changes: Changes) -> None:
-        """`changes` must hold the coordinator's meta record, which has their revision."""
-        async with self._writing:
-            await self._local.commit(changes)
-            self._revision = read_meta(changes).revision
-            for follower in self._followers:
-                follower.add(changes)
-        await self.mirrored()
-
-    async def mirrored(self) -> None:
-        def lagging() -> list[_Follower]:
-            behind = [follower for follower in self._followers if follower.revision < self._revision]
-            return [] if self._is_replicated(self._revision) else [each for each in behind if each.in_reach]
-
-        try:
-            async with asyncio.timeout(self._wait_s):
-                while lagging():
-                    self._progress.clear()
-                    await self._progress.wait()
-        except TimeoutError:
-            for follower in lagging():
-                follower.in_reach = False
+        await self._write(changes)
+        await self._mirrored()
 
     async def replicated(self) -> None:
-        revision = self._revision
+        revision = self._lineage.revision
         while not self._is_replicated(revision):
-            self._progress.clear()
-            await self._progress.wait()
+            await self._await_progress()
 
     async def ended(self) -> None:
         """A mirror that was away at the start may turn out to be ahead. The next term catches up from it."""
         await self._overtaken.wait()
-
-    def _is_replicated(self, revision: int) -> bool:
-        return len({each.server.site for each in self._followers if each.revision >= revision}) >= self._copies
 
     async def resign(self) -> None:
         for task in self._tasks:
@@ -173,86 +150,87 @@ class MirroredTerm:
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await self._local.resign()
 
-    async def _follow(self, follower: _Follower) -> None:
+    async def _write(self, changes: Changes) -> None:
+        async with self._writing:
+            revision = self._lineage.revision + 1
+            proven = (self.number, revision) if self._is_proven else self._lineage.proven
+            lineage = Lineage(self.number, revision, proven)
+            changes = {**changes, LINEAGE_KEY: msgspec.msgpack.encode(lineage)}
+            await self._local.commit(changes)
+            self._lineage = lineage
+            if proven == (self.number, revision):
+                self._first_proven = min(self._first_proven, revision)
+            for mirror, news in self._mirrors.items():
+                mirror.add(changes)
+                news.set()
+
+    async def _prove(self) -> None:
+        while not all(each.heard for each in self._witnesses) or all(each.revision < 0 for each in self._witnesses):
+            await self._await_progress()
+        self._is_proven = True
+        try:
+            await self._write({})
+        except Deposed:
+            self._overtaken.set()
+
+    def _is_replicated(self, revision: int) -> bool:
+        return any(witness.revision >= max(revision, self._first_proven) for witness in self._witnesses)
+
+    async def _mirrored(self) -> None:
+        revision = self._lineage.revision
+
+        def lagging() -> list[Mirror]:
+            behind = [mirror for mirror in self._mirrors if mirror.revision < revision and mirror.in_reach]
+            return [] if self._is_replicated(revision) else behind
+
+        try:
+            async with asyncio.timeout(self._wait_s):
+                while lagging():
+                    await self._await_progress()
+        except TimeoutError:
+            for mirror in lagging():
+                mirror.in_reach = False
+
+    async def _await_progress(self) -> None:
+        self._progress.clear()
+        await self._progress.wait()
+
+    async def _follow(self, mirror: Mirror, news: asyncio.Event) -> None:
         retries = _retries()
-        while True:
-            follower.news.clear()
+        while not self._overtaken.is_set():
+            news.clear()
             try:
-                await (self._refill(follower) if follower.base is None else self._update(follower, follower.base))
-                follower.in_reach, retries = True, _retries()
+                await self._bring_up(mirror)
+                mirror.in_reach, retries = True, _retries()
             except (StoreError, Deposed) as error:
-                if follower.in_reach:
-                    log.warning("the mirror on %s falls behind: %s", follower.server, error)
-                follower.in_reach = False
-                if isinstance(error, StoreError) and error.code in ("behind", "fenced"):
+                if mirror.in_reach:
+                    log.warning("the mirror on %s falls behind: %s", mirror.server, error)
+                mirror.in_reach = False
+                if isinstance(error, StoreError) and error.code == "fenced":
                     self._overtaken.set()
                 self._progress.set()
                 await asyncio.sleep(next(retries))
                 continue
             self._progress.set()
-            if follower.base is not None:
+            if mirror.base is not None:
                 # Even with no news it is asked now and then, in case it has lost its disk.
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(follower.news.wait(), 8 * self._wait_s)
+                    await asyncio.wait_for(news.wait(), 8 * self._wait_s)
 
-    async def _update(self, follower: _Follower, base: int) -> None:
-        mark, changes = MirrorMark(term=self.number, revision=self._revision), follower.backlog
-        size_bytes = follower.backlog_bytes
-        follower.restart(mark.revision)
-        try:
-            applied = await follower.server.call(UpdateMirror(mark=mark, base=base, changes=changes), bool)
-        except StoreError:
-            if follower.base is not None:
-                follower.base, follower.backlog = base, changes | follower.backlog
-                follower.backlog_bytes += size_bytes
-            raise
-        if applied:
-            follower.revision = mark.revision
-        else:
-            follower.restart(None)
-
-    async def _refill(self, follower: _Follower) -> None:
-        await follower.server.call(ReadMirror(), MirrorPage)  # it is a waste to load everything for one that is away
+    async def _bring_up(self, mirror: Mirror) -> None:
+        if not mirror.heard or mirror.base is None:  # it is a waste to load everything for one that is away
+            held = await ask_lineage(mirror.server)
+            if held.proven > self._lineage.proven or (held.term >= self.number and not mirror.heard):
+                raise StoreError(f"it holds term {held.term}, revision {held.revision}", "fenced")
+            # Two unproven terms may share a number, so equal marks do not always mean equal records.
+            if held != self._first or not 0 < held.proven[0] == held.term:
+                mirror.restart(None)
+            mirror.heard = True
+        if mirror.base is not None:
+            return await mirror.update(mirror.base, self._lineage.mark)
         async with self._writing:
-            records, mark = await self._local.load(), MirrorMark(term=self.number, revision=self._revision)
-            follower.restart(mark.revision)
-        pages = list(_pages(records))
-        try:
-            for index, page in enumerate(pages):
-                last = index == len(pages) - 1
-                await follower.server.call(
-                    RefillMirror(mark=mark, first_revision=self._first_revision, index=index, last=last, records=page)
-                )
-        except StoreError:
-            follower.restart(None)
-            raise
-        follower.revision = mark.revision
-
-
-async def _read_all(server: Server, mark: MirrorMark) -> dict[str, bytes]:
-    records: dict[str, bytes] = {}
-    while True:
-        try:
-            page: MirrorPage = await server.call(ReadMirror(after=next(reversed(records), "")), MirrorPage)
-        except StoreError as error:
-            raise Deposed(f"could not catch up from {server}: {error}") from None
-        if page.mark != mark:
-            raise Deposed(f"the mirror on {server} changed while it was read")
-        if not page.records:
-            return records
-        records.update(page.records)
-
-
-def _pages(records: Mapping[str, bytes]) -> Iterator[dict[str, bytes]]:
-    page: dict[str, bytes] = {}
-    size_bytes = 0
-    for key, value in records.items():
-        if size_bytes > MIRROR_PAGE_BYTES:
-            yield page
-            page, size_bytes = {}, 0
-        page[key] = value
-        size_bytes += len(key) + len(value)
-    yield page
+            records, mark = await self._local.load(), self._lineage.mark
+        await mirror.refill(records, mark)  # which begins before any other commit can end
 
 
 def _retries() -> Iterator[float]:

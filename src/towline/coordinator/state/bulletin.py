@@ -2,7 +2,14 @@
 
 A deposed leader must not show them, or a user could be told that an acknowledged job does not exist. So they are
 shown only for READ_LEASE_S after the term was last confirmed, and a new leader lets nothing out for that long.
+
+A lone coordinator's commit may be lost with its disk. So a promise (a new job, a counted checkpoint, an end, a removal)
+is withheld until it is replicated, and the job is shown as it was before.
 """
+
+from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from towline.coordinator.state.agents import CLOCK_DRIFT
 from towline.coordinator.state.context import Context
@@ -15,6 +22,14 @@ from towline.protocol.jobs import JobStatus
 
 READ_LEASE_S = 0.5  # about as long as a large state takes to load, which it overlaps
 FIRST_SILENCE_S = READ_LEASE_S * CLOCK_DRIFT
+WITHHELD = "its newest state is not shown until the store of another site has recorded it"
+
+
+@dataclass
+class _Withheld:
+    revision: int  # of the job's newest promise
+    since_s: float
+    status: JobStatus | None
 
 
 class Bulletin:
@@ -22,6 +37,8 @@ class Bulletin:
         self._context = context
         self._views = views
         self._sequence = 0
+        self._postings = 0
+        self._withheld: dict[JobId, _Withheld] = {}
         self._statuses: dict[JobId, JobStatus] = {}
         self._changed_in: dict[JobId, int] = {}
         self._of_user: dict[str, dict[JobId, None]] = {}
@@ -33,7 +50,25 @@ class Bulletin:
 
     def publish(self, batch: Batch) -> None:
         self._sequence = batch.sequence
-        self._post(batch.statuses)
+        for name, status in batch.statuses.items():
+            if name in batch.promised_jobs:
+                self._withheld.setdefault(name, _Withheld(0, self._context.now_s, None)).revision = batch.revision
+            if name in self._withheld:
+                self._withheld[name].status = status
+        self._post({name: status for name, status in batch.statuses.items() if name not in self._withheld})
+
+    def release(self, revision: int) -> list[JobId]:
+        """Shows the promises up to that revision. Returns their jobs."""
+        names = [name for name, withheld in self._withheld.items() if withheld.revision <= revision]
+        self._post({name: self._withheld.pop(name).status for name in names})
+        return names
+
+    @property
+    def withholds_any(self) -> bool:
+        return bool(self._withheld)
+
+    def withholds(self, name: JobId) -> bool:
+        return name in self._withheld
 
     def find(self, who: Identity, ids: list[JobId]) -> list[JobId]:
         """Someone else's job is refused exactly like one that does not exist. No ids: all that the caller may see."""
@@ -49,13 +84,17 @@ class Bulletin:
 
     def statuses(self, names: list[JobId]) -> list[JobStatus]:
         """A job with nothing uncommitted is described afresh, since its reason may change with no commit."""
-        jobs, changed_in = self._context.ledger.jobs, self._context.changed_in
-        return [
-            self._views.status(jobs[name])
-            if name in jobs and changed_in.get(name, 0) <= self._sequence
-            else self._statuses[name]
-            for name in names
-        ]
+        context = self._context
+        jobs, changed_in = context.ledger.jobs, context.changed_in
+
+        def status(name: JobId) -> JobStatus:
+            if withheld := self._withheld.get(name):
+                is_stuck = context.now_s > withheld.since_s + context.timing.lease_s / 8
+                return replace(self._statuses[name], reason=WITHHELD) if is_stuck else self._statuses[name]
+            is_settled = name in jobs and changed_in.get(name, 0) <= self._sequence
+            return self._views.status(jobs[name]) if is_settled else self._statuses[name]
+
+        return [status(name) for name in names]
 
     def changed_since(self, names: list[JobId], cursor: str) -> list[JobId]:
         term, _, sequence = cursor.partition(":")
@@ -66,7 +105,7 @@ class Bulletin:
 
     def changes(self, who: Identity, request: api.AwaitChange) -> api.Changes:
         names = self.changed_since(self.find(who, request.ids), request.since)
-        return api.Changes(cursor=f"{self._context.term}:{self._sequence}", jobs=self.statuses(names))
+        return api.Changes(cursor=f"{self._context.term}:{self._postings}", jobs=self.statuses(names))
 
     def to_watch(self, who: Identity, request: api.AwaitChange) -> list[JobId] | None:
         """The jobs to wait for (empty: any), or None if the request can be answered now."""
@@ -79,9 +118,10 @@ class Bulletin:
         return names if request.ids else []
 
     def _post(self, statuses: dict[JobId, JobStatus | None]) -> None:
+        self._postings += 1
         for name, status in statuses.items():
             if status:
-                self._statuses[name], self._changed_in[name] = status, self._sequence
+                self._statuses[name], self._changed_in[name] = status, self._postings
                 self._of_user.setdefault(status.user, {})[name] = None
             elif removed := self._statuses.pop(name, None):
                 del self._changed_in[name], self._of_user[removed.user][name]

@@ -170,6 +170,7 @@ class Checkpoints:
         job.kept = [*job.kept, Checkpoint(number=number, root=candidate.root)][-KEPT_CHECKPOINTS:]
         status = CheckpointStatus(number=number, epoch=job.epoch, sites=sites)
         job.checkpoints = [*job.checkpoints[1 - MAX_HISTORY :], status]
+        context.promise(job.id)
         job.strikes = job.excuses = 0
         run.counted_at = [*run.counted_at[1 - MAX_HISTORY :], context.unix_s]
         if candidate.cut >= run.troubled_cut:

@@ -19,6 +19,8 @@ class Context:
         self.timing = deployment.timing
         self.term = term
         self.ledger = ledger
+        self.is_mirrored = False  # a commit may be lost until it is replicated: see `control/mirrored.py`
+        self.replicated: int | None = None  # the newest promise that is known to be; None until this term is proven
         self.scheduler = scheduler
         self.now_s = now_s  # never steps back; every lease and time-out is on this clock
         self._unix_offset_s = unix_s - now_s
@@ -28,6 +30,7 @@ class Context:
         self.sequence = 0
         self.changed_in: dict[JobId, int] = {}  # the sequence number of each job's last change
         self._changed_jobs: dict[JobId, None] = {}
+        self._promised_jobs: set[JobId] = set()
         self._instructions: list[Instruction] = []
         self._orders: dict[str, list[SiteOrder]] = {}
         self._tickets = 0
@@ -56,6 +59,12 @@ class Context:
         self.changed_in[job] = self.sequence
         self._changed_jobs[job] = None
         self.due[job] = None
+
+    def promise(self, job: JobId) -> None:
+        """The job has changed in a way that must never be taken back once a user has seen it."""
+        if self.is_mirrored:
+            self.ledger.meta.promised = self.ledger.meta.revision + 1
+            self._promised_jobs.add(job)
 
     def narrate(self, job: Job, kind: str, text: str) -> None:
         """Adds a line to the job's story, and saves the job."""
@@ -87,5 +96,6 @@ class Context:
         instructions = [*(SendOrders(site, orders) for site, orders in self._orders.items()), *self._instructions]
         changes = self.ledger.take_changes(self.unix_s)
         batch = Batch(changes, self.ledger.meta.revision, instructions, self.sequence, dict(self._changed_jobs))
-        self._instructions, self._orders, self._changed_jobs = [], {}, {}
+        batch.promised, batch.promised_jobs = self.ledger.meta.promised, self._promised_jobs
+        self._instructions, self._orders, self._changed_jobs, self._promised_jobs = [], {}, {}, set()
         return batch

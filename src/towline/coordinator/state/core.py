@@ -13,6 +13,7 @@ from towline.coordinator.state.bulletin import Bulletin
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.desk import Desk
+from towline.coordinator.state.experience import Experience
 from towline.coordinator.state.history import History
 from towline.coordinator.state.instructions import AnswerSubmission, Batch, Log, Resign
 from towline.coordinator.state.ledger import Ledger
@@ -24,7 +25,7 @@ from towline.coordinator.state.traffic import Traffic
 from towline.coordinator.state.upkeep import Upkeep
 from towline.coordinator.state.views import Views
 from towline.protocol.api import AcceptLoss, Request
-from towline.protocol.base import Refusal
+from towline.protocol.base import JobId, Refusal
 from towline.protocol.deployment import Deployment
 from towline.protocol.identity import Identity
 from towline.protocol.orders import Report
@@ -46,11 +47,18 @@ class Coordinator:
         now_s: float,
         unix_s: float,
         plan_after_s: float = 0.0,
+        *,
+        mirrored: bool = False,
     ) -> None:
-        """`now_s` must be read after the term began, since earlier leaders' leases are counted from it."""
+        """`now_s` must be read after the term began, since earlier leaders' leases are counted from it.
+
+        With `mirrored`, the driver also calls `replicated`.
+        """
         scheduler = Scheduler(deployment.sites, deployment.links, deployment.timing, f"t{term}-")
         self.ledger = Ledger(records)
         self.context = context = Context(deployment, term, self.ledger, scheduler, now_s, unix_s)
+        context.is_mirrored = mirrored
+        self._experience = Experience(context)
         self._history = History(context)
         self._agents = agents = Agents(context)
         self._custody = custody = Custody(context)
@@ -102,8 +110,18 @@ class Coordinator:
     def renew(self, agent: Identity) -> SiteLease:
         self._history.require_current()
         self._agents.grant(agent.site, agent.name)
-        incarnations = self._lifecycle.runs.leased_at(agent.site)
-        return SiteLease(term=self.context.term, lease_s=self.context.timing.lease_s, incarnations=incarnations)
+        return SiteLease(
+            term=self.context.term,
+            lease_s=self.context.timing.lease_s,
+            incarnations=self._lifecycle.runs.leased_at(agent.site),
+            unbroken_only=self._history.is_in_doubt,
+            promise=self.context.replicated or 0,
+        )
+
+    def replicated(self, promised: int) -> list[JobId]:
+        """The control store has replicated a batch with this `promised`. Returns the jobs whose status changes."""
+        self.context.replicated = promised
+        return self.bulletin.release(promised)
 
     def news(self, agent: Identity, news: SiteNews) -> None:
         self._history.require_current()
@@ -152,6 +170,7 @@ class Coordinator:
         context = self.context
         if self._history.is_halted:
             self._submissions.refuse_all(Refusal("the coordinator has halted", "not_leader"))
+            self._history.recover()
             batch = context.seal()
             batch.instructions = [each for each in batch.instructions if isinstance(each, Log | AnswerSubmission)]
             if self.ledger.meta.behind is None:
@@ -184,6 +203,7 @@ class Coordinator:
         self._submissions.tick()
         self._lifecycle.tick()
         self._traffic.tick()
+        self._experience.tick()
 
     def _take_reports(self, agent: Identity, reports: list[Report]) -> None:
         for report in reports:

@@ -80,7 +80,7 @@ class Desk:
             case api.GetPilots():
                 return self.views.pilots(who, request.include_ended)
             case api.GetTimeline():
-                return self.views.timeline(who, request.last_s)
+                return self.views.timeline(who, request.last_s, self.bulletin.withholds)
         return None
 
     def _find_one(self, who: Identity, name: JobId) -> Job:

@@ -1,10 +1,16 @@
-"""Noticing that the records are older than what the sites have seen, and going on from there if an admin says so.
+"""Noticing that the records are older than what the sites have seen, and going on from there.
 
-This happens when the control store was put back from a backup that no replica or mirror could bring up to date.
-Carrying on would reuse epochs and job ids, and collect data that the lost records name. So the coordinator stores the
-fact and does nothing more, in this term or a later one, until the loss is accepted.
+Carrying on as if nothing had happened would reuse epochs and job ids, and collect data that the lost records name. So
+the coordinator stores the fact and does nothing more, in this term or a later one, until the loss is accepted.
+
+- If a promise is among what was lost, as when everything is put back from a backup, only an admin can accept it.
+- A lone coordinator may lose other commits with its disk. It accepts that by itself, once its term is proven and the
+  agents have had their say.
+- Such a commit may hold an epoch that is still leased. So until every agent has shown that it knows of none, or a lease
+  has passed, only unbroken leases are renewed. An incarnation that has one can have no successor.
 """
 
+from towline.coordinator.state.agents import CLOCK_DRIFT
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.instructions import Log
 from towline.protocol.base import Refusal
@@ -20,28 +26,41 @@ SKIPPED_REVISIONS = 1_000_000_000
 class History:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._meta = context.ledger.meta
+        self._meta = meta = context.ledger.meta
+        self._unheard = {name for name, site in context.deployment.sites.items() if site.agents}
+        self._leased_until_s = context.now_s + max(meta.lease_s, context.timing.lease_s) * CLOCK_DRIFT
+
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether an epoch that these records lack may hold a lease."""
+        return self._context.is_mirrored and bool(self._unheard) and self._context.now_s <= self._leased_until_s
 
     @property
     def is_halted(self) -> bool:
         return self._meta.behind is not None or self._context.term <= self._meta.skipped_terms
 
     def require_current(self) -> None:
-        if self._meta.behind is not None:
+        if self._meta.behind is not None and not self._meta.is_harmless:
             raise Refusal(
                 f"the coordinator's records are out of date, so it does nothing: {self._meta.behind}. Put back its "
                 "newest disk, or run `towline accept-loss` to go on without what was lost",
                 "behind",
             )
         if self.is_halted:
-            raise Refusal("this coordinator is starting a new term", "not_leader")
+            raise Refusal("this coordinator has lost its newest records, and is recovering", "not_leader")
 
     def check_agent(self, site: str, hello: SiteHello) -> None:
         jobs = self._context.ledger.jobs
+        if hello.heard_all:
+            self._unheard.discard(site)
+        if hello.highest_promise > self._meta.promised and self._context.is_mirrored:
+            evidence = f"{site} knows that users were told of revision {hello.highest_promise}, which is not in them"
+            self._halt(evidence, is_harmless=False)
         if hello.highest_term > self._context.term:
             self._halt(f"{site} has seen term {hello.highest_term}, and this is term {self._context.term}")
         for job, epoch in hello.highest_epochs.items():
-            if epoch > jobs[job].epoch if job in jobs else job.isdecimal() and int(job) >= self._meta.next_job:
+            is_known = job in jobs and epoch <= max(jobs[job].epoch, self._meta.skipped_epochs)
+            if not is_known and (job in jobs or (job.isdecimal() and int(job) >= self._meta.next_job)):
                 self._halt(f"{site} has seen epoch {epoch} of job {job}, which is not in them")
 
     def check_store(self, result: object) -> None:
@@ -50,19 +69,25 @@ class History:
         elif isinstance(result, Usage) and result.highest_revision > self._meta.revision:
             self._halt(f"a store has seen revision {result.highest_revision}, and they are at {self._meta.revision}")
 
+    def recover(self) -> None:
+        if self._meta.is_harmless and self._context.replicated is not None and not self.is_in_doubt:
+            self._context.instruct(Log("behind", "nothing that was promised is lost; every job restarts"))
+            self.accept_loss()
+
     def accept_loss(self) -> None:
         """Ends the term. The next one stops every incarnation, and restarts each job from what it still has."""
         meta = self._meta
         if meta.behind is not None:
-            meta.behind = None
             meta.skipped_terms = self._context.term + SKIPPED_TERMS
             meta.skipped_epochs += SKIPPED_EPOCHS
             meta.next_job += SKIPPED_JOBS
             meta.revision += SKIPPED_REVISIONS
             meta.outlast_leases = True
+            meta.promised = meta.promised if meta.is_harmless else meta.revision
+            meta.behind, meta.is_harmless = None, False
 
-    def _halt(self, evidence: str) -> None:
+    def _halt(self, evidence: str, *, is_harmless: bool = True) -> None:
         """A leader that has merely been deposed cannot commit this, so it never comes to light."""
-        if not self.is_halted:
-            self._meta.behind = evidence
+        if not self.is_halted or (self._meta.is_harmless and not is_harmless):
+            self._meta.behind, self._meta.is_harmless = evidence, is_harmless and self._context.is_mirrored
             self._context.instruct(Log("behind", f"the records are out of date: {evidence}"))

@@ -4,6 +4,7 @@ One rule carries every promise: an instruction is carried out, and a reply is se
 it are committed and the term is confirmed. So nobody ever sees the effect of something that could still be lost.
 """
 
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from towline.protocol.base import Digest, JobId, Refusal
@@ -85,3 +86,5 @@ class Batch:
     instructions: list[Instruction]
     sequence: int
     statuses: dict[JobId, JobStatus | None]  # of the jobs that it changes; None for one that it removes
+    promised: int = 0  # the newest revision, up to its own, that holds a promise
+    promised_jobs: Collection[JobId] = ()  # those about which it makes one

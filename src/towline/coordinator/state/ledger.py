@@ -49,6 +49,7 @@ class Ledger:
         self.pilots = Table("pilot", Pilot)
         self.past_pilots = Table("past_pilot", Pilot)
         self.sites = Table("site", Site)
+        self.notes = Table("note", bytes)  # opaque, and versioned by whoever writes them
         self._tables: dict[str, Table[Any]] = {
             table.name: table for table in vars(self).values() if isinstance(table, Table)
         }
@@ -57,7 +58,7 @@ class Ledger:
         for key in sorted(records, key=lambda key: (len(key), key)):
             name, _, row = key.partition("/")
             if (table := self._tables.get(name)) is not None:
-                table[row] = _decode(key, records[key], table.decoder)
+                table[row] = decode_record(key, records[key], table.decoder)
 
     @property
     def changed_rows(self) -> int:
@@ -82,13 +83,13 @@ class _Versioned(msgspec.Struct):
 def read_meta(records: Mapping[str, bytes | None]) -> Meta:
     if (stored := records.get(META_KEY)) is None:
         return Meta()
-    version = _decode(META_KEY, stored, msgspec.msgpack.Decoder(_Versioned)).version
+    version = decode_record(META_KEY, stored, msgspec.msgpack.Decoder(_Versioned)).version
     if version != RECORDS_VERSION:
         raise Refusal(f"the control store's records have version {version}; this Towline reads {RECORDS_VERSION}")
-    return _decode(META_KEY, stored, msgspec.msgpack.Decoder(Meta))
+    return decode_record(META_KEY, stored, msgspec.msgpack.Decoder(Meta))
 
 
-def _decode(key: str, value: bytes, decoder: msgspec.msgpack.Decoder[T]) -> T:
+def decode_record(key: str, value: bytes, decoder: msgspec.msgpack.Decoder[T]) -> T:
     try:
         return decoder.decode(value)
     except (msgspec.DecodeError, UnicodeError) as error:

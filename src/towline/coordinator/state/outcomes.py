@@ -125,6 +125,7 @@ class Outcomes:
         if job.run:
             job.run.closed = True
         where = f"its output is durable at {' and '.join(self._custody.holders(job.output))}" if job.output else ""
+        context.promise(job.id)
         context.narrate(job, outcome, reason or where)
         context.tell(events.JobEnded(job=job.id))
 

@@ -19,6 +19,8 @@ class Meta(Record):
     next_job: int = 1
     lease_s: float = 0.0  # the longest that a lease granted so far may last
     behind: str | None = None  # the evidence that these records are older than what a site has seen
+    is_harmless: bool = False  # so far, that evidence shows the loss of nothing that was promised
+    promised: int = 0  # a lone coordinator's newest revision that holds a promise
     skipped_terms: int = 0  # after an accepted loss, terms and epochs up to these numbers are never used
     skipped_epochs: int = 0
     outlast_leases: bool = False  # epochs that were lost may hold leases, at any site

@@ -87,6 +87,7 @@ class Submissions:
         self._orphan_pages += page_keys(job)
         self._context.garbage_marks += 1
         self._context.touch(job.id)
+        self._context.promise(job.id)
         del self._context.changed_in[job.id]
 
     def forget_keys(self, removed: list[Job]) -> None:
@@ -147,6 +148,7 @@ class Submissions:
             where = " and ".join(self._custody.holders(spec.inputs))
             context.narrate(job, "submitted", f"submitted by {job.user}; its inputs are durable at {where}")
             context.tell(describe(job.id, job.user, spec))
+            context.promise(job.id)
             jobs.append(job.id)
         ledger.submissions.put(name, Submission(jobs=jobs))
         self._retention.close_upload(name)

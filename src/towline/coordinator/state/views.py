@@ -1,5 +1,7 @@
 """The state as users see it."""
 
+from collections.abc import Callable
+
 import msgspec
 
 from towline.coordinator.state.agents import Agents
@@ -10,6 +12,7 @@ from towline.coordinator.state.records import Job, Pilot, Site
 from towline.coordinator.state.runs import span_of
 from towline.coordinator.state.traffic import Traffic
 from towline.protocol.api import PilotStatus, SiteStatus
+from towline.protocol.base import JobId
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobState, JobStatus
 from towline.protocol.timeline import JobSpan, PilotSpan, RunSpan, Timeline
@@ -97,14 +100,15 @@ class Views:
         pilots = [*(self._ledger.past_pilots.values() if include_ended else ()), *self._ledger.pilots.values()]
         return [self._pilot(who, pilot) for pilot in sorted(pilots, key=lambda pilot: pilot.requested_at)]
 
-    def timeline(self, who: Identity, last_s: float | None) -> Timeline:
+    def timeline(self, who: Identity, last_s: float | None, is_withheld: Callable[[JobId], bool]) -> Timeline:
         context, ledger = self._context, self._ledger
         since_at = 0.0 if last_s is None else context.unix_s - last_s
 
         def shown(end_at: float | None) -> bool:
             return end_at is None or end_at >= since_at
 
-        jobs = {job.id: job for job in ledger.jobs.values() if who.may_see(job.user) and shown(job.ended_at)}
+        visible = (job for job in ledger.jobs.values() if who.may_see(job.user) and not is_withheld(job.id))
+        jobs = {job.id: job for job in visible if shown(job.ended_at)}
         pilots = [pilot for table in (ledger.past_pilots, ledger.pilots) for pilot in table.values()]
         pilots = [pilot for pilot in pilots if pilot.started_at is not None and shown(pilot.ended_at)]
         spans = [*ledger.spans.values(), *(span_of(a.run, None) for a in self._lifecycle.runs.active.values())]

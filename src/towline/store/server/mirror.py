@@ -38,7 +38,7 @@ def _answer(db: sqlite3.Connection, request: MirrorRequest) -> object:
         return MirrorPage(mark=held, records={} if request.after is None else _read(db, request.after))
     if (request.mark.term, request.mark.revision) < (held.term, held.revision):
         return StoreError(f"it holds term {held.term}, revision {held.revision}", "fenced")
-    return _update(db, held, request) if isinstance(request, UpdateMirror) else _refill(db, held, request)
+    return _update(db, held, request) if isinstance(request, UpdateMirror) else _refill(db, request)
 
 
 def _read(db: sqlite3.Connection, after: str) -> dict[str, bytes]:
@@ -65,10 +65,8 @@ def _update(db: sqlite3.Connection, held: MirrorMark, request: UpdateMirror) -> 
     return True
 
 
-def _refill(db: sqlite3.Connection, held: MirrorMark, request: RefillMirror) -> StoreError | None:
+def _refill(db: sqlite3.Connection, request: RefillMirror) -> StoreError | None:
     mark = request.mark
-    if held.term != mark.term and held.revision > request.first_revision:
-        return StoreError(f"it holds revision {held.revision}, which the coordinator has never had", "behind")
     draft = db.execute("SELECT term, revision, pages FROM mirror_marks WHERE name = 'draft'").fetchone()
     if request.index == 0:
         db.execute("DELETE FROM mirror_draft")
