@@ -155,7 +155,7 @@ class Job:
         async with asyncio.timeout(120):
             ended = await self.processes.wait(rank)
         self._drain(rank)
-        assert ended == status, self.printed[rank].decode()
+        assert ended == status, f"status {ended} after: {self.printed[rank].decode()}"
         return self.printed[rank].decode()
 
     async def close(self):
