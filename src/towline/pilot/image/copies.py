@@ -6,6 +6,7 @@ that has the very same file uses its own.
 
 import asyncio
 import contextlib
+import hashlib
 import os
 import tempfile
 from collections.abc import Iterable, Mapping
@@ -14,6 +15,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 import blake3
+import msgspec
 
 from towline.pilot.image.records import CannotRestore, FileCopy
 from towline.pilot.parts import CannotCut
@@ -21,26 +23,20 @@ from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Reader, Writer
 
 MAX_COPY_BYTES = 1 << 30
-_SAMPLES = 64  # of a larger file
 
 _Version = tuple[int, int, int, int]
 
 
 def _version(found: os.stat_result) -> _Version:
-    return found.st_dev, found.st_ino, found.st_size, found.st_mtime_ns
+    """A large file is trusted while this stays, so it goes by the time that nothing can set back."""
+    changed_ns = found.st_ctime_ns if found.st_size > MAX_COPY_BYTES else found.st_mtime_ns
+    return found.st_dev, found.st_ino, found.st_size, changed_ns
 
 
 @lru_cache(maxsize=4096)
 def _fingerprint(path: bytes, version: _Version) -> str:
-    size_bytes = version[2]
-    offsets: Iterable[int] = range(0, size_bytes, MAX_CHUNK_BYTES)
-    if size_bytes > MAX_COPY_BYTES:
-        offsets = (n * (size_bytes - MAX_CHUNK_BYTES) // (_SAMPLES - 1) for n in range(_SAMPLES))
-    hasher = blake3.blake3()
     with open(path, "rb") as file:
-        for offset in offsets:
-            hasher.update(os.pread(file.fileno(), MAX_CHUNK_BYTES, offset))
-    return hasher.hexdigest()
+        return hashlib.file_digest(file, blake3.blake3).hexdigest()  # type: ignore[type-var]
 
 
 async def put_file(writer: Writer, file: BinaryIO) -> list[Digest]:
@@ -106,7 +102,9 @@ class Copies:
         cached = self._directory / copy.fingerprint
         async with self._few_at_once:
             for path in (copy.path, bytes(cached)):
-                if await asyncio.to_thread(_matches, path, copy):
+                if version := await asyncio.to_thread(_matching_version, path, copy):
+                    if copy.chunks is None:  # spares the next cut reading all of it
+                        self._stored[path, version] = msgspec.structs.replace(copy, modified=(version[1], version[3]))
                     return path
             if copy.chunks is None:
                 raise CannotRestore(
@@ -123,11 +121,12 @@ class Copies:
         return bytes(cached)
 
 
-def _matches(path: bytes, copy: FileCopy) -> bool:
+def _matching_version(path: bytes, copy: FileCopy) -> _Version | None:
     try:
-        found = os.stat(path)
-        if copy.chunks is None and found.st_ino == copy.modified[0] and found.st_mtime_ns != copy.modified[1]:
-            return False  # the very file has been written to, perhaps between the samples
-        return found.st_size == copy.size_bytes and _fingerprint(path, _version(found)) == copy.fingerprint
+        _, inode, size_bytes, changed_ns = version = _version(os.stat(path))
+        untouched = copy.chunks is None and (inode, changed_ns) == copy.modified
+        if size_bytes == copy.size_bytes and (untouched or _fingerprint(path, version) == copy.fingerprint):
+            return version
     except OSError:
-        return False
+        pass
+    return None

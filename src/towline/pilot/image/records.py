@@ -30,7 +30,7 @@ class FileCopy(Record):
     size_bytes: int
     fingerprint: str
     chunks: list[Digest] | None
-    modified: tuple[int, int] = (0, 0)  # inode, and time in nanoseconds
+    modified: tuple[int, int] = (0, 0)  # inode, and time of its last change in nanoseconds
 
 
 class Mapping(msgspec.Struct, array_like=True):
