@@ -15,7 +15,7 @@ from towline.pilot.image import Processes
 from towline.pilot.page import NodePage
 from towline.pilot.parts import NodeContext, Stdio
 from towline.protocol.base import Incarnation
-from towline.protocol.jobs import JobSpec
+from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.orders import Launch
 
 PROGRAMS = Path(__file__).with_name("programs")
@@ -43,6 +43,7 @@ class Job:
     env: dict = field(default_factory=dict)
     cpu_flags: list = field(default_factory=list)
     stdin: str | None = None
+    repeats: int = 0
     store: MemoryStore = field(default_factory=MemoryStore)
     processes: Processes | None = None
     broken: list = field(default_factory=list)
@@ -60,10 +61,11 @@ class Job:
         self.work, self.bundle = node / "work", node / "bundle"
         shutil.copytree(files, self.work, symlinks=True)
         shutil.copytree(self.bundle_source, self.bundle)
-        self.spec = JobSpec(programs=[], inputs="", env=self.env)
+        self.spec = JobSpec(programs=[Program(ranks=1, argv=[], executable="", source="site")], inputs="", env=self.env)
         launch = Launch(
             incarnation=Incarnation("1", 1), user="", spec=self.spec, nodes=[], input_sites=[], cpu_flags=self.cpu_flags
         )
+        launch.repeats = self.repeats
         context = NodeContext(
             **dict.fromkeys(NodeContext.__dataclass_fields__)
             | {"launch": launch, "run_dir": self.run_dir, "data_dir": node, "cache_dir": node / "cache"}

@@ -1,5 +1,6 @@
 """What a process may hold at a cut comes back whole; anything else is refused with its cause."""
 
+import os
 import socket
 import subprocess
 import sys
@@ -8,7 +9,7 @@ import textwrap
 import pytest
 
 from tests.image.node import build
-from towline.pilot.image import refusals, sockets
+from towline.pilot.image import capture, refusals, sockets
 from towline.pilot.image.records import CannotRestore
 from towline.pilot.parts import CannotCut
 
@@ -156,6 +157,18 @@ REFUSED = {
     "blocked signal pending": """
         signal.pthread_sigmask(0, [signal.SIGPROF]); signal.raise_signal(signal.SIGPROF)
         threading.Thread(target=signal.pause, daemon=True).start()""",
+    "/dev/ptmx open": "terminal = os.openpty()",
+    "timerfd": "ctypes.CDLL(None).timerfd_create(1, 0)",
+    "pidfd": "os.pidfd_open(os.getpid())",
+    "has mapped the device": """
+        context = ctypes.c_long()
+        assert ctypes.CDLL(None).syscall(206, 1, ctypes.byref(context)) == 0  # io_setup, which maps a ring""",
+    "tied to a thread": """
+        event = (ctypes.c_int * 16)(0, 0, signal.SIGPROF, 4, threading.get_native_id())  # SIGEV_THREAD_ID
+        assert ctypes.CDLL(None).timer_create(1, event, ctypes.byref(ctypes.c_void_p())) == 0""",
+    "to processor time": "ctypes.CDLL(None).timer_create(2, None, ctypes.byref(ctypes.c_void_p()))",
+    "passing a descriptor": "a, b = socket.socketpair(); socket.send_fds(a, [b'x'], [0])",
+    "holds a lock on": "f = open('/proc/self/statm'); fcntl.flock(f, fcntl.LOCK_EX)",
     "does not load Towline's library": "p = subprocess.Popen('./idle')",
 }
 
@@ -170,6 +183,21 @@ async def test_is_refused_and_runs_on(job, cause):
     assert not refusal.value.lasting
     job.go_on()
     await job.output(status=-9)
+
+
+async def test_a_process_that_uses_amx_is_refused(job, monkeypatch):
+    """Few machines have AMX, so the bit of its tiles is added to what the process reports."""
+    read_report = capture.Report.__init__
+
+    def with_tiles(report, puppet):
+        read_report(report, puppet)
+        assert report.registers & 3  # the true set has arrived: x87 or SSE is in use
+        report.registers |= 1 << 18
+
+    monkeypatch.setattr(capture.Report, "__init__", with_tiles)
+    await start_python(job, "")
+    with pytest.raises(CannotCut, match="is using AMX"):
+        await job.cut()
 
 
 async def test_a_handler_that_bypasses_the_shield_is_refused_for_good(job):
@@ -200,15 +228,30 @@ async def test_a_connection_to_a_host_service_comes_back_closed(job, tmp_path_fa
         assert await job.output() == "ready\nb''\n"
 
 
-async def test_an_obstacle_that_stays_becomes_lasting(job, monkeypatch):
-    monkeypatch.setattr(refusals, "_LASTING_AFTER_S", 0)
-    await start_python(job, REFUSED["holds a socket"])
+async def verdicts_of_three_cuts(job):
     verdicts = []
     for _ in range(3):
         with pytest.raises(CannotCut) as refusal:
             await job.cut()
         verdicts.append(refusal.value.lasting)
-    assert verdicts == [False, False, True]
+    return verdicts
+
+
+async def test_an_obstacle_that_stays_becomes_lasting(job, monkeypatch):
+    monkeypatch.setattr(refusals, "_LASTING_AFTER_S", 0)
+    await start_python(job, REFUSED["holds a socket"])
+    assert await verdicts_of_three_cuts(job) == [False, False, True]
+
+
+async def test_a_late_obstacle_lasts_only_after_two_restarts_in_vain(job, monkeypatch):
+    monkeypatch.setattr(refusals, "_LASTING_AFTER_S", 0)
+    await start_python(job, "", f"{REFUSED['holds a socket']}; print('held', flush=True); time.sleep(1000)")
+    checkpoint = await job.cut()
+    for job.repeats in range(3):
+        await job.restore(checkpoint)
+        job.go_on()
+        await job.until_printed("held")
+        assert await verdicts_of_three_cuts(job) == [False, False, job.repeats == 2]
 
 
 async def test_outside_inputs_and_libraries_travel_with_the_image(job, tmp_path):
@@ -230,13 +273,17 @@ async def test_outside_inputs_and_libraries_travel_with_the_image(job, tmp_path)
 
 
 async def test_a_changed_input_that_is_too_large_to_travel_refuses_the_restore(job, tmp_path):
-    subprocess.run(["truncate", "-s", "2G", tmp_path / "large"], check=True)
+    subprocess.run(["truncate", "-s", "1025M", tmp_path / "large"], check=True)
     await start_python(job, f"f = open('{tmp_path}/large')")
     checkpoint = await job.cut()
     await job.restore(checkpoint)
+    subprocess.run("cp large copy && mv copy large", shell=True, cwd=tmp_path, check=True)  # as at another site
+    await job.restore(checkpoint)
+    before = (tmp_path / "large").stat()
     with open(tmp_path / "large", "r+b") as file:
         file.seek(5 << 20)
         file.write(b"x")
+    os.utime(tmp_path / "large", ns=(before.st_atime_ns, before.st_mtime_ns))
     with pytest.raises(CannotRestore, match="large, which is missing or different here"):
         await job.restore(checkpoint)
 

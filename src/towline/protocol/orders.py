@@ -29,6 +29,7 @@ class Launch(Message):
     input_sites: list[str]
     resume: Stored | None = None
     cpu_flags: list[str] = []  # the job's baseline, fixed at its first launch; empty: this node's own
+    repeats: int = 0  # how many earlier incarnations started from the same point
 
 
 class TakeCut(Message):

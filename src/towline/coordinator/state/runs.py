@@ -259,6 +259,7 @@ class Runs:
             input_sites=self._custody.stored(spec.inputs).sites,
             resume=self._custody.stored(run.resume) if run.resume else None,
             cpu_flags=job.cpu_flags,
+            repeats=sum(each.resumed_from == job.incarnations[-1].resumed_from for each in job.incarnations[:-1]),
         )
 
     def _activate(self, job: Job, run: Run) -> Active:

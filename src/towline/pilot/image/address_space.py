@@ -108,7 +108,7 @@ class AddressSpace:
         if region.path == b"[vdso]":
             return everything
         if b"io" in region.flags or b"pf" in region.flags or region.path.startswith((b"anon_inode:", b"/[aio]")):
-            raise Unsupported(f"has mapped the device {os.fsdecode(region.path)}. Run without it", lasting=True)
+            raise Unsupported(f"has mapped the device {os.fsdecode(region.path)}. Run without it")
         is_shared = region.permissions.endswith(b"s")
         mapping.opened_for_writing = is_shared and b"mw" in region.flags
         if is_shared or (region.inode and region.path != b"/dev/zero"):

@@ -77,7 +77,7 @@ class Processes:
         self._threads = ThreadPoolExecutor(_THREADS, "image")
         self._describing = ThreadPoolExecutor(_DESCRIBING_THREADS, "image")
         self._keeper = Keeper(context.run_dir, lambda: context.break_off("the ranks' parent process was killed"))
-        self._patience = Patience()
+        self._patience = Patience(context.launch.repeats)
         self._ranks: dict[int, _Rank] = {}
         self._parked = Parked()
         self._frozen: FrozenImages | None = None
@@ -99,6 +99,8 @@ class Processes:
         env = self._stable.of_environment(env, self.rank_setup(rank).env)
         pid, ending = await self._keeper.spawn(self._stable.of_executable(executable, cwd), argv, env, cwd, _fds(stdio))
         flags = baseline.flags_in_use(self._context.launch.cpu_flags)
+        if 0 <= rank < self._context.launch.spec.ranks:
+            self._patience.program_started()
         self._adopt(rank, _Rank(pid, ending, _identities(stdio), flags))
 
     async def load(self, saved: Sequence[Digest], stdio: Mapping[int, Stdio]) -> None:

@@ -1,10 +1,14 @@
 """How a process that no image can hold is reported."""
 
+import math
+
 from towline.host.clock import now_s
 from towline.pilot.parts import CannotCut
 
 FALLBACK = "or submit the job with --checkpoint files"
 _LASTING_AFTER_CUTS, _LASTING_AFTER_S = 3, 60.0
+_TRIAL_S = 300.0
+_RESTARTS_IN_VAIN = 2
 
 
 class Unsupported(Exception):
@@ -16,11 +20,17 @@ class Unsupported(Exception):
 
 
 class Patience:
-    """Most obstacles may be gone by the next cut, as a name lookup's socket is. One that stays is lasting."""
+    """Most obstacles may be gone by the next cut, as a name lookup's socket is. One that stays fails a job in its first
+    minutes. Later the job may still outlive it, and fails only once restarts have shown that it gets nowhere.
+    """
 
-    def __init__(self) -> None:
+    def __init__(self, repeats: int) -> None:
         self._failures = 0
         self._since_s = 0.0
+        self._on_trial_until_s = math.inf if repeats >= _RESTARTS_IN_VAIN else -math.inf
+
+    def program_started(self) -> None:
+        self._on_trial_until_s = max(self._on_trial_until_s, now_s() + _TRIAL_S)
 
     def succeeded(self) -> None:
         self._failures = 0
@@ -30,4 +40,5 @@ class Patience:
             self._since_s = now_s()
         self._failures += 1
         stayed = self._failures >= _LASTING_AFTER_CUTS and now_s() - self._since_s >= _LASTING_AFTER_S
-        return CannotCut(f"{error}, {FALLBACK}", lasting=error.lasting or stayed)
+        lasting = error.lasting or (stayed and self._since_s < self._on_trial_until_s)
+        return CannotCut(f"{error}, {FALLBACK}", lasting=lasting)
