@@ -1,14 +1,19 @@
 """The promises at their edges. `settle` runs to the end, and checks each job's result and that nothing is left."""
 
+import asyncio
+
 import pytest
 
 from tests.support.scene import Scene
 from towline.protocol import api
 from towline.protocol.base import Refusal
-from towline.protocol.orders import Broken
-from towline.sim.deterministic.gangs import Gang
+from towline.protocol.deployment import Timing
+from towline.sim.deterministic import parts, ranks
 from towline.sim.deterministic.world import TIMING
 from towline.site.leases import Leases
+from towline.store.api import StoreError
+from towline.store.server.copying import Forwarder
+from towline.store.server.roots import Roots
 
 
 def test_an_undisturbed_job_keeps_two_checkpoints_and_then_only_its_output():
@@ -173,7 +178,7 @@ def test_the_next_epoch_waits_out_the_lease_of_a_pilot_that_outlives_its_kill():
     (allocation,) = [each for each in queue.running if any(node.tenants for node in each.nodes)]
     queue.kill(allocation, "expired", linger_s=60)
     for node in allocation.nodes:
-        node.host.freeze(40)
+        node.freeze(40)
     scene.until(lambda: scene.record(job).epoch == 2)
     assert scene.kernel.now_s - began_s > 5
     scene.settle()
@@ -218,7 +223,7 @@ def test_a_job_at_a_site_that_stays_cut_off_moves_away():
 def test_a_job_that_ends_during_a_partition_is_committed_once():
     scene = Scene("ab", compute="b")
     job = scene.submit(steps=10)
-    scene.until(lambda: any((gang.steps or 0) >= 8 for gang in scene.gangs.values()))
+    scene.until(lambda: any(gang.steps >= 8 for gang in scene.gangs.values()))
     scene.faults.strike("site_cut_off", "b", 100)
     scene.settle()
     assert (scene.record(job).epoch, scene.story(job).count("completed:")) == (1, 1)
@@ -248,7 +253,7 @@ def test_a_program_that_fails_uses_its_retries_and_then_fails_with_its_output():
     scene.settle()
     status = scene.status(job)
     assert (status.state, status.reason, len(status.incarnations)) == ("failed", "rank 0 exited with status 1", 3)
-    assert scene.stores.contents[status.snapshot.root].steps == 12
+    assert scene.stores.contents[status.snapshot.root].state.files[0][0] == 12
 
 
 STAGES = {
@@ -292,9 +297,13 @@ def test_a_link_that_drops_while_a_pilot_is_queued_does_not_lose_the_pilot():
     assert set(scene.record(job).run.pilots) <= set(requested)
 
 
-def test_nothing_times_out_after_a_day():
-    scene = Scene("ab", compute="b")
-    job = scene.submit(steps=90_000, checkpoint_every_s=3600)
+def test_nothing_times_out_after_a_day(monkeypatch):
+    """Leases, steps and the grain of timers are stretched, or this would take minutes."""
+    monkeypatch.setattr(ranks, "COMPUTE_S", (99.0, 100.0))
+    scene = Scene("ab", compute="b", timing=Timing(lease_s=600, patience_s=1500, idle_pilot_s=600, orphan_s=7200))
+    job = scene.submit(steps=900, checkpoint_every_s=3600)
+    scene.until(lambda: any(gang.steps for gang in scene.gangs.values()), step_s=1)
+    scene.kernel.timer_grain_s = 30.0
     scene.wait(90_100)
     assert (scene.record(job).outcome, scene.record(job).epoch) == ("completed", 1)
 
@@ -330,10 +339,11 @@ def test_a_restore_that_keeps_failing_on_healthy_pilots_fails_the_job(monkeypatc
     job = scene.submit()
     scene.until_checkpoints(job, 1)
 
-    def fail_to_restore(gang, lead):
-        lead.report(Broken(incarnation=gang.launch.incarnation, reason="no room for its memory", cause="restore"))
+    async def fail_to_restore(crew, phase, saved):
+        crew._context.break_off("no room for its memory", "restore")
+        await asyncio.Event().wait()
 
-    monkeypatch.setattr(Gang, "_restore", fail_to_restore)
+    monkeypatch.setattr(parts.Crew, "load", fail_to_restore)
     scene.kill_pilots()
     scene.until(lambda: scene.record(job).outcome)
     status = scene.status(job)
@@ -347,13 +357,17 @@ def test_a_job_that_cannot_be_checkpointed_for_now_says_so_while_it_lasts():
     scene.until_checkpoints(job, 1)
     scene.faults.strike("storage_full", "b", 40)
     scene.wait(30)
-    assert scene.status(job).reason == "no checkpoint can count: the storage at b is full"
+    full = "store 0 at b: its disk is full; store 1 at b: its disk is full"
+    assert scene.status(job).reason == f"no checkpoint can count: {full}"
     scene.until_checkpoints(job, len(scene.record(job).checkpoints) + 2)
     assert scene.status(job).reason is None
 
 
 def test_a_job_whose_cuts_keep_failing_says_so_once(monkeypatch):
-    monkeypatch.setattr(Gang, "_store", lambda gang, cut, whole=False: None)
+    async def refuse(frozen, writer):
+        raise StoreError("its store takes no writes", "full")
+
+    monkeypatch.setattr(parts.Frozen, "store", refuse)
     scene = Scene()
     job = scene.submit(steps=200)
     scene.wait(60)
@@ -377,17 +391,23 @@ def test_a_job_leaves_a_dead_pilot_that_an_agent_with_an_older_disk_has_submitte
     scene.settle()
 
 
+@pytest.fixture
+def no_early_copies(monkeypatch):
+    """They are only hints, and would leave no chunk with a single copy for long."""
+    monkeypatch.setattr(Forwarder, "add", lambda *_: None)
+
+
 @pytest.mark.parametrize("stage", ["copying", "committing output"])
+@pytest.mark.usefixtures("no_early_copies")
 def test_a_store_server_that_stays_down_with_the_only_copy_of_a_chunk_holds_a_job_up_only_briefly(stage, monkeypatch):
+    monkeypatch.setattr(parts, "STEPS_PER_BLOCK", 1000)  # so that every later cut builds on the first
     scene = Scene()
     scene.copy_s = 5.0
     job = scene.submit(steps=400 if stage == "copying" else 20, checkpoint_every_s=30)
-    scene.until(lambda: any(gang.steps for gang in scene.gangs.values()))
-    (gang,) = scene.gangs.values()
-    gang.shared = None  # so that it writes a new chunk
     scene.until(lambda: STAGES[stage](scene.record(job)), step_s=0.005)
-    monkeypatch.setattr(scene.kernel, "chance", lambda probability: False)  # and every later cut builds on that
-    scene.stores.disks[scene.site_of(job)].away.add(gang.shared)
+    root = (scene.record(job).ending or scene.record(job).candidates[0]).root
+    (server,) = scene.servers_with(scene.stores.contents[root].state.blocks[0])
+    server.stop(125)
     scene.until(lambda: scene.record(job).checkpoints or scene.record(job).outcome, limit_s=120)
     assert scene.record(job).epoch == (1 if stage == "copying" else 2)
     scene.settle()
@@ -396,15 +416,14 @@ def test_a_store_server_that_stays_down_with_the_only_copy_of_a_chunk_holds_a_jo
 def test_a_job_restarts_if_even_a_cut_that_wrote_everything_again_is_stranded(monkeypatch):
     scene = Scene()
     job = scene.submit(steps=400)
-    scene.until(lambda: any(gang.steps for gang in scene.gangs.values()))
-    (gang,) = scene.gangs.values()
 
-    def store_on_a_dying_server(cut, whole=False):
-        stored = Gang._store(gang, cut, whole)
-        scene.stores.disks[stored.sites[0]].away.add(stored.root)
-        return stored
+    async def make_durable(roots, root, sources, real=Roots.make_durable):
+        state = scene.stores.contents[root].state
+        if state.instants and state.instants[0][0] == 1:
+            raise StoreError("no copy of a chunk is in reach: its server has just gone down")
+        return await real(roots, root, sources)
 
-    monkeypatch.setattr(gang, "_store", store_on_a_dying_server)
+    monkeypatch.setattr(Roots, "make_durable", make_durable)
     scene.until(lambda: scene.record(job).checkpoints, limit_s=120)
     assert scene.record(job).epoch == 2
     scene.settle()
@@ -426,7 +445,8 @@ def test_output_is_made_again_if_a_server_goes_down_after_its_site_has_confirmed
     job = scene.submit(steps=20, checkpoint_every_s=1000)
     scene.faults.strike("storage_full", "a", 50)
     scene.wait(45)
-    scene.stores.disks["b"].away.add(scene.record(job).ending.root)
+    (server,) = scene.servers_with(scene.record(job).ending.root)
+    server.stop(125)
     scene.until(lambda: scene.record(job).outcome, limit_s=120)
     assert (scene.record(job).outcome, scene.record(job).epoch) == ("completed", 2)
 

@@ -1,5 +1,7 @@
 """The deterministic simulation, for tests that choose their own faults. Its invariants are checked throughout."""
 
+import atexit
+
 from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import (
@@ -8,25 +10,31 @@ from towline.protocol.deployment import (
     CoordinatorConfig,
     Deployment,
     SiteConfig,
-    StoreConfig,
 )
 from towline.protocol.identity import Identity
 from towline.protocol.providers import LocalConfig
-from towline.sim.deterministic.stores import SERVERS
 from towline.sim.deterministic.users import User, Wish
-from towline.sim.deterministic.world import TIMING, World
+from towline.sim.deterministic.world import TIMING, World, store_configs
 
 ADMIN = Identity("admin", "admin")
+_open_scenes = []
+
+
+@atexit.register
+def _close_open_scenes():
+    """Left to the garbage collector, a scene's tasks would unwind in the middle of some other test."""
+    while _open_scenes:
+        _open_scenes.pop().kernel.close()
 
 
 class Scene(World):
     """The coordinator is at the first site. Only the sites in `compute` have nodes: two each, of two slots."""
 
-    def __init__(self, sites="abc", compute="bc", replicas=1, seed=1, **settings):
+    def __init__(self, sites="abc", compute="bc", replicas=1, seed=1, timing=TIMING, **settings):
         def site(name):
-            config = SiteConfig(stores=[StoreConfig(address="", path="")] * SERVERS)
+            config = SiteConfig(stores=store_configs(2))
             if name in compute:
-                config.provider, config.agents = LocalConfig(), [AgentConfig(address="", path="")]
+                config.provider, config.agents = LocalConfig(), [AgentConfig(address="agent", path="")]
                 defaults = {"slots_per_node": 2, "node_limit": 2, "max_nodes_per_pilot": 2, "queue_wait_s": 1.0}
                 for key, value in (defaults | settings).items():
                     setattr(config, key, value)
@@ -41,10 +49,12 @@ class Scene(World):
             name="scene",
             coordinators=coordinators,
             sites={name: site(name) for name in sites},
-            timing=TIMING,
+            timing=timing,
         )
+        _close_open_scenes()
         super().__init__(seed, deployment=deployment)
-        self.copy_s = 0.2
+        _open_scenes.append(self)
+        self.copy_s, self.stores_watch = 0.2, False
 
     def submit(self, ranks=2, steps=60, **wish):
         user = User(self, f"user{len(self.users)}", [Wish(ranks, steps, **wish)])
@@ -92,7 +102,9 @@ class Scene(World):
             for allocation in queue.running:
                 queue.kill(allocation, "lost")
 
+    def servers_with(self, chunk):
+        return [server for each in self.stores.servers.values() for server in each if chunk in server.disk.chunks]
+
     def destroy(self, root):
-        for disk in self.stores.disks.values():
-            disk.chunks.pop(root, None)
-        self.stores.destroyed.add(root)
+        for server in self.servers_with(root):
+            self.stores.destroy(server, [root])

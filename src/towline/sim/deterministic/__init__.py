@@ -1,5 +1,6 @@
-"""The real coordinator, scheduler and agents on a simulated clock, network and disk. A seed replays any run.
+"""The real daemons on a simulated clock, network and disk. A seed replays any run.
 
-Real: `coordinator.state`, `scheduler` and `site.state`. Models: the control store, the stores, the batch queues, the
-proxies and the programs. `checker` judges from what is on the simulated disks and what the simulated ranks may do.
+Real, each on an event loop of its own: coordinators, acting agents, proxies and store servers. `seams` lists what is
+replaced inside them. Models: the control store, the batch queues, and the ranks with their messages, files and images.
+`checker` judges from what is on the simulated disks, what users are told and what the simulated ranks do.
 """

@@ -2,7 +2,9 @@
 
 import argparse
 import dataclasses
+import gc
 import multiprocessing
+import os
 import sys
 import time
 import traceback
@@ -17,6 +19,8 @@ def run_seed(seed: int) -> Summary | str:
     except Exception as error:
         place = traceback.extract_tb(error.__traceback__)[-1]
         return f"seed {seed}: {error!r} in {place.name}"
+    finally:
+        gc.collect()
 
 
 def main() -> int:
@@ -26,12 +30,16 @@ def main() -> int:
     parser.add_argument("--processes", type=int, default=1)
     parser.add_argument("--replay", type=int, metavar="SEED")
     args = parser.parse_args()
+    if "PYTHONHASHSEED" not in os.environ:  # the order of a set of strings must be the same in a replay
+        os.execve(sys.executable, sys.orig_argv, os.environ | {"PYTHONHASHSEED": "0"})
+    gc.freeze()
+    gc.set_threshold(200_000)
     if args.replay is not None:
         print(World(args.replay, trace=print).run())
         return 0
     began_s, totals = time.monotonic(), Counter[str]()
     with multiprocessing.Pool(args.processes) as pool:
-        for result in pool.imap_unordered(run_seed, range(args.first, args.first + args.seeds), chunksize=10):
+        for result in pool.imap_unordered(run_seed, range(args.first, args.first + args.seeds), chunksize=2):
             if isinstance(result, str):
                 print(result, flush=True)
             totals.update({"failed": 1} if isinstance(result, str) else {"passed": 1, **dataclasses.asdict(result)})

@@ -9,10 +9,12 @@ from towline.coordinator.state.ledger import read_meta
 from towline.coordinator.state.records import Copies, Job
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import ENDED, JobSpec, JobStatus
+from towline.sim.deterministic.breach import require
+from towline.sim.deterministic.cuts import judge_cut
+from towline.sim.deterministic.program import EMPTY_LOG, Piece, arguments, undisturbed_logs
 
 if TYPE_CHECKING:
-    from towline.sim.deterministic.gangs import Gang
-    from towline.sim.deterministic.nodes import Tenant
+    from towline.sim.deterministic.ranks import Tenant
     from towline.sim.deterministic.users import User
     from towline.sim.deterministic.world import World
 
@@ -21,16 +23,10 @@ _DECODERS = {
 }
 
 
-class Breach(AssertionError):
-    pass
+Advancement = tuple[bool, int, int]
 
 
-def require(holds: object, promise: str) -> None:
-    if not holds:
-        raise Breach(promise)
-
-
-def _advancement(status: JobStatus) -> tuple[bool, int, int]:
+def _advancement(status: JobStatus) -> Advancement:
     return status.state in ENDED, len(status.incarnations), len(status.checkpoints)
 
 
@@ -42,7 +38,7 @@ class Checker:
         self._specs: dict[JobId, JobSpec] = {}
         self._holders: dict[Digest, list[str]] = {}
         self._counted: dict[JobId, list[Digest]] = {}  # every checkpoint that has ever counted
-        self._public: dict[JobId, tuple[bool, int, int]] = {}  # the most that any user may have been told
+        self._shown: dict[JobId, Advancement] = {}
         self._resumes: dict[tuple[JobId, int], Digest | None] = {}
 
     def committed(self, changes: Mapping[str, bytes | None]) -> None:
@@ -77,11 +73,14 @@ class Checker:
             if checkpoint.root not in counted:
                 what = f"checkpoint {checkpoint.number} of job {job.id}"
                 require(self._stores.contents[checkpoint.root].epoch == old.epoch, f"{what} is of an older epoch")
+                judge_cut(self._stores.contents[checkpoint.root], self._specs[job.id], what)
                 self._require_durable(checkpoint.root, what)
                 counted.append(checkpoint.root)
         if job.outcome is None:
             for root in set(counted[-2:]).difference(checkpoint.root for checkpoint in job.kept):
                 require(self._was_destroyed(root), f"job {job.id} let one of its newest two checkpoints go")
+        for candidate in job.candidates:
+            judge_cut(self._stores.contents[candidate.root], self._specs[job.id], f"a cut of job {job.id}")
         for root in [
             *(each.root for each in job.candidates),
             *([job.ending.root] if job.ending and job.ending.root else []),
@@ -111,32 +110,46 @@ class Checker:
 
     def leased(self, tenant: "Tenant") -> None:
         incarnation = tenant.launch.incarnation
-        if tenant.leased:
-            require(self.jobs[incarnation.job].epoch == incarnation.epoch, f"{incarnation} was leased out of its time")
-            ranks = sum(other.ranks for other in tenant.node.tenants.values() if other.leased)
-            require(ranks <= tenant.node.info.slots, f"{tenant.node.host} runs {ranks} ranks")
+        require(self.jobs[incarnation.job].epoch == incarnation.epoch, f"{incarnation} was leased out of its time")
+        ranks = sum(len(other.own_ranks) for other in tenant.node.tenants.values() if other.leased)
+        require(ranks <= tenant.node.info.slots, f"{tenant.node.host} runs {ranks} ranks")
 
-    def restored(self, gang: "Gang") -> None:
-        incarnation, resume = gang.launch.incarnation, gang.launch.resume
-        stored = self._resumes[incarnation.job, incarnation.epoch]
-        require((resume.root if resume else None) == stored, f"{incarnation} resumed from the wrong checkpoint")
+    def started(self, tenant: "Tenant") -> None:
+        """Its processes are spawned, or released after a restore."""
+        gang, incarnation = tenant.gang, tenant.launch.incarnation
+        ready = sum(other.ready for other in gang.tenants.values())
+        require(ready == len(gang.launch.nodes), f"{incarnation} started with only {ready} of its nodes ready")
+        require(tenant.leased, f"{incarnation} started on {tenant.node.host} with no lease")
+        if tenant.begun:
+            return
+        tenant.begun, resume = True, self._resumes[incarnation.job, incarnation.epoch]
+        saved = self._stores.contents[resume].state if resume else Piece("", [])
+        for name, own, stored in (
+            ("memory", tenant.ranks, saved.images),
+            ("files", tenant.files, saved.files),
+            ("stdout", {rank: log for rank, log in tenant.stdout.items() if log[0]}, saved.stdout),
+        ):
+            share = {rank: each for rank, each in stored.items() if gang.node_of.get(rank, 0) == tenant.index}
+            share = {rank: each for rank, each in share.items() if each != EMPTY_LOG}
+            require(own == share, f"{incarnation} did not resume from the checkpoint that counts: its {name} differs")
+        for rank, inbox in tenant.inboxes.items():  # other nodes may have added to it already
+            kept = saved.inboxes.get(rank, [])
+            require(inbox[: len(kept)] == kept, f"{incarnation} did not resume with the messages that were in flight")
+
+    def acted(self, tenant: "Tenant") -> None:
+        """A rank sends, receives or writes."""
+        incarnation = tenant.launch.incarnation
+        require(self.jobs[incarnation.job].epoch == incarnation.epoch, f"{incarnation} acted after its lease was over")
 
     def swept(self, site: str, deleted: set[Digest]) -> None:
-        for job, root in self._needed() if deleted else ():
-            gone = deleted.intersection(self._stores.contents[root].chunks)
-            useless = root in self._stores.destroyed and root in self._stores.missing(root)  # its manifest is gone
-            require(not gone or useless or site not in self._holders.get(root, ()), f"{site} collected data of {job}")
-        for gang in self._world.gangs.values() if deleted else ():
-            run = self.jobs[gang.launch.incarnation.job].run
-            if run and run.incarnation == gang.launch.incarnation and run.is_live and gang.shared in deleted:
-                intact = any(gang.shared in disk.chunks for disk in self._stores.disks.values())
-                damaged = gang.shared in self._stores.destroyed or self._lost_a_manifest(self.jobs[run.incarnation.job])
-                require(intact or damaged, f"{site} collected what the next cut builds on")
-            job_record, resume = self.jobs[gang.launch.incarnation.job], gang.launch.resume
-            restoring = gang.steps is None and job_record.run and job_record.run.phase == "starting"
-            if resume and restoring and job_record.epoch == gang.launch.incarnation.epoch:
-                intact = not self._stores.missing(resume.root) or self._was_destroyed(resume.root)
-                require(intact, f"{site} collected what job {job_record.id} is restoring")
+        stores = self._stores
+        for name, root in self._needed():
+            if site in self._holders.get(root, ()) and deleted.intersection(stores.contents[root].chunks):
+                require(self._was_destroyed(root), f"{site} collected data of {name}")
+        for job in self.jobs.values():
+            if job.run and job.run.resume and job.run.phase == "starting":
+                intact = not stores.missing(job.run.resume) or self._was_destroyed(job.run.resume)
+                require(intact, f"{site} collected what job {job.id} is restoring")
 
     def answered(self, user: "User", answer: list[JobId] | Refusal) -> None:
         if isinstance(answer, Refusal):
@@ -146,20 +159,17 @@ class Checker:
             own = [job.id for job in self.jobs.values() if job.user == user.identity.name]
             require(answer == own and len(own) == len(user.specs), f"{answer} was acknowledged, but {own} is stored")
 
-    def published(self, statuses: Mapping[JobId, JobStatus | None]) -> None:
-        self._public.update((name, _advancement(status)) for name, status in statuses.items() if status)
+    def shown(self) -> dict[JobId, Advancement]:
+        """The most that any user has been told so far."""
+        return dict(self._shown)
 
-    def shown(self, answer: object) -> None:
-        """At the instant at which a leader answers without asking its quorum."""
-        for status in answer if isinstance(answer, list) else ():
-            require(
-                _advancement(status) >= self._public.get(status.id, (False, 0, 0)),
-                f"a user saw job {status.id} go backwards",
-            )
-
-    def saw(self, answer: list[JobStatus] | Refusal) -> None:
+    def saw(self, answer: list[JobStatus] | Refusal, known: Mapping[JobId, Advancement]) -> None:
+        """`known`: what had been shown before the question was asked."""
         require(not isinstance(answer, Refusal), f"an acknowledged job was denied: {answer}")
         for status in answer if isinstance(answer, list) else ():
+            advancement = _advancement(status)
+            require(advancement >= known.get(status.id, advancement), f"a user saw job {status.id} go backwards")
+            self._shown[status.id] = max(advancement, self._shown.get(status.id, advancement))
             job = self.jobs[status.id]
             require(status.state not in ENDED or status.state == job.outcome, "a user saw an end that is not stored")
             require(job.checkpoints[: len(status.checkpoints)] == status.checkpoints, "a user saw a false checkpoint")
@@ -173,7 +183,7 @@ class Checker:
             if job.outcome is None or job.holds_slots:
                 return f"job {job.id} has not ended"
         for gang in self._world.gangs.values():
-            if any(tenant.alive for tenant in gang.tenants.values()):
+            if any(tenant.alive and tenant.ranks for tenant in gang.tenants.values()):
                 return f"{gang.launch.incarnation} still has ranks"
         return None
 
@@ -183,11 +193,11 @@ class Checker:
         needed: set[Digest] = set()
         for job, root in self._needed():
             needed.update(stores.contents[root].chunks)
-            whole = sum(stores.is_whole(root, site) for site in stores.disks)
+            whole = sum(stores.is_whole(root, site) for site in stores.servers)
             if whole < self._copies and not self._was_destroyed(root):
                 return f"data of job {job} has {whole} whole copies"
-        for site, disk in stores.disks.items():
-            if garbage := set(disk.chunks) - needed:
+        for site in stores.servers:
+            if garbage := stores.chunks_at(site) - needed:
                 return f"{site} keeps {len(garbage)} chunks that nothing needs"
         for site, queue in self._world.queues.items():
             if any(allocation.state != "ended" for allocation in queue.allocations):
@@ -197,10 +207,11 @@ class Checker:
     def judge_outcomes(self) -> None:
         for user in self._world.users:
             for name, spec in zip(user.jobs, user.specs, strict=True):
-                job, (needed, fails_at) = self.jobs[name], map(int, spec.programs[0].argv[1:])
+                job, (_, fails_at) = self.jobs[name], arguments(spec)
                 if job.outcome == "completed":
-                    content = self._stores.contents[job.output or ""]
-                    require((content.job, content.steps, fails_at) == (name, needed, -1), f"job {name} ended wrongly")
+                    state, right = self._stores.contents[job.output or ""].state, undisturbed_logs(spec)
+                    same = (state.job, state.files, state.stdout, fails_at) == (name, right, right, -1)
+                    require(same, f"job {name} ended with other output than an undisturbed run")
                 elif job.outcome == "cancelled":
                     require(name in user.cancelled, f"job {name} was cancelled by nobody")
                 elif not ("destroyed" in (job.reason or "") and self._was_destroyed(spec.inputs)):
@@ -220,7 +231,7 @@ class Checker:
         sites = [
             site
             for site in self._holders.get(root, ())
-            if stores.is_whole(root, site) or stores.disks[site].damaged_at_s >= stores.contents[root].made_at_s
+            if all(site in stores.destroyed.get(chunk, ()) for chunk in stores.missing(root, [site]))
         ]
         require(len(sites) >= self._copies, f"{what} counted while whole only at {sites}")
 
@@ -228,14 +239,17 @@ class Checker:
         """Then no store can tell which chunks the incarnation's later cuts name. Such cuts never count."""
         contents, resume = self._stores.contents, self._resumes[job.id, job.epoch]
         return any(
-            root == resume or (contents[root].job, contents[root].epoch) == (job.id, job.epoch)
-            for root in self._stores.vanished.intersection(contents)
+            not self._stores.vanished.isdisjoint(content.chunks)
+            for root, content in contents.items()
+            if root == resume or (content.state.job == job.id and content.epoch == job.epoch)
         )
 
     def _was_damaged(self, root: Digest) -> bool:
-        return not self._stores.destroyed.isdisjoint(self._stores.contents[root].chunks)
+        return not self._stores.destroyed.keys().isdisjoint(self._stores.contents[root].chunks)
 
     def _was_destroyed(self, root: Digest) -> bool:
         """By a fault, and not by collection."""
         stores = self._stores
-        return bool(stores.destroyed & set(stores.missing(root)) or stores.vanished & set(stores.contents[root].chunks))
+        return bool(
+            stores.destroyed.keys() & set(stores.missing(root)) or stores.vanished & set(stores.contents[root].chunks)
+        )

@@ -1,20 +1,25 @@
 """What can go wrong. Each fault picks its own victim, and mends by itself."""
 
+import signal
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from towline.sim.deterministic.agents import Agent
 from towline.sim.deterministic.queues import Allocation, Queue
+from towline.sim.deterministic.stores import StoreServer
 from towline.site.memory import Memory
 
 if TYPE_CHECKING:
     from towline.sim.deterministic.world import World
+
+MAX_RANKS_KILLED = 2
 
 
 class Faults:
     def __init__(self, world: "World") -> None:
         self._world, self._kernel, self._draw = world, world.kernel, world.kernel.random
         self._sites = list(world.deployment.sites)
+        self._ranks_killed = 0
         self.kinds: dict[str, Callable[[str, float], None]] = {
             "coordinator_crash": self._crash_coordinator,
             "coordinator_freeze": self._freeze_coordinator,
@@ -28,8 +33,14 @@ class Faults:
             "node_crash": self._crash_node,
             "zombie": self._make_zombie,
             "node_freeze": self._freeze_node,
+            "proxy_freeze": self._freeze_proxy,
+            "node_unplugged": self._unplug_node,
+            "rank_killed": self._kill_rank,
+            "connections_break": self._break_connections,
             "queue_down": self._stop_queue,
             "storage_down": self._stop_storage,
+            "store_crash": lambda site, for_s: self._server(site).stop(for_s, power_off=self._kernel.chance(0.5)),
+            "store_freeze": lambda site, for_s: self._server(site).host.freeze(for_s),
             "storage_full": self._fill_storage,
             "storage_damaged": lambda site, for_s: world.stores.damage(site, self._draw.choice([0.2, 1.0])),
         }
@@ -45,17 +56,17 @@ class Faults:
 
     def _crash_coordinator(self, site: str, for_s: float) -> None:
         for replica in self._world.replicas:
-            if replica.host.up and (replica.leader or self._kernel.chance(0.2)):
-                replica.crash(silently=self._kernel.chance(0.5))
-                self._kernel.nature.after(for_s, replica.host.start)
+            if replica.host.up and (replica.leads or self._kernel.chance(0.2)):
+                replica.host.crash(silently=self._kernel.chance(0.5))
+                self._kernel.nature.after(for_s, replica.start)
 
     def _freeze_coordinator(self, site: str, for_s: float) -> None:
         for replica in self._world.replicas:
-            if replica.leader:
+            if replica.leads:
                 replica.host.freeze(for_s)
 
     def _step_clock(self, site: str, for_s: float) -> None:
-        self._draw.choice(self._world.replicas).wall_offset_s += self._draw.uniform(-3600, 3600)
+        self._draw.choice(self._world.replicas).host.wall_offset_s += self._draw.uniform(-3600, 3600)
 
     def _crash_agent(self, site: str, for_s: float) -> None:
         agents = self._world.agents[site]
@@ -118,17 +129,46 @@ class Faults:
         for queue, allocation in self._victims(site):
             queue.kill(allocation, "expired", linger_s=for_s)
             for node in allocation.nodes:
-                node.host.freeze(for_s * self._draw.random())
+                node.freeze(for_s * self._draw.random())
 
     def _freeze_node(self, site: str, for_s: float) -> None:
         for _, allocation in self._victims(site):
+            self._draw.choice(allocation.nodes).freeze(for_s)
+
+    def _freeze_proxy(self, site: str, for_s: float) -> None:
+        """Its ranks run on for as long as their lease lasts."""
+        for _, allocation in self._victims(site):
             self._draw.choice(allocation.nodes).host.freeze(for_s)
+
+    def _unplug_node(self, site: str, for_s: float) -> None:
+        for _, allocation in self._victims(site):
+            self._draw.choice(allocation.nodes).host.unplugged_until_s = self._kernel.now_s + for_s
+
+    def _kill_rank(self, site: str, for_s: float) -> None:
+        """A job to which this keeps happening is meant to fail."""
+        for _, allocation in self._victims(site) if self._ranks_killed < MAX_RANKS_KILLED else ():
+            self._ranks_killed += 1
+            self._draw.choice(allocation.nodes).signal_a_rank(signal.SIGKILL)
+
+    def _break_connections(self, site: str, for_s: float) -> None:
+        """Again and again, as when a gateway keeps restarting."""
+        for host in self._kernel.hosts:
+            for sock in host.sockets if host.site == site else ():
+                if self._kernel.chance(0.5):
+                    host.after(0.0, sock.close)
+        if for_s > 2:
+            self._kernel.nature.after(self._draw.uniform(0, 2), self._break_connections, site, for_s / 2)
+
+    def _server(self, site: str) -> StoreServer:
+        return self._draw.choice(self._world.stores.servers[site])
 
     def _stop_queue(self, site: str, for_s: float) -> None:
         self._world.queues[site].down_until_s = self._kernel.now_s + for_s
 
     def _stop_storage(self, site: str, for_s: float) -> None:
-        self._world.stores.disks[site].down_until_s = self._kernel.now_s + for_s
+        for server in self._world.stores.servers[site]:
+            server.stop(for_s)
 
     def _fill_storage(self, site: str, for_s: float) -> None:
-        self._world.stores.disks[site].full_until_s = self._kernel.now_s + for_s
+        for server in self._world.stores.servers[site]:
+            server.disk.full_until_s = self._kernel.now_s + for_s

@@ -5,9 +5,10 @@ from typing import TYPE_CHECKING, Literal
 
 from towline.protocol.base import Endpoint
 from towline.protocol.providers import Listed, PilotRequest
-from towline.sim.deterministic.checker import require
+from towline.sim.deterministic.breach import require
+from towline.sim.deterministic.links import pause
 from towline.sim.deterministic.nodes import Node
-from towline.site.events import PollResult, SubmitResult
+from towline.site.providers.base import QueueError
 
 if TYPE_CHECKING:
     from towline.sim.deterministic.world import World
@@ -25,6 +26,8 @@ class Allocation:
 
 
 class Queue:
+    """Implements `Provider`."""
+
     def __init__(self, world: "World", site: str) -> None:
         self._world, self._kernel, self._site = world, world.kernel, site
         self._config = world.deployment.sites[site]
@@ -36,36 +39,38 @@ class Queue:
     def running(self) -> list[Allocation]:
         return [allocation for allocation in self.allocations if allocation.state == "running"]
 
-    def submit(self, request: PilotRequest) -> SubmitResult:
-        require(request.nodes > 0, f"pilot {request.id} was submitted with no nodes")
-        down = self._kernel.now_s < self.down_until_s
-        if not down or self._kernel.chance(0.5):  # a call that times out may have been accepted
+    async def submit(self, request: PilotRequest) -> None:
+        self._kernel.watch(require, request.nodes > 0, f"pilot {request.id} was submitted with no nodes")
+        if self._kernel.now_s >= self.down_until_s or self._kernel.chance(0.5):  # a call that times out may be accepted
             allocation = Allocation(request)
             self.allocations.append(allocation)
             wait_s = self._kernel.random.uniform(0.2, 2 * (self._config.queue_wait_s or 1.0))
             self._kernel.nature.after(wait_s, self._start, allocation)
-        return SubmitResult(request.id, "it timed out" if down else None)
+        await self._answer()
 
-    def poll(self) -> PollResult:
-        if self._kernel.now_s < self.down_until_s:
-            return PollResult([], "it timed out")
+    async def poll(self) -> list[Listed]:
         for allocation in self.running:
             if not any(node.host.up for node in allocation.nodes):  # a batch job ends when its processes have
                 self.kill(allocation, "lost")
-        return PollResult([self._listed(allocation) for allocation in self.allocations])
+        listed = [self._listed(allocation) for allocation in self.allocations]
+        await self._answer()
+        return listed
 
-    def cancel(self, pilot: str) -> None:
-        for allocation in self.allocations if self._kernel.now_s >= self.down_until_s else ():
+    async def cancel(self, pilot: str) -> None:
+        await self._answer()
+        for allocation in self.allocations:
             if allocation.request.id == pilot:
                 self.kill(allocation, "lost")
 
-    def probe(self, endpoint: Endpoint) -> bool | None:
-        node = self.nodes[endpoint]
-        return None if node.powered_off else node.host.up
+    async def _answer(self) -> None:
+        down = self._kernel.now_s < self.down_until_s
+        await pause(self._kernel.host, self._kernel.delay_s())
+        if down:
+            raise QueueError("it timed out")
 
     def preempt(self, allocation: Allocation, end: Literal["expired", "preempted"], notice_s: float) -> None:
         for node in allocation.nodes if notice_s else ():
-            node.host.soon(node.warn, notice_s)
+            node.warn(notice_s)
         self._kernel.nature.after(notice_s, self.kill, allocation, end)
 
     def kill(self, allocation: Allocation, end: Literal["expired", "preempted", "lost"], linger_s: float = 0.0) -> None:

@@ -1,25 +1,22 @@
-"""Coordinators around a model of the control store, each driven by the rule that `coordinator/leader.py` follows."""
+"""The real coordinators, around a model of the control store that elects whom it likes."""
 
-import contextlib
+import asyncio
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
-from towline.coordinator.state import instructions as do
-from towline.coordinator.state.bulletin import FIRST_SILENCE_S, READ_LEASE_S
+from towline.coordinator import replica
+from towline.coordinator.control.api import Changes, Deposed
 from towline.coordinator.state.core import Coordinator
-from towline.coordinator.state.desk import Deferred
-from towline.protocol.api import GetJobs, Request
-from towline.protocol.base import Digest, Refusal
+from towline.protocol.api import Request
+from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
-from towline.protocol.site import SiteHello, SiteNews, SiteOrders
-from towline.protocol.store import Collected, Keep
-from towline.sim.deterministic.kernel import End, Host
+from towline.sim.deterministic.kernel import Host
+from towline.sim.deterministic.links import Network, pause, resolve
 
 if TYPE_CHECKING:
-    from towline.sim.deterministic.agents import Agent
     from towline.sim.deterministic.world import World
 
-TICK_S = 1.0  # timers fire this coarsely, which keeps a run short and is no kinder than reality
+TIMER_GRAIN_S = 0.25  # keeps a run short, and is no kinder than reality
 
 
 class ControlStore:
@@ -28,222 +25,127 @@ class ControlStore:
         self.records: dict[str, bytes] = {}
 
 
+class Term:
+    """Its holder learns that it is over only by asking."""
+
+    def __init__(self, world: "World", host: Host, number: int) -> None:
+        self._world, self._host, self.number = world, host, number
+        self.resigned = False
+
+    def _holds(self) -> bool:
+        return self._world.control.term == self.number and self._world.has_quorum(self._host.site)
+
+    async def load(self) -> dict[str, bytes]:
+        await self.confirm()
+        return dict(self._world.control.records)
+
+    async def commit(self, changes: Changes) -> None:
+        written, life = self._host.loop.create_future(), self._host.life
+
+        def write() -> None:
+            if holds := self._holds():
+                records = self._world.control.records
+                for key, value in changes.items():
+                    if value is None:
+                        records.pop(key, None)
+                    else:
+                        records[key] = value
+                self._world.checker.committed(changes)
+            if self._host.life == life:
+                self._host.soon(resolve, written, holds)
+
+        if self._host.up:
+            self._world.kernel.nature.soon(write)  # it is on its way even if this host now dies
+        if not await written:
+            raise Deposed("a commit failed")
+
+    async def confirm(self) -> None:
+        holds = self._holds()
+        await pause(self._host, self._world.kernel.delay_s())
+        if not holds:
+            raise Deposed("it has no quorum")
+
+    async def replicated(self) -> None:
+        pass
+
+    async def ended(self) -> None:
+        await asyncio.Event().wait()
+
+    async def resign(self) -> None:
+        self.resigned = True
+
+
 class Replica:
-    def __init__(self, world: "World", index: int, site: str) -> None:
-        self.world = world
-        self.host = Host(world.kernel, f"coordinator-{index}", site)
-        self.leader: Leader | None = None
-        self.wall_offset_s = 1.8e9
+    """Also the `ControlStore` of its coordinator."""
 
-    def campaign(self) -> None:
-        """Wins at once, whether or not the last leader knows."""
-        if self.leader:
-            self.leader.step_down()
-        self.world.control.term += 1
-        self.world.kernel.note(self.host, f"leads in term {self.world.control.term}")
-        self.leader = Leader(self, self.world.control.term)
-
-    def crash(self, *, silently: bool) -> None:
-        self.leader = None
-        self.host.crash(silently=silently)
-
-
-class Leader:
-    def __init__(self, replica: Replica, term: int) -> None:
-        self._replica, self._world, self.host, self.term = replica, replica.world, replica.host, term
-        self._kernel = self._world.kernel
-        unix_s = self._kernel.now_s + replica.wall_offset_s
-        self.state = Coordinator(self._world.deployment, term, self._world.control.records, self.host.now_s, unix_s)
-        self._agents: dict[str, tuple[End, Agent]] = {}
-        self._barrier: list[Callable[[], None]] = []
-        self._answers: dict[int, list[Callable[[object], None]]] = {}
-        self._committing = self._wanted = False
-        self._timer_s = 0.0
-        self._silent_until_s = self.host.now_s + FIRST_SILENCE_S
-        self._confirmed_s = float("-inf")
-        self._wake()
+    def __init__(self, world: "World", index: int) -> None:
+        self._world, self._config = world, world.deployment.coordinators[index]
+        self._identity = Identity("coordinator", str(index), self._config.site)
+        self.host = Host(world.kernel, f"coordinator-{index}", self._config.site)
+        self.host.timer_grain_s = TIMER_GRAIN_S
+        self._real: replica.Replica | None = None
+        self._term: Term | None = None
+        self._election: asyncio.Future[Term] | None = None
 
     @property
     def leads(self) -> bool:
         """As far as it knows."""
-        return self._replica.leader is self
+        return bool(self.host.up and self._real and self._real._leader)
 
-    def step_down(self) -> None:
-        self._replica.leader = None
-        for end in list(self.host.ends):
-            end.close()
+    @property
+    def term(self) -> int | None:
+        return self._term.number if self._term and not self._term.resigned else None
+
+    @property
+    def campaigns(self) -> bool:
+        return self._election is not None and not self._election.done()
+
+    @property
+    def state(self) -> Coordinator:
+        assert self._real and self._real._leader
+        return self._real._leader._state
+
+    def start(self) -> None:
+        if not self.host.up:
+            self._real = self._term = None
+            self.host.start(self._serve)
+
+    async def _serve(self) -> None:
+        network = Network(self._world, self.host, self._identity)
+        self._real = replica.Replica(network, self)
+        network.serve(self._config.address, self._real.on_link)
+        await self._real.campaign_forever()
+
+    async def campaign(self, above: int = 0) -> Term:
+        self._election = self.host.loop.create_future()
+        return await self._election
+
+    async def close(self) -> None:
+        pass
+
+    def win(self) -> None:
+        """At once, whether or not the last leader knows."""
+        assert self._election
+        self._world.control.term += 1
+        self._world.kernel.note(self.host, f"wins term {self._world.control.term}")
+        self._term, election, self._election = (
+            Term(self._world, self.host, self._world.control.term),
+            self._election,
+            None,
+        )
+        self.host.after(0.0, resolve, election, self._term)
 
     def ask(self, who: Identity, request: Request, reply: Callable[[object], None]) -> None:
-        if not self.leads:
-            return
-        try:
-            answer = self._now().ask(who, request)
-        except Refusal as refusal:
-            answer = refusal
-        if isinstance(answer, Deferred):
-            self._answers.setdefault(answer.ticket, []).append(reply)
-            self._wake()
-        elif isinstance(request, GetJobs) and self.host.now_s < self._confirmed_s + READ_LEASE_S:
-            self._world.checker.shown(answer)
-            reply(answer)
-        else:
-            self._once_committed(lambda: reply(answer))
+        """As if the request had already arrived."""
+
+        async def ask() -> None:
+            assert self._real
+            try:
+                reply(await self._real.ask(who, request))
+            except Refusal as refusal:
+                reply(refusal)
+
+        self.host.spawn(ask)
 
     def explanations(self) -> list[str]:
         return [self.state.views.explanation(job) for job in self.state.ledger.jobs.values() if not job.outcome]
-
-    def hear_hello(self, end: End, agent: "Agent", hello: SiteHello) -> None:
-        if not self.leads:
-            return end.close()
-        site = agent.identity.site
-        try:
-            welcome = self._now().hello(agent.identity, hello)
-        except Refusal:  # the agent has seen a later term
-            return self._once_committed(end.close)
-        previous, self._agents[site] = self._agents.get(site), (end, agent)
-        if previous:
-            previous[0].close()
-        self._once_committed(lambda: end.send(agent.hear_welcome, welcome))
-
-    def hear_renewal(self, end: End, agent: "Agent") -> None:
-        with contextlib.suppress(Refusal):
-            lease = self._now().renew(agent.identity)
-            self._once_committed(lambda: end.send(agent.hear_lease, lease))
-
-    def hear_news(self, _: End, agent: "Agent", news: SiteNews) -> None:
-        self._kernel.note(agent.host, news)
-        with contextlib.suppress(Refusal):
-            self._now().news(agent.identity, news)
-        self._wake()
-
-    def hung_up(self, end: End) -> None:
-        for site in [site for site, (own, _) in self._agents.items() if own is end and self.leads]:
-            del self._agents[site]
-            self._now().agent_left(site)
-            self._wake()
-
-    def _now(self) -> Coordinator:
-        return self.state.at(self.host.now_s)
-
-    def _once_committed(self, then: Callable[[], None]) -> None:
-        self._barrier.append(then)
-        self._wake()
-
-    def _wake(self) -> None:
-        self._wanted = True
-        if self._committing or not self.leads:
-            return
-        self._wanted = False
-        barrier, self._barrier = self._barrier, []
-        batch = self._now().seal()
-        if batch.changes or batch.instructions or barrier:
-            self._committing = True
-            # The write is on its way even if this host now dies.
-            self._sealed_s = self.host.now_s
-            self._kernel.nature.soon(self._write, batch, barrier, self.host.life)
-        else:
-            self.state.bulletin.publish(batch)
-            self._rest()
-
-    def _write(self, batch: do.Batch, barrier: list[Callable[[], None]], life: int) -> None:
-        world = self._world
-        current = world.control.term == self.term and world.has_quorum(self.host.site)
-        if current and batch.changes:
-            for key, value in batch.changes.items():
-                if value is None:
-                    world.control.records.pop(key, None)
-                else:
-                    world.control.records[key] = value
-            world.checker.committed(batch.changes)
-        if self.host.life == life:
-            self.host.soon(self._written, batch, barrier, current)
-
-    def _written(self, batch: do.Batch, barrier: list[Callable[[], None]], current: bool) -> None:
-        if not self.leads:
-            return
-        if not current:
-            return self.step_down()
-        if self.host.now_s < self._silent_until_s:
-            return self.host.after(FIRST_SILENCE_S / 4, self._written, batch, barrier, current)
-        self._confirmed_s = self._sealed_s
-        self.state.bulletin.publish(batch)
-        self._world.checker.published(batch.statuses)
-        for then in barrier:
-            then()
-        for instruction in batch.instructions:
-            self._carry_out(instruction)
-        self._committing = False
-        if self._wanted:
-            self._wake()
-        else:
-            self._rest()
-
-    def _rest(self) -> None:
-        now_s = self._kernel.now_s
-        if now_s >= self._timer_s:
-            self._timer_s = now_s + TICK_S
-            self.host.after(TICK_S, self._wake)
-
-    def _carry_out(self, instruction: do.Instruction) -> None:
-        nature, stores = self._kernel.nature, self._world.stores
-        match instruction:
-            case do.SendOrders(site, orders) if site in self._agents:
-                end, agent = self._agents[site]
-                end.send(agent.hear_orders, SiteOrders(term=self.term, orders=orders))
-            case do.MakeDurable(ticket, root, site):
-                nature.after(self._kernel.random.expovariate(1 / self._world.copy_s), self._copy, ticket, root, site)
-            case do.ProbeStorage(site):
-                usage = stores.usage(site, self.host.site)
-                self._report(lambda state: state.probed(site, usage))
-            case do.Collect(site):
-                self._collect(site)
-            case do.AnswerSubmission(ticket, answer):
-                for reply in self._answers.pop(ticket, ()):
-                    reply(answer)
-            case do.Log(kind, text, job, epoch):
-                self._kernel.note(self.host, f"{job}.{epoch} {kind}: {text}" if job else text)
-
-    def _copy(self, ticket: int, root: Digest, site: str) -> None:
-        error = self._world.stores.make_durable(root, site, self.host.site)
-        self._report(lambda state: state.copied(ticket, error))
-
-    def _collect(self, site: str) -> None:
-        """The steps of `StoreAdmin.collect`."""
-        stores, draw = self._world.stores, self._kernel.random
-        recording = stores.begin_collection(site)
-
-        def mark(keep: Keep) -> None:
-            marked, unread = stores.mark(site, keep)
-
-            def sweep_unless_outdated(now: Keep) -> None:
-                if unread.issubset(stored.root for stored in now.roots):
-                    self._sweep(site, recording, keep, marked)
-                else:
-                    self._report(lambda state: state.collected(site, Collected()))
-
-            if unread:
-                self.host.soon(self._ask_what_to_keep, site, 0.0, sweep_unless_outdated)
-            else:
-                self._kernel.nature.soon(self._sweep, site, recording, keep, marked)
-
-        self.host.soon(self._ask_what_to_keep, site, draw.expovariate(draw.choice(self._world.marking_rates)), mark)
-
-    def _ask_what_to_keep(self, site: str, used_in_s: float, then: Callable[[Keep], None]) -> None:
-        if self.leads:
-            with contextlib.suppress(Refusal):
-                keep = self._now().keep(site)
-                self._once_committed(lambda: self._kernel.nature.after(used_in_s, then, keep))
-
-    def _sweep(self, site: str, recording: set[Digest], keep: Keep, marked: set[Digest]) -> None:
-        before = set(self._world.stores.disks[site].chunks)
-        result = self._world.stores.sweep(site, recording, keep, marked)
-        self._world.checker.swept(site, before.difference(self._world.stores.disks[site].chunks))
-        self._report(lambda state: state.collected(site, result))
-
-    def _report(self, change: Callable[[Coordinator], None]) -> None:
-        def apply() -> None:
-            if self.leads:
-                change(self._now())
-                self._wake()
-
-        self.host.soon(apply)

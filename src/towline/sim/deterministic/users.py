@@ -1,21 +1,28 @@
 """Users who submit, watch and cancel, and who repeat a request until they hear back."""
 
+import asyncio
+import contextlib
 import random
-from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
+from towline.net.leader import LeaderConnection
 from towline.protocol import api
-from towline.protocol.base import JobId, Refusal
+from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.identity import Identity
-from towline.protocol.jobs import JobSpec, JobStatus, Program
+from towline.protocol.jobs import ENDED, JobSpec, JobStatus, Program
 from towline.protocol.store import Hold
-from towline.sim.deterministic.stores import Content
+from towline.sim.deterministic.kernel import Host
+from towline.sim.deterministic.links import Network
+from towline.store.api import StoreError
+from towline.store.client import StoreClient
 
 if TYPE_CHECKING:
     from towline.sim.deterministic.world import World
 
-RETRY_S = 6.0
+RETRY_S = 3.0
+PATIENCE_S = 20.0
+TIMER_GRAIN_S = 1.0
 WATCH_S = 3.0
 
 
@@ -29,6 +36,18 @@ class Wish:
     retries: int = 0
     checkpoint_every_s: float | None = 5.0
     cancel_after_s: float | None = None
+    before: bool = False
+    after: bool = False
+
+    def spec(self, inputs: Digest) -> JobSpec:
+        return JobSpec(
+            programs=[Program(ranks=self.ranks, argv=["ring", str(self.steps), str(self.fails_at)], executable="ring")],
+            inputs=inputs,
+            checkpoint_every_s=self.checkpoint_every_s,
+            retries=self.retries,
+            before="prepare" if self.before else None,
+            after="sum-up" if self.after else None,
+        )
 
 
 def draw_wish(draw: random.Random, slots: int) -> Wish:
@@ -40,6 +59,8 @@ def draw_wish(draw: random.Random, slots: int) -> Wish:
         retries=draw.choice([0, 0, 1]),
         checkpoint_every_s=draw.uniform(2, 10) if draw.random() < 0.8 else None,
         cancel_after_s=draw.uniform(0, 50) if draw.random() < 0.15 else None,
+        before=draw.random() < 0.2,
+        after=draw.random() < 0.2,
     )
 
 
@@ -49,62 +70,65 @@ class User:
     def __init__(self, world: "World", name: str, wishes: list[Wish], after_s: float = 0.0) -> None:
         self._world, self._kernel, self._wishes = world, world.kernel, wishes
         self.identity = Identity("user", name)
-        inputs = world.stores.new_digest()
-        world.stores.contents[inputs] = Content((inputs,), 0.0)
-        self.specs = [
-            JobSpec(
-                programs=[
-                    Program(ranks=wish.ranks, argv=["count", str(wish.steps), str(wish.fails_at)], executable="c")
-                ],
-                inputs=inputs,
-                checkpoint_every_s=wish.checkpoint_every_s,
-                retries=wish.retries,
-            )
-            for wish in wishes
-        ]
+        self.specs: list[JobSpec] = []
         self.jobs: list[JobId] = []
         self.cancelled: set[JobId] = set()
-        self._kernel.nature.after(after_s, self._submit)
+        self._host = Host(world.kernel, name, "")
+        self._host.timer_grain_s = TIMER_GRAIN_S
+        self._network = Network(world, self._host, self.identity)
+        self._leader = LeaderConnection(self._network, patience_s=None)
+        self._host.start(lambda: self._work(after_s))
 
     def cancel(self, job: JobId) -> None:
         self.cancelled.add(job)
-        self._ask(api.Cancel(ids=[job]), self._saw)
+        self._host.spawn(lambda: self._look(api.Cancel(ids=[job])))
 
-    def _ask(self, request: api.Request, then: Callable[[Any], None]) -> None:
-        """The request or its answer may be lost."""
-
-        def reply(answer: object) -> None:
-            if not self._kernel.chance(0.1 if self._world.stormy else 0.0):
-                self._kernel.nature.soon(then, answer)
-
-        if leader := self._world.find_leader(None):
-            leader.host.soon(leader.ask, self.identity, request, reply)
-
-    def _submit(self) -> None:
-        if not self.jobs:
-            self._kernel.nature.after(RETRY_S, self._submit)
-            self._ask(api.BeginUpload(key="key"), self._upload)
-
-    def _upload(self, plan: api.UploadPlan) -> None:
-        stores = self._world.stores
-        if site := next((site for site in plan.sites if stores.writable(site, site)), None):
-            stores.put(site, self.specs[0].inputs, Hold.of_upload(plan.hold))
-            request = api.Submit(key="key", specs=self.specs, uploaded_to=site)
-            self._kernel.nature.after(self._kernel.random.expovariate(1.0), self._ask, request, self._acknowledged)
-
-    def _acknowledged(self, answer: list[JobId] | Refusal) -> None:
-        self._world.checker.answered(self, answer)
-        if isinstance(answer, Refusal) or self.jobs:
-            return
-        self.jobs = answer
-        self._watch()
-        for job, wish in zip(answer, self._wishes, strict=True):
+    async def _work(self, after_s: float) -> None:
+        await asyncio.sleep(after_s)
+        store = StoreClient(self._network)
+        while not self.jobs:
+            with contextlib.suppress(TimeoutError, StoreError):
+                await self._submit(store)
+            await asyncio.sleep(0.0 if self.jobs else RETRY_S)
+        for job, wish in zip(self.jobs, self._wishes, strict=True):
             if wish.cancel_after_s is not None:
-                self._kernel.nature.after(wish.cancel_after_s, self.cancel, job)
+                self._host.after(wish.cancel_after_s, self.cancel, job)
+        while not await self._look(api.GetJobs(ids=self.jobs)):
+            await asyncio.sleep(WATCH_S)
 
-    def _watch(self) -> None:
-        self._kernel.nature.after(WATCH_S, self._watch)
-        self._ask(api.GetJobs(ids=self.jobs), self._saw)
+    async def _ask(self, request: api.Request, reply: Any) -> Any:
+        """Returns a refusal too. The answer may be lost."""
+        try:
+            async with asyncio.timeout(PATIENCE_S):
+                answer = await self._leader.call(request, reply)
+        except Refusal as refusal:
+            answer = refusal
+        if self._world.stormy and self._kernel.chance(0.1):
+            raise TimeoutError
+        return answer
 
-    def _saw(self, answer: list[JobStatus] | Refusal) -> None:
-        self._world.checker.saw(answer)
+    async def _submit(self, store: StoreClient) -> None:
+        plan = await self._ask(api.BeginUpload(key="key"), api.UploadPlan)
+        if isinstance(plan, Refusal):
+            return self._world.checker.answered(self, plan)
+        if not plan.sites:
+            raise TimeoutError
+        site = self._kernel.random.choice(plan.sites[:2])
+        writer = store.writer(site, Hold.of_upload(plan.hold))
+        inputs = await writer.put_manifest(self.identity.name.encode())
+        await writer.sync()
+        self.specs = [wish.spec(inputs) for wish in self._wishes]
+        await asyncio.sleep(self._kernel.random.expovariate(1.0))
+        answer = await self._ask(api.Submit(key="key", specs=self.specs, uploaded_to=site), list[JobId])
+        self._world.checker.answered(self, answer)
+        if not isinstance(answer, Refusal):
+            self.jobs = answer
+
+    async def _look(self, request: api.GetJobs | api.Cancel) -> bool:
+        """Whether all have ended."""
+        with contextlib.suppress(TimeoutError):
+            known = self._world.checker.shown()
+            answer = await self._ask(request, list[JobStatus])
+            self._world.checker.saw(answer, known)
+            return all(status.state in ENDED for status in answer) and not self._world.stormy
+        return False

@@ -3,8 +3,10 @@
 import random
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import cast
 
-from towline.protocol.base import Incarnation, JobId
+from towline.pilot.parts import NodeContext
+from towline.protocol.base import Endpoint, Incarnation, JobId
 from towline.protocol.deployment import (
     DEPLOYMENT_VERSION,
     AgentConfig,
@@ -14,16 +16,18 @@ from towline.protocol.deployment import (
     StoreConfig,
     Timing,
 )
-from towline.protocol.orders import Launch
 from towline.protocol.providers import LocalConfig
 from towline.sim.deterministic.agents import Agent
-from towline.sim.deterministic.checker import Breach, Checker
+from towline.sim.deterministic.breach import Breach
+from towline.sim.deterministic.checker import Checker
 from towline.sim.deterministic.faults import Faults
-from towline.sim.deterministic.gangs import Gang
 from towline.sim.deterministic.kernel import Kernel
+from towline.sim.deterministic.links import Port
 from towline.sim.deterministic.queues import Queue
-from towline.sim.deterministic.replicas import ControlStore, Leader, Replica
-from towline.sim.deterministic.stores import SERVERS, Stores
+from towline.sim.deterministic.ranks import Gang, Page, Tenant
+from towline.sim.deterministic.replicas import ControlStore, Replica
+from towline.sim.deterministic.seams import simulated
+from towline.sim.deterministic.stores import Stores
 from towline.sim.deterministic.users import User, draw_wish
 
 TIMING = Timing(lease_s=10.0, patience_s=25.0, idle_pilot_s=10.0, orphan_s=120.0)
@@ -44,6 +48,10 @@ class Summary:
     terms: int
 
 
+def store_configs(count: int) -> list[StoreConfig]:
+    return [StoreConfig(address=f"store{index}", path="") for index in range(count)]
+
+
 def draw_deployment(draw: random.Random) -> Deployment:
     names = ["a", "b", "c"][: draw.choice([1, 2, 2, 3, 3, 3])]
 
@@ -51,8 +59,8 @@ def draw_deployment(draw: random.Random) -> Deployment:
         batch = draw.random() < 0.6
         return SiteConfig(
             provider=LocalConfig(),
-            agents=[AgentConfig(address="", path="")] * draw.choice([1, 1, 2]),
-            stores=[StoreConfig(address="", path="")] * SERVERS,
+            agents=[AgentConfig(address=f"agent{index}", path="") for index in range(draw.choice([1, 1, 2]))],
+            stores=store_configs(draw.choice([1, 2])),
             kind="batch" if batch else "on_demand",
             slots_per_node=draw.randint(1, 4),
             node_limit=2,
@@ -78,19 +86,21 @@ class World:
     def __init__(
         self, seed: int, trace: Callable[[str], None] | None = None, deployment: Deployment | None = None
     ) -> None:
-        self.kernel = kernel = Kernel(seed, trace)
+        self.kernel = kernel = Kernel(seed, simulated, trace)
         self.deployment = deployment = deployment or draw_deployment(kernel.random)
         self.copy_s = kernel.random.choice([0.2, 1.0, 4.0])
         self.marking_rates = [3.0, 3.0, 0.2]  # a second; each collection draws one
+        self.stores_watch = kernel.chance(0.1)  # as in `Fleet.watch`, which would be most of a run's work
+        self.ports: dict[Endpoint, Port] = {}
         self.stormy = False
         self.control = ControlStore()
-        self.stores = Stores(kernel, deployment.storage_sites)
+        self.stores = Stores(self)
         self.checker = Checker(self)
         self.gangs: dict[Incarnation, Gang] = {}
         self.aborted: set[JobId] = set()
         self.users: list[User] = []
         self.queues = {name: Queue(self, name) for name in deployment.sites}
-        self.replicas = [Replica(self, index, config.site) for index, config in enumerate(deployment.coordinators)]
+        self.replicas = [Replica(self, index) for index in range(len(deployment.coordinators))]
         self.agents = {
             name: [Agent(self, name, index) for index in range(len(site.agents))]
             for name, site in deployment.sites.items()
@@ -98,13 +108,19 @@ class World:
         }
         self.faults = Faults(self)
         for replica in self.replicas:
-            replica.host.start()
-        self._hold_elections()
+            replica.start()
+        kernel.nature.after(0.01, self._hold_elections)
         for agents in self.agents.values():
             agents[0].start(agents[0].saved[-1])
 
     def run(self) -> Summary:
         """Raises Breach, or whatever the code under test raises."""
+        try:
+            return self._run()
+        finally:
+            self.kernel.close()
+
+    def _run(self) -> Summary:
         kernel, draw = self.kernel, self.kernel.random
         slots = sum(site.node_limit * site.slots_per_node for site in self.deployment.sites.values())
         for index in range(draw.randint(1, 3)):
@@ -136,24 +152,26 @@ class World:
         return 2 * sum(host.up and self.kernel.joined(site, host.site) for host in members) > len(members)
 
     def elect(self, *, force: bool = False) -> None:
-        able = [r for r in self.replicas if r.host.up and not r.host.frozen and self.has_quorum(r.host.site)]
-        if able and (force or not any(r.leader and r.leader.term == self.control.term for r in able)):
-            self.kernel.random.choice(able).campaign()
+        able = [replica for replica in self.replicas if replica.host.awake and self.has_quorum(replica.host.site)]
+        if force or not any(replica.term == self.control.term for replica in able):
+            if candidates := [replica for replica in able if replica.campaigns]:
+                self.kernel.random.choice(candidates).win()
+            elif force:
+                self.control.term += 1
 
-    def find_leader(self, site: str | None) -> Leader | None:
-        """Any that believes that it leads, and can finish a handshake."""
-        leaders = [replica.leader for replica in self.replicas if replica.leader and not replica.host.frozen]
+    def find_leader(self, site: str | None) -> Replica | None:
+        """The newest of those that believe that they lead, and can finish a handshake."""
+        leaders = [replica for replica in self.replicas if replica.leads and replica.host.awake]
         leaders = [leader for leader in leaders if site is None or self.kernel.joined(site, leader.host.site)]
-        return self.kernel.random.choice(leaders) if leaders else None
+        return max(leaders, key=lambda leader: leader.term or 0, default=None)
 
-    def find_agent(self, site: str) -> Agent | None:
-        acting = [agent for agent in self.agents[site] if agent.host.up and not agent.host.frozen]
-        return self.kernel.random.choice(acting) if acting else None
-
-    def gang_of(self, launch: Launch) -> Gang:
-        if launch.incarnation not in self.gangs:
-            self.gangs[launch.incarnation] = Gang(self, launch)
-        return self.gangs[launch.incarnation]
+    def tenant_of(self, context: NodeContext) -> Tenant:
+        launch = context.launch
+        gang = self.gangs.setdefault(launch.incarnation, Gang(launch))
+        if context.node not in gang.tenants:
+            endpoint = launch.nodes[context.node].endpoint
+            Tenant(self, self.queues[endpoint.site].nodes[endpoint], gang, context.node, cast(Page, context.page))
+        return gang.tenants[context.node]
 
     def _excuses(self) -> str:
         leader = self.find_leader(None)

@@ -1,0 +1,104 @@
+"""A store server's disk: its real SQLite index, kept in memory, and blobs that a power loss can take."""
+
+import errno
+import sqlite3
+from collections.abc import Callable, Iterable, Iterator
+from types import SimpleNamespace
+
+from towline.protocol.base import Digest
+from towline.sim.deterministic.kernel import Kernel
+from towline.store.api import Data
+from towline.store.server.blobs import blob_name
+
+
+class Disk:
+    """Implements `Blobs`, and is the path of the index as well."""
+
+    inline_below_bytes = 512
+
+    def __init__(self, kernel: Kernel, archive: dict[Digest, bytes], on_deleted: Callable[[set[Digest]], None]) -> None:
+        self._kernel, self._archive, self._on_deleted = kernel, archive, on_deleted
+        self.parent = self
+        self.full_until_s = 0.0
+        self.chunks: dict[Digest, None] = {}  # those that are indexed and whole, as the checker sees them
+        self.wipe()
+
+    def wipe(self) -> None:
+        self.database = sqlite3.connect(":memory:", isolation_level=None)
+        self._blobs: dict[str, bytes] = {}
+        self._unsettled: dict[str, None] = {}
+        self._seen_changes = 0
+        self.chunks = {}
+
+    def lose_power(self) -> None:
+        for name in self._unsettled:
+            if self._kernel.chance(0.5):
+                self._blobs.pop(name, None)
+        self.audit(again=True)
+
+    def damage(self, digest: Digest) -> None:
+        self.database.execute("UPDATE chunks SET data = x'00' WHERE digest = ? AND blob IS NULL", (digest,))
+        for name in [name for name in self._blobs if name.startswith(digest)]:
+            self._blobs[name] = b"\0"
+        self.chunks.pop(digest, None)
+
+    def audit(self, again: bool = False) -> None:
+        if self.database.total_changes == self._seen_changes and not again:
+            return
+        self._seen_changes, before, self.chunks = self.database.total_changes, self.chunks, {}
+        for digest, size, blob, data in self.database.execute("SELECT digest, size, blob, data FROM chunks"):
+            if len(data := self._blobs.get(blob, b"") if blob else data) == size:
+                self.chunks[digest] = None
+                self._archive[digest] = data
+        if deleted := before.keys() - self.chunks.keys():
+            self._on_deleted(deleted)
+
+    # As a path
+
+    def __truediv__(self, name: str) -> "Disk":
+        return self
+
+    def stat(self) -> object:
+        return _STATUS
+
+    # As blobs
+
+    def write(self, digest: Digest, data: Data) -> tuple[str, str]:
+        if not self.free_bytes():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        name = blob_name(digest)
+        self._blobs[name], self._unsettled[name] = bytes(data), None
+        return name, self.stamp(name)
+
+    def settle(self, names: Iterable[str]) -> None:
+        for name in names:
+            self._unsettled.pop(name, None)
+
+    def read(self, name: str, *, cached: bool = True) -> bytes:
+        if name not in self._blobs:
+            raise FileNotFoundError(errno.ENOENT, name)
+        return self._blobs[name]
+
+    def stamp(self, name: str) -> str:
+        return str(len(self.read(name)))
+
+    def delete(self, name: str) -> None:
+        self._blobs.pop(name, None)
+        self._seen_changes = -1
+
+    def names(self) -> Iterator[str]:
+        return iter(list(self._blobs))
+
+    def adopt(self, name: str) -> int:
+        self.settle([name])
+        return len(self.read(name))
+
+    def free_bytes(self) -> int:
+        return 0 if self._kernel.now_s < self.full_until_s else 1 << 40
+
+
+_STATUS = SimpleNamespace(st_ino=1)
+
+
+def connect(disk: Disk) -> sqlite3.Connection:
+    return disk.database

@@ -1,0 +1,348 @@
+"""Each test breaks one rule in the real code, and requires the simulation's checker to say so."""
+
+import inspect
+import signal
+import sys
+import textwrap
+
+import msgspec
+import pytest
+
+from tests.support.scene import ADMIN, Scene
+from towline.coordinator import leader
+from towline.coordinator.state.agents import Agents
+from towline.coordinator.state.checkpoints import Checkpoints
+from towline.coordinator.state.custody import Custody
+from towline.coordinator.state.retention import Retention
+from towline.coordinator.state.runs import Runs
+from towline.coordinator.state.submissions import Submissions
+from towline.pilot.cutter import Cutter
+from towline.pilot.lead import Lead
+from towline.pilot.member import Member
+from towline.pilot.node_cut import NodeCut
+from towline.pilot.proxy import Proxy
+from towline.pilot.uplink import Uplink
+from towline.protocol.api import GetJobs
+from towline.protocol.jobs import Stored
+from towline.protocol.store import Keep
+from towline.sim.deterministic.breach import Breach
+from towline.sim.deterministic.world import World
+from towline.store.server.fence import Fence
+from towline.store.server.roots import Roots
+from towline.store.server.shelf import Shelf
+
+
+def after(cls, name, change):
+    """A patch that passes the instance and what the real method returned through `change`."""
+    real = getattr(cls, name)
+    return lambda: (cls, name, lambda self, *args, **options: change(self, real(self, *args, **options)))
+
+
+def replaced(cls, name, method):
+    return lambda: (cls, name, method)
+
+
+def edited(cls, name, old, new):
+    """A patch that changes the method's source."""
+
+    def patch():
+        source, made = textwrap.dedent(inspect.getsource(getattr(cls, name))), {}
+        assert old in source, f"{cls.__name__}.{name} has changed; break the same rule in its new form"
+        exec(source.replace(old, new), vars(sys.modules[cls.__module__]), made)
+        return cls, name, made[name]
+
+    return patch
+
+
+async def do_nothing(*_):
+    pass
+
+
+def resume_from_the_oldest(self, job, order, real=Runs.place):
+    job.kept = job.kept[::-1]
+    return real(self, job, order)
+
+
+def trust_the_queue(self, pilot, real=Runs.pilot_ended):
+    real(self, pilot)
+    for job in self.jobs_on(pilot.news.id):
+        self.active[job].fences.clear()
+
+
+def say_gone_and_stop_later(self, incarnation, real=Proxy._stop):
+    self._forget(incarnation)
+    self._tasks.start(do_nothing()).get_loop().call_later(5, real, self, incarnation)
+
+
+def random_faults():
+    for seed in range(200):
+        World(seed).run()
+
+
+def running(ranks=8, steps=60, **options):
+    scene = Scene(**options)
+    job = scene.submit(ranks=ranks, steps=steps, checkpoint_every_s=2)
+    scene.until_checkpoints(job, 2)
+    return scene, job
+
+
+def nodes_of(scene, job):
+    return [tenant.node for tenant in scene.gangs[scene.record(job).run.incarnation].tenants.values()]
+
+
+def a_wide_job_restarts():
+    scene, job = running()
+    for count in (4, 6, 8):
+        scene.until_checkpoints(job, count)
+        scene.kill_pilots()
+    scene.settle()
+
+
+def a_site_is_cut_off():
+    scene, job = running(ranks=2)
+    scene.faults.strike("site_cut_off", scene.site_of(job), 100)
+    scene.settle()
+
+
+def a_proxy_thaws_with_a_lease_in_hand():
+    """The answer to its renewal lies unread for as long as the job takes to restart."""
+    scene, job = running(ranks=2)
+    (node,) = nodes_of(scene, job)
+    (channel,) = node._proxy._uplink._channels
+    scene.until(lambda: channel._calls, step_s=0.0002)
+    node.host.frozen = True
+    scene.queues[node.host.site].kill(scene.queues[node.host.site].running[0], "expired", linger_s=100)
+    scene.until(lambda: scene.record(job).epoch == 2)
+    node.host.backlog.sort(key=lambda call: getattr(call.callback, "__name__", "") != "_arrive")
+    node.host.thaw(at_once=False)
+    scene.settle()
+
+
+def a_rank_is_killed_as_a_cut_begins():
+    scene, job = running(ranks=1)
+    (node,) = nodes_of(scene, job)
+    run = lambda: scene.record(job).run  # noqa: E731
+    scene.until(lambda: run().asked_cut == run().answered_cut, step_s=0.005)
+    scene.until(lambda: run().asked_cut > run().answered_cut, step_s=0.005)
+    node.signal_a_rank(signal.SIGKILL)
+    scene.settle()
+
+
+def a_proxy_thaws_in_the_middle_of_storing():
+    scene, job = running(ranks=2, steps=100, sites="ab", compute="b", max_nodes_per_pilot=1)
+    (node,) = nodes_of(scene, job)
+    (tenant,) = node.tenants.values()
+    scene.until(lambda: tenant.parked, step_s=0.001)
+    scene.until(lambda: not tenant.parked, step_s=0.0002)
+    node.freeze(60)
+    (allocation,) = [each for each in scene.queues["b"].running if node in each.nodes]
+    scene.queues["b"].kill(allocation, "expired", linger_s=100)
+    scene.settle()
+
+
+def a_store_loses_power():
+    scene, job = running()
+    for server in scene.stores.servers[scene.site_of(job)]:
+        server.stop(1, power_off=True)
+    scene.settle()
+
+
+def the_servers_with_a_root_are_down():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(ranks=4, steps=100, checkpoint_every_s=30)
+    scene.until_checkpoints(job, 1)
+    root = scene.record(job).kept[-1].root
+    for server in scene.servers_with(root):
+        server.stop(30)
+    scene.settle()
+
+
+def a_pilot_outlives_its_kill():
+    scene, job = running(ranks=2)
+    (node,) = nodes_of(scene, job)
+    queue = scene.queues[node.host.site]
+    queue.kill(next(each for each in queue.running if node in each.nodes), "expired", linger_s=60)
+    node.host.freeze(40)
+    scene.settle()
+
+
+BROKEN_BUILDS = {
+    # The coordinator
+    "answers before the commit": (
+        edited(
+            leader.Leader,
+            "_pump",
+            "await self.term.commit(batch.changes)",
+            "asyncio.ensure_future(self.term.commit(batch.changes))",
+        ),
+        random_faults,
+        "not stored|false|was denied|was acknowledged",
+    ),
+    "forgets keys": (replaced(Submissions, "known", lambda *_: None), random_faults, "was acknowledged, but"),
+    "waits for no lease": (replaced(Agents, "fences", lambda self, site: {}), a_pilot_outlives_its_kill, "lease"),
+    "believes the queue": (replaced(Runs, "pilot_ended", trust_the_queue), a_pilot_outlives_its_kill, "lease"),
+    "counts one copy": (
+        after(Custody, "__init__", lambda self, _: setattr(self, "_needed", 1)),
+        random_faults,
+        "whole only at",
+    ),
+    "resumes from an older checkpoint": (
+        replaced(Runs, "place", resume_from_the_oldest),
+        random_faults,
+        "skipped a checkpoint",
+    ),
+    "keeps no holds": (
+        after(Retention, "keep", lambda _, keep: Keep(roots=keep.roots, holds=[])),
+        random_faults,
+        "collected|refused",
+    ),
+    "collects too much": (
+        after(Retention, "keep", lambda _, keep: Keep(roots=keep.roots[1:], holds=keep.holds)),
+        random_faults,
+        "collected",
+    ),
+    # The proxy's leases
+    "leases for too long": (
+        edited(Uplink, "_renew", "sent_s + lease.lease_s", "sent_s + 10 * lease.lease_s"),
+        a_site_is_cut_off,
+        "had a lease",
+    ),
+    "counts a lease from its arrival": (
+        edited(Uplink, "_renew", "sent_s + lease.lease_s", "now_s() + lease.lease_s"),
+        a_proxy_thaws_with_a_lease_in_hand,
+        "leased out of its time",
+    ),
+    "says that ranks are gone before they are": (
+        replaced(Proxy, "_stop", say_gone_and_stop_later),
+        a_rank_is_killed_as_a_cut_begins,
+        "had a lease",
+    ),
+    "starts ranks before all nodes are ready": (
+        edited(Lead, "_run_phases", "(await self._gang.ask_all(gang.Prepare(), Phase))[0]", "'ranks'"),
+        a_wide_job_restarts,
+        "nodes ready",
+    ),
+    # The cut
+    "does not wait for messages in flight": (
+        replaced(NodeCut, "settle", do_nothing),
+        a_wide_job_restarts,
+        "messages sent to it",
+    ),
+    "releases a node before all are frozen": (
+        edited(NodeCut, "freeze", "    if self._crew and await", "    self.thaw()\n    if self._crew and await"),
+        random_faults,
+        "not consistent",
+    ),
+    "releases ranks whose memory is not copied": (
+        edited(Cutter, "_capture", "if not stay_parked:", "if True:"),
+        random_faults,
+        "not consistent",
+    ),
+    "cuts a rank that has failed": (
+        edited(NodeCut, "freeze", "await self._crew.any_ended_badly()", "False"),
+        a_rank_is_killed_as_a_cut_begins,
+        "has failed",
+    ),
+    "reports a cut before its root is synced": (
+        edited(Cutter, "_write", "await writer.sync()", "pass"),
+        a_wide_job_restarts,
+        "reached no disk",
+    ),
+    "restores no messages": (
+        edited(Member, "_prepare", "saved.get(FABRIC)", "None"),
+        a_wide_job_restarts,
+        "messages that were in flight",
+    ),
+    # The stores
+    "serves an old term": (replaced(Fence, "admit_leader", do_nothing), random_faults, "served term"),
+    "serves an old epoch": (
+        replaced(Fence, "admit_hold", do_nothing),
+        a_proxy_thaws_in_the_middle_of_storing,
+        "served job",
+    ),
+    "sweeps what a hold has": (
+        edited(Shelf, "sweep", "row[0] not in held and ", ""),
+        random_faults,
+        "collected|refused",
+    ),
+    "sweeps what was touched meanwhile": (replaced(Shelf, "_touch", lambda *_: None), random_faults, "collected|whole"),
+    "sweeps while a manifest is out of reach": (
+        edited(Roots, "mark", "[] if blind else ", ""),
+        the_servers_with_a_root_are_down,
+        "collected",
+    ),
+    "copies only manifests": (
+        edited(Roots, "make_durable", "await self._bring_here(list(reach.digests), sources)", "0"),
+        random_faults,
+        "whole only at",
+    ),
+    "syncs no blobs": (replaced(Shelf, "_settle", lambda self: None), a_store_loses_power, "collected"),
+}
+
+
+@pytest.mark.parametrize("name", BROKEN_BUILDS)
+def test_the_checker_catches_a_broken_build(name, monkeypatch):
+    patch, trial, complaint = BROKEN_BUILDS[name]
+    monkeypatch.setattr(*patch())
+    with pytest.raises(Breach, match=complaint):
+        trial()
+
+
+@pytest.mark.parametrize(
+    "trial", dict.fromkeys(trial for _, trial, _ in BROKEN_BUILDS.values() if trial != random_faults)
+)
+def test_the_real_build_passes_the_same_trial(trial):
+    trial()
+
+
+def test_the_checker_catches_a_build_that_restores_one_node_from_the_checkpoint_before(monkeypatch):
+    scene, job = running()
+
+    def launch(self, launch, real=Proxy._launch):
+        if (self._pilot, self._node) == (launch.nodes[-1].pilot, launch.nodes[-1].node):
+            launch = msgspec.structs.replace(launch, resume=Stored(root=scene.record(job).kept[0].root, sites=[]))
+        real(self, launch)
+
+    monkeypatch.setattr(Proxy, "_launch", launch)
+    scene.kill_pilots()
+    with pytest.raises(Breach, match="did not resume from the checkpoint that counts"):
+        scene.settle()
+
+
+def test_the_checker_catches_a_build_that_counts_a_cut_of_an_older_epoch(monkeypatch):
+    monkeypatch.setattr(Checkpoints, "drop_candidates", lambda self, job: None)
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=300, checkpoint_every_s=100)
+    scene.wait(90)
+    scene.faults.strike("storage_full", "a", 70)
+    scene.until(lambda: scene.record(job).candidates)
+    scene.find_leader(None).state.ledger.jobs[job].candidates[0].copy_to = ["b", "a"]
+    scene.kill_pilots()
+    with pytest.raises(Breach, match="older epoch"):
+        scene.settle()
+
+
+def ask_a_leader_that_thaws_after_it_was_deposed():
+    scene, answers = Scene(replicas=3), []
+    job = scene.submit(steps=200)
+    scene.until_checkpoints(job, 1)
+    old = scene.find_leader(None)
+    old.host.freeze(60)
+    scene.wait(59)
+    known = scene.checker.shown()
+    old.ask(ADMIN, GetJobs(ids=[job]), answers.append)
+    scene.wait(0.1)
+    old.host.backlog.insert(0, old.host.backlog.pop())
+    scene.wait(10)
+    assert len(scene.record(job).checkpoints) > 2
+    (answer,) = answers
+    if getattr(answer, "code", None) != "not_leader":
+        scene.checker.saw(answer, known)
+    return answer
+
+
+def test_a_deposed_leader_shows_no_old_status_and_the_checker_catches_one_that_does(monkeypatch):
+    assert ask_a_leader_that_thaws_after_it_was_deposed().code == "not_leader"
+    monkeypatch.setattr(leader, "READ_LEASE_S", 1e9)
+    with pytest.raises(Breach, match="backwards"):
+        ask_a_leader_that_thaws_after_it_was_deposed()
