@@ -111,6 +111,7 @@ char *const *with_pins(char *const *env, void *room);
 /* threads.c */
 void note_revived(struct thread *thread);
 void note_cached_tids(void);
+void avoid_cached_tids(void);
 void forget_revival(void);
 
 /* clocks.c */

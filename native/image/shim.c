@@ -28,7 +28,7 @@ void shim_await_lease(void) {
  * such a thread does is to use a file, which brings it here. */
 void shim_enter(void) {
     no_cut_depth++;
-    if (!can_be_parked) can_be_parked = 1, allow_parking(SIG_UNBLOCK);
+    if (!can_be_parked) can_be_parked = 1, avoid_cached_tids(), allow_parking(SIG_UNBLOCK);
 }
 
 void shim_leave(void) {

@@ -3,6 +3,7 @@
 #include "internal.h"
 #include <sched.h>
 #include <sys/prctl.h>
+#include <threads.h>
 
 enum { MAX_CACHED_TIDS = 4096, UNLIKE_ANY_TID = 1 << 29, SIG_CANCEL = 32 };
 static int cached_tids[MAX_CACHED_TIDS], cached_tid_count;
@@ -27,7 +28,7 @@ void note_cached_tids(void) {
 }
 
 /* A new thread that draws a restored thread's old id would pass for the owner of that thread's mutexes. */
-static void avoid_cached_tids(void) {
+void avoid_cached_tids(void) {
     int *cached, tid = SYS(gettid);
     for (int i = 0; i < cached_tid_count; i++) {
         if (cached_tids[i] != tid || SYS(prctl, PR_GET_TID_ADDRESS, &cached)) continue;
@@ -55,6 +56,11 @@ EXPORT int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, v
     int error = NEXT(pthread_create)(thread, attributes, start_thread, start);
     if (error) free(start);
     return error;
+}
+
+/* libc would go round the wrapper. A result of type int comes back in the same register. */
+EXPORT int thrd_create(thrd_t *thread, thrd_start_t function, void *arg) {
+    return pthread_create(thread, 0, (void *)function, arg) ? thrd_error : thrd_success;
 }
 
 /* Makes the system call `call` with `tid` if the thread was restored, and else leaves the work to `libc`. */

@@ -9,12 +9,14 @@ import textwrap
 import pytest
 
 from tests.image.node import build
-from towline.pilot.image import capture, refusals, sockets
+from towline.pilot.image import capture, parking, refusals, sockets
 from towline.pilot.image.records import CannotRestore
 from towline.pilot.parts import CannotCut
 
 PREAMBLE = "import ctypes, fcntl, mmap, os, select, signal, socket, subprocess, sys, tempfile, threading, time\n"
-PAUSE = "\nprint('ready', flush=True)\nwhile not os.path.exists('go'): time.sleep(0.005)\n"
+PAUSE = (
+    "\nprint('ready', flush=True)\nwhile not os.path.exists('go') and not os.path.exists('../go'): time.sleep(0.005)\n"
+)
 
 
 async def start_python(job, before, after=""):
@@ -124,6 +126,19 @@ SURVIVORS = {
         caller.start()""",
         "caller.join(); assert (libc.fgetc(stream), libc.pclose(stream), statuses) == (65, 2 << 8, [3 << 8])",
     ),
+    "a lock on an open file description": (
+        "import struct; f = open('f', 'w'); span = struct.pack('hhqqi4x', fcntl.F_WRLCK, 0, 3, 4, 0)\n"
+        "fcntl.fcntl(f, fcntl.F_OFD_SETLK, span)",
+        "assert fcntl.fcntl(open('f'), fcntl.F_OFD_GETLK, span)[:24] == span[:24]",
+    ),
+    "memory that a child must not get": (
+        """
+        wiped, kept = (mmap.mmap(-1, 4096, mmap.MAP_PRIVATE) for _ in range(2)); wiped[0] = kept[0] = 1
+        wiped.madvise(18); kept.madvise(mmap.MADV_DONTFORK)""",
+        """
+        if not os.fork(): os._exit(wiped[0] or kept[0] + 1)
+        assert wiped[0] == kept[0] == 1 and os.WTERMSIG(os.wait()[1]) == signal.SIGSEGV""",
+    ),
     "timers": (
         """
         signal.setitimer(signal.ITIMER_REAL, 1000)
@@ -167,6 +182,7 @@ REFUSED = {
         event = (ctypes.c_int * 16)(0, 0, signal.SIGPROF, 4, threading.get_native_id())  # SIGEV_THREAD_ID
         assert ctypes.CDLL(None).timer_create(1, event, ctypes.byref(ctypes.c_void_p())) == 0""",
     "to processor time": "ctypes.CDLL(None).timer_create(2, None, ctypes.byref(ctypes.c_void_p()))",
+    "removed its current directory": "os.mkdir('d'); os.chdir('d'); os.rmdir('../d')",
     "passing a descriptor": "a, b = socket.socketpair(); socket.send_fds(a, [b'x'], [0])",
     "holds a lock on": "f = open('/proc/self/statm'); fcntl.flock(f, fcntl.LOCK_EX)",
     "does not load Towline's library": "p = subprocess.Popen('./idle')",
@@ -197,6 +213,23 @@ async def test_a_process_that_uses_amx_is_refused(job, monkeypatch):
     monkeypatch.setattr(capture.Report, "__init__", with_tiles)
     await start_python(job, "")
     with pytest.raises(CannotCut, match="is using AMX"):
+        await job.cut()
+
+
+async def test_a_thread_that_blocks_every_signal_is_refused(job, monkeypatch):
+    monkeypatch.setattr(parking, "_LIMIT_S", 2)
+    timer = "ctypes.CDLL(None).timer_create(1, (ctypes.c_int * 16)(0, 0, 0, 2), ctypes.byref(ctypes.c_void_p()))"
+    await start_python(job, timer)
+    with pytest.raises(CannotCut, match="SIGEV_THREAD timer"):
+        await job.cut()
+    job.go_on()
+    assert await job.output() == "ready\n"
+
+
+async def test_too_many_processes_are_refused(job, monkeypatch):
+    monkeypatch.setattr(capture, "MAX_PROCESSES", 2)
+    await start_python(job, "children = [subprocess.Popen(['sleep', '100']) for _ in range(2)]")
+    with pytest.raises(CannotCut, match="one of more than 2 processes"):
         await job.cut()
 
 
