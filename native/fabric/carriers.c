@@ -61,9 +61,7 @@ static void *map_file(const char *path, size_t *size) {
 
 void *map_run_file(const char *name, int number, size_t *size) { return map_file(path_of(name, number).sun_path, size); }
 
-static void attach(void) {
-    if (!(node = map_run_file("fabric.node", -1, &node_bytes))) die("the proxy has gone");
-    shim_exclude(node, node_bytes);
+static void lay_routes(void) {
     own_ring = FROM_NODE + node->mailbox_of[home_of(rank)] % NODE_RINGS;
     rings_in_use = FROM_NODE + MIN((node_bytes - node->first_mailbox_at) / node->mailbox_bytes, NODE_RINGS);
     if (!routes) routes = take((node->ranks + MAX_GUESTS_MET) * sizeof *routes);
@@ -74,7 +72,14 @@ static void attach(void) {
     }
     own = rank < FIRST_GUEST ? routes[rank].mailbox : guest_mailbox(peer_of(rank));
     if (!own) die("a spawned process may run only one MPI program");
-    has_saved = true, notices_seen = router_consumed = 0, polled_count = 1;
+    notices_seen = router_consumed = 0, polled_count = 1, BELL = -1;
+}
+
+static void attach(void) {
+    if (!(node = map_run_file("fabric.node", -1, &node_bytes))) die("the proxy has gone");
+    shim_exclude(node, node_bytes);
+    lay_routes();
+    has_saved = true;
     polled[0] = (struct pollfd){shim_hide_fd(SYS(socket, AF_UNIX, SOCK_DGRAM)), POLLIN};
     SYS(setsockopt, BELL, SOL_SOCKET, SO_SNDBUF, &(int){1 << 20}, sizeof(int)); /* unheard rings count against it */
 }
@@ -95,9 +100,18 @@ static void attach_again(void) {
 
 static void forget_in_child(void) { own = NULL; }
 
+/* A process that is alone talks only to itself, so its node is ordinary memory, which its image holds. */
+static void open_alone(void) {
+    void *model = map_run_file("alone/fabric.node", -1, &node_bytes);
+    if (!model) die("the proxy has gone");
+    node = memcpy(take(node_bytes), model, node_bytes);
+    SYS(munmap, model, node_bytes);
+    lay_routes();
+}
+
 void carriers_open(void) {
-    rank = shim_rank();
-    if (rank < 0) die("MPI can be used only by a job's ranks, and not by its `before` and `after` steps");
+    rank = own_id();
+    if (is_alone()) return open_alone();
     attach();
     if (own->phase != BEFORE_MPI) die("a second process called MPI_Init, and each rank may run only one MPI program");
     bind_bell();

@@ -16,6 +16,9 @@
 #define NEXT(name) ({ static __typeof__(name) *next; next ? next : (next = dlsym(RTLD_NEXT, #name)); })
 
 /* pmi.c */
+/* In a `before` or `after` step, each MPI program is a world of one, as it is when started without mpiexec. */
+bool is_alone(void);
+int own_id(void);
 void complain(const char *cause);
 _Noreturn void die(const char *cause);
 

@@ -17,6 +17,9 @@ static char answer[MAX_LINE_BYTES];
 #define ANSWER(...) (void)snprintf(answer, sizeof answer, __VA_ARGS__)
 #define IS(text) !strncmp(request, text, sizeof text - 1)
 
+bool is_alone(void) { return getenv("TOWLINE_ALONE"); }
+int own_id(void) { return is_alone() ? 0 : shim_rank(); }
+
 void complain(const char *cause) {
     char line[512];
     SYS(write, 2, line, snprintf(line, sizeof line, "towline: rank %d: %.400s\n", home_of(shim_rank()), cause));
@@ -30,7 +33,7 @@ void die(const char *cause) {
 static const char *variable(const char *name, const char *otherwise) { return getenv(name) ?: otherwise; }
 
 /* The processes of one MPI_COMM_WORLD have consecutive ids. */
-static int first_of_world(void) { return shim_rank() - atoi(variable("PMI_RANK", "0")); }
+static int first_of_world(void) { return own_id() - atoi(variable("PMI_RANK", "0")); }
 
 static void answer_get(const char *key) {
     unsigned rank;
@@ -141,7 +144,7 @@ EXPORT int gethostname(char *name, size_t room) {
     Dl_info caller;
     if (!dladdr(__builtin_return_address(0), &caller) || !strstr(caller.dli_fname, "/libmpi.so"))
         return NEXT(gethostname)(name, room);
-    int id = shim_rank();
+    int id = own_id();
     snprintf(name, room, id < FIRST_GUEST ? "rank-%d" : "rank-%d-%d", home_of(id), id % GUESTS_PER_RANK);
     return 0;
 }

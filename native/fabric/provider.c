@@ -71,7 +71,7 @@ static int close_endpoint(fid_t endpoint) {
 static int own_name(fid_t endpoint, void *name, size_t *length) {
     size_t room = *length;
     *length = sizeof(int32_t);
-    return room < *length ? -FI_ETOOSMALL : (memcpy(name, &(int32_t){shim_rank()}, *length), 0);
+    return room < *length ? -FI_ETOOSMALL : (memcpy(name, &(int32_t){own_id()}, *length), 0);
 }
 
 static int insert_names(struct fid_av *av, const void *names, size_t count, fi_addr_t *out, uint64_t flags, void *context) {

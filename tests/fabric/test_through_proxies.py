@@ -3,6 +3,7 @@
 import shutil
 import sys
 
+from tests.image.node import build
 from tests.support.rig import Rig
 from towline.protocol.orders import Exited, Started
 
@@ -68,3 +69,35 @@ async def test_a_published_name_is_found_at_another_site(tmp_path):
     async with Rig(tmp_path, ["a", "b"]) as rig:
         run = rig.launch(await rig.spec(2, sys.executable, "-c", script), await rig.add_nodes("a", "b"))
         assert await rig.printed(await run.report(Exited)) == "1\ngone\n0\ngone\n"
+
+
+async def test_mpi_programs_in_a_step_are_worlds_of_one_and_can_be_restarted(tmp_path, programs, stop):
+    (inputs := tmp_path / "inputs").mkdir()
+    shutil.copy(programs / "cases", inputs)
+    (inputs / "echo.py").write_text("""if 1:
+        import os, time
+        from mpi4py import MPI
+        sent = MPI.COMM_WORLD.isend(bytes(300_000), 0)
+        while not os.path.exists(os.environ["STOP"]):
+            print(".", end="", flush=True), time.sleep(0.02)
+        print(len(MPI.COMM_WORLD.recv()), sent.wait())
+    """)
+    async with Rig(tmp_path) as rig:
+        after = f"{sys.executable} echo.py >&2; ./cases appnum"
+        spec = await rig.spec(2, "./cases", "appnum", inputs=inputs, env=stop, before="./cases appnum", after=after)
+        run = await restart_three_times(rig, spec, await rig.add_nodes("a", "a"), "stderr", len)
+        (tmp_path / "stop").touch()
+        exited = await run.report(Exited)
+        assert await rig.printed(exited) == "0 of 1\n0 of 2\n0 of 2\n0 of 1\n"
+        assert (await rig.printed(exited, "stderr")).lstrip(".") == "300000 None\n"
+
+
+async def test_a_cut_does_not_wait_for_asynchronous_io(tmp_path):
+    """libc's thread for it blocks every signal. Here it is stuck in a read that only the end of the test allows."""
+    (inputs := tmp_path / "inputs").mkdir()
+    build("async_read.c", inputs)
+    async with Rig(tmp_path) as rig:
+        spec = await rig.spec(1, "./async_read", str(tmp_path / "stop"), inputs=inputs)
+        run = await restart_three_times(rig, spec, await rig.add_nodes("a"), "stdout", len)
+        (tmp_path / "stop").touch()
+        assert (await rig.printed(await run.report(Exited))).lstrip(".") == "read x\n"

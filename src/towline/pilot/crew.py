@@ -104,12 +104,11 @@ class Crew:
 
     async def _spawn(self, rank: int) -> None:
         cwd = self._files.cwd
-        setups = [self.processes.rank_setup(rank), self._files.rank_setup(rank)]
+        setups = [self.processes.rank_setup(rank), self._files.rank_setup(rank), self._fabric.rank_setup(rank)]
         if is_step := not 0 <= rank < self._spec.ranks:
             argv = ["sh", "-e", "-c", (self._spec.before if rank < 0 else self._spec.after) or ""]
         else:
             argv = program_of(self._spec, rank).argv
-            setups.append(self._fabric.rank_setup(rank))
         if rank == 0 and self._spec.stdin:
             await self._fetch(self._spec.stdin)
         env = build_environment(self._spec, cwd, self._bundle, setups, os.environ)
@@ -125,6 +124,8 @@ class Crew:
 
     async def _spawn_guests(self, caller: int, request: SpawnRequest) -> None:
         home, cwd = home_of(caller), self._files.cwd
+        if home not in self._mpi_ranks:
+            raise CannotSpawn(f"only the job's ranks may spawn processes, and this is {self.name_of(home)}")
         running = sum(not status.done() for each, status in self._family(home).items() if each != home)
         if running + request.count > MAX_RUNNING_GUESTS:
             raise CannotSpawn(

@@ -93,6 +93,9 @@ class Fabric:
         )
         self._mailboxes = self._file.mailboxes
         (context.run_dir / environment.TOPOLOGY_NAME).write_text(environment.TOPOLOGY)
+        if context.launch.spec.before or context.launch.spec.after:
+            (alone := context.run_dir / "alone").mkdir()
+            NodeFile.create(alone, 0, 1, [0], _MIN_RING_BYTES, _limits(1), own_cores=False, spin_s=0)
         self._listen_for_reports()
         others = set(range(len(context.launch.nodes))) - {context.node}
         if others:
@@ -126,7 +129,11 @@ class Fabric:
                         self._context.break_off(f"the connection between ranks {int(rank)} and {int(peer)} has broken")
 
     def rank_setup(self, rank: int) -> RankSetup:
-        return environment.setup_for([program.ranks for program in self._context.launch.spec.programs], rank)
+        if 0 <= rank < len(self._node_of):
+            return environment.setup_for([program.ranks for program in self._context.launch.spec.programs], rank)
+        setup = environment.setup_for([1], 0)
+        setup.env["TOWLINE_ALONE"] = "1"
+        return setup
 
     def guests(self) -> list[int]:
         return list(filter(is_guest, self._mailboxes))
