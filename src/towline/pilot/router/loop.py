@@ -55,7 +55,7 @@ class Loop(Generic[Order]):
     def _open(self, lane: NewLane, fd: int) -> Wire:
         sock = socket.socket(fileno=fd)
         sock.setblocking(False)
-        if lane.keys:
+        if lane.keys and sock.family != socket.AF_UNIX:
             with contextlib.suppress(OSError):  # it has ended already, as its first read will show
                 vigil.watch(sock.getpeername()[0], sock)
         wire = Wire(sock, lane.keys)
