@@ -30,6 +30,9 @@ void shim_await_lease(void);
  * below /proc/PID, this kernel's name for it in `room`. */
 const char *shim_host_path(const char *path, char room[128]);
 
+/* The execve system call, on the software that the job brought if the program is one of its own. Returns -errno. */
+long shim_execute(const char *path, char *const *argv, char *const *env);
+
 /* The calling thread is not parked between these two; they nest. A cut waits for shim_leave, so what lies
  * between may wait for this node's proxy, but never for the program or for another rank. */
 void shim_enter(void);

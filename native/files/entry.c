@@ -114,6 +114,7 @@ static long make_call(struct call *call, int cancels) {
         call->arg[1] = call->arg[1] ? (long)shim_host_path((char *)call->arg[1], room) : 0;
     long result = dispatch(call);
     if (result != PASS) return result;
+    if (number == SYS_execve) return shim_execute((char *)call->arg[0], (char **)call->arg[1], (char **)call->arg[2]);
     if (!cancels || __libc_single_threaded) return perform(call);
     int old;
     pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &old);

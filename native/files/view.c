@@ -10,8 +10,13 @@ enum { DEVICE_MINOR = 0xfffff }; /* the last of the anonymous devices */
 enum { POSITION_BITS = 40 };      /* any file system lets a directory's offset be set this far */
 enum { LISTING_BYTES = 1 << 28 }; /* of address space, for MAX_FILES of the longest names */
 
-/* These two are shown as directories, so that resolving a path does not arrive at this node's own. */
-static int hides_link(const char *path) { return path && (!strcmp(path, "/dev/fd") || !strcmp(path, ROOT_PATH)); }
+/* These are shown as directories, so that resolving a path does not arrive at this node's own. */
+static int hides_link(const char *path) {
+    static const char *const links[] = {"/dev/fd", ROOT_PATH, "/dev/fd/1023", "/dev/fd/1023/root-bundle", 0};
+    for (const char *const *link = links; path && *link; link++)
+        if (!strcmp(path, *link)) return 1;
+    return 0;
+}
 
 /* Rewrites a real path of `length` bytes into at most `room` bytes of `out`. Returns its whole length. */
 static long show_path(const char *path, long length, char *out, long room) {

@@ -59,6 +59,7 @@ extern TLS volatile int no_cut_depth, cut_deferred, can_be_parked;
 extern volatile int restores;
 void map_page(void);
 void run_hooks(void);
+const char *variable(char *const *env, const char *prefix);
 
 /* park.c */
 extern _Atomic(struct thread *) parked_threads;
@@ -107,6 +108,9 @@ void set_up_pins(const char *list);
 size_t room_for_pins(char *const *env);
 char *const *with_pins(char *const *env, void *room);
 #define PINNED(env) with_pins(env, __builtin_alloca(room_for_pins(env))) /* a child of vfork may not allocate */
+
+/* software.c */
+void set_up_executable(const char *loaded);
 
 /* threads.c */
 void note_revived(struct thread *thread);

@@ -10,7 +10,6 @@ enum { FIRST_HIDDEN_FD = 900, MAX_HOOKS = 8 };
 struct report report;
 TLS volatile int no_cut_depth, cut_deferred, can_be_parked;
 volatile int restores;
-static char executable[4096];
 static struct node_page *page;
 static void (*hooks[MAX_HOOKS])(void);
 static _Atomic int hook_count;
@@ -123,8 +122,8 @@ void map_page(void) {
     if (at > 0) shim_exclude(page = (void *)at, 4096);
 }
 
-static const char *variable(char **env, const char *prefix) {
-    for (; *env; env++)
+const char *variable(char *const *env, const char *prefix) {
+    for (; env && *env; env++)
         if (!strncmp(*env, prefix, strlen(prefix))) return *env + strlen(prefix);
     return 0;
 }
@@ -133,13 +132,6 @@ extern struct hidden_function __start_hidden_functions[], __stop_hidden_function
 
 void *find_hidden(struct hidden_function *f) {
     return f->address = f->version ? dlvsym(RTLD_NEXT, f->name, f->version) : dlsym(RTLD_NEXT, f->name);
-}
-
-/* After a restore the kernel takes the restorer for the executable. */
-EXPORT ssize_t readlink(const char *path, char *target, size_t size) {
-    if (!*executable || strcmp(path, "/proc/self/exe")) return NEXT(readlink)(path, target, size);
-    size = strnlen(executable, size);
-    return memcpy(target, executable, size), size;
 }
 
 /* Only one library can be initialised first, and libtowline-files.so must see what other constructors do, too. */
@@ -164,5 +156,5 @@ __attribute__((constructor)) static void set_up(int argc, char **argv, char **en
     set_up_cpuid(variable(env, "TOWLINE_CPUID_MASK="));
     set_up_parking();
     if (files_start) files_start(argc, argv, env);
-    NEXT(readlink)("/proc/self/exe", executable, sizeof executable - 1);
+    set_up_executable(variable(env, "TOWLINE_PROGRAM="));
 }

@@ -22,6 +22,7 @@ _OPTIONS = [
     click.option("--name", help="Shown in listings."),
     click.option("--time", metavar="D", help="Estimated run time."),
     click.option("--env", metavar="K=V", multiple=True, help="Repeatable. K alone passes its present value."),
+    click.option("--software", type=click.Choice(["mine", "site"]), help="Whose glibc, commands and Python to use."),
     click.option("--key", help="Submitting again with the same key returns the same jobs."),
     click.option("--checkpoint", type=click.Choice(["process", "files"]), help="Default: process."),
     click.option("--checkpoint-every", metavar="D", help="Default: chosen from the measured cost and risk."),

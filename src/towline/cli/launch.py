@@ -22,7 +22,7 @@ from towline.cli.common import (
 )
 from towline.cli.job_options import build_job, job_options
 from towline.cli.stdin import refuse_late_stdin, saved_stdin
-from towline.client import Client
+from towline.client import Client, Job
 from towline.client.members import Member, expand, fill
 from towline.client.session import default_home
 from towline.embedded import create_embedded, temporary_deployment
@@ -45,7 +45,7 @@ def run(output: str | None, **options: Any) -> None:
     with contextlib.ExitStack() as stack:
         if takes_stdin := job.stdin is None:
             job.stdin = stack.enter_context(saved_stdin())
-        members = expand(job)
+        members = _expand(job)
         destinations = _destinations(members, output)
         if Home(default_home()).file.exists():
             client = stack.enter_context(connect())
@@ -71,7 +71,7 @@ def run(output: str | None, **options: Any) -> None:
 def submit(dry_run: bool, as_json: bool, **options: Any) -> None:
     """Queue a job or an array, and return once it is safely stored."""
     job = build_job(**options)
-    members = expand(job)
+    members = _expand(job)
     if not Home(default_home()).file.exists():
         if dry_run:
             return _show_plan([member.spec for member in members], as_json)
@@ -104,6 +104,11 @@ def _show_plan(specs: Sequence[JobSpec], as_json: bool) -> None:
         commands = " : ".join(f"-n {program.ranks} {shlex.join(program.argv)}" for program in spec.programs)
         click.echo(f"{'' if spec.member is None else f'member {spec.member}: '}in {spec.input_path}: {env}{commands}")
     note(f"{len(specs)} job{'s' * (len(specs) > 1)} would be submitted")
+
+
+def _expand(job: Job) -> list[Member]:
+    home = Home(default_home())
+    return expand(job, home.deployment if home.file.exists() else None)
 
 
 def _slots(members: Sequence[Member]) -> int:

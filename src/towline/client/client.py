@@ -67,7 +67,7 @@ class Client:
 
     def submit(self, job: Job, progress: Progress | None = None) -> list[JobId]:
         """Returns once the submission is acknowledged: one id for each member."""
-        return self.submit_members(expand(job), job.key, progress)
+        return self.submit_members(expand(job, self.home.deployment), job.key, progress)
 
     def submit_members(
         self, members: Sequence[Member], key: str | None = None, progress: Progress | None = None
@@ -76,7 +76,7 @@ class Client:
 
     def check(self, job: Job) -> list[JobSpec]:
         """A dry run: refuses what `submit` would, sends no files, and returns what each member would run."""
-        members = expand(job)
+        members = expand(job, self.home.deployment)
         self._run(upload.check(self._session, members, job.key or secrets.token_hex(16)))
         return [member.spec for member in members]
 

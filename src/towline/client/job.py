@@ -48,6 +48,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     parameters: str | None = None
     time: str | None = None
     env: dict[str, str | int | float] = {}
+    software: Literal["mine", "site"] | None = None
     checkpoint: Literal["process", "files"] = "process"
     checkpoint_every: str | None = None
     restart_marker: str | None = None

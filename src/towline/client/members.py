@@ -1,21 +1,23 @@
 """Expands a Job into its members, and checks each one's program. Nothing is sent yet."""
 
 import difflib
-import functools
 import os
 import re
 import shlex
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
 from towline.client.job import Job
 from towline.client.table import read_parameters
 from towline.client.units import parse_duration, parse_members, parse_size
-from towline.programs.elf import Binary
-from towline.programs.environment import find_code, forwarded_environment
+from towline.programs.bundle import Bundle
+from towline.programs.environment import forwarded_environment, refuse_secrets
+from towline.programs.glibc import locale_variables
+from towline.programs.machine import Machine
 from towline.programs.resolve import Resolver
 from towline.protocol.base import Refusal
+from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import JobSpec, SuccessCheck
 
 _PLACEHOLDER = re.compile(r"(?<!\$)\{([A-Za-z_]\w*)(?::0([1-9])d?)?\}|\{(\{\w+\})\}")
@@ -26,7 +28,7 @@ _NOT_STORED = "0" * 64
 class Member:
     spec: JobSpec  # its `inputs` and `bundle` are set once these two are stored:
     directory: Path
-    bundle: dict[str, Path]
+    bundle: dict[str, Path | bytes]
 
 
 def fill(text: str, values: Mapping[str, str], *, shell: bool = False) -> str:
@@ -55,13 +57,14 @@ def fill(text: str, values: Mapping[str, str], *, shell: bool = False) -> str:
     return _PLACEHOLDER.sub(replace, text)
 
 
-def expand(job: Job) -> list[Member]:
-    examined: dict[Path, Binary] = {}
-    code_in = functools.cache(find_code)
+def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
+    """Without a deployment, the job is taken to run on this machine."""
+    machine = Machine()
+    whole = job.software == "mine" if job.software else bool(deployment and not deployment.is_one_machine)
     members = []
     for number, parameters in _rows(job).items():
         try:
-            members.append(_member(job, number, parameters, examined, code_in))
+            members.append(_member(job, number, parameters, machine, Bundle(whole=whole)))
         except Refusal as refusal:
             raise Refusal(f"member {number}: {refusal}") if members else refusal from None
     return members
@@ -81,8 +84,8 @@ def _member(
     job: Job,
     number: int | None,
     parameters: dict[str, str],
-    examined: dict[Path, Binary],
-    code_in: Callable[[Path], list[Path]],
+    machine: Machine,
+    bundle: Bundle,
 ) -> Member:
     values = parameters if number is None else {**parameters, "member": str(number)}
 
@@ -95,28 +98,30 @@ def _member(
     directory = directory.resolve()
     env = {name: fill(str(value), values) for name, value in job.env.items()}
     env.update({f"TOWLINE_PARAMETER_{name.upper()}": value for name, value in parameters.items()})
-    resolver = Resolver(directory, env, examined)
+    resolver = Resolver(directory, env, machine, bundle)
     programs = [resolver.resolve(each.ranks, _fill_argv(each.argv, values)) for each in job.commands]
     before, after = optional(job.before, shell=True), optional(job.after, shell=True)
-    resolver.add_mentioned([before or "", after or ""])
+    resolver.add_command_line([before or "", after or ""])
     if stdin := optional(job.stdin):
         source = Path(os.path.normpath(directory / stdin))
         stdin = str(source.relative_to(directory)) if source.is_relative_to(directory) else None
         if not source.is_file() and not (stdin and before):
             raise Refusal(f"the file {source}, for standard input, does not exist")
         if not stdin:
-            resolver.bundle["stdin"] = source
-    libraries = [path for name, path in resolver.bundle.items() if name != "stdin"]
-    code = {*resolver.code, *libraries, *code_in(directory)}
+            bundle.add("stdin", source)
+    code = resolver.finish()
+    refuse_secrets(resolver.code, env)
+    env = locale_variables(os.environ if bundle.whole else {}) | forwarded_environment(code) | env
+    files = bundle.finish(env)
     success = optional(job.success_text)
     spec = JobSpec(
         programs=programs,
         inputs=_NOT_STORED,
-        bundle=_NOT_STORED if resolver.bundle else None,
+        bundle=_NOT_STORED if files else None,
         input_path=str(directory),
         name=fill(job.name, values) or os.path.basename(programs[0].argv[0]),
         member=number,
-        env={**forwarded_environment(code), **env},
+        env=env,
         time_s=parse_duration(job.time) if job.time else None,
         checkpoint=job.checkpoint,
         checkpoint_every_s=parse_duration(job.checkpoint_every) if job.checkpoint_every else None,
@@ -134,7 +139,7 @@ def _member(
         after=after,
         success=SuccessCheck(text=success, file=optional(job.success_file)) if success else None,
     )
-    return Member(spec, directory, resolver.bundle)
+    return Member(spec, directory, files)
 
 
 def _fill_argv(argv: list[str], values: Mapping[str, str]) -> list[str]:

@@ -46,7 +46,7 @@ async def _store(
 ) -> list[JobSpec]:
     uploader = TreeUploader(writer)
     inputs: dict[Path, Digest] = {}
-    bundles: dict[frozenset[tuple[str, Path]], Digest | None] = {frozenset(): None}
+    bundles: dict[frozenset[tuple[str, Path | bytes]], Digest | None] = {frozenset(): None}
     earlier_bytes = current_bytes = 0
 
     def advance(done_bytes: int, total_bytes: int) -> None:

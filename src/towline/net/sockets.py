@@ -27,7 +27,7 @@ async def connect(address: str, base: Path) -> socket.socket:
     """A relative Unix path starts at `base`."""
     loop = asyncio.get_running_loop()
     if address.startswith(UNIX):
-        with _short_path(base / address.removeprefix(UNIX)) as path, _guarded(socket.AF_UNIX) as sock:
+        with short_path(base / address.removeprefix(UNIX)) as path, _guarded(socket.AF_UNIX) as sock:
             sock.connect(path)  # completes or fails at once
             return sock
     host, port = split_address(address)
@@ -42,7 +42,7 @@ def bind(address: str, base: Path) -> socket.socket:
     if address.startswith(UNIX):
         file = base / address.removeprefix(UNIX)
         file.parent.mkdir(parents=True, exist_ok=True)
-        with _short_path(file) as path, _guarded(socket.AF_UNIX) as sock:
+        with short_path(file) as path, _guarded(socket.AF_UNIX) as sock:
             with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as probe:
                 if probe.connect_ex(path) == errno.ECONNREFUSED:  # left behind by a process that died
                     file.unlink()
@@ -106,7 +106,7 @@ def _guarded(family: int) -> contextlib.AbstractContextManager[socket.socket]:
 
 
 @contextlib.contextmanager
-def _short_path(path: Path) -> Iterator[str]:
+def short_path(path: Path) -> Iterator[str]:
     """A socket's path may have 107 bytes at most, so go through a descriptor of its directory."""
     directory = os.open(path.parent, os.O_PATH | os.O_DIRECTORY)
     try:

@@ -7,10 +7,12 @@ from pathlib import Path
 
 from towline.pilot.parts import RankSetup
 from towline.protocol.jobs import JobSpec, Program
+from towline.protocol.software import SOFTWARE_FILE
 
 # What a site's set-up lines, such as `module load`, prepare. The rest of a pilot's environment may hold secrets,
 # differs from site to site, and would make an MPI library look for the queue's own launcher.
-_INHERITED = ("PATH", "HOME", "USER", "LOGNAME", "LANG", "TZ", "LD_LIBRARY_PATH", "PYTHONPATH")
+_INHERITED = ("PATH", "HOME", "USER", "LOGNAME", "TZ", "LD_LIBRARY_PATH")
+_FOR_SITE_SOFTWARE = ("LANG", "PYTHONPATH")
 
 
 def program_of(spec: JobSpec, rank: int) -> Program:
@@ -28,17 +30,21 @@ def _search_path(*entries: Path | str | None) -> str:
 def build_environment(
     spec: JobSpec, cwd: Path, bundle: Path | None, setups: Sequence[RankSetup], inherited: Mapping[str, str]
 ) -> dict[str, str]:
-    env = {"PATH": os.defpath} | {name: inherited[name] for name in _INHERITED if name in inherited}
+    brings_software = bundle and (bundle / SOFTWARE_FILE).exists()
+    names = _INHERITED if brings_software else _INHERITED + _FOR_SITE_SOFTWARE
+    env = {"PATH": os.defpath} | {name: inherited[name] for name in names if name in inherited}
     # Left unset, the number of threads would follow the node, and with it the program's rounding.
     env["OMP_NUM_THREADS"] = str(spec.cores_per_rank)
     env |= spec.env
     env["PWD"] = str(cwd)
+    if bundle and brings_software:
+        env["PATH"] = _search_path(bundle / "bin", env["PATH"])
     if spec.member is not None:
         env["TOWLINE_MEMBER"] = str(spec.member)
     preloads = _search_path(*(path for setup in setups for path in setup.preload), env.get("LD_PRELOAD"))
     libraries = _search_path(
         *(path for setup in setups for path in setup.library_dirs),
-        bundle and bundle / "lib",
+        bundle / "lib" if bundle and not brings_software else None,  # else they suit only the job's own loader
         env.get("LD_LIBRARY_PATH"),
     )
     for setup in setups:

@@ -2,29 +2,34 @@
 
 import os
 import re
-import shutil
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from towline.programs.elf import Binary, examine, is_elf
+from towline.host.elf import is_elf
+from towline.programs.bundle import Bundle
+from towline.programs.commands import Commands, read_script, words_in
+from towline.programs.elf import open_mpi_refusal
+from towline.programs.machine import Machine
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import Program
 
-# These find their own libraries relative to where they are installed, so a copy of the executable is no use.
+# These run what their arguments name, and are taken from where they are installed.
 _INTERPRETER = re.compile(r"(python|pypy|perl|ruby|julia|Rscript|bash|dash|sh|zsh|ksh|t?csh|env)[\d.]*")
 _SYSTEM_DIRS = (Path("/bin"), Path("/usr/bin"))
 _LAUNCHERS = r"(?:mpiexec|mpirun|srun|aprun)(?:\.\w+)?"
 _LAUNCH_LINE = re.compile(rf"^[ \t]*(?:exec +|time +)?(?:[^\s#=]*/)?({_LAUNCHERS})[ \t]", re.MULTILINE)
-_MAX_SCRIPT_BYTES = 1 << 20
+_IMPORT = re.compile(r"^[ \t]*(?:import|from)[ \t]+(.+)", re.MULTILINE)
 
 
 class Resolver:
-    """Resolves the commands of one job. Jobs of an array share `examined`, so that each binary is read once."""
+    """Resolves the commands of one job, and adds what they need to `bundle`."""
 
-    def __init__(self, directory: Path, env: Mapping[str, str], examined: dict[Path, Binary]) -> None:
-        self._directory, self._env, self._examined = directory.resolve(), env, examined
-        self.bundle: dict[str, Path] = {}
+    def __init__(self, directory: Path, env: Mapping[str, str], machine: Machine, bundle: Bundle) -> None:
+        self._directory, self._env, self._machine, self._bundle = directory.resolve(), env, machine, bundle
+        self._commands = Commands(self._directory, env, machine, bundle) if bundle.whole else None
+        self._modules: set[str] = set()  # that its scripts and arguments may import
         self.code: set[Path] = set()  # the binaries and scripts that the job is seen to run
+        self._libraries: set[Path] = set()
 
     def resolve(self, ranks: int, argv: Sequence[str]) -> Program:
         if re.fullmatch(_LAUNCHERS, os.path.basename(argv[0])):
@@ -38,24 +43,48 @@ class Resolver:
             else:
                 uses_mpi = self._add_script(path, must_name_interpreter=True)
             if not uses_mpi:
-                self.add_mentioned(argv[1:])
+                self.add_command_line(argv[1:], is_python=path.name.startswith("python"))
         except OSError as error:
             raise Refusal(f"cannot read {error.filename}: {error.strerror}") from None
         if inside:
             return Program(ranks=ranks, argv=list(argv), executable=os.path.relpath(path, self._directory))
         if not uses_mpi and (_INTERPRETER.fullmatch(path.name) or path.parent in _SYSTEM_DIRS):
             executable = str(path) if "/" in argv[0] else argv[0]
+            if name := self._commands and self._commands.add(executable):
+                return Program(ranks=ranks, argv=list(argv), executable=name, source="bundle")
             return Program(ranks=ranks, argv=list(argv), executable=executable, source="site")
-        self._carry(f"bin/{path.name}", path)
+        self._bundle.add(f"bin/{path.name}", path)
         return Program(ranks=ranks, argv=list(argv), executable=f"bin/{path.name}", source="bundle")
 
-    def add_mentioned(self, texts: Sequence[str]) -> None:
+    def add_command_line(self, texts: Sequence[str], *, is_python: bool = False) -> None:
+        """Takes in what these arguments or shell commands name."""
+        self._add_mentioned(texts)
+        self._modules |= _first_names(texts)
+        if self._commands:
+            self._commands.add_script("\n".join(["", *texts]), is_python=is_python)
+
+    def finish(self) -> set[Path]:
+        """Returns all the code that the job may run, apart from commands and Python's own modules."""
+        code = {*self.code, *self._libraries, *self._machine.code_in(self._directory)}
+        if self._commands:
+            self._commands.add("/bin/sh")  # for `system`, `popen` and the steps
+            self._commands.add_unnamed(self._machine.code_in(self._directory))
+            for python in self._commands.pythons:
+                if "mpi4py" in self._modules and (module := python.open_mpi_module()):
+                    raise open_mpi_refusal(module)
+                for package in filter(None, map(python.package, filter(str.isidentifier, self._modules))):
+                    code.update(self._machine.code_in(package) if package.is_dir() else [package])
+        return code
+
+    def _add_mentioned(self, texts: Sequence[str]) -> None:
         """Takes in the input directory's binaries and scripts that these arguments or script lines name."""
-        words = {word for text in texts for word in re.findall(r"[\w.+/-]{1,255}", text)}
+        words = words_in(texts)
         words |= {word.partition("/")[2] for word in words}  # as in $PWD/model
         for word in sorted(words):
             path = self._directory / word.lstrip("/")
             if not os.path.isfile(path) or path.resolve() in self.code:
+                continue
+            if _INTERPRETER.fullmatch(path.name):
                 continue
             if os.access(path, os.X_OK) and is_elf(path):
                 self._add_binary(path, travels=True)
@@ -64,7 +93,7 @@ class Resolver:
 
     def _find(self, name: str) -> tuple[Path, bool]:
         path = Path(os.path.normpath(self._directory / name))
-        if "/" not in name and not path.is_file() and (installed := shutil.which(name)):
+        if "/" not in name and not path.is_file() and (installed := self._machine.which(name)):
             path = Path(installed).absolute()
         if not path.is_file():
             where = "" if name.startswith("/") else f" in {self._directory}" + ("" if "/" in name else " or on PATH")
@@ -77,19 +106,15 @@ class Resolver:
         return path, path.is_relative_to(self._directory) and not _INTERPRETER.fullmatch(path.name)
 
     def _add_binary(self, path: Path, *, travels: bool) -> bool:
-        real = path.resolve()
-        if real not in self._examined:
-            self._examined[real] = examine(real, self._directory, self._env)
-        binary = self._examined[real]
+        binary = self._machine.binary(path, self._directory, self._env)
         if travels or binary.uses_mpi:
-            self.code.add(real)
-            for name, library in binary.libraries.items():
-                self._carry(f"lib/{name}", library)
+            self.code.add(path.resolve())
+            self._libraries.update(binary.libraries.values())
+            self._bundle.add_binary(binary, needed=True)
         return binary.uses_mpi
 
     def _add_script(self, path: Path, *, must_name_interpreter: bool) -> bool:
-        with path.open("rb") as file:
-            text = os.fsdecode(file.read(_MAX_SCRIPT_BYTES))
+        text = read_script(path)
         if must_name_interpreter and not text.startswith("#!"):
             raise Refusal(f"{path} is neither a binary nor a script that starts with a line such as #!/bin/sh")
         if must_name_interpreter and text.partition("\n")[0].endswith("\r"):
@@ -103,9 +128,14 @@ class Resolver:
                 f"{path}, line {line}, calls {launch[1]}, but every rank runs this script. Either call the program "
                 f"directly there, or run the script yourself with `towline run` in the place of {launch[1]}"
             )
-        self.add_mentioned([line for line in text.splitlines() if not line.lstrip().startswith("#")])
+        self._add_mentioned([line for line in text.splitlines() if not line.lstrip().startswith("#")])
+        self._modules |= _first_names(_IMPORT.findall(text))
+        if self._commands:
+            self._commands.add_script(text, is_python=path.suffix == ".py")
+            if os.access(path, os.X_OK):
+                self._commands.add_interpreter(text)
         return False
 
-    def _carry(self, name: str, path: Path) -> None:
-        if not self.bundle.setdefault(name, path).samefile(path):
-            raise Refusal(f"the job needs two different files called {path.name}: {self.bundle[name]} and {path}")
+
+def _first_names(texts: Sequence[str]) -> set[str]:
+    return {word.partition(".")[0] for word in words_in(texts)}

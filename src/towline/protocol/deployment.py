@@ -134,6 +134,11 @@ class Deployment(Config):
         return [name for name, site in self.sites.items() if site.stores]
 
     @property
+    def is_one_machine(self) -> bool:
+        """Only then can a pilot reach an agent that listens on a Unix socket."""
+        return all(agent.address.startswith("unix:") for site in self.sites.values() for agent in site.agents)
+
+    @property
     def copies(self) -> int:
         """How many sites must hold data before it counts."""
         return min(2, len(self.storage_sites))

@@ -31,7 +31,7 @@ class SuccessCheck(Record):
 class JobSpec(Record):
     programs: list[Program]
     inputs: Digest  # a tree: the working directory at the start
-    bundle: Digest | None = None  # a tree: `bin/` and `lib/`, the programs and libraries that travel with the job
+    bundle: Digest | None = None  # a tree: the programs and libraries that travel with the job (software.py)
     input_path: str = ""  # where the inputs were on the submitter's machine
     name: str = ""
     member: int | None = None

@@ -32,8 +32,11 @@ class _Source:
     path: bytes
     version: _Version
     file: File
+    data: bytes | None = None  # of a file that exists only in memory
 
     def read(self, offset: int, length: int) -> bytes:
+        if self.data is not None:
+            return self.data[offset : offset + length]
         with open(self.path, "rb") as file:
             file.seek(offset)
             data = file.read(length)
@@ -49,6 +52,8 @@ _Piece = tuple[_Source, int, int]  # offset and length
 class _Scan:
     root: bytes = b""
     exclude: Collection[bytes] = ()
+    mount: bytes = b""  # where `root` goes in the tree, with a slash after it
+    given: Collection[bytes] = ()  # paths in the tree that are filled in later
     entries: list[Entry] = field(default_factory=list)
     sources: list[_Source] = field(default_factory=list)
     first_names: dict[_Version, bytes] = field(default_factory=dict)
@@ -61,10 +66,22 @@ class _Scan:
         self.entries.append(file)
         self.sources.append(_Source(real, _version(status), file))
 
+    def add_given(self, path: bytes, source: Path | bytes) -> None:
+        if isinstance(source, bytes):
+            file = File(path, size_bytes=len(source))
+            self.entries.append(file)
+            self.sources.append(_Source(path, (-1, id(source), len(source), 0, 0), file, source))
+        elif source.is_dir():
+            self.root, self.mount = os.path.realpath(os.fsencode(source)), path + b"/"
+            self.add(self.root, path, {})
+        else:
+            self.add_file(os.fsencode(source), path, source.stat(), may_link=False)
+
     def add_children(self, real: bytes, prefix: bytes, parents: dict[bytes, bytes]) -> None:
         """`parents` maps the real directories that enclose this point to their paths in the tree."""
         for name in sorted(os.listdir(real)):
-            self.add(os.path.join(real, name), prefix + name, parents)
+            if prefix + name not in self.given:
+                self.add(os.path.join(real, name), prefix + name, parents)
             if len(self.entries) > MAX_ENTRIES:
                 raise Refusal(f"{os.fsdecode(self.root)} holds more than {MAX_ENTRIES:,} files")
 
@@ -84,7 +101,7 @@ class _Scan:
         text, target = os.readlink(real), os.path.realpath(real)
         inside = parents.get(target)
         if inside is None and target.startswith(self.root + b"/"):
-            inside = target[len(self.root) + 1 :]
+            inside = self.mount + target[len(self.root) + 1 :]
         if inside is not None:
             here = os.path.dirname(path)
             walked = os.path.normpath(os.path.join(here, text))
@@ -141,14 +158,21 @@ class TreeUploader:
         except OSError as error:
             raise Refusal(f"cannot read {os.fsdecode(error.filename or root)}: {error.strerror}") from None
 
-    async def put_files(self, files: Mapping[str, Path], progress: Progress | None = None) -> Digest:
-        """A tree with each of these real files at the given relative path."""
-        scan = _Scan()
-        parents = {os.fsencode(parent) for name in files for parent in Path(name).parents[:-1]}
-        scan.entries += [Directory(parent) for parent in sorted(parents)]
+    async def put_files(self, files: Mapping[str, Path | bytes], progress: Progress | None = None) -> Digest:
+        """A tree with each of these files, directories or contents at the given path, in the place of any there."""
+        scan = _Scan(given={os.fsencode(name) for name in files})
+
+        def add_all() -> None:
+            directories, seen = set[bytes](), 0
+            for name in sorted(files, key=Path):
+                directories.update(entry.path for entry in scan.entries[seen:] if isinstance(entry, Directory))
+                seen = len(scan.entries)
+                parents = map(os.fsencode, reversed(Path(name).parents[:-1]))
+                scan.entries += [Directory(parent) for parent in parents if parent not in directories]
+                scan.add_given(os.fsencode(name), files[name])
+
         try:
-            for name, real in sorted(files.items()):
-                scan.add_file(os.fsencode(real), os.fsencode(name), real.stat(), may_link=False)
+            await asyncio.to_thread(add_all)
             return await self._put(scan, progress)
         except OSError as error:
             raise Refusal(f"cannot read {os.fsdecode(error.filename or '')}: {error.strerror}") from None

@@ -28,6 +28,7 @@ from towline.pilot.image.refusals import Patience
 from towline.pilot.image.restore import Restoration, read_images
 from towline.pilot.image.tasks import to_the_end
 from towline.pilot.parts import CannotCut, Frozen, NodeContext, RankSetup, Stdio
+from towline.pilot.software import Starter, read_software
 from towline.protocol.base import Digest
 
 _THREADS = 64  # they mostly wait for a rank
@@ -73,6 +74,8 @@ class Processes:
         writable = context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":")
         self._writable = [os.fsencode(os.path.realpath(path)) for path in writable if path]
         self._stable = StablePaths(context.run_dir, roots)
+        software = read_software(roots.get("bundle"))
+        self._starter = software and Starter(software, roots, context.run_dir, self._stable.of_path)
         self._copies = Copies(context.reader, context.cache_dir)
         self._threads = ThreadPoolExecutor(_THREADS, "image")
         self._describing = ThreadPoolExecutor(_DESCRIBING_THREADS, "image")
@@ -97,7 +100,12 @@ class Processes:
         self, rank: int, executable: Path, argv: Sequence[str], env: Mapping[str, str], cwd: Path, stdio: Stdio
     ) -> None:
         env = self._stable.of_environment(env, self.rank_setup(rank).env)
-        pid, ending = await self._keeper.spawn(self._stable.of_executable(executable, cwd), argv, env, cwd, _fds(stdio))
+        file = self._stable.of_executable(executable, cwd)
+        if self._starter:
+            start = self._starter.start(os.path.realpath(executable), file, argv[0], env.get("LD_LIBRARY_PATH", ""))
+            file, argv = start.file, [*start.words, *argv[1:]]
+            env |= {name: value for name, value in start.env.items() if value}
+        pid, ending = await self._keeper.spawn(file, argv, env, cwd, _fds(stdio))
         flags = baseline.flags_in_use(self._context.launch.cpu_flags)
         if 0 <= rank < self._context.launch.spec.ranks:
             self._patience.program_started()
@@ -266,6 +274,8 @@ class Processes:
     async def close(self) -> None:
         self._watching.cancel()
         await self._keeper.close()
+        if self._starter:
+            self._starter.close()
         await together(entry.finishing for entry in self._ranks.values())
         self._frozen = None
         self.release()

@@ -1,0 +1,127 @@
+"""The commands and interpreters that a job names. They travel, since a site's may be of other versions."""
+
+import contextlib
+import os
+import re
+import stat
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+
+from towline.host.elf import is_elf
+from towline.programs.bundle import Bundle
+from towline.programs.machine import Machine
+from towline.programs.python import Python
+from towline.protocol.base import Refusal
+from towline.protocol.software import WORK_PATH
+
+MAX_SCRIPT_BYTES = 1 << 20
+_PYTHON = re.compile(r"python(3[\d.]*)?")
+# These work only with the rest of their installation, or speak for the site.
+_OF_THE_SITE = re.compile(
+    r"(pypy|python2|perl|ruby|julia|R|Rscript|java|node|zsh|lua|tclsh|git|ssh|scp|modulecmd|ldd|mpi\w+(\.\w+)?)[\d.]*"
+    r"|(cc|c\+\+|gcc|g\+\+|gfortran|f77|f95|clang|ld|as)(-\d+)?|s(run|batch|queue|control|info|acct|cancel)|q(sub|stat|del)"
+)
+_WORD = re.compile(r"[\w.+/-]{1,255}")
+_STARTS_A_PROCESS = re.compile(r"subprocess|\b(system|[pP]open|run|call|check_\w+|exec\w*|spawn\w*)\(")
+
+
+def words_in(texts: Iterable[str]) -> set[str]:
+    return {word for text in texts for word in _WORD.findall(text)}
+
+
+def read_script(path: Path) -> str:
+    with path.open("rb") as file:
+        return os.fsdecode(file.read(MAX_SCRIPT_BYTES))
+
+
+class Commands:
+    """Any word of a script may be a command. One that cannot travel is left to the site, unless it is Python."""
+
+    def __init__(self, directory: Path, env: Mapping[str, str], machine: Machine, bundle: Bundle) -> None:
+        self._directory, self._env, self._machine, self._bundle = directory, env, machine, bundle
+        self._carried: dict[str, str | None] = {}
+        self.pythons: list[Python] = []
+
+    def add_script(self, text: str, *, is_python: bool) -> None:
+        """In Python, only the strings on a line that seems to start a process count."""
+        first, *lines = text.split("\n")
+        lines = [line for line in (first, *lines) if not line.lstrip().startswith("#")]
+        if is_python or "python" in first:
+            lines = [found for line in filter(_STARTS_A_PROCESS.search, lines) for found in _quoted(line)]
+        self.add_words(words_in(lines))
+
+    def add_interpreter(self, text: str) -> None:
+        if text.startswith("#!"):
+            self.add_words(words_in([text[2:].partition("\n")[0]]))
+
+    def add_words(self, words: set[str]) -> None:
+        for word in sorted(words):
+            if word.endswith("bin/activate"):  # it names its own directory by a path that no site has
+                for name in ("python", "python3"):
+                    self._add(name, self._directory / word.replace("activate", name))
+        for word in sorted(words):
+            self.add(word)
+
+    def add(self, word: str) -> str | None:
+        """Returns the command's name in the bundle, if it travels."""
+        if "/" in word:
+            return self._add(word, self._directory / word)
+        found = self._machine.which(word)
+        return self._add(word, Path(found).absolute()) if found else None
+
+    def _add(self, word: str, path: Path) -> str | None:
+        if word not in self._carried and os.path.isfile(path) and os.access(path, os.R_OK | os.X_OK):
+            self._carried[word] = None
+            self._carried[word] = self._carry(word, Path(os.path.normpath(path)))
+        return self._carried.get(word)
+
+    def _carry(self, word: str, path: Path) -> str | None:
+        real = path.parent.resolve() / path.name
+        names = [str(path), str(real)]
+        if is_input := path.is_relative_to(self._directory):
+            names.append(str(WORK_PATH / path.relative_to(self._directory)))
+        if _PYTHON.fullmatch(path.name):
+            real = self._add_python(path)
+        elif (is_input and "/" in word) or _OF_THE_SITE.fullmatch(path.name) or not self._add_needs(path):
+            return None
+        return self._bundle.add_command(real, names, on_path="/" not in word)
+
+    def _add_python(self, path: Path) -> Path:
+        python = self._machine.python(path, self._directory, self._env)
+        if python not in self.pythons:
+            self.pythons.append(python)
+            binary = self._machine.binary(python.base_executable, self._directory, self._env)
+            self._bundle.add_binary(binary, needed=False)
+            self._bundle.add_python(python, python.files(self._directory))
+        return python.executable
+
+    def _add_needs(self, path: Path) -> bool:
+        """False if the command cannot travel."""
+        if path.stat().st_mode & (stat.S_ISUID | stat.S_ISGID):
+            return False
+        if not is_elf(path):
+            text = read_script(path)
+            interpreters = words_in([text[2:].partition("\n")[0]]) if text.startswith("#!") else set()
+            if not interpreters or any(_OF_THE_SITE.fullmatch(os.path.basename(word)) for word in interpreters):
+                return False
+            self.add_interpreter(text)
+            self.add_script(text, is_python=False)
+            return True
+        try:
+            self._bundle.add_binary(self._machine.binary(path, self._directory, self._env), needed=False)
+        except Refusal as refusal:
+            if refusal.code == "open_mpi":
+                raise
+            return False
+        return True
+
+    def add_unnamed(self, files: Iterable[Path]) -> None:
+        """What the input directory's other binaries need: a script may build their names."""
+        for path in files:
+            with contextlib.suppress(Refusal, OSError):
+                if os.access(path, os.X_OK) and is_elf(path):
+                    self._bundle.add_binary(self._machine.binary(path, self._directory, self._env), needed=False)
+
+
+def _quoted(line: str) -> list[str]:
+    return [double or single for double, single in re.findall(r'"([^"]*)"|\'([^\']*)\'', line)]

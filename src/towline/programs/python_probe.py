@@ -1,0 +1,20 @@
+"""Run by the submitter's Python, of whatever version: prints where it is installed and what it imports from."""
+
+import json
+import os
+import site
+import sys
+
+if __name__ == "__main__":
+    editable = [module for name, module in list(sys.modules.items()) if name.startswith("__editable__")]
+    found = {
+        "executable": sys.executable,
+        "prefix": sys.prefix,
+        "base_prefix": sys.base_prefix,
+        "base_executable": getattr(sys, "_base_executable", sys.executable),
+        "stdlib": os.path.dirname(os.__file__),
+        "user_base": site.getuserbase(),
+        "path": sys.path[not getattr(sys.flags, "safe_path", False) :],
+        "editable": [path for module in editable for path in getattr(module, "MAPPING", {}).values()],
+    }
+    print("\n" + json.dumps(found))
