@@ -55,7 +55,10 @@ def test_only_variables_that_the_program_names_or_that_tune_it_are_passed(inputs
     shell = {"TIDE_GAUGE": "7", "OMP_STACKSIZE": "1G", "API_TOKEN": "x", "DIARY": "x", "DATABASE": "pg://me:pw@db"}
     for name, value in shell.items():
         monkeypatch.setenv(name, value)
-    assert {*shell, "HOME"} & set(member(inputs, "./start.sh").spec.env) == {"TIDE_GAUGE", "OMP_STACKSIZE"}
+    with pytest.raises(Refusal, match=r"start\.sh names the variable API_TOKEN.*--env API_TOKEN="):
+        member(inputs, "./start.sh")
+    env = member(inputs, "./start.sh", env={"API_TOKEN": "", "DATABASE": ""}).spec.env
+    assert {name for name in (*shell, "HOME") if env.get(name)} == {"TIDE_GAUGE", "OMP_STACKSIZE"}
 
 
 def test_what_cannot_run_is_refused_with_the_remedy(inputs):

@@ -19,11 +19,11 @@ from towline.protocol.providers import ScriptSettings
 _HALO = Path(__file__).parent.parent / "lab" / "halo.py"
 _SHAPE = {"id": "halo", "run_s": 8, "step_ms": 50, "state_bytes_per_rank": 1e6, "sent_bytes_per_rank_step": 1e5}
 _SCRIPT = """#!/bin/sh
-echo "$(uname -n) $(uname -r) $(getconf _NPROCESSORS_ONLN) $(getconf GNU_LIBC_VERSION)"
-for python in {pythons}; do
-    command -v "$python" >/dev/null && exec "$python" -S halo.py {shape}
+echo "$(uname -n) $(uname -r) $(getconf _NPROCESSORS_ONLN)"
+IFS=:; for each in $PYTHONS; do
+    command -v "$each" >/dev/null && exec "$each" -S halo.py {shape}
 done
-echo "this node has none of" {pythons} >&2; exit 1
+echo "this node has none of $PYTHONS" >&2; exit 1
 """
 _RUN_WITHIN_S = 120.0
 
@@ -34,8 +34,6 @@ class _Node(NamedTuple):
     host: str
     kernel: str
     cores: str
-    library: str
-    library_version: str
 
 
 def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Finding]:
@@ -47,7 +45,6 @@ def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Find
         limits_s = dict.fromkeys(sites, time.monotonic() + wait_s)
         started: set[str] = set()
         ids: list[str] = []
-        libraries: dict[str, str] = {}
         try:
             for site in sites:
                 ids.append(_submit(client, site))
@@ -64,32 +61,20 @@ def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Find
                     if status.state in ENDED or is_refused or time.monotonic() > limits_s[site]:
                         del jobs[site]
                         if status.state == "completed":
-                            node = _Node(*b"".join(client.logs(status.id)).decode(errors="replace").split()[:5])
-                            libraries[site] = node.library_version
+                            node = _Node(*b"".join(client.logs(status.id)).decode(errors="replace").split()[:3])
                             yield from _judge_success(client, site, status, node)
                         else:
                             yield _judge_failure(client, site, status, problems[site])
-            yield from compare_libraries(libraries)
         finally:
             if ids:
                 client.cancel(ids)
                 client.remove([job.id for job in client.wait(ids, _RUN_WITHIN_S)])
 
 
-def compare_libraries(versions: dict[str, str]) -> Iterator[Finding]:
-    """`versions` has each site's glibc."""
-    if len(set(versions.values())) > 1:
-        listed = ", ".join(f"{version} at {site}" for site, version in sorted(versions.items()))
-        text = f"the sites differ ({listed}), so the last bits of sin, exp and pow can depend on where a job starts"
-        yield Finding("", "glibc", "warn", text, "to repeat a run bit for bit, keep it to like sites with --site")
-
-
 def _submit(client: Client, site: str) -> str:
     config = client.home.deployment.sites[site]
     own = [config.provider.python] if isinstance(config.provider, ScriptSettings) and config.provider.python else []
-    script = _SCRIPT.format(
-        pythons=shlex.join([*own, sys.executable, "python3"]), shape=shlex.quote(json.dumps(_SHAPE))
-    )
+    script = _SCRIPT.format(shape=shlex.quote(json.dumps(_SHAPE)))
     ranks = min(2, config.slots_per_node * config.node_limit)
     with tempfile.TemporaryDirectory() as directory:
         shutil.copyfile(_HALO, Path(directory, "halo.py"))
@@ -97,11 +82,12 @@ def _submit(client: Client, site: str) -> str:
         Path(directory, "trial").chmod(0o755)
         job = Job(command=["./trial"], ranks=ranks, name="doctor", input=directory, sites=[site])
         job.time, job.checkpoint_every = "1m", "1s"
+        job.env = {"PYTHONS": ":".join([*own, sys.executable, "python3"])}  # not in the script, so that none travels
         return client.submit(job)[0]
 
 
 def _judge_success(client: Client, site: str, status: JobStatus, node: _Node) -> Iterator[Finding]:
-    traits = f"Linux {node.kernel}, {node.library} {node.library_version}, {node.cores} cores"
+    traits = f"Linux {node.kernel}, {node.cores} cores"
     yield Finding(site, "test pilot", "ok", f"an MPI job gave the right answer on {node.host} ({traits})")
     if int(node.cores) < (slots := client.home.deployment.sites[site].slots_per_node):
         yield Finding(site, "cores", "warn", f"{slots} ranks would share {node.cores} cores", "lower slots_per_node")

@@ -1,5 +1,6 @@
 """What an ELF file asks of the dynamic loader."""
 
+import functools
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -28,6 +29,12 @@ def is_elf(path: Path) -> bool:
 
 def read_linkage(path: Path) -> Linkage:
     """Raises ValueError for a file that is damaged."""
+    status = path.stat()
+    return _read(path, (status.st_ino, status.st_size, status.st_mtime_ns))
+
+
+@functools.lru_cache(maxsize=4096)
+def _read(path: Path, version: tuple[int, int, int]) -> Linkage:
     try:
         with path.open("rb") as file:
             elf = ELFFile(file)

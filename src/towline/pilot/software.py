@@ -6,7 +6,6 @@ path. Any other is the site's, and starts as it is. native/image/software.c asks
 
 import asyncio
 import contextlib
-import functools
 import os
 import re
 import socket
@@ -43,11 +42,6 @@ def read_software(bundle: Path | None) -> Software | None:
     if record["version"] != SOFTWARE_VERSION:
         raise Refusal(f"the job's software has version {record['version']}; this Towline reads {SOFTWARE_VERSION}")
     return msgspec.convert(record, Software)
-
-
-@functools.lru_cache(maxsize=1024)
-def _linkage(path: Path, version: tuple[int, int, int]) -> Linkage:
-    return read_linkage(path)
 
 
 class Starter:
@@ -100,10 +94,10 @@ class Starter:
         if not os.access(own, os.X_OK):
             raise PermissionError
         with own.open("rb") as file:
-            head, status = file.read(_FIRST_LINE_BYTES), os.fstat(file.fileno())
+            head = file.read(_FIRST_LINE_BYTES)
         path = self._stable(str(own))
         if head.startswith(ELF_MAGIC):
-            linkage = _linkage(own, (status.st_ino, status.st_size, status.st_mtime_ns))
+            linkage = read_linkage(own)
             if linkage.loader in self._software.loaders:
                 return self._through_loader(own, linkage, argv0, library_path)
         elif (line := _FIRST_LINE.match(os.fsdecode(head))) and (interpreter := self._interpreter(line[1])):

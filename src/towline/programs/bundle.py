@@ -1,6 +1,5 @@
 """The files that travel with one job, besides its input directory. protocol/software.py has their layout."""
 
-import functools
 import os
 from collections.abc import Mapping
 from pathlib import Path
@@ -12,11 +11,6 @@ from towline.programs.elf import Binary, linkage
 from towline.programs.python import Python, copy_name
 from towline.protocol.base import Refusal
 from towline.protocol.software import BUNDLE_PATH, SOFTWARE_FILE, SOFTWARE_VERSION, Loader, Software
-
-
-@functools.lru_cache(maxsize=4096)
-def _has_fixed_rpath(path: Path, mtime_ns: int) -> bool:
-    return linkage(path).has_fixed_rpath
 
 
 class Bundle:
@@ -78,7 +72,7 @@ class Bundle:
                 software.env["LOCPATH"] = f"{BUNDLE_PATH}/locale"
             libraries = [(n, path) for n, path in files.items() if n.startswith("lib/") and isinstance(path, Path)]
             software.fixed_rpaths = sorted(
-                n for n, path in libraries if _has_fixed_rpath(path, path.stat().st_mtime_ns)
+                n for n, path in libraries if linkage(path).has_fixed_rpath
             )
             files[SOFTWARE_FILE] = msgspec.json.encode(software, order="sorted")
         return files
