@@ -4,7 +4,6 @@ import tempfile
 from tests.support.lab import site, trace, wait_until
 from towline.client import Client
 from towline.doctor import examine
-from towline.doctor.trial import compare_libraries
 from towline.protocol.deployment import StoreConfig
 from towline.protocol.providers import CommandConfig, SlurmConfig
 
@@ -49,12 +48,6 @@ def test_it_shows_why_the_test_pilot_was_refused(describe, start_daemons, monkey
     wait_for_agent(home)
     verdict, text = verdicts(examine(home))["here", "test pilot"]
     assert verdict == "fail" and "no such account" in text
-
-
-def test_it_warns_when_sites_differ_in_glibc():
-    assert list(compare_libraries({"a": "2.36", "b": "2.36"})) == []
-    (finding,) = compare_libraries({"b": "2.28", "a": "2.36"})
-    assert finding.verdict == "warn" and "2.36 at a, 2.28 at b" in finding.text
 
 
 def wait_for_agent(home):

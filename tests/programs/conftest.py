@@ -1,0 +1,3 @@
+from tests.support.command import towline
+
+__all__ = ["towline"]

@@ -1,0 +1,70 @@
+"""What travels when a job brings the submitter's software."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from tests.programs.test_resolve import compile_c, member, script
+from towline.client import Refusal
+from towline.programs import glibc
+
+OPEN_MPI = ("int helper(void) { return 0; }", "-shared", "-Wl,-soname,libmpi.so.40")
+
+
+def test_named_commands_travel_but_not_those_that_belong_to_a_site(tmp_path):
+    script(tmp_path / "run.sh", b"#!/bin/bash\n# uses tr\nsed 1d in | /usr/bin/sort; perl -v; gcc -v; su\n")
+    names = {os.path.basename(name) for name in member(tmp_path, "./run.sh", software="mine").bundle}
+    assert {"bash", "sh", "sed", "sort", "libc.so.6", "libm.so.6"} <= names
+    assert not {"tr", "perl", "gcc", "su", "python3"} & names
+    assert member(tmp_path, "./run.sh", software="site").bundle == {}
+
+
+def test_only_the_modules_of_a_directory_on_pythonpath_travel(tmp_path, monkeypatch):
+    for name in ("in/model.py", "home/tides.py", "home/waves/__init__.py", "home/.ssh/id", "home/mail/inbox"):
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).touch()
+    monkeypatch.setenv("PYTHONPATH", f"{tmp_path / 'home'}:{tmp_path / 'in'}")
+    bundle = member(tmp_path / "in", sys.executable, "model.py", software="mine").bundle
+    assert {os.path.basename(name) for name in bundle if str(tmp_path) in name} == {"tides.py", "waves"}
+
+
+def test_an_mpi4py_for_open_mpi_is_refused(tmp_path, monkeypatch):
+    (tmp_path / "in").mkdir()
+    (tmp_path / "mpi4py").mkdir()
+    (tmp_path / "mpi4py" / "__init__.py").touch()
+    compile_c(tmp_path, "libmpi.so.40", *OPEN_MPI)
+    compile_c(tmp_path, "mpi4py/MPI.cpython.so", "int unused;", "-shared", "libmpi.so.40")
+    (tmp_path / "in" / "model.py").write_text("from mpi4py import MPI\n")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    with pytest.raises(Refusal, match="Open MPI"):
+        member(tmp_path / "in", sys.executable, "model.py", software="mine")
+
+
+def test_a_locale_that_is_taken_from_the_archive_sorts_as_before(tmp_path):
+    installed = tmp_path / "usr" / "lib" / "locale"
+    installed.mkdir(parents=True)
+    subprocess.run(["localedef", f"--prefix={tmp_path}", "-i", "sv_SE", "-f", "UTF-8", "sv_SE.UTF-8"], check=True)
+    for name, data in glibc.locale_files("sv_SE.UTF-8", installed).items():
+        (tmp_path / "copy" / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / "copy" / name).write_bytes(data)
+    env = {"LC_ALL": "sv_SE.UTF-8", "LOCPATH": str(tmp_path / "copy")}
+    assert subprocess.check_output(["sort"], input="ä\nZ\nå\na\n".encode(), env=env).decode().split() == list("aZåä")
+    assert glibc.locale_files("fi_FI.UTF-8", installed) == glibc.locale_files("../../etc", installed) == {}
+
+
+def test_a_fixed_rpath_does_not_lead_to_another_version_of_a_library(tmp_path, towline):
+    """The `before` step stands for a site that has other libraries at the same path."""
+    (tmp_path / "lib").mkdir()
+    link = ["-Llib", f"-Wl,--disable-new-dtags,-rpath,{tmp_path / 'lib'}"]
+    for directory, digit in (("lib", 1), ("work", 2)):
+        compile_c(tmp_path, f"{directory}/libinner.so", f"int inner(void) {{ return {digit}; }}", "-shared")
+        outer = f"int inner(void); int outer(void) {{ return {digit}0 + inner(); }}"
+        compile_c(tmp_path, f"{directory}/libouter.so", outer, "-shared", *link, "-linner")
+    main = '#include <stdio.h>\nint outer(void); int main(void) { return !printf("%d\\n", outer()); }'
+    compile_c(tmp_path, "work/model", main, *link, "-louter")
+    options = ["--software", "mine", "--env", f"TOWLINE_WRITABLE={tmp_path / 'lib'}", "--before", "cp *.so $TO"]
+    done = towline("run", "-n", "1", *options, "--env", f"TO={tmp_path / 'lib'}", "--", "./model")
+    assert done.stdout == "11\n"
+    assert subprocess.check_output([tmp_path / "work" / "model"]) == b"22\n"
