@@ -71,8 +71,6 @@ class Bundle:
             if "LOCPATH" not in env:
                 software.env["LOCPATH"] = f"{BUNDLE_PATH}/locale"
             libraries = [(n, path) for n, path in files.items() if n.startswith("lib/") and isinstance(path, Path)]
-            software.fixed_rpaths = sorted(
-                n for n, path in libraries if linkage(path).has_fixed_rpath
-            )
+            software.fixed_rpaths = sorted(n for n, path in libraries if linkage(path).has_fixed_rpath)
             files[SOFTWARE_FILE] = msgspec.json.encode(software, order="sorted")
         return files
