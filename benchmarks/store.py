@@ -1,11 +1,12 @@
 """Times the store in the lab: a cut until it is durable at two sites, its restore, and a tree of small files.
 
-.venv/bin/python benchmarks/store.py [--megabytes N] [--link-mb-s N] [--rtt-ms N] [--servers N] [--no-hints]
+.venv/bin/python benchmarks/store.py [--megabytes N] [--link-mb-s N] [--rtt-ms N] [--servers N] [--small-files]
 """
 
 import argparse
 import asyncio
 import contextlib
+import mmap
 import os
 import random
 import socket
@@ -19,6 +20,9 @@ from pathlib import Path
 import numpy
 import uvloop
 
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+
+from benchmarks.daemon_cost import print_cost, spent
 from towline.host.home import Home
 from towline.host.tasks import for_each
 from towline.net.network import Network
@@ -38,19 +42,20 @@ def p99_ms(samples):
     return 1e3 * sorted(samples)[int(0.99 * len(samples))]
 
 
-def disk_bytes_s(directory, chunks):
-    """Both sites' stores share this disk, so each gets half."""
+def disk_bytes_s(directory, chunks=256):
+    """Synced writes past the page cache, which is the disk's best. Both sites' stores share it, so each gets half."""
+    data = mmap.mmap(-1, MAX_CHUNK_BYTES)
+    data.write(os.urandom(MAX_CHUNK_BYTES))
 
-    def write(number):
-        with open(directory / str(number), "wb") as file:
-            file.write(chunks[number])
-            file.flush()
+    def write(path):
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DIRECT), "wb", buffering=0) as file:
+            file.write(data)
             os.fdatasync(file.fileno())
 
-    began = time.monotonic()
-    with ThreadPoolExecutor(16) as threads:
-        list(threads.map(write, range(len(chunks))))
-    return len(chunks) * MAX_CHUNK_BYTES / (time.monotonic() - began) / 2
+    with tempfile.TemporaryDirectory(dir=directory) as scratch, ThreadPoolExecutor(16) as threads:
+        began = time.monotonic()
+        list(threads.map(write, (f"{scratch}/{number}" for number in range(chunks))))
+        return chunks * MAX_CHUNK_BYTES / (time.monotonic() - began) / 2
 
 
 async def time_ticks(ticks):
@@ -76,12 +81,12 @@ def echo_or_probe(args):
 
 
 async def time_cut(args, client, admin):
-    state = memoryview(numpy.random.default_rng().bytes(args.megabytes << 20))
+    state = memoryview(numpy.random.default_rng().integers(0, 1 << 63, args.megabytes << 17)).cast("B")
     pieces = [state[at : at + MAX_CHUNK_BYTES] for at in range(0, len(state), MAX_CHUNK_BYTES)]
-    with tempfile.TemporaryDirectory() as directory:
-        disk = disk_bytes_s(Path(directory), pieces)
+    disk = disk_bytes_s(args.home)
     ticks = []
     await asyncio.sleep(2)
+    before = spent(args.home)
     ticker = asyncio.create_task(time_ticks(ticks))
     began, cpu_s = time.monotonic(), time.process_time()
     writer, chunks = client.writer("a", Hold("1", 1, 1), [] if args.no_hints else ["b"]), []
@@ -96,6 +101,7 @@ async def time_cut(args, client, admin):
     await asyncio.gather(*(admin.make_durable(root, site, ["a"]) for site in "ab"))
     durable_s = time.monotonic() - began
     ticker.cancel()
+    print_cost(before, spent(args.home), len(state))
     trips = numpy.loadtxt((args.home / "trips").read_text().splitlines()[:-1])
     idle, busy = trips[(began - 2 < trips[:, 0]) & (trips[:, 0] < began), 1], trips[trips[:, 0] > began, 1]
     floor_s = len(state) / min(args.link_mb_s * 1e6, disk)
@@ -132,7 +138,8 @@ async def measure(args):
         print(f"restore at a third site {took_s:.2f} s ({len(chunks) * MAX_CHUNK_BYTES / took_s / 1e6:.0f} MB/s)")
     else:
         admin = StoreAdmin(Network(home, Identity("coordinator", "0", "a")), 1, lambda: 0)
-        await time_small_files(client, admin)
+        if args.small_files:
+            await time_small_files(client, admin)
         chunks, result = await time_cut(args, client, admin)
         (args.home / "chunks").write_text(" ".join(chunks))
         print(result)
@@ -146,6 +153,7 @@ def main():
     parser.add_argument("--link-mb-s", type=float, default=125)
     parser.add_argument("--rtt-ms", type=float, default=20)
     parser.add_argument("--servers", type=int, default=2)
+    parser.add_argument("--small-files", action="store_true", help="time a tree of 20,000 as well")
     parser.add_argument("--no-hints", action="store_true", help="start the copy only when the cut is written")
     parser.add_argument("--home", type=Path, help=argparse.SUPPRESS)
     parser.add_argument("--role", help=argparse.SUPPRESS)
@@ -153,7 +161,6 @@ def main():
     args = parser.parse_args()
     if args.role:
         return echo_or_probe(args) if args.role in ("echo", "probe") else uvloop.run(measure(args))
-    sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
     from tests.support.lab import running_lab, site, trace
 
     bytes_s = args.link_mb_s * 1e6

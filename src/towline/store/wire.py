@@ -9,7 +9,6 @@ chunks, and then the chunks end to end, cut into frames. An empty frame in the p
 
 import asyncio
 import contextlib
-import ctypes
 import functools
 import socket
 import struct
@@ -23,6 +22,7 @@ import msgspec
 from towline.net.link import TAG_BYTES, Cipher, Link
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Data, ErrorCode, StoreError, digest_of
+from towline.store.pool import borrow
 
 WIRE_VERSION = 1
 MAX_CHUNKS = 1024  # in one message, and together at most MAX_CHUNK_BYTES
@@ -37,15 +37,6 @@ _LEAST_PACED_BYTES = 16 << 10
 T = TypeVar("T")
 Chunks = dict[Digest, Data]
 _threads = ThreadPoolExecutor(1024, "wire")  # made on demand; most only wait on a socket
-_new_bytearray = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_char_p, ctypes.c_ssize_t)(
-    ("PyByteArray_FromStringAndSize", ctypes.pythonapi)
-)
-
-
-def _unfilled(size_bytes: int) -> bytearray:
-    """`bytearray(n)` takes its page faults under the interpreter's lock. These come in whatever call fills it."""
-    buffer: bytearray = _new_bytearray(None, size_bytes)
-    return buffer
 
 
 class Header(msgspec.Struct, array_like=True):
@@ -151,9 +142,9 @@ class Wire:
 
     # The rest blocks.
 
-    def _seal(self, plain: Data, buffer: bytearray | None = None) -> memoryview:
+    def _seal(self, plain: Data, buffer: memoryview | None = None) -> memoryview:
         size = len(plain) + TAG_BYTES
-        frame = memoryview(buffer or bytearray(4 + size))[: 4 + size]
+        frame = (buffer or memoryview(bytearray(4 + size)))[: 4 + size]
         frame[:4] = size.to_bytes(4, "big")
         self._sealer.seal_into(plain, frame[4:])
         return frame
@@ -173,7 +164,7 @@ class Wire:
         """Frames of data share one buffer."""
         yield self._seal(msgspec.msgpack.encode((WIRE_VERSION, body, [len(chunk) for chunk in chunks], error)))
         data = memoryview(chunks[0] if len(chunks) == 1 else b"".join(chunks))
-        buffer = _unfilled(min(len(data), _FRAME_BYTES) + 4 + TAG_BYTES)
+        buffer = borrow(min(len(data), _FRAME_BYTES) + 4 + TAG_BYTES)
         for at in range(0, len(data), _FRAME_BYTES):
             yield self._seal(data[at : at + _FRAME_BYTES], buffer)
 
@@ -220,14 +211,13 @@ class Wire:
         return header
 
     def _read_chunks(self, sizes: list[int]) -> Chunks:
-        whole = _unfilled(sum(sizes))
-        data = memoryview(whole)
-        buffer = memoryview(_unfilled(min(len(data), _FRAME_BYTES) + 4 + TAG_BYTES))
+        data = borrow(sum(sizes))
+        buffer = borrow(min(len(data), _FRAME_BYTES) + 4 + TAG_BYTES)
         for at in range(0, len(data), _FRAME_BYTES):
             plain = data[at : at + _FRAME_BYTES]
             self._opener.open_into(self._fill(buffer[: 4 + len(plain) + TAG_BYTES])[4:], plain)
         if len(sizes) == 1:
-            return {digest_of(whole): whole}
+            return {digest_of(data): data.toreadonly()}
         chunks: Chunks = {}
         for size in sizes:
             chunk, data = bytes(data[:size]), data[size:]

@@ -11,6 +11,7 @@ from towline.protocol.store import Claim, Hold, Put
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
 from towline.store.fleet import Fleet, Server
 from towline.store.manifest import save_manifest
+from towline.store.pool import borrow, is_final
 from towline.store.wire import MAX_CHUNKS, Chunks
 
 _MESSAGES_IN_FLIGHT = 16
@@ -21,9 +22,9 @@ _REMEMBERED_DIGESTS = 1 << 16
 
 def _copy_and_hash(data: memoryview) -> tuple[Digest, Data]:
     """In slices, because copying holds the interpreter's lock and hashing lets go of it."""
-    if isinstance(data.obj, bytes) and len(data.obj) == len(data):
-        return digest_of(data.obj), data.obj
-    copy, hasher = memoryview(bytearray(len(data))), blake3()
+    if is_final(data):
+        return digest_of(data), data
+    copy, hasher = borrow(len(data)), blake3()
     for at in range(0, len(data), _SLICE_BYTES):
         copy[at : at + _SLICE_BYTES] = data[at : at + _SLICE_BYTES]
         hasher.update(copy[at : at + _SLICE_BYTES])

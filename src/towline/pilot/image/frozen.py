@@ -15,7 +15,7 @@ from towline.pilot.image.copies import Copies, put_file
 from towline.pilot.image.records import IMAGE_VERSION, FileCopy, NodeImages, Pages
 from towline.pilot.parts import CannotCut
 from towline.protocol.base import Digest
-from towline.store.api import Writer
+from towline.store.api import Data, Writer
 
 _BATCHES_A_STEP = 2
 _PROCESSES_AT_ONCE = 8
@@ -60,7 +60,7 @@ class FrozenImages:
         window = await self._windows.get()
         whole, offset = self.buffers.get(process.puppet.pid), 0
 
-        def prepare(first: int, offset: int) -> list[tuple[bytes, list[Run]]]:
+        def prepare(first: int, offset: int) -> list[tuple[Data, list[Run]]]:
             batches = process.space.batches[first : first + _BATCHES_A_STEP]
             if whole:
                 return pages.read_chunks(batches, whole, offset)

@@ -13,7 +13,7 @@ _SAMPLE_STRIDE = 257  # a prime, so that the sample does not fall in step with a
 _LEAST_ZERO_SHARE = 0.25
 
 
-def pack(memory: bytes) -> bytes:
+def pack(memory: Data) -> Data:
     """Shorter than `memory`, or `memory` itself. Its length is a multiple of 64."""
     words = np.frombuffer(memory, np.uint64)
     sample = words[::_SAMPLE_STRIDE]

@@ -1,5 +1,6 @@
 """Moves a process's pages: out into a buffer, and from there into chunks. Blocking, so for threads."""
 
+import errno
 import mmap
 import os
 from collections.abc import Sequence
@@ -11,6 +12,8 @@ from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.packing import pack
 from towline.pilot.image.puppet import Call, Puppet
+from towline.store.api import Data
+from towline.store.pool import borrow
 
 
 def copy_out(puppet: Puppet, space: AddressSpace, batches: Sequence[Batch], buffer: Buffer) -> None:
@@ -29,12 +32,13 @@ def copy_out(puppet: Puppet, space: AddressSpace, batches: Sequence[Batch], buff
         puppet.call(Call.CLOSE, fd)
 
 
-def read_chunks(batches: Sequence[Batch], buffer: Buffer, offset: int) -> list[tuple[bytes, list[Run]]]:
+def read_chunks(batches: Sequence[Batch], buffer: Buffer, offset: int) -> list[tuple[Data, list[Run]]]:
     """The chunk for each batch, without its pages of zeros, and where its bytes belong."""
     chunks = []
     for batch in batches:
-        # The store would copy a view of the buffer while holding the interpreter's lock. Bytes it takes as they are.
-        chunk = os.pread(buffer.fd, batch.size_bytes, offset)
+        if os.preadv(buffer.fd, [chunk := borrow(batch.size_bytes)], offset) != batch.size_bytes:
+            raise OSError(errno.EIO, "an image's buffer is cut short")
+        chunk = chunk.toreadonly()  # so that the store takes it as it is
         offset += batch.size_bytes
         pages = np.frombuffer(chunk, np.uint64).reshape(-1, PAGE_BYTES // 8)
         # One word of each page settles it for nearly all dense data.

@@ -1,19 +1,24 @@
 """Where a server keeps the bytes of its chunks. Every call blocks, and fails with OSError."""
 
 import contextlib
+import errno
+import fcntl
 import itertools
+import mmap
 import os
 import secrets
 import shutil
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Protocol
 
 from towline.host.disk import sync_directory
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Data
+from towline.store.pool import borrow
 
 _FILES_PER_DIRECTORY = 4096
+_LEAST_DIRECT_BYTES = 1 << 20
 
 
 class Blobs(Protocol):
@@ -26,7 +31,7 @@ class Blobs(Protocol):
 
     def settle(self, names: Iterable[str]) -> None: ...
 
-    def read(self, name: str, *, cached: bool = True) -> bytes:
+    def read(self, name: str, *, cached: bool = True) -> Data:
         """FileNotFoundError if it is gone."""
 
     def stamp(self, name: str) -> str:
@@ -48,6 +53,24 @@ def blob_name(digest: Digest) -> str:
 
 def _stamp(status: os.stat_result) -> str:
     return f"{status.st_size}:{status.st_mtime_ns}"
+
+
+def _move_directly(fd: int, move: Callable[[int, list[memoryview], int], int], view: memoryview) -> int:
+    """Reads or writes whole pages past the page cache, which costs more than the disk. Returns how many bytes.
+
+    That is 0 where the file system cannot or the memory is not aligned. The caller moves the rest in the usual way.
+    """
+    if len(view) < _LEAST_DIRECT_BYTES:
+        return 0
+    try:
+        fcntl.fcntl(fd, fcntl.F_SETFL, os.O_DIRECT)
+        return move(fd, [view[: len(view) - len(view) % mmap.PAGESIZE]], 0)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        return 0
+    finally:
+        fcntl.fcntl(fd, fcntl.F_SETFL, 0)
 
 
 class DiskBlobs:
@@ -74,8 +97,10 @@ class DiskBlobs:
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         try:
             with path.open("xb") as file:
-                file.write(data)
-                file.flush()
+                if (done := _move_directly(file.fileno(), os.pwritev, view := memoryview(data))) < len(view):
+                    file.seek(done)
+                    file.write(view[done:])
+                    file.flush()
                 os.fdatasync(file.fileno())
                 return name, _stamp(os.fstat(file.fileno()))
         except OSError:
@@ -90,11 +115,16 @@ class DiskBlobs:
             sync_directory(self._path)
             self._settled |= directories
 
-    def read(self, name: str, *, cached: bool = True) -> bytes:
+    def read(self, name: str, *, cached: bool = True) -> Data:
         with (self._path / name).open("rb") as file:
             if not cached:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-            return file.read(min(os.fstat(file.fileno()).st_size, MAX_CHUNK_BYTES + 1))
+            if (size_bytes := os.fstat(file.fileno()).st_size) > MAX_CHUNK_BYTES:
+                return b"too large"
+            if (done := _move_directly(file.fileno(), os.preadv, view := borrow(size_bytes))) < size_bytes:
+                file.seek(done)
+                done += file.readinto(view[done:])
+            return view[:done].toreadonly()
 
     def stamp(self, name: str) -> str:
         return _stamp(os.stat(f"{self._path}/{name}"))

@@ -101,7 +101,7 @@ class Puller:
     async def _bring(self, source: Server, sizes: dict[Digest, int], hold: Hold | None) -> StoreError | None:
         """Returns the source's failure, and raises this server's own."""
         async with self._streams[source.site]:
-            others = {self._arriving[digest] for digest in sizes if digest in self._arriving}
+            others = [self._arriving[digest] for digest in sizes if digest in self._arriving]
             mine = [digest for digest in sizes if digest not in self._arriving]
             with self._bringing(mine):
                 if wanted := await self._missing(mine, None):

@@ -129,8 +129,9 @@ class Index:
     async def _commit_waiting(self) -> None:
         while batch := self._waiting:
             self._waiting = []
+            changes = [change for change, _ in batch]
             try:
-                results = await asyncio.wrap_future(self._thread.submit(self._commit, [change for change, _ in batch]))
+                results = await asyncio.get_running_loop().run_in_executor(self._thread, self._commit, changes)
             except Exception as error:
                 for _, future in batch:
                     if not future.done():

@@ -91,7 +91,7 @@ class Roots:
         return not reach.gaps and len(await self._sizes_here(list(reach.digests))) == len(reach.digests)
 
     async def mark(self, roots: Sequence[Stored], tickets: dict[int, str]) -> Marked:
-        servers = {server for server in self._fleet.servers(self._site) if server.index in tickets}
+        servers = dict.fromkeys(server for server in self._fleet.servers(self._site) if server.index in tickets)
         holders: dict[Digest, set[str]] = {}
         for stored in roots:
             holders.setdefault(stored.root, set()).update(stored.sites)
@@ -111,7 +111,7 @@ class Roots:
                     for batch in batches(list(reach.digests), MAX_DIGESTS):
                         present.update(await server.call(Mark(ticket=tickets[server.index], digests=list(batch)), list))
                 except StoreError:
-                    servers.discard(server)
+                    servers.pop(server, None)
 
             await for_each(list(servers), mark_at, len(servers))
             if self._site in holders[root] and (reach.gaps or len(present) < len(reach.digests)):

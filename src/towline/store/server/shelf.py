@@ -120,7 +120,7 @@ class Shelf:
             if error.errno not in (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN):
                 raise
             return None
-        return data if isinstance(data, bytes) and digest_of(data) == row.digest else None
+        return data if isinstance(data, bytes | memoryview) and digest_of(data) == row.digest else None
 
     def _looks_whole(self, row: _Row) -> bool:
         """A blob is read again only if it has been rewritten. Silent damage is left to the scrub."""
