@@ -76,7 +76,7 @@ def main():
     parser.add_argument("--link-mb-s", type=float, default=500)
     parser.add_argument("--servers", type=int, default=2, help="at each site")
     parser.add_argument("--every-s", type=int, default=8, help="if it is short, the next cut competes with the first")
-    parser.add_argument("--directory", help="for both sites' stores")
+    parser.add_argument("--directory", default="/dev/shm", help="for both sites' stores")
     parser.add_argument("--verbose", action="store_true", help="show the progress, and what the daemons spent")
     args = parser.parse_args()
     state_bytes = args.ranks * args.megabytes << 20

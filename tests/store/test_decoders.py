@@ -12,7 +12,7 @@ from towline.protocol.identity import Identity
 from towline.protocol.store import Claim, Hold, Request
 from towline.store.api import MAX_CHUNK_BYTES, StoreError, digest_of
 from towline.store.manifest import load_manifest, save_manifest
-from towline.store.wire import MAX_HEADER_BYTES, Wire, decode
+from towline.store.wire import MAX_HEADER_BYTES, WIRE_VERSION, Wire, decode
 
 
 def mutated(rng, data):
@@ -58,7 +58,7 @@ async def test_a_mutated_manifest_loads_or_is_refused():
 
 async def test_a_mutated_request_is_read_or_refused():
     rng = random.Random(1)
-    good = msgspec.msgpack.encode((1, Claim(digests=["ab" * 32], hold=Hold("1", 1, 1)), [0], None))
+    good = msgspec.msgpack.encode((WIRE_VERSION, Claim(digests=["ab" * 32], hold=Hold("1", 1, 1)), [0], None))
     for _ in range(3000):
         with wires() as (caller, server), contextlib.suppress(ConnectionError, StoreError):
             caller._write(caller._seal(mutated(rng, good)))
@@ -73,7 +73,7 @@ async def test_a_mutated_request_is_read_or_refused():
 )
 async def test_a_message_past_the_limits_ends_the_connection(body, sizes):
     with wires() as (caller, server):
-        frame = caller._seal(msgspec.msgpack.encode((1, body, sizes, None)))
+        frame = caller._seal(msgspec.msgpack.encode((WIRE_VERSION, body, sizes, None)))
         caller._write(frame[:10_000])
         with pytest.raises(ConnectionError):
             await server.next_request(10)

@@ -30,7 +30,7 @@ async def submit(session: Session, members: Sequence[Member], key: str, progress
     if plan.jobs:
         return plan.jobs
     problems = []
-    for site in plan.sites:
+    for site in await session.store.answering_first(plan.sites):
         writer = session.store.writer(site, Hold.of_upload(plan.hold))
         try:
             specs = await _store(writer, members, _private_paths(session), progress)

@@ -13,9 +13,9 @@ from towline.protocol.mirror import MirrorRequest
 
 MAX_DIGESTS = 4096  # in one request
 
-Digests = Annotated[
-    list[Annotated[Digest, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]], msgspec.Meta(max_length=MAX_DIGESTS)
-]
+_Digest = Annotated[Digest, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+_Size = Annotated[int, msgspec.Meta(ge=0, le=4 << 20)]
+Digests = Annotated[list[_Digest], msgspec.Meta(max_length=MAX_DIGESTS)]
 Sites = Annotated[list[str], msgspec.Meta(max_length=64)]
 _Number = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 
@@ -93,7 +93,13 @@ class Pull(Message):
 
     digests: Digests
     sources: Sites
-    hold: Hold | None = None
+
+
+class Offer(Message):
+    """Between sites. -> None, at once. The receiver fetches from the caller those that its site lacks."""
+
+    sizes: Annotated[dict[_Digest, _Size], msgspec.Meta(max_length=MAX_DIGESTS)]
+    hold: Hold
 
 
 class Reserve(Message):
@@ -169,6 +175,6 @@ class GetUsage(Message):
 
 
 Request = (
-    Claim | Put | Get | GetThrough | Pull | Reserve | Mark
+    Claim | Put | Get | GetThrough | Pull | Offer | Reserve | Mark
     | MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep | GetUsage | MirrorRequest
 )  # fmt: skip

@@ -21,7 +21,8 @@ from towline.protocol.store import (
     Usage,
 )
 from towline.store.api import StoreError
-from towline.store.fleet import Fleet, Server
+from towline.store.fleet import Fleet
+from towline.store.remote import Server
 
 
 async def _ask_all(servers: Iterable[Server], request: Callable[[Server], Message], reply: Any) -> dict[Server, Any]:
@@ -59,15 +60,17 @@ class StoreAdmin:
             revision=self._revision(),
         )
 
-    async def _ask_any(self, site: str, key: str, request: Message, reply: Any) -> Any:
+    async def _ask_any(self, site: str, key: str, request: Message, reply: Any, *, last_resort: bool = True) -> Any:
+        """`last_resort`: no other site could stand in for this one."""
         *firsts, last = self._fleet.ranked(site, key)
         for server in firsts:
             try:
-                return await server.call(request, reply)
+                return await server.promptly(server.call(request, reply))
             except StoreError as error:
                 if error.code != "unreachable" or not server.is_suspect():
                     raise
-        return await last.call(request, reply)
+        asking = last.call(request, reply)
+        return await (asking if last_resort else last.promptly(asking))
 
     async def make_durable(self, root: Digest, site: str, sources: Sequence[str]) -> int:
         """Returns, with their size in bytes, once all that `root` reaches is hash-checked and fsynced at `site`.
@@ -75,7 +78,8 @@ class StoreAdmin:
         It is also the repair. From before the call, every collection at `site` must be told to keep `root`.
         """
         request = MakeDurable(leader=self._leader(), root=root, sources=list(sources))
-        return int(await self._ask_any(site, root, request, int))
+        last_resort = site in sources or len(self._fleet.search_order()) <= self._fleet.network.deployment.copies
+        return int(await self._ask_any(site, root, request, int, last_resort=last_resort))
 
     async def is_whole(self, root: Digest, site: str) -> bool:
         return bool(await self._ask_any(site, root, CheckRoot(leader=self._leader(), root=root), bool))

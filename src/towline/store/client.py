@@ -1,6 +1,7 @@
 """Reading and writing the stores of a deployment."""
 
 import asyncio
+import contextlib
 from collections.abc import Iterable, Sequence
 
 from towline.net.network import Network
@@ -27,9 +28,10 @@ class NearestReader:
 
     async def _get(self, chunk: Digest) -> Data:
         if (here := self._fleet.network.identity.site) in self._sites:
+            request = GetThrough(digest=chunk, sources=self._sites)
             for server in self._fleet.ranked(here, chunk):
                 try:
-                    if chunk in (found := await server.fetch(GetThrough(digest=chunk, sources=self._sites))):
+                    if chunk in (found := await server.promptly(server.fetch(request))):
                         return found[chunk]
                 except StoreError as error:
                     if error.code != "unreachable" or not server.is_suspect():
@@ -63,6 +65,15 @@ class StoreClient:
     def reader(self, sites: Sequence[str] = ()) -> Reader:
         """`sites` are tried first, after the caller's own; then every other site."""
         return NearestReader(self._fleet, sites, self._reading)
+
+    async def answering_first(self, sites: Sequence[str]) -> list[str]:
+        """The same sites, beginning with the first at which a server answers promptly."""
+        for at, site in enumerate(sites[:-1]):
+            for server in self._fleet.ranked(site, ""):
+                with contextlib.suppress(StoreError):
+                    await server.promptly(server.get([]))
+                    return [*sites[at:], *sites[:at]]
+        return [*sites[-1:], *sites[:-1]]
 
     async def all_answer(self, sites: Iterable[str]) -> bool:
         """Whether every store server of these sites is within reach."""

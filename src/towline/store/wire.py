@@ -24,7 +24,7 @@ from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Data, ErrorCode, StoreError, digest_of
 from towline.store.pool import borrow
 
-WIRE_VERSION = 1
+WIRE_VERSION = 2
 MAX_CHUNKS = 1024  # in one message, and together at most MAX_CHUNK_BYTES
 MAX_HEADER_BYTES = 1 << 20
 MAX_LEADER_HEADER_BYTES = 64 << 20  # a coordinator lists every root

@@ -9,9 +9,10 @@ from blake3 import blake3
 from towline.protocol.base import Digest
 from towline.protocol.store import Claim, Hold, Put
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
-from towline.store.fleet import Fleet, Server
+from towline.store.fleet import Fleet
 from towline.store.manifest import save_manifest
 from towline.store.pool import borrow, is_final
+from towline.store.remote import Server
 from towline.store.wire import MAX_CHUNKS, Chunks
 
 _MESSAGES_IN_FLIGHT = 16

@@ -26,7 +26,8 @@ from towline.coordinator.control.api import Changes, ControlStore, Deposed, Term
 from towline.coordinator.control.mirror import LINEAGE_KEY, Lineage, Mirror, ask_lineage, read_all, read_lineage
 from towline.net.network import Network
 from towline.store.api import StoreError
-from towline.store.fleet import Fleet, Server
+from towline.store.fleet import Fleet
+from towline.store.remote import Server
 
 log = logging.getLogger(__name__)
 

@@ -5,28 +5,39 @@ import contextlib
 import itertools
 import logging
 from collections import defaultdict, deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from towline.host.tasks import for_each
 from towline.protocol.base import Digest
-from towline.protocol.store import MAX_DIGESTS, Hold, Pull
+from towline.protocol.store import Hold
 from towline.store.api import Data, StoreError
-from towline.store.fleet import Fleet, Server, not_found
+from towline.store.fleet import Fleet, not_found
+from towline.store.remote import Server
 from towline.store.server.shelf import Shelf
 from towline.store.wire import fit_messages
 
-_STREAMS_PER_SITE = 16
-_HINTS_AT_ONCE = 24
-_MAX_WAITING_HINTS = 1 << 18
+_WRITES_AT_ONCE = 16  # for each site, beside its streams
+_MAX_OFFERED_MESSAGES = 1 << 18
 
 _Group = tuple[Server, dict[Digest, int]]  # one message's chunks, with their sizes
 log = logging.getLogger(__name__)
 
 
+class _Inflow:
+    """What comes from one site."""
+
+    def __init__(self, streams: int) -> None:
+        self.at_once = streams + _WRITES_AT_ONCE
+        self.streams = asyncio.Semaphore(streams)
+        self.room = asyncio.Semaphore(self.at_once)  # a stream goes on to its next message while the disk writes
+        self.offered: deque[tuple[_Group, Hold]] = deque(maxlen=_MAX_OFFERED_MESSAGES)
+        self.fetchers = 0
+
+
 class Puller:
-    def __init__(self, fleet: Fleet, shelf: Shelf, site: str) -> None:
+    def __init__(self, fleet: Fleet, shelf: Shelf, site: str, streams_from: Callable[[str], int]) -> None:
         self._fleet, self._shelf, self._site = fleet, shelf, site
-        self._streams: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(_STREAMS_PER_SITE))
+        self._inflows = {other: _Inflow(streams_from(other)) for other in fleet.search_order()}
         self._arriving: dict[Digest, asyncio.Event] = {}
 
     @contextlib.contextmanager
@@ -58,21 +69,49 @@ class Puller:
                 await self._shelf.write({digest: data}, None)
             return data
 
-    async def pull(self, digests: Sequence[Digest], sources: Sequence[str], hold: Hold | None) -> None:
+    async def take_offer(self, source: Server, sizes: dict[Digest, int], hold: Hold) -> None:
+        """Returns once the fetches are in line. One that fails, or finds no place, is dropped: it only saves time."""
+        if missing := await self._missing_at_site(list(sizes), hold):
+            self._shelf.require_room(sizes[missing[0]])
+            inflow = self._inflows[source.site]
+            for group in fit_messages({digest: sizes[digest] for digest in missing}):
+                inflow.offered.append(((source, group), hold))
+                if inflow.fetchers < inflow.at_once:
+                    inflow.fetchers += 1
+                    self._fleet.background.start(self._fetch_offered(inflow))
+
+    async def _fetch_offered(self, inflow: _Inflow) -> None:
+        try:
+            while inflow.offered:
+                (source, sizes), hold = inflow.offered.popleft()
+                if not source.is_silent() and (error := await self._bring(source, sizes, hold)):
+                    raise error
+        except StoreError as error:
+            inflow.offered.clear()
+            log.debug("an early copy failed: %s", error)
+        finally:
+            inflow.fetchers -= 1
+
+    async def pull(self, digests: Sequence[Digest], sources: Sequence[str]) -> None:
         failed: dict[Server, StoreError] = {}
-        missing = await self._missing(digests, hold)
-        # A share that another server here took in part, before it filled up, must not be stored twice.
-        beside, _ = await self._fleet.locate(missing, self._fleet.responsive(self._site))
-        missing = [digest for digest in missing if digest not in beside]
+        missing = await self._missing_at_site(digests, None)
         while missing:
             groups = await self._plan(missing, sources, failed)
 
             async def bring(group: _Group) -> None:
-                if group[0] not in failed and (error := await self._bring(*group, hold)):
+                if group[0] not in failed and (error := await self._bring(*group, None)):
                     failed[group[0]] = error
 
-            await for_each(groups, bring, _STREAMS_PER_SITE)
-            missing = await self._missing(missing, hold)
+            await for_each(groups, bring, max(self._inflows[source.site].at_once for source, _ in groups))
+            missing = await self._missing(missing, None)
+
+    async def _missing_at_site(self, digests: Sequence[Digest], hold: Hold | None) -> list[Digest]:
+        """A share that another server here took in part, before it filled up, must not be stored twice."""
+        missing = await self._missing(digests, hold)
+        name = self._fleet.network.identity.name
+        others = [server for server in self._fleet.responsive(self._site) if str(server.index) != name]
+        beside, _ = await self._fleet.locate(missing, others)
+        return [digest for digest in missing if digest not in beside]
 
     async def _missing(self, digests: Sequence[Digest], hold: Hold | None) -> list[Digest]:
         have = await self._shelf.claim(digests, hold)
@@ -88,7 +127,7 @@ class Puller:
         held: dict[Server, dict[Digest, int]] = defaultdict(dict)
         errors = list(failed.values())
         for servers in (*([s for s in servers if s not in suspects] for servers in sites), suspects):
-            found, silent = await self._fleet.locate(digests, servers)
+            found, silent = await self._fleet.locate(digests, servers, patient=servers is suspects)
             errors += silent
             for digest, (server, size) in found.items():
                 held[server][digest] = size
@@ -100,7 +139,8 @@ class Puller:
 
     async def _bring(self, source: Server, sizes: dict[Digest, int], hold: Hold | None) -> StoreError | None:
         """Returns the source's failure, and raises this server's own."""
-        async with self._streams[source.site]:
+        inflow = self._inflows[source.site]
+        async with inflow.room:
             others = [self._arriving[digest] for digest in sizes if digest in self._arriving]
             mine = [digest for digest in sizes if digest not in self._arriving]
             with self._bringing(mine):
@@ -109,7 +149,8 @@ class Puller:
                     totals = itertools.accumulate(sizes[digest] for digest in wanted)
                     wanted = wanted[: sum(total <= room_bytes for total in totals)]
                     try:
-                        chunks = await source.get(wanted)
+                        async with inflow.streams:
+                            chunks = await source.get(wanted)
                     except StoreError as error:
                         return error
                     # A source that sends too few has found its copies damaged, and will not offer them again.
@@ -117,40 +158,3 @@ class Puller:
         for over in others:
             await over.wait()
         return None
-
-
-class Forwarder:
-    """Tells another site of chunks as they are written here, so that its copy is nearly whole when it is asked for.
-
-    A hint that fails or finds the queue full is dropped: it only saves time.
-    """
-
-    def __init__(self, fleet: Fleet, site: str, to: str) -> None:
-        self._fleet, self._site, self._to = fleet, site, to
-        self._waiting: deque[tuple[Hold, Digest]] = deque(maxlen=_MAX_WAITING_HINTS)
-        self._senders = 0
-
-    def add(self, digests: Sequence[Digest], hold: Hold) -> None:
-        self._waiting.extend((hold, digest) for digest in digests)
-        if digests and self._senders < _HINTS_AT_ONCE:
-            self._senders += 1
-            self._fleet.background.start(self._send_waiting())
-
-    async def _send_waiting(self) -> None:
-        try:
-            while self._waiting:
-                hold, digests = self._waiting[0][0], list[Digest]()
-                while self._waiting and self._waiting[0][0] == hold and len(digests) < MAX_DIGESTS:
-                    digests.append(self._waiting.popleft()[1])
-                await pull_to(self._fleet, self._to, digests, [self._site], hold)
-        except StoreError as error:
-            self._waiting.clear()
-            log.debug("an early copy failed: %s", error)
-        finally:
-            self._senders -= 1
-
-
-async def pull_to(fleet: Fleet, site: str, digests: Sequence[Digest], sources: list[str], hold: Hold | None) -> None:
-    await fleet.spread(
-        site, digests, lambda server, share: server.call(Pull(digests=share, sources=sources, hold=hold))
-    )

@@ -7,16 +7,19 @@ when several slow streams overlap, one that is late, or in TCP's slow start, bar
 
 import asyncio
 import contextlib
+import math
 
 from towline.host.clock import now_s
 from towline.protocol.deployment import LinkConfig
 from towline.protocol.store import Reserve
-from towline.store.api import StoreError
+from towline.store.api import MAX_CHUNK_BYTES, StoreError
 from towline.store.fleet import Fleet
 
 LINK_SHARE = 0.9
 _SPREAD_TURNS = 8
 _SPREAD_ROUND_TRIPS = 12  # at most, so that a lone message is not held up much
+_LEAST_STREAMS, _MOST_STREAMS = 3, 24  # of one server to one site
+_HANDLING_S = 0.02  # to read a chunk, and to check it at the other end
 _UNPACED_BYTES = 64 << 10
 _MAX_TURN_DELAY_S = 0.5  # a sender does not wait for longer than this to hear of its turn
 
@@ -57,9 +60,25 @@ class Pacer:
         asking = self._fleet.background.start(self._ask_for_turn(other, size_bytes))
         await asyncio.wait([asking], timeout=_MAX_TURN_DELAY_S)
         await asyncio.sleep(asking.result() if asking.done() else self.reserve(other, size_bytes))
-        rtt_s = max((link.rtt_ms / 1e3 for link in self._links(other)), default=0.0)
-        turn_s = size_bytes / bytes_s
-        return size_bytes / max(turn_s, min(_SPREAD_TURNS * turn_s, _SPREAD_ROUND_TRIPS * rtt_s))
+        return size_bytes / self._spread_s(other, size_bytes / bytes_s)
+
+    def _rtt_s(self, other: str) -> float:
+        return max((link.rtt_ms / 1e3 for link in self._links(other)), default=0.0)
+
+    def _spread_s(self, other: str, turn_s: float) -> float:
+        return max(turn_s, min(_SPREAD_TURNS * turn_s, _SPREAD_ROUND_TRIPS * self._rtt_s(other)))
+
+    def streams_from(self, other: str) -> int:
+        """How many fetches this server runs at once: its share of what fills the link, and half as many again.
+
+        More would only wait for their turns. Each costs handshakes, and one that waits falls back into slow start.
+        """
+        if not (bytes_s := self.bytes_s(other)):
+            return _MOST_STREAMS
+        turn_s = MAX_CHUNK_BYTES / bytes_s
+        needed = (self._spread_s(other, turn_s) + self._rtt_s(other) + _HANDLING_S) / turn_s
+        share = math.ceil(1.5 * needed / len(self._fleet.servers(self._site)))
+        return min(max(share, _LEAST_STREAMS), _MOST_STREAMS)
 
     async def _ask_for_turn(self, other: str, size_bytes: int) -> float:
         keeper = self._fleet.ranked(self._site, "turns")[0]

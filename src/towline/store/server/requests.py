@@ -24,6 +24,7 @@ from towline.protocol.store import (
     MakeDurable,
     Mark,
     MarkRoots,
+    Offer,
     Pull,
     Put,
     Request,
@@ -32,9 +33,11 @@ from towline.protocol.store import (
     Usage,
 )
 from towline.store.api import Data, StoreError
-from towline.store.fleet import IDLE_S, Fleet
-from towline.store.server.copying import Forwarder, Puller
+from towline.store.fleet import Fleet
+from towline.store.remote import IDLE_S, Server
+from towline.store.server.copying import Puller
 from towline.store.server.fence import Fence
+from towline.store.server.forwarding import Forwarder, Fresh
 from towline.store.server.mirror import answer_mirror
 from towline.store.server.pacing import Pacer
 from towline.store.server.roots import Roots
@@ -47,7 +50,7 @@ _WRITERS: set[Role] = {"user", "admin", "proxy", "coordinator"}
 _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((Get, GetThrough, GetUsage), _READERS),
     ((Put, Claim), _WRITERS),
-    ((Claim, Pull, Reserve, Mark), {"store"}),
+    ((Claim, Offer, Pull, Reserve, Mark), {"store"}),
     ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, Sweep), {"coordinator"}),
     ((ReadMirror, UpdateMirror, RefillMirror), {"coordinator"}),
 ]
@@ -74,12 +77,13 @@ class Requests:
     def __init__(self, fleet: Fleet, shelf: Shelf) -> None:
         identity = fleet.network.identity
         self._site, self._name = identity.site, f"store {identity.name} at {identity.site}"
-        self._shelf = shelf
+        self._fleet, self._shelf = fleet, shelf
         self._fence = Fence(shelf.index)
         self._pacer = Pacer(fleet, self._site)
-        self._puller = Puller(fleet, shelf, self._site)
+        self._puller = Puller(fleet, shelf, self._site, self._pacer.streams_from)
         self._roots = Roots(fleet, self._site)
-        self._forwarders = {to: Forwarder(fleet, self._site, to) for to in fleet.search_order() if to != self._site}
+        self._forwarders = {to: Forwarder(fleet, to) for to in fleet.search_order() if to != self._site}
+        self._fresh = Fresh()
         self._transfers: dict[object, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(_TRANSFERS_AT_ONCE))
         self.sent_bytes = shelf.index.fact("sent_bytes", 0)
 
@@ -97,7 +101,7 @@ class Requests:
             await wire.read_chunks(header)
             return await wire.refuse(error)
         async with contextlib.AsyncExitStack() as stack:
-            if header.sizes or isinstance(request, Get | GetThrough):
+            if header.sizes or isinstance(request, GetThrough) or (isinstance(request, Get) and request.digests):
                 room = self._transfers[type(request), wire.peer.site]
                 entering = stack.enter_async_context(room)
                 await (wire.while_working(asyncio.ensure_future(entering)) if room.locked() else entering)
@@ -120,18 +124,25 @@ class Requests:
         match request:
             case Claim():
                 sizes = await self._shelf.claim(request.digests, request.hold)
-                self._forward(list(sizes), request.hold, request.copy_to)
+                self._forward(sizes, request.hold, request.copy_to)
                 return sizes
             case Put():
                 await self._shelf.write(chunks, request.hold)
-                self._forward(list(chunks), request.hold, request.copy_to)
+                if request.copy_to:
+                    self._fresh.keep(chunks)
+                self._forward({digest: len(data) for digest, data in chunks.items()}, request.hold, request.copy_to)
                 return list(chunks)
             case Get():
+                if peer.site != self._site and (fresh := self._fresh.take(request.digests)):
+                    return await self._sending(peer, fresh)
                 return await self._sending(peer, list((await self._shelf.read(request.digests[:MAX_CHUNKS])).values()))
             case GetThrough():
                 return await self._sending(peer, [await self._puller.read_through(request.digest, request.sources)])
             case Pull():
-                await self._puller.pull(request.digests, request.sources, request.hold)
+                await self._puller.pull(request.digests, request.sources)
+                return None
+            case Offer():
+                await self._puller.take_offer(self._server_of(peer), request.sizes, request.hold)
                 return None
             case Reserve():
                 return self._pacer.reserve(request.site, request.size_bytes)
@@ -160,10 +171,16 @@ class Requests:
             case _:
                 assert_never(request)
 
-    def _forward(self, digests: list[Digest], hold: Hold | None, copy_to: list[str]) -> None:
+    def _server_of(self, peer: Identity) -> Server:
+        for server in self._fleet.servers(peer.site):
+            if str(server.index) == peer.name:
+                return server
+        raise StoreError(f"{peer} is not in this server's list of stores", "invalid")
+
+    def _forward(self, sizes: dict[Digest, int], hold: Hold | None, copy_to: list[str]) -> None:
         for site in copy_to:
             if hold and site in self._forwarders:
-                self._forwarders[site].add(digests, hold)
+                self._forwarders[site].add(sizes, hold)
 
     async def _sending(self, peer: Identity, chunks: list[Data]) -> _Sending:
         size_bytes = sum(map(len, chunks))

@@ -7,11 +7,11 @@ from dataclasses import dataclass, field
 from towline.host.tasks import batches, for_each
 from towline.protocol.base import Digest
 from towline.protocol.jobs import Stored
-from towline.protocol.store import MAX_DIGESTS, Mark, Marked
+from towline.protocol.store import MAX_DIGESTS, Mark, Marked, Pull
 from towline.store.api import Data, StoreError
-from towline.store.fleet import Fleet, Server
+from towline.store.fleet import Fleet
 from towline.store.manifest import load_manifest
-from towline.store.server.copying import pull_to
+from towline.store.remote import Server
 
 _MANIFESTS_AT_ONCE = 16
 _ROOTS_AT_ONCE = 4
@@ -68,12 +68,15 @@ class Roots:
 
     async def _bring_here(self, digests: Sequence[Digest], sources: list[str]) -> int:
         """Ends with a round that finds nothing missing, because a server may lose its disk during a long copy."""
+
+        async def pull(server: Server, share: list[Digest]) -> None:
+            await server.call(Pull(digests=share, sources=sources))
+
         for _ in range(_MAX_COPY_ROUNDS):
             sizes = await self._sizes_here(digests)
             if not (missing := [digest for digest in digests if digest not in sizes]):
                 return sum(sizes.values())
-            shares = batches(missing, MAX_DIGESTS)
-            await for_each(shares, lambda share: pull_to(self._fleet, self._site, share, sources, None), 2)
+            await for_each(batches(missing, MAX_DIGESTS), lambda share: self._fleet.spread(self._site, share, pull), 2)
         raise StoreError(f"the store at {self._site} keeps losing what is copied to it")
 
     async def make_durable(self, root: Digest, sources: list[str]) -> int:

@@ -1,0 +1,147 @@
+"""One store server, as its callers see it.
+
+A server that has failed is `suspect` until it answers again. A host that vanishes sends no reset, and a call to it
+fails only after half a lease. So a caller who has another choice calls `promptly`, and gives up as soon as the server
+leaves a probe unanswered. That may be wrong on a swamped host, and then costs a spare copy or a longer way round.
+"""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Awaitable, Sequence
+from typing import Any, TypeVar
+
+from towline.host.clock import now_s
+from towline.host.tasks import Tasks
+from towline.net.network import Network
+from towline.protocol.base import Digest, Endpoint, Message
+from towline.protocol.store import Get
+from towline.store.api import Data, StoreError
+from towline.store.wire import MAX_LEADER_HEADER_BYTES, Chunks, Header, Wire, decode
+
+IDLE_S = 60.0  # how long a connection is kept for reuse
+DOUBT_S = 0.5  # without any answer, after which a server is probed
+_ANSWER_S, _DIAL_ROUND_TRIPS = 1.0, 16  # what the second probe gets
+_MAX_IDLE_CONNECTIONS = 48
+_PROBE_EVERY_S = 1.0
+
+T = TypeVar("T")
+
+
+class Quiet(StoreError):
+    """A prompt call was given up. A patient one might still succeed."""
+
+
+class Server:
+    """Keeps the idle connections."""
+
+    def __init__(self, network: Network, site: str, index: int, rtt_s: float, background: Tasks) -> None:
+        self.site, self.index = site, index
+        self._network, self._background = network, background
+        self._endpoint = Endpoint(site, network.deployment.sites[site].stores[index].address)
+        self._idle: list[tuple[Wire, float]] = []
+        self._probe_at_s: float | None = None
+        self._timed_out = False
+        self._answer_s = _ANSWER_S + _DIAL_ROUND_TRIPS * rtt_s
+        self._heard_at_s = -math.inf
+        self._quiet = False
+        self._checking: asyncio.Task[None] | None = None
+
+    def __str__(self) -> str:
+        return f"store {self.index} at {self.site}"
+
+    def is_suspect(self) -> bool:
+        if self._probe_at_s is not None and now_s() > self._probe_at_s:
+            self._probe_at_s = math.inf
+            self._background.start(self.probe())
+        return self._probe_at_s is not None or self._quiet
+
+    def is_silent(self) -> bool:
+        """Suspect, and slow to fail, so that it is not even worth trying."""
+        return self.is_suspect() and self._timed_out
+
+    async def probe(self) -> None:
+        with contextlib.suppress(StoreError):
+            await self.get([])
+
+    async def promptly(self, call: Awaitable[T]) -> T:
+        """However long `call` takes, so long as the server shows that it lives."""
+        task = asyncio.ensure_future(call)
+        try:
+            await asyncio.wait([task], timeout=0 if self._quiet or self.is_silent() else DOUBT_S)
+            while not task.done():
+                if self._quiet or self.is_silent():
+                    raise Quiet(f"{self} is out of reach: it does not answer")
+                if now_s() - self._heard_at_s < DOUBT_S:
+                    await asyncio.wait([task], timeout=DOUBT_S)
+                    continue
+                if not self._checking or self._checking.done():
+                    self._checking = self._background.start(self._check_life())
+                await asyncio.wait([task, self._checking], return_when=asyncio.FIRST_COMPLETED)
+            return task.result()
+        finally:
+            task.cancel()
+
+    async def _check_life(self) -> None:
+        """The second probe takes a new connection, since the idle ones may lead through a gateway that has gone."""
+        began_s, probes = now_s(), [self._background.start(self.probe())]
+        await asyncio.wait(probes, timeout=DOUBT_S)
+        if self._heard_at_s < began_s:
+            self.close()
+            probes = [probe for probe in probes if not probe.done()] + [self._background.start(self.probe())]
+            await asyncio.wait(probes, timeout=self._answer_s, return_when=asyncio.FIRST_COMPLETED)
+        # A probe that is still under way clears this, whichever way it ends.
+        self._quiet = self._heard_at_s < began_s and not all(probe.done() for probe in probes)
+        if self._heard_at_s < began_s and not self._quiet:
+            await asyncio.sleep(DOUBT_S)  # it refuses connections, so the call will soon fail by itself
+
+    def close(self) -> None:
+        while self._idle:
+            self._idle.pop()[0].close()
+
+    async def _exchange(self, request: Message, chunks: Sequence[Data]) -> tuple[Header, Chunks]:
+        while self._idle and now_s() - self._idle[0][1] > IDLE_S:
+            self._idle.pop(0)[0].close()
+        if self._idle:
+            wire = self._idle.pop()[0]
+        else:
+            link = await self._network.dial(self._endpoint, role="store", timeout_s=self._network.silence_s)
+            wire = Wire(link, MAX_LEADER_HEADER_BYTES)
+        try:
+            answer = await wire.call(request, chunks)
+        except BaseException:
+            wire.close()
+            raise
+        if len(self._idle) < _MAX_IDLE_CONNECTIONS:
+            self._idle.append((wire, now_s()))
+        else:
+            wire.close()
+        return answer
+
+    async def _ask(self, request: Message, chunks: Sequence[Data] = ()) -> tuple[Header, Chunks]:
+        reusing = bool(self._idle)
+        try:
+            try:
+                header, found = await self._exchange(request, chunks)
+            except OSError as error:
+                self.close()
+                if isinstance(error, TimeoutError) and (not reusing or self.site == self._network.identity.site):
+                    raise
+                header, found = await self._exchange(request, chunks)  # it has restarted, or a gateway has gone
+        except OSError as error:
+            self._probe_at_s, self._timed_out = now_s() + _PROBE_EVERY_S, isinstance(error, TimeoutError)
+            self._quiet = False
+            raise StoreError(f"{self} is out of reach: {error}") from None
+        self._probe_at_s, self._quiet, self._heard_at_s = None, False, now_s()
+        if header.error:
+            raise StoreError(decode(header.body, str), header.error)
+        return header, found
+
+    async def call(self, request: Message, reply: Any = None, chunks: Sequence[Data] = ()) -> Any:
+        return decode((await self._ask(request, chunks))[0].body, reply)
+
+    async def fetch(self, request: Message) -> Chunks:
+        return (await self._ask(request))[1]
+
+    async def get(self, digests: list[Digest]) -> Chunks:
+        return await self.fetch(Get(digests=digests))

@@ -1,0 +1,87 @@
+"""Gives the second site a head start, so that its copy is nearly whole when it is asked for."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+
+from towline.host.tasks import batches, for_each
+from towline.protocol.base import Digest
+from towline.protocol.store import MAX_DIGESTS, Hold, Offer
+from towline.store.api import Data, StoreError
+from towline.store.fleet import Fleet
+from towline.store.remote import Server
+from towline.store.wire import Chunks
+
+_HOLDS_AT_ONCE = 8
+_MAX_WAITING_DIGESTS = 1 << 18
+_MAX_FRESH_BYTES = 192 << 20
+_FRESH_S = 5.0
+
+log = logging.getLogger(__name__)
+
+
+class Forwarder:
+    """Offers chunks to one site as they are written here. What gathers during one round trip makes the next offer.
+
+    An offer that fails or finds the queue full is dropped: it only saves time.
+    """
+
+    def __init__(self, fleet: Fleet, to: str) -> None:
+        self._fleet, self._to = fleet, to
+        self._waiting: dict[Hold, dict[Digest, int]] = {}
+        self._waiting_digests = 0
+        self._sending = False
+
+    def add(self, sizes: dict[Digest, int], hold: Hold) -> None:
+        if sizes and self._waiting_digests < _MAX_WAITING_DIGESTS:
+            self._waiting.setdefault(hold, {}).update(sizes)
+            self._waiting_digests += len(sizes)
+            if not self._sending:
+                self._sending = True
+                self._fleet.background.start(self._send_waiting())
+
+    async def _send_waiting(self) -> None:
+        try:
+            while waiting := self._waiting:
+                self._waiting, self._waiting_digests = {}, 0
+                await for_each(waiting.items(), lambda item: self._offer(*item), _HOLDS_AT_ONCE)
+        except StoreError as error:
+            self._waiting, self._waiting_digests = {}, 0
+            log.debug("an early copy failed: %s", error)
+        finally:
+            self._sending = False
+
+    async def _offer(self, hold: Hold, sizes: dict[Digest, int]) -> None:
+        async def offer(server: Server, share: list[Digest]) -> None:
+            await server.call(Offer(sizes={digest: sizes[digest] for digest in share}, hold=hold))
+
+        for batch in batches(list(sizes), MAX_DIGESTS):
+            await self._fleet.spread(self._to, batch, offer)
+
+
+class Fresh:
+    """Chunks that were just written and offered, kept so that the fetch needs no disk.
+
+    When it is full the newest are turned away, because the oldest are fetched first.
+    """
+
+    def __init__(self) -> None:
+        self._chunks: dict[Digest, tuple[Data, asyncio.TimerHandle]] = {}
+        self._size_bytes = 0
+
+    def keep(self, chunks: Chunks) -> None:
+        if len(chunks) != 1:  # small ones, which the disk's cache serves as well
+            return
+        [(digest, data)] = chunks.items()
+        if digest not in self._chunks and self._size_bytes + len(data) <= _MAX_FRESH_BYTES:
+            self._chunks[digest] = data, asyncio.get_running_loop().call_later(_FRESH_S, self.take, [digest])
+            self._size_bytes += len(data)
+
+    def take(self, digests: Sequence[Digest]) -> list[Data]:
+        """The one chunk that is asked for, or nothing."""
+        if len(digests) != 1 or digests[0] not in self._chunks:
+            return []
+        data, expiry = self._chunks.pop(digests[0])
+        expiry.cancel()
+        self._size_bytes -= len(data)
+        return [data]
