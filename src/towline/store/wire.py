@@ -9,7 +9,6 @@ chunks, and then the chunks end to end, cut into frames. An empty frame in the p
 
 import asyncio
 import contextlib
-import functools
 import socket
 import struct
 import time
@@ -19,6 +18,7 @@ from typing import Annotated, Any, TypeVar
 
 import msgspec
 
+from towline.net.channel import decoder_of
 from towline.net.link import TAG_BYTES, Cipher, Link
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Data, ErrorCode, StoreError, digest_of
@@ -46,14 +46,9 @@ class Header(msgspec.Struct, array_like=True):
     error: ErrorCode | None  # the body is then its text
 
 
-@functools.cache
-def _decoder(shape: Any) -> msgspec.msgpack.Decoder[Any]:
-    return msgspec.msgpack.Decoder(shape)
-
-
 def decode(data: Data | msgspec.Raw, shape: Any) -> Any:
     try:
-        return _decoder(shape).decode(data)
+        return decoder_of(shape).decode(data)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise StoreError(f"a malformed message: {error}", "invalid") from None
 
