@@ -10,7 +10,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from towline.pilot.image import processes
+from towline.pilot.image import buffers
 from towline.pilot.image.packing import pack, unpack
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, RankImage, decode
 from towline.pilot.parts import CannotCut
@@ -57,7 +57,7 @@ async def test_zero_unchanged_and_library_pages_are_not_stored_again(job, stay_p
 
 
 async def test_ranks_stay_parked_until_stored_when_memory_is_short(job, monkeypatch):
-    monkeypatch.setattr(processes, "spare_bytes", lambda: MB)
+    monkeypatch.setattr(buffers, "spare_bytes", lambda: MB)
     await job.start(sys.executable, "-c", COUNTER)
     await job.until_printed("3\n")
     await job.processes.park()

@@ -23,6 +23,7 @@ from towline.store.api import StoreError
 from towline.store.client import StoreClient
 
 FINAL_CUT = 1 << 31
+_MOST_ALLOCATING_S = 2.0  # by which a cut may come late, so that its pause is shorter
 _FIRST_RETRY_S, _LAST_RETRY_S = 0.02, 1.0
 
 
@@ -80,8 +81,9 @@ class Cutter:
         if self._gang.launch.spec.checkpoint == "files" and self._phase != "ranks" and not final:
             raise CannotCut(f"the `{self._phase}` step is running")
         if self._gang.launch.spec.checkpoint != "files" and not final:  # a marker does not wait
-            async with asyncio.timeout(self._timing.patience_s):
-                await self._gang.ask_all(gang.CatchUp())  # or the parked ranks would wait for the backlog
+            allocate_s = 0.0 if stay_parked else min(_MOST_ALLOCATING_S, self._timing.patience_s / 4)
+            async with asyncio.timeout(self._timing.patience_s):  # or the parked ranks would wait for the backlog
+                await self._gang.ask_all(gang.CatchUp(allocate_s=allocate_s))
         self._attempt += 1
         attempt, started_s = self._attempt, now_s()
         park = gang.Park(attempt=attempt, final=final, whole=self._whole_owed)

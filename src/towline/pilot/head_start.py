@@ -6,14 +6,14 @@ It is only a guess and a cache. The restore reads what the counted checkpoint na
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 
 from towline.host.tasks import Tasks
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.protocol.base import Digest, JobId
 from towline.protocol.gang import Coming
-from towline.store.api import Data, Reader, StoreError, Writer
+from towline.store.api import Data, Reader, StoreError
 from towline.store.client import StoreClient
 
 log = logging.getLogger(__name__)
@@ -25,31 +25,21 @@ _MAX_WAITING = 4096
 _FETCHERS, _TRIES, _RETRY_S = 12, 10, 0.1
 
 
-class AnnouncingWriter:
+class Announcer:
     """Tells the heir of each chunk, and never waits for it."""
 
-    def __init__(self, writer: Writer, site: str, dial: Callable[[], Awaitable[Link]]) -> None:
-        self._writer, self._site, self._dial = writer, site, dial
+    def __init__(self, site: str, dial: Callable[[], Awaitable[Link]]) -> None:
+        self._site, self._dial = site, dial
         self._put_bytes = 0
         self._untold: asyncio.Queue[Digest] = asyncio.Queue(_MAX_WAITING)
         self._telling: asyncio.Task[None] | None = None
 
-    async def put(self, data: Data) -> Digest:
-        digest = await self._writer.put(data)
-        self._put_bytes += memoryview(data).nbytes
+    def note(self, digest: Digest, size_bytes: int) -> None:
+        self._put_bytes += size_bytes
         with contextlib.suppress(asyncio.QueueFull):
             self._untold.put_nowait(digest)
         if self._put_bytes >= LEAST_BYTES and not self._telling:
             self._telling = asyncio.create_task(self._tell())
-        return digest
-
-    async def put_manifest(
-        self, payload: bytes, chunks: Iterable[Digest] = (), manifests: Iterable[Digest] = ()
-    ) -> Digest:
-        return await self._writer.put_manifest(payload, chunks, manifests)
-
-    async def sync(self) -> None:
-        await self._writer.sync()
 
     async def _tell(self) -> None:
         with contextlib.suppress(OSError), contextlib.closing(Channel(await self._dial())) as channel:

@@ -148,7 +148,9 @@ class Member:
                 return msgspec.convert(traffic | {"resident_bytes": self._crew.resident_bytes()}, gang.Usage)
             case gang.Search(text=text):
                 return await self._output.contains(text)
-            case gang.CatchUp():
+            case gang.CatchUp(allocate_s=allocate_s):
+                if allocate_s:
+                    await self._crew.processes.prepare_buffers(allocate_s)
                 return await self.files.flush()
             case Follow():
                 return await self._output.follow(request)

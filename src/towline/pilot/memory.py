@@ -16,14 +16,18 @@ def family(pid: int) -> Iterator[int]:
             yield from family(int(child))
 
 
+def own_bytes(pid: int) -> int:
+    """Resident, without the pages that files or shared memory back. 0 once it has exited."""
+    try:
+        _, resident, shared = Path(f"/proc/{pid}/statm").read_text().split()[:3]
+    except OSError:
+        return 0
+    return (int(resident) - int(shared)) * mmap.PAGESIZE
+
+
 def resident_bytes(pid: int) -> int:
-    """Of a process and its descendants, without the pages that files or shared memory back."""
-    total = 0
-    for member in family(pid):
-        with contextlib.suppress(OSError):
-            _, resident, shared = Path(f"/proc/{member}/statm").read_text().split()[:3]
-            total += (int(resident) - int(shared)) * mmap.PAGESIZE
-    return total
+    """The own bytes of a process and its descendants."""
+    return sum(map(own_bytes, family(pid)))
 
 
 def oom_kills() -> int:

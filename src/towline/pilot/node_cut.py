@@ -9,7 +9,7 @@ from typing import Any
 from towline.host.tasks import cancel_all, together
 from towline.net.link import Link
 from towline.pilot.crew import Crew
-from towline.pilot.head_start import AnnouncingWriter
+from towline.pilot.head_start import Announcer
 from towline.pilot.output import Output
 from towline.pilot.parts import CannotCut, Frozen, Part
 from towline.protocol import gang
@@ -28,13 +28,18 @@ def site_to_write(store: StoreClient, copy_to: Sequence[str]) -> str:
 
 
 class CountingWriter:
-    def __init__(self, writer: Writer) -> None:
-        self._writer = writer
+    """Counts what is put, and lets the heir hear of it."""
+
+    def __init__(self, writer: Writer, announcer: Announcer | None = None) -> None:
+        self._writer, self._announcer = writer, announcer
         self.size_bytes = 0
 
     async def put(self, data: Data) -> Digest:
-        self.size_bytes += memoryview(data).nbytes
-        return await self._writer.put(data)
+        digest, size_bytes = await self._writer.put(data), memoryview(data).nbytes
+        self.size_bytes += size_bytes
+        if self._announcer:
+            self._announcer.note(digest, size_bytes)
+        return digest
 
     async def put_manifest(
         self, payload: bytes, chunks: Iterable[Digest] = (), manifests: Iterable[Digest] = ()
@@ -82,8 +87,8 @@ class NodeCut:
             if self._crew:
                 self._crew.release()
 
-    async def store(self, site: str, writer: Writer) -> gang.NodeStored:
-        counting = CountingWriter(writer)
+    async def store(self, site: str, writer: Writer, announcer: Announcer | None = None) -> gang.NodeStored:
+        counting = CountingWriter(writer, announcer)
         digests = await together(frozen.store(counting) for frozen in self._frozen.values())
         await writer.sync()
         parts = dict(zip(self._frozen, digests, strict=True))
@@ -161,8 +166,8 @@ class NodeCuts:
                 writer = self._store.writer(site, Hold.of_cut(self._incarnation, number), copy_to)
                 if not heirs:
                     return await cut.store(site, writer)
-                with contextlib.closing(AnnouncingWriter(writer, site, lambda: self._dial_heir(heirs))) as announcing:
-                    return await cut.store(site, announcing)
+                with contextlib.closing(Announcer(site, lambda: self._dial_heir(heirs))) as announcer:
+                    return await cut.store(site, writer, announcer)
 
     async def close(self) -> None:
         async with self._changing:

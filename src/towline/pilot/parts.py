@@ -131,6 +131,9 @@ class Ranks(Protocol):
 
     def forget_stored(self) -> None: ...
 
+    async def prepare_buffers(self, within_s: float) -> None:
+        """Shortens the next `freeze` that does not stay parked."""
+
     async def park(self) -> None: ...
 
     async def freeze(self, *, stay_parked: bool) -> Frozen: ...

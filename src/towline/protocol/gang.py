@@ -78,6 +78,8 @@ class Search(Message):
 class CatchUp(Message):
     """-> None, once every node has applied what this one has so far done to the files. The ranks run meanwhile."""
 
+    allocate_s: float = 0.0  # how long it may first spend on the buffers that their memory is about to be copied to
+
 
 class Park(Message):
     """-> Standing. `final`: kill what still runs, and cut only the files and the output."""

@@ -8,7 +8,7 @@ from towline.coordinator.control.api import Changes, Deposed
 from towline.coordinator.state.ledger import decode_record, read_meta
 from towline.protocol.mirror import MIRROR_PAGE_BYTES, MirrorMark, MirrorPage, ReadMirror, RefillMirror, UpdateMirror
 from towline.store.api import StoreError
-from towline.store.fleet import Server
+from towline.store.remote import Server
 
 LINEAGE_KEY = "~lineage"  # after every other key, so that it can be read alone
 MAX_BACKLOG_BYTES = 4 * MIRROR_PAGE_BYTES

@@ -1,14 +1,23 @@
 """Memory that a parked process copies its pages into, and from which the proxy stores them.
 
-A first touch of a page costs several times as much as the copy, so buffers are kept from one cut to the next for as
-long as the node can spare them.
+A first touch of a page costs several times as much as the copy. So buffers are allocated before the ranks park, and are
+kept from one cut to the next for as long as the node can spare them.
 """
 
+import asyncio
 import contextlib
 import os
 import re
 import weakref
+from collections.abc import Iterable, Mapping
+from concurrent.futures import Executor
 from pathlib import Path
+
+from towline.host.clock import now_s
+from towline.pilot.memory import family, own_bytes
+
+_MEMORY_POLL_S = 0.25
+_LEAST_PREPARED_BYTES = _ALLOCATION_BYTES = 16 << 20
 
 
 class Buffer:
@@ -21,6 +30,60 @@ class Buffer:
     @property
     def used_bytes(self) -> int:
         return os.fstat(self.fd).st_blocks * 512
+
+    def allocate(self, size_bytes: int, until_s: float) -> None:
+        """Blocks. It changes no contents, so it may overlap with a copy."""
+        with contextlib.suppress(OSError):  # the copy will meet the same trouble, and report it
+            for offset in range(self.used_bytes, size_bytes, _ALLOCATION_BYTES):
+                if now_s() < until_s:
+                    os.posix_fallocate(self.fd, offset, min(_ALLOCATION_BYTES, size_bytes - offset))
+
+
+class Buffers:
+    """The buffers that no cut is using, by pid."""
+
+    def __init__(self, threads: Executor) -> None:
+        self._threads = threads
+        self._kept: dict[int, Buffer] = {}
+        self._watching = asyncio.create_task(self._watch_memory())
+
+    async def prepare(self, first_pids: Iterable[int], within_s: float) -> None:
+        """For a cut that is about to come, while these processes and their descendants still run."""
+        sizes = {pid: own_bytes(pid) for first in first_pids for pid in family(first)}
+        if sum(sizes.values()) >= _LEAST_PREPARED_BYTES:
+            self.keep(buffers := self.take(sizes))
+            loop, until_s = asyncio.get_running_loop(), now_s() + within_s
+            await asyncio.gather(
+                *(loop.run_in_executor(self._threads, buffers[pid].allocate, sizes[pid], until_s) for pid in buffers)
+            )
+
+    def take(self, sizes: Mapping[int, int]) -> dict[int, Buffer]:
+        """One for each pid, or none at all if the node cannot spare them."""
+        buffers = {pid: self._kept.pop(pid) if pid in self._kept else Buffer() for pid in sizes}
+        more_bytes = sum(max(0, sizes[pid] - buffer.used_bytes) for pid, buffer in buffers.items())
+        # Half as much again must stay free, for a program that grows while its image is being stored.
+        if spare_bytes() - more_bytes < sum(sizes.values()) // 2:
+            self._kept, buffers = self._kept | buffers, {}
+        self._drop()
+        return buffers
+
+    def keep(self, buffers: Mapping[int, Buffer]) -> None:
+        self._kept.update(buffers)
+
+    def _drop(self) -> None:
+        kept, self._kept = self._kept, {}
+        if kept:
+            self._threads.submit(kept.clear)  # freeing gigabytes takes a while
+
+    async def _watch_memory(self) -> None:
+        while True:
+            await asyncio.sleep(_MEMORY_POLL_S)
+            if self._kept and spare_bytes() < sum(buffer.used_bytes for buffer in self._kept.values()) // 2:
+                self._drop()
+
+    def close(self) -> None:
+        self._watching.cancel()
+        self._drop()
 
 
 def spare_bytes() -> int:

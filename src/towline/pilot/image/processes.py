@@ -14,7 +14,7 @@ from towline.host.tasks import together
 from towline.pilot.files.outside import WRITABLE_VARIABLE
 from towline.pilot.image import baseline, layout, pages, procfs
 from towline.pilot.image.address_space import MappedFiles
-from towline.pilot.image.buffers import Buffer, spare_bytes
+from towline.pilot.image.buffers import Buffer, Buffers
 from towline.pilot.image.capture import CapturedRank, Report, capture_rank, check_nothing_is_shared
 from towline.pilot.image.copies import Copies
 from towline.pilot.image.frozen import FrozenImages
@@ -34,7 +34,6 @@ from towline.protocol.base import Digest
 _THREADS = 64  # they mostly wait for a rank
 _DESCRIBING_THREADS = 2  # more would only queue for the interpreter, and the event loop with them
 _LINGER_POLL_S = 0.05
-_MEMORY_POLL_S = 0.25
 _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
 
@@ -85,8 +84,7 @@ class Processes:
         self._parked = Parked()
         self._frozen: FrozenImages | None = None
         self._release_when_stored = False
-        self._kept: dict[int, Buffer] = {}  # by pid
-        self._watching = asyncio.create_task(self._watch_memory())
+        self._buffers = Buffers(self._threads)
 
     async def _run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
         return await asyncio.get_running_loop().run_in_executor(self._threads, function, *arguments)
@@ -170,6 +168,10 @@ class Processes:
     def pids(self) -> Mapping[int, int]:
         return {rank: entry.pid for rank, entry in self._ranks.items() if entry.live}
 
+    async def prepare_buffers(self, within_s: float) -> None:
+        if self._frozen is None:  # or it has the buffers, and this would make a second set
+            await self._buffers.prepare(self.pids().values(), within_s)
+
     async def park(self) -> None:
         def accounted_for(parked: Parked) -> bool:
             self._keeper.catch_up()
@@ -235,35 +237,19 @@ class Processes:
 
     async def _copy_to_buffers(self, ranks: Sequence[CapturedRank], buffers: dict[int, Buffer]) -> None:
         processes = [process for rank in ranks for process in rank.processes]
-        kept = {p.puppet.pid: self._kept.get(p.puppet.pid) or Buffer() for p in processes}
-        self._drop_kept_buffers()
-        needed_bytes = sum(process.space.size_bytes for process in processes)
-        more_bytes = sum(max(0, p.space.size_bytes - kept[p.puppet.pid].used_bytes) for p in processes)
-        # Half as much again must stay free, for a program that grows while its image is being stored.
-        if spare_bytes() - more_bytes >= needed_bytes // 2:
-            buffers |= kept
+        buffers |= self._buffers.take({p.puppet.pid: p.space.size_bytes for p in processes})
+        if buffers:
             await together(
-                self._run(pages.copy_out, p.puppet, p.space, p.space.batches, kept[p.puppet.pid]) for p in processes
+                self._run(pages.copy_out, p.puppet, p.space, p.space.batches, buffers[p.puppet.pid]) for p in processes
             )
 
     def _on_stored(self, frozen: FrozenImages) -> None:
-        self._kept |= frozen.buffers
+        self._buffers.keep(frozen.buffers)
         if frozen is self._frozen:
             self._frozen = None
             if self._release_when_stored:
                 self.release()
         frozen.buffers.clear()
-
-    def _drop_kept_buffers(self) -> None:
-        kept, self._kept = self._kept, {}
-        if kept:
-            self._threads.submit(kept.clear)  # freeing gigabytes takes a while
-
-    async def _watch_memory(self) -> None:
-        while True:
-            await asyncio.sleep(_MEMORY_POLL_S)
-            if self._kept and spare_bytes() < sum(buffer.used_bytes for buffer in self._kept.values()) // 2:
-                self._drop_kept_buffers()
 
     def release(self) -> None:
         self._release_when_stored = self._frozen is not None and not self._frozen.buffers
@@ -272,13 +258,12 @@ class Processes:
             self._parked = Parked()
 
     async def close(self) -> None:
-        self._watching.cancel()
         await self._keeper.close()
         if self._starter:
             self._starter.close()
         await together(entry.finishing for entry in self._ranks.values())
         self._frozen = None
         self.release()
-        self._drop_kept_buffers()
+        self._buffers.close()
         self._threads.shutdown(wait=False)
         self._describing.shutdown(wait=False)

@@ -264,6 +264,9 @@ class Crew:
     def oom_killed(self) -> bool:
         return False
 
+    async def prepare_buffers(self, within_s: float) -> None:
+        pass
+
     def forget_stored(self) -> None:
         pass
 

@@ -14,6 +14,7 @@ from towline.protocol.mirror import (
 from towline.store.api import StoreError
 from towline.store.server.index import Index
 
+MIRROR_TABLES_VERSION = 1
 _TABLES = (
     "mirror (key TEXT PRIMARY KEY, value BLOB NOT NULL)",
     "mirror_draft (key TEXT PRIMARY KEY, value BLOB NOT NULL)",
@@ -30,8 +31,12 @@ async def answer_mirror(index: Index, request: MirrorRequest) -> object:
 
 
 def _answer(db: sqlite3.Connection, request: MirrorRequest) -> object:
-    for table in _TABLES:
-        db.execute(f"CREATE TABLE IF NOT EXISTS {table}")
+    if (version := db.execute("SELECT value FROM facts WHERE key = 'mirror_version'").fetchone()) is None:
+        for table in _TABLES:
+            db.execute(f"CREATE TABLE IF NOT EXISTS {table}")
+        db.execute("INSERT INTO facts VALUES ('mirror_version', ?)", (MIRROR_TABLES_VERSION,))
+    elif version[0] != MIRROR_TABLES_VERSION:
+        return StoreError(f"its mirror has version {version[0]}; this Towline reads {MIRROR_TABLES_VERSION}", "invalid")
     row = db.execute("SELECT term, revision FROM mirror_marks WHERE name = 'whole'").fetchone() or (0, 0)
     held = MirrorMark(term=row[0], revision=row[1])
     if isinstance(request, ReadMirror):

@@ -1,0 +1,46 @@
+import errno
+import fcntl
+import os
+import random
+
+import pytest
+
+from towline.store.api import MAX_CHUNK_BYTES, digest_of
+from towline.store.pool import borrow, is_final
+from towline.store.server.blobs import DiskBlobs
+
+
+def filled(data):
+    view = borrow(len(data))
+    view[:] = data
+    return view
+
+
+def test_a_buffer_is_lent_again_only_when_its_last_view_has_gone():
+    size = 3 << 20
+    tail = filled(b"a" * size)[-10:].toreadonly()
+    others = [filled(b"b" * size) for _ in range(3)]
+    assert tail == b"a" * 10
+    del others, tail
+    assert bytes(borrow(size)[:3]) == b"aaa"
+
+
+def test_only_what_cannot_change_is_kept_without_a_copy():
+    assert is_final(b"x") and is_final(borrow(1 << 20).toreadonly())
+    assert not any(map(is_final, [borrow(1 << 20), memoryview(bytearray(9)).toreadonly(), memoryview(b"xy")[1:]]))
+
+
+@pytest.mark.parametrize("direct", [True, False])
+def test_blobs_of_any_size_and_alignment_come_back_whole(tmp_path, monkeypatch, direct):
+    def refuse_direct(fd, command, flags):
+        if flags & os.O_DIRECT:
+            raise OSError(errno.EINVAL, "this file system cannot")
+
+    if not direct:
+        monkeypatch.setattr(fcntl, "fcntl", refuse_direct)
+    rng, blobs = random.Random(1), DiskBlobs(tmp_path / "chunks")
+    for size in (1, (1 << 20) - 1, 1 << 20, (1 << 20) + 1, (2 << 20) + 4095, MAX_CHUNK_BYTES):
+        data = rng.randbytes(size)
+        for source in (data, filled(data), memoryview(b"x" + data)[1:]):
+            name, _ = blobs.write(digest_of(data), source)
+            assert (tmp_path / "chunks" / name).read_bytes() == bytes(blobs.read(name)) == data

@@ -1,0 +1,49 @@
+"""A host that vanishes sends no reset. The lease is so long here that a call which waited for it would never end."""
+
+import asyncio
+
+import pytest
+
+from tests.store.steps import SIZES, assert_readable, failure, write
+from tests.support.stores import Stores
+
+LEASE_S, LIMIT_S = 600, 90
+
+
+@pytest.mark.parametrize("silent", [0, 1])
+async def test_a_silent_server_is_passed_over_long_before_its_calls_time_out(tmp_path, silent):
+    async with Stores(tmp_path, lease_s=LEASE_S) as stores, asyncio.timeout(LIMIT_S):
+        client, admin = stores.client("a"), stores.admin()
+        root, chunks = await write(client, "a")
+        await admin.make_durable(root, "b", ["a"])
+        stores.pause("a", silent)
+        await assert_readable(stores.client("a"), chunks)
+        stores.pause("b", silent)
+        root, chunks = await write(client, "a", sizes=SIZES[2:])
+        await asyncio.gather(*(admin.make_durable(root, site, ["a"]) for site in "ab"))
+        await assert_readable(stores.client("b"), chunks)
+
+
+async def test_a_silent_site_is_passed_over_if_another_would_do(tmp_path):
+    async with Stores(tmp_path, "abc", servers=1, lease_s=LEASE_S) as stores, asyncio.timeout(LIMIT_S):
+        client, admin = stores.client("a"), stores.admin()
+        root, _ = await write(client, "a")
+        stores.pause("b", 0)
+        assert (await client.answering_first("bca"))[0] != "b"
+        assert (await failure(admin.make_durable(root, "b", ["a"]))).code == "unreachable"
+        stores.pause("b", 0, paused=False)
+        while not await client.all_answer("b"):
+            await asyncio.sleep(0.05)
+        await stores.admin().make_durable(root, "b", ["a"])
+
+
+async def test_the_only_copy_is_waited_for(tmp_path):
+    async with Stores(tmp_path, "a", lease_s=LEASE_S) as stores, asyncio.timeout(LIMIT_S):
+        _, chunks = await write(stores.client("a"), "a")
+        for index in (0, 1):
+            stores.pause("a", index)
+        reading = asyncio.create_task(assert_readable(stores.client("a"), chunks))
+        assert not (await asyncio.wait([reading], timeout=5))[0]
+        for index in (0, 1):
+            stores.pause("a", index, paused=False)
+        await reading
