@@ -21,8 +21,6 @@ int shim_active(void);
 int shim_rank(void);
 /* A path to this incarnation's sockets and shared pages. After a restore it leads to the new incarnation's. */
 const char *shim_run_dir(void);
-/* The address stays the same across restores. */
-struct node_page *shim_page(void);
 /* Returns once the lease is good. Call it before delivering a message or changing a file. */
 void shim_await_lease(void);
 

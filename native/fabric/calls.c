@@ -27,21 +27,28 @@ COUNTED(Neighbor_allgatherv) COUNTED(Neighbor_alltoall) COUNTED(Neighbor_alltoal
 BLOCKS(Comm_dup) BLOCKS(Comm_split) BLOCKS(Comm_create) BLOCKS(Cart_create)
 BLOCKS(Comm_create_group) BLOCKS(Comm_create_from_group) BLOCKS(Intercomm_create) BLOCKS(Win_create) BLOCKS(Win_allocate)
 BLOCKS(Win_fence) BLOCKS(Win_wait) BLOCKS(Win_free) BLOCKS(File_open) BLOCKS(File_close)
+BLOCKS(Comm_spawn) BLOCKS(Comm_spawn_multiple) BLOCKS(Comm_accept) BLOCKS(Comm_connect) BLOCKS(Comm_disconnect)
 
 /* MPICH numbers the nodes of each MPI_COMM_WORLD from 0, and so takes spawned processes to share their parents'. */
 #define SPLITS_BY_HARDWARE(name) \
     EXPORT int name(int comm, int type, int key, int info, int *part) { \
-        int result = NEXT(name)(comm, type, key, info, part), together = result ? MPI_COMM_NULL : *part; \
-        if (together == MPI_COMM_NULL || type > MPI_COMM_TYPE_HW_UNGUIDED || !spans_worlds(together)) return result; \
-        result = PMPI_Comm_split(together, shim_rank(), 0, (long)part, 0, 0, 0, 0, 0, 0, 0, 0); \
-        return CALL(PMPI_Comm_free, &together), result; \
+        return NEXT(name)(comm, type, key, info, part) ?: type > MPI_COMM_TYPE_HW_UNGUIDED ? 0 : leave_alone(part); \
     }
-#define CALL(name, ...) ((int (*)())dlsym(RTLD_DEFAULT, #name))(__VA_ARGS__)
-static bool spans_worlds(int part) {
-    int size = 1;
-    return CALL(PMPI_Comm_size, part, &size), size > 1;
+int PMPI_Comm_free(int *comm) __attribute__((weak, visibility("default")));
+static int leave_alone(int *part) {
+    int together = *part;
+    if (together == MPI_COMM_NULL) return 0;
+    return PMPI_Comm_split(together, own_id(), 0, (long)part, 0, 0, 0, 0, 0, 0, 0, 0) ?: PMPI_Comm_free(&together);
 }
 SPLITS_BY_HARDWARE(MPI_Comm_split_type) SPLITS_BY_HARDWARE(PMPI_Comm_split_type)
+
+/* MPICH reads the wall clock, which would count the hours between two incarnations, and may step back at a move. */
+EXPORT double PMPI_Wtime(void) {
+    static int64_t start_ns;
+    start_ns = start_ns ?: now_ns();
+    return (now_ns() - start_ns) / 1e9;
+}
+EXPORT double MPI_Wtime(void) { return PMPI_Wtime(); }
 
 /* Programs count on Init and Finalize to synchronise, as they do under other launchers. */
 static void meet(void) { PMPI_Barrier(MPI_COMM_WORLD, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0); }

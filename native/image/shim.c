@@ -17,7 +17,6 @@ static _Atomic int hook_count;
 int shim_active(void) { return page != 0; }
 int shim_rank(void) { return report.rank; }
 const char *shim_run_dir(void) { return RUN_DIR; }
-struct node_page *shim_page(void) { return page; }
 
 void shim_await_lease(void) {
     while (page && host_ns(CLOCK_BOOTTIME) >= page->lease_until_ns) SYS(nanosleep, &((struct timespec){0, 2000000}));

@@ -1,4 +1,5 @@
 import subprocess
+import sys
 
 import msgspec
 import pytest
@@ -18,7 +19,19 @@ async def test_several_executables_share_one_world(tmp_path, programs):
 
 async def test_a_cxx_program_with_an_rpath_to_another_mpich(tmp_path):
     source = """#include <mpi.h>
-        int main() { MPI::Init(); int n = MPI::COMM_WORLD.Get_size(); MPI::Finalize(); return n - 3; }"""
+        void add(const void *in, void *sum, int, const MPI::Datatype &type) {
+            *(int *)sum += *(int *)in * type.Get_size() / 4;
+        }
+        int main() {
+            MPI::Init();
+            MPI::Op op;
+            op.Init(add, true);
+            int one = 1, n;
+            MPI::COMM_WORLD.Allreduce(&one, &n, 1, MPI::INT, op);
+            op.Free();
+            MPI::Finalize();
+            return n - 3;
+        }"""
     rpath = "-Wl,--disable-new-dtags,-rpath,/usr/lib/x86_64-linux-gnu"
     (tmp_path / "a.cc").write_text(source)
     subprocess.run(["mpicxx.mpich", "a.cc", rpath], cwd=tmp_path, check=True)
@@ -48,13 +61,22 @@ async def test_an_exit_without_finalize_is_noticed_behind_a_script(tmp_path, pro
         assert "without calling MPI_Finalize" in mesh.fabrics[0].rank_exited(1)
 
 
-@pytest.mark.parametrize(
-    ("script", "cause"),
-    [
-        ("{0}/cases appnum && {0}/cases appnum", "only one MPI program"),
-    ],
-)
-async def test_what_cannot_run_is_refused_with_its_cause(tmp_path, programs, script, cause):
-    async with Mesh(tmp_path, spec_of(3, "sh", "-c", script.format(programs)), TWO_NODES) as mesh:
+async def test_a_second_mpi_program_in_a_rank_is_refused(tmp_path, programs):
+    async with Mesh(
+        tmp_path, spec_of(3, "sh", "-c", f"{programs}/cases appnum; {programs}/cases appnum"), TWO_NODES
+    ) as mesh:
         assert await mesh.status(0) != 0
-        assert cause in mesh.printed(0, "err")
+        assert "only one MPI program" in mesh.printed(0, "err")
+
+
+async def test_nothing_tells_a_rank_that_another_shares_its_node(tmp_path):
+    script = """if 1:
+        from mpi4py import MPI
+        print(MPI.Get_processor_name(), MPI.COMM_WORLD.Split_type(MPI.COMM_TYPE_SHARED).size)
+        try:
+            MPI.Win.Allocate_shared(8, comm=MPI.COMM_WORLD)
+        except MPI.Exception as error:
+            print("not in the same shared memory domain" in str(error))
+    """
+    async with Mesh(tmp_path, spec_of(2, sys.executable, "-c", script), [("a", [0, 1])]) as mesh:
+        assert await mesh.finish() == ["rank-0 1\nTrue\n", "rank-1 1\nTrue\n"]

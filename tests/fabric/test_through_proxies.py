@@ -1,5 +1,6 @@
 """Programs that need the fabric and the working directory together, across sites and through restarts."""
 
+import asyncio
 import shutil
 import sys
 
@@ -101,3 +102,24 @@ async def test_a_cut_does_not_wait_for_asynchronous_io(tmp_path):
         run = await restart_three_times(rig, spec, await rig.add_nodes("a"), "stdout", len)
         (tmp_path / "stop").touch()
         assert (await rig.printed(await run.report(Exited))).lstrip(".") == "read x\n"
+
+
+async def test_mpi_wtime_leaves_out_the_time_between_incarnations(tmp_path, stop):
+    script = """if 1:
+        import os, time
+        from mpi4py import MPI
+        wall_s, mpi_s = time.time(), MPI.Wtime()
+        while not os.path.exists(os.environ["STOP"]):
+            print(".", end="", flush=True), time.sleep(0.02)
+        print(time.time() - wall_s - (MPI.Wtime() - mpi_s) > 1, MPI.Wtime() > mpi_s)
+    """
+    async with Rig(tmp_path) as rig:
+        nodes, spec = await rig.add_nodes("a"), await rig.spec(1, sys.executable, "-c", script, env=stop)
+        run = rig.launch(spec, nodes)
+        await run.report(Started)
+        while not await rig.printed(checkpoint := await run.cut()):
+            pass
+        await run.stop()
+        (tmp_path / "stop").touch()
+        await asyncio.sleep(1.2)
+        assert (await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited))).endswith("True True\n")

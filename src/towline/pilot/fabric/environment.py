@@ -21,6 +21,8 @@ _SETTINGS = {
     "MPIR_CVAR_CH4_RESERVE_VCIS": "0",
     # An injected send is complete before the fabric sees it, so credits could not hold back a flood of them.
     "MPIR_CVAR_CH4_OFI_ENABLE_INJECT": "0",
+    # It is measured on the wall clock, so a move in the middle of a connect or a spawn would use it up.
+    "MPIR_CVAR_CH4_COMM_CONNECT_TIMEOUT": "0",
     # UCX is linked in and unused. It must not take over signals or the allocator.
     "UCX_HANDLE_ERRORS": "none",
     "UCX_DEBUG_SIGNO": "0",
