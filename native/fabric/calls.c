@@ -27,6 +27,8 @@ COUNTED(Neighbor_allgatherv) COUNTED(Neighbor_alltoall) COUNTED(Neighbor_alltoal
 BLOCKS(Comm_dup) BLOCKS(Comm_split) BLOCKS(Comm_create) BLOCKS(Cart_create)
 BLOCKS(Comm_create_group) BLOCKS(Comm_create_from_group) BLOCKS(Intercomm_create) BLOCKS(Win_create) BLOCKS(Win_allocate)
 BLOCKS(Win_fence) BLOCKS(Win_wait) BLOCKS(Win_free) BLOCKS(File_open) BLOCKS(File_close)
+COUNTED(File_read_all) COUNTED(File_write_all) COUNTED(File_read_at_all) COUNTED(File_write_at_all)
+COUNTED(File_read_ordered) COUNTED(File_write_ordered) BLOCKS(File_set_view) BLOCKS(File_set_size) BLOCKS(File_sync)
 BLOCKS(Comm_spawn) BLOCKS(Comm_spawn_multiple) BLOCKS(Comm_accept) BLOCKS(Comm_connect) BLOCKS(Comm_disconnect)
 
 /* MPICH numbers the nodes of each MPI_COMM_WORLD from 0, and so takes spawned processes to share their parents'. */

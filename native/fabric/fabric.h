@@ -88,7 +88,6 @@ struct iovec stream_destination(int peer);
 /* waiting.c */
 extern __thread bool in_blocking_call;
 int64_t now_ns(void); /* goes on from a cut */
-int64_t now_ns(void);
 /* One round of reading and writing. If rounds keep finding nothing, it yields the core or sleeps. */
 void progress(void);
 void note_send(void);
