@@ -8,7 +8,7 @@ from towline.protocol.base import Digest, Record, Refusal
 
 # An image holds the libraries of the Towline that started the job, so this also counts changes to what any of native/
 # shares with the proxy.
-IMAGE_VERSION = 3
+IMAGE_VERSION = 4
 
 
 class CannotRestore(Refusal):
