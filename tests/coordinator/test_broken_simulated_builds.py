@@ -1,6 +1,7 @@
 """Each test breaks one rule in the real code, and requires the simulation's checker to say so."""
 
 import inspect
+import re
 import signal
 import sys
 import textwrap
@@ -74,9 +75,14 @@ def say_gone_and_stop_later(self, incarnation, real=Proxy._stop):
     self._tasks.start(do_nothing()).get_loop().call_later(5, real, self, incarnation)
 
 
-def random_faults():
+def random_faults(complaint):
+    """A broken build may break several promises, and any seed may meet another first."""
     for seed in range(200):
-        World(seed).run()
+        try:
+            World(seed).run()
+        except Breach as breach:
+            if re.search(complaint, str(breach)):
+                raise
 
 
 def running(ranks=8, steps=60, **options):
@@ -87,7 +93,7 @@ def running(ranks=8, steps=60, **options):
 
 
 def nodes_of(scene, job):
-    return [tenant.node for tenant in scene.gangs[scene.record(job).run.incarnation].tenants.values()]
+    return [tenant.node for tenant in scene.gangs[-1].tenants.values()]
 
 
 def a_wide_job_restarts():
@@ -285,7 +291,7 @@ def test_the_checker_catches_a_broken_build(name, monkeypatch):
     patch, trial, complaint = BROKEN_BUILDS[name]
     monkeypatch.setattr(*patch())
     with pytest.raises(Breach, match=complaint):
-        trial()
+        random_faults(complaint) if trial is random_faults else trial()
 
 
 @pytest.mark.parametrize(

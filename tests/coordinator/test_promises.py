@@ -223,7 +223,7 @@ def test_a_job_at_a_site_that_stays_cut_off_moves_away():
 def test_a_job_that_ends_during_a_partition_is_committed_once():
     scene = Scene("ab", compute="b")
     job = scene.submit(steps=10)
-    scene.until(lambda: any(gang.steps >= 8 for gang in scene.gangs.values()))
+    scene.until(lambda: any(gang.steps >= 8 for gang in scene.gangs))
     scene.faults.strike("site_cut_off", "b", 100)
     scene.settle()
     assert (scene.record(job).epoch, scene.story(job).count("completed:")) == (1, 1)
@@ -302,7 +302,7 @@ def test_nothing_times_out_after_a_day(monkeypatch):
     monkeypatch.setattr(ranks, "COMPUTE_S", (99.0, 100.0))
     scene = Scene("ab", compute="b", timing=Timing(lease_s=600, patience_s=1500, idle_pilot_s=600, orphan_s=7200))
     job = scene.submit(steps=900, checkpoint_every_s=3600)
-    scene.until(lambda: any(gang.steps for gang in scene.gangs.values()), step_s=1)
+    scene.until(lambda: any(gang.steps for gang in scene.gangs), step_s=1)
     scene.kernel.timer_grain_s = 30.0
     scene.wait(90_100)
     assert (scene.record(job).outcome, scene.record(job).epoch) == ("completed", 1)

@@ -30,7 +30,7 @@ def _close_open_scenes():
 class Scene(World):
     """The coordinator is at the first site. Only the sites in `compute` have nodes: two each, of two slots."""
 
-    def __init__(self, sites="abc", compute="bc", replicas=1, seed=1, timing=TIMING, **settings):
+    def __init__(self, sites="abc", compute="bc", replicas=1, seed=1, timing=TIMING, mirrored=False, **settings):
         def site(name):
             config = SiteConfig(stores=store_configs(2))
             if name in compute:
@@ -54,7 +54,7 @@ class Scene(World):
         _close_open_scenes()
         super().__init__(seed, deployment=deployment)
         _open_scenes.append(self)
-        self.copy_s, self.stores_watch = 0.2, False
+        self.copy_s, self.stores_watch, self.mirrored, self.may_lose_disk = 0.2, False, mirrored, mirrored
 
     def submit(self, ranks=2, steps=60, **wish):
         user = User(self, f"user{len(self.users)}", [Wish(ranks, steps, **wish)])

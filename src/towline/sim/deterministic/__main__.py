@@ -10,6 +10,7 @@ import time
 import traceback
 from collections import Counter
 
+from towline.sim.deterministic.breach import Breach
 from towline.sim.deterministic.world import Summary, World
 
 
@@ -18,7 +19,7 @@ def run_seed(seed: int) -> Summary | str:
         return World(seed).run()
     except Exception as error:
         place = traceback.extract_tb(error.__traceback__)[-1]
-        return f"seed {seed}: {error!r} in {place.name}"
+        return f"seed {seed}: {error!r}" + ("" if isinstance(error, Breach) else f" in {place.name}")
     finally:
         gc.collect()
 

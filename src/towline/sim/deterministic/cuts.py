@@ -16,6 +16,7 @@ from towline.store.manifest import Manifest, load_manifest
 @dataclass(frozen=True)
 class Content:
     chunks: tuple[Digest, ...]  # with the manifests
+    manifests: tuple[Digest, ...]
     state: Piece  # empty for inputs
     phase: Phase
 
@@ -36,7 +37,9 @@ class Contents(dict[Digest, Content]):
             chunks += [digest, *manifest.chunks]
             pieces.append(decode_piece(manifest.payload))
         phase = msgspec.msgpack.decode(top.payload, type=Snapshot).phase if pieces else "before"
-        content = self[root] = Content(tuple(dict.fromkeys(chunks)), joined(pieces or [Piece("", [])]), phase)
+        content = self[root] = Content(
+            tuple(dict.fromkeys(chunks)), (root, *top.manifests), joined(pieces or [Piece("", [])]), phase
+        )
         return content
 
     def _manifest(self, digest: Digest) -> Manifest:
@@ -55,6 +58,9 @@ class Contents(dict[Digest, Content]):
 def judge_cut(content: Content, spec: JobSpec, what: str) -> None:
     """Judges by the state alone first, and then by what only the simulation can know."""
     state, ranks = content.state, range(spec.ranks)
+    if spec.restart_marker:
+        steps = {steps for steps, _ in state.restarts.values()} | {state.files[rank][0] for rank in state.restarts}
+        return require(len(steps) == 1 and len(state.restarts) == spec.ranks, f"{what} holds a torn restart set")
     running = {"before": [-1], "ranks": list(ranks), "after": [spec.ranks]}[content.phase]
     require(sorted(state.images) == running, f"{what} is not consistent: it has images of {sorted(state.images)}")
     for rank, image in state.images.items():

@@ -33,8 +33,8 @@ class Disk:
     def lose_power(self) -> None:
         for name in self._unsettled:
             if self._kernel.chance(0.5):
-                self._blobs.pop(name, None)
-        self.audit(again=True)
+                self.delete(name)
+        self.audit()
 
     def damage(self, digest: Digest) -> None:
         self.database.execute("UPDATE chunks SET data = x'00' WHERE digest = ? AND blob IS NULL", (digest,))
@@ -42,8 +42,8 @@ class Disk:
             self._blobs[name] = b"\0"
         self.chunks.pop(digest, None)
 
-    def audit(self, again: bool = False) -> None:
-        if self.database.total_changes == self._seen_changes and not again:
+    def audit(self) -> None:
+        if self.database.total_changes == self._seen_changes:
             return
         self._seen_changes, before, self.chunks = self.database.total_changes, self.chunks, {}
         for digest, size, blob, data in self.database.execute("SELECT digest, size, blob, data FROM chunks"):

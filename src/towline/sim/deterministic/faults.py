@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 from towline.sim.deterministic.agents import Agent
 from towline.sim.deterministic.queues import Allocation, Queue
+from towline.sim.deterministic.replicas import ControlStore
 from towline.sim.deterministic.stores import StoreServer
 from towline.site.memory import Memory
 
@@ -23,6 +24,7 @@ class Faults:
         self.kinds: dict[str, Callable[[str, float], None]] = {
             "coordinator_crash": self._crash_coordinator,
             "coordinator_freeze": self._freeze_coordinator,
+            "coordinator_disk_lost": self._lose_coordinator_disk,
             "election": lambda site, for_s: world.elect(force=True),
             "clock_step": self._step_clock,
             "agent_crash": self._crash_agent,
@@ -42,7 +44,7 @@ class Faults:
             "store_crash": lambda site, for_s: self._server(site).stop(for_s, power_off=self._kernel.chance(0.5)),
             "store_freeze": lambda site, for_s: self._server(site).host.freeze(for_s),
             "storage_full": self._fill_storage,
-            "storage_damaged": lambda site, for_s: world.stores.damage(site, self._draw.choice([0.2, 1.0])),
+            "storage_damaged": self._damage_storage,
         }
 
     def strike(self, kind: str, site: str | None = None, for_s: float | None = None) -> None:
@@ -59,6 +61,23 @@ class Faults:
             if replica.host.up and (replica.leads or self._kernel.chance(0.2)):
                 replica.host.crash(silently=self._kernel.chance(0.5))
                 self._kernel.nature.after(for_s, replica.start)
+
+    def _lose_coordinator_disk(self, site: str, for_s: float) -> None:
+        """A lone coordinator comes back with an empty or an older disk, and its site's stores may have lost theirs."""
+        world, (replica, *_) = self._world, self._world.replicas
+        if world.may_lose_disk:
+            replica.host.crash(silently=self._kernel.chance(0.5))
+            world.lost_a_disk = True
+            world.control = ControlStore(
+                *self._draw.choice([(0, {}), self._draw.choice(world.control.earlier or [(0, {})])])
+            )
+            self._kernel.nature.after(2.0 + for_s / 4, replica.start)
+            if len(self._sites) > 1 and self._kernel.chance(0.5):
+                world.stores.damage(replica.host.site, 1.0)
+
+    def _damage_storage(self, site: str, for_s: float) -> None:
+        """Nothing is promised if the mirrors elsewhere are lost along with the coordinator's disk."""
+        self._world.stores.damage(site, self._draw.choice([0.2, 0.9 if self._world.may_lose_disk else 1.0]))
 
     def _freeze_coordinator(self, site: str, for_s: float) -> None:
         for replica in self._world.replicas:

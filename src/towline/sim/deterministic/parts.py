@@ -18,7 +18,7 @@ from towline.pilot.verdict import Ending
 from towline.protocol.base import Digest
 from towline.protocol.snapshot import Phase
 from towline.sim.deterministic.disks import Disk
-from towline.sim.deterministic.links import Place, pause
+from towline.sim.deterministic.links import Place, pause, resolve
 from towline.sim.deterministic.program import EMPTY_LOG, Piece, Rank, decode_piece, joined
 from towline.sim.deterministic.ranks import Tenant
 from towline.store.api import Reader, Writer
@@ -26,6 +26,7 @@ from towline.store.api import Reader, Writer
 STEPS_PER_BLOCK = 10
 _RANKS_PER_BLOCK = 4
 _SETTLE_POLL_S = 0.1
+_LONGEST_HOLD_S = 10.0
 
 
 def _tenant(context: NodeContext) -> Tenant:
@@ -151,16 +152,37 @@ class Workspace(_Part):
         tenant.files = {
             rank: log for rank, log in whole.files.items() if tenant.gang.node_of.get(rank, 0) == tenant.index
         }
+        tenant.restarts = {rank: whole.restarts[rank] for rank in tenant.own_ranks if rank in whole.restarts}
+        tenant.gang.marked_steps = tenant.gang.free_steps = whole.restarts.get(0, (0, 0))[0]
         for rank, digest in whole.blocks.items():
             if rank in tenant.files:
                 self._stored[bytes(await reader.get(digest))] = digest
+
+    async def whole_set(self) -> None:
+        tenant, written = self._tenant, asyncio.get_running_loop().create_future()
+
+        def hold() -> None:
+            tenant.on_marker = tenant.let_go
+            tenant.node.host.after(_LONGEST_HOLD_S, tenant.let_go, tenant.gang.marked_steps)
+            resolve(written)
+
+        tenant.on_marker = hold
+        await written
+
+    def pass_over(self) -> None:
+        self._tenant.let_go()
+
+    async def settle(self) -> None:
+        self._tenant.let_go()
 
     async def flush(self) -> None:
         await _while(self._tenant, 0.1)
 
     async def freeze(self) -> Frozen:
         await _while(self._tenant, 0.3)
-        return _FrozenFiles(_piece(self._tenant, files=dict(self._tenant.files)), self._stored)
+        return _FrozenFiles(
+            _piece(self._tenant, files=dict(self._tenant.files), restarts=dict(self._tenant.restarts)), self._stored
+        )
 
     def forget_stored(self) -> None:
         self._stored.clear()
@@ -210,7 +232,8 @@ class Crew:
     async def spawn(self, phase: Phase) -> None:
         self._world.kernel.watch(self._world.checker.started, self._tenant)
         await _while(self._tenant, 0.5)
-        self._adopt({rank: Rank(value=rank) for rank in self.ranks_of(phase)})
+        restarts = {rank: self._tenant.restarts.get(rank, (0, rank)) for rank in self.ranks_of(phase)}
+        self._adopt({rank: Rank(value=value, steps=steps) for rank, (steps, value) in restarts.items()})
         self._tenant.wake()
 
     async def load(self, phase: Phase, saved: Sequence[Digest]) -> None:

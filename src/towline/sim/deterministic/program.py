@@ -3,6 +3,8 @@
 Its ranks form a ring. In each step a rank sends its value to the next, mixes in what it gets from the one before, and
 adds the result to its file and its stdout. So a message or a line that is lost or repeated changes the result.
 The program's first argument is how many steps it needs, and its second the step at which rank 0 fails, if any.
+
+With a restart marker, the ranks meet every few steps, each overwrites its restart file, and rank 0 writes the marker.
 """
 
 import msgspec
@@ -11,6 +13,7 @@ from towline.protocol.base import Digest
 from towline.protocol.jobs import JobSpec
 
 SCRIPT_STEPS = 2  # of a `before` or `after` step, which talks to nobody
+STEPS_PER_SET = 4
 
 Log = tuple[int, int]  # a file or a stream: how many lines, and a hash of them all
 EMPTY_LOG = (0, 0)
@@ -32,6 +35,7 @@ class Piece(msgspec.Struct, omit_defaults=True):
     images: dict[int, Rank] = {}
     inboxes: dict[int, list[int]] = {}
     files: dict[int, Log] = {}
+    restarts: dict[int, tuple[int, int]] = {}  # the steps and the value
     blocks: dict[int, Digest] = {}  # the part of a file that seldom changes
     stdout: dict[int, Log] = {}
 
@@ -43,7 +47,7 @@ def decode_piece(payload: bytes) -> Piece:
 def joined(pieces: list[Piece]) -> Piece:
     whole = Piece(pieces[0].job, sorted({instant for piece in pieces for instant in piece.instants}))
     for piece in pieces:
-        for field in ("images", "inboxes", "files", "blocks", "stdout"):
+        for field in ("images", "inboxes", "files", "restarts", "blocks", "stdout"):
             getattr(whole, field).update(getattr(piece, field))
     return whole
 

@@ -1,11 +1,12 @@
 """The real coordinators, around a model of the control store that elects whom it likes."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING
 
 from towline.coordinator import replica
 from towline.coordinator.control.api import Changes, Deposed
+from towline.coordinator.control.mirrored import MirroredStore
 from towline.coordinator.state.core import Coordinator
 from towline.protocol.api import Request
 from towline.protocol.base import Refusal
@@ -20,9 +21,13 @@ TIMER_GRAIN_S = 0.25  # keeps a run short, and is no kinder than reality
 
 
 class ControlStore:
-    def __init__(self) -> None:
-        self.term = 0
-        self.records: dict[str, bytes] = {}
+    def __init__(self, term: int = 0, records: Mapping[str, bytes] | None = None) -> None:
+        self.term, self.records = term, dict(records or {})
+        self.earlier: list[tuple[int, dict[str, bytes]]] = []  # as it was before each commit
+
+    def commit(self, changes: Changes) -> None:
+        self.earlier.append((self.term, self.records))
+        self.records = {key: value for key, value in {**self.records, **changes}.items() if value is not None}
 
 
 class Term:
@@ -30,10 +35,12 @@ class Term:
 
     def __init__(self, world: "World", host: Host, number: int) -> None:
         self._world, self._host, self.number = world, host, number
+        self._control = world.control
         self.resigned = False
 
     def _holds(self) -> bool:
-        return self._world.control.term == self.number and self._world.has_quorum(self._host.site)
+        is_newest = self._control is self._world.control and self._control.term == self.number
+        return is_newest and self._world.has_quorum(self._host.site)
 
     async def load(self) -> dict[str, bytes]:
         await self.confirm()
@@ -44,12 +51,7 @@ class Term:
 
         def write() -> None:
             if holds := self._holds():
-                records = self._world.control.records
-                for key, value in changes.items():
-                    if value is None:
-                        records.pop(key, None)
-                    else:
-                        records[key] = value
+                self._control.commit(changes)
                 self._world.checker.committed(changes)
             if self._host.life == life:
                 self._host.soon(resolve, written, holds)
@@ -112,13 +114,17 @@ class Replica:
 
     async def _serve(self) -> None:
         network = Network(self._world, self.host, self._identity)
-        self._real = replica.Replica(network, self)
+        self._real = replica.Replica(network, MirroredStore(self, network) if self._world.mirrored else self)
         network.serve(self._config.address, self._real.on_link)
         await self._real.campaign_forever()
 
     async def campaign(self, above: int = 0) -> Term:
-        self._election = self.host.loop.create_future()
-        return await self._election
+        election: asyncio.Future[Term] = self.host.loop.create_future()
+        self._election = election
+        self._world.control.term = max(self._world.control.term, above)
+        if len(self._world.replicas) == 1:
+            self.win()
+        return await election
 
     async def close(self) -> None:
         pass
@@ -127,6 +133,7 @@ class Replica:
         """At once, whether or not the last leader knows."""
         assert self._election
         self._world.control.term += 1
+        self._world.terms += 1
         self._world.kernel.note(self.host, f"wins term {self._world.control.term}")
         self._term, election, self._election = (
             Term(self._world, self.host, self._world.control.term),

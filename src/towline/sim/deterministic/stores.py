@@ -97,6 +97,15 @@ class Stores:
     def is_whole(self, root: Digest, site: str) -> bool:
         return not self.missing(root, [site])
 
+    def was_damaged(self, root: Digest) -> bool:
+        return not self.destroyed.keys().isdisjoint(self.contents[root].chunks)
+
+    def was_destroyed(self, root: Digest) -> bool:
+        """By a fault, and not by collection."""
+        return bool(
+            self.destroyed.keys() & self.missing(root) or self.vanished.intersection(self.contents[root].chunks)
+        )
+
     def damage(self, site: str, share: float) -> None:
         """With a share of 1, the servers come back with empty disks."""
         for server in self.servers[site]:

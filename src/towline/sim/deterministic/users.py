@@ -38,6 +38,7 @@ class Wish:
     cancel_after_s: float | None = None
     before: bool = False
     after: bool = False
+    own_restarts: bool = False
 
     def spec(self, inputs: Digest) -> JobSpec:
         return JobSpec(
@@ -45,6 +46,8 @@ class Wish:
             inputs=inputs,
             checkpoint_every_s=self.checkpoint_every_s,
             retries=self.retries,
+            checkpoint="files" if self.own_restarts else "process",
+            restart_marker="whole" if self.own_restarts else None,
             before="prepare" if self.before else None,
             after="sum-up" if self.after else None,
         )
@@ -61,6 +64,7 @@ def draw_wish(draw: random.Random, slots: int) -> Wish:
         cancel_after_s=draw.uniform(0, 50) if draw.random() < 0.15 else None,
         before=draw.random() < 0.2,
         after=draw.random() < 0.2,
+        own_restarts=draw.random() < 0.2,
     )
 
 
@@ -129,6 +133,8 @@ class User:
         with contextlib.suppress(TimeoutError):
             known = self._world.checker.shown()
             answer = await self._ask(request, list[JobStatus])
+            if isinstance(answer, Refusal) and answer.code == "storage" and isinstance(request, api.Cancel):
+                return False
             self._world.checker.saw(answer, known)
             return all(status.state in ENDED for status in answer) and not self._world.stormy
         return False

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import cast
 
 from towline.pilot.parts import NodeContext
-from towline.protocol.base import Endpoint, Incarnation, JobId
+from towline.protocol.base import Endpoint, JobId
 from towline.protocol.deployment import (
     DEPLOYMENT_VERSION,
     AgentConfig,
@@ -91,12 +91,16 @@ class World:
         self.copy_s = kernel.random.choice([0.2, 1.0, 4.0])
         self.marking_rates = [3.0, 3.0, 0.2]  # a second; each collection draws one
         self.stores_watch = kernel.chance(0.1)  # as in `Fleet.watch`, which would be most of a run's work
+        self.mirrored = len(deployment.coordinators) == 1 and kernel.chance(0.5)
+        self.may_lose_disk = self.mirrored and kernel.chance(0.6)
+        self.lost_a_disk = False
         self.ports: dict[Endpoint, Port] = {}
         self.stormy = False
+        self.terms = 0
         self.control = ControlStore()
         self.stores = Stores(self)
         self.checker = Checker(self)
-        self.gangs: dict[Incarnation, Gang] = {}
+        self.gangs: list[Gang] = []
         self.aborted: set[JobId] = set()
         self.users: list[User] = []
         self.queues = {name: Queue(self, name) for name in deployment.sites}
@@ -128,6 +132,7 @@ class World:
             self.users.append(User(self, f"user{index}", wishes, draw.uniform(0, 20)))
         # Each seed leaves some kinds out, so that the others get to interact more often.
         kinds = draw.sample(list(self.faults.kinds), draw.randint(2, len(self.faults.kinds)))
+        kinds += ["coordinator_disk_lost"] * (len(kinds) // 8 + 1) * self.may_lose_disk
         faults = draw.randint(2, 30)
         for _ in range(faults):
             kernel.nature.after(draw.uniform(0, STORM_S), self.faults.strike, draw.choice(kinds))
@@ -136,8 +141,8 @@ class World:
         self.stormy = False
         self.settle()
         jobs = self.checker.jobs.values()
-        incarnations, checkpoints = sum(job.epoch for job in jobs), sum(len(job.checkpoints) for job in jobs)
-        return Summary(kernel.steps, kernel.now_s, faults, len(jobs), incarnations, checkpoints, self.control.term)
+        incarnations, checkpoints = len(self.gangs), sum(len(job.checkpoints) for job in jobs)
+        return Summary(kernel.steps, kernel.now_s, faults, len(jobs), incarnations, checkpoints, self.terms)
 
     def settle(self) -> None:
         until_s = self.kernel.now_s + CALM_S
@@ -167,7 +172,9 @@ class World:
 
     def tenant_of(self, context: NodeContext) -> Tenant:
         launch = context.launch
-        gang = self.gangs.setdefault(launch.incarnation, Gang(launch))
+        gang = next((gang for gang in self.gangs if gang.is_of(launch)), None)
+        if gang is None:
+            self.gangs.append(gang := Gang(launch))
         if context.node not in gang.tenants:
             endpoint = launch.nodes[context.node].endpoint
             Tenant(self, self.queues[endpoint.site].nodes[endpoint], gang, context.node, cast(Page, context.page))
