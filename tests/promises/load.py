@@ -19,9 +19,10 @@ def draw_shapes(seed, widths):
     ]
     for index in luck.sample(range(len(shapes)), 2):
         shapes[index] = replace(shapes[index], program="wrapper", checkpoint_every="1s")
-    shapes.append(Shape(4, seed, program="restarter", restart_marker="whole", checkpoint_every="1s"))
-    for ranks in (luck.choice(widths[:-2]), *widths[-2:]):
-        shapes.append(Shape(ranks, luck.randrange(10**6), luck.randrange(32, 80), 40, program="sharer"))
+    marker = luck.choice([{"restart_marker": "whole"}, {"restart_marker": "restart.*", "markers_per_rank": 1}])
+    shapes.append(Shape(4, seed, program="restarter", checkpoint_every="1s", **marker))
+    for spawns, ranks in zip((1, 0, 1), (luck.choice(widths[:-2]), *widths[-2:]), strict=True):  # if its seed is odd
+        shapes.append(Shape(ranks, 2 * luck.randrange(10**6) + spawns, luck.randrange(32, 80), 40, program="sharer"))
     return shapes
 
 

@@ -29,6 +29,7 @@ class Shape:
     sites: tuple[str, ...] = ()
     program: str = "chatter"  # or another in programs/; or `wrapper`: chatter in a script, with steps before and after
     restart_marker: str | None = None
+    markers_per_rank: int | None = None
     checkpoint_every: str | None = "2s"
 
     @property
@@ -80,6 +81,7 @@ class Workload:
             sites=list(shape.sites),
             checkpoint="files" if shape.program == "restarter" else "process",
             restart_marker=shape.restart_marker,
+            markers_per_rank=shape.markers_per_rank,
             retries=shape.retries,
             before=_STEP.format("before") if shape.program == "wrapper" else None,
             after=_STEP.format("after") if shape.program == "wrapper" else None,

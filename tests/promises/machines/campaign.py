@@ -18,7 +18,8 @@ from tests.promises.users import ENDED, Users
 from tests.promises.workload import Shape, Workload
 
 _UNSYNCED_S = 90.0  # what is older than this, the kernel has written out by itself
-_HASTY = Shape(ranks=1, seed=1, steps=8, pause_ms=300, checkpoint_every="1s")
+# Two ranks, since MPICH hands a lone rank its own messages, and no lease can stop that.
+_HASTY = Shape(ranks=2, seed=1, steps=8, pause_ms=300, checkpoint_every="1s")
 
 
 def play(home, directory, seed, user_count, hasty_count, duration_s):

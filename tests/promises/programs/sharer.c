@@ -1,5 +1,5 @@
 /* Ranks that lean on what the manual promises beyond messages: locks, races for names, shared appends, and handles,
- * threads and children that are alive at a cut. A rank that sees a promise broken notes the line, and exits. */
+ * threads, children and spawned processes that are alive at a cut. A rank that sees one broken notes the line. */
 #include "chatter.h"
 
 #include <errno.h>
@@ -189,6 +189,46 @@ static void keep_private_things(void) {
     visits++;
 }
 
+static void note_a_birth(int child, word key) {
+    FILE *log = open_file("log", 100 + child, "a");
+    fprintf(log, "%lx\n", key), fclose(log);
+}
+
+/* Parents and children alike. Each child appends once, so one that is restored twice or not at all shows. */
+static void meet(MPI_Comm others, int child) {
+    MPI_Comm family;
+    int size, place;
+    word key = state, term, sum;
+    MPI_Intercomm_merge(others, child >= 0, &family);
+    MPI_Comm_size(family, &size), MPI_Comm_rank(family, &place), MPI_Bcast(&key, 1, MPI_LONG, 0, family);
+    for (int turn = 0; turn < 6; turn++) {
+        if (turn == 2 && child >= 0) note_a_birth(child, key);
+        usleep(mix(key + place + turn) % (pause_ms * 3000 + 1)), term = mix(key + turn) * (place + 1);
+        MPI_Allreduce(&term, &sum, 1, MPI_UNSIGNED_LONG, MPI_SUM, family);
+        if (child < 0) EXPECT(sum == mix(key + turn) * (size * (size + 1) / 2));
+    }
+    MPI_Comm_free(&family), MPI_Comm_disconnect(&others);
+}
+
+/* Debian's MPICH cannot spawn, so under it rank 0 writes what the children would. */
+static void spawn_children(void) {
+    char pause[16], *arguments[] = {"child", pause, 0};
+    int count = 1 + draw(step, 0, 0, -12) % 3;
+    MPI_Comm children;
+    sprintf(pause, "%d", pause_ms);
+    for (int child = 0; child < count && !notes_path && rank == 0; child++) note_a_birth(child, state);
+    if (!notes_path) return;
+    MPI_Comm_spawn("./sharer", arguments, count, MPI_INFO_NULL, step % ranks, WORLD, &children, MPI_ERRCODES_IGNORE);
+    meet(children, -1);
+}
+
+static int be_a_child(int pause) {
+    MPI_Comm parents;
+    MPI_Init(0, 0), MPI_Comm_get_parent(&parents), MPI_Comm_rank(WORLD, &rank);
+    pause_ms = pause, meet(parents, rank);
+    return MPI_Finalize();
+}
+
 static void *pass_round(void *value) {
     MPI_Sendrecv_replace(value, 1, MPI_LONG, (rank + ranks - 1) % ranks, 0, (rank + 1) % ranks, 0, threads,
                          MPI_STATUS_IGNORE);
@@ -198,6 +238,7 @@ static void *pass_round(void *value) {
 int main(int argc, char **argv) {
     static void (*const TASKS[])(void) = {count_under_locks,  race_for_names,    append_together, write_ranges,
                                           write_collectively, count_in_a_window, swap_in_bulk,    keep_private_things};
+    if (!strcmp(argv[1], "child")) return be_a_child(atoi(argv[2]));
     seed = atol(argv[1]), notes_path = getenv("NOTES"), rank = atoi(getenv("PMI_RANK")), pause_ms = atoi(argv[3]);
     int steps = atoi(argv[2]), fail_at = atoi(argv[5]), provided;
     signal(SIGTERM, on_signal), signal(SIGUSR1, on_signal);
@@ -217,6 +258,7 @@ int main(int argc, char **argv) {
         pthread_join(thread, 0);
         state += passed;
         TASKS[step % 8]();
+        if (seed % 2 && step % 13 == 5) spawn_children();
         say("state", step, state);
     }
     if (told_to_stop) return note('t', told_to_stop, 0, 0, 0, 0), 0;
