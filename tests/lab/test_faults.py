@@ -158,9 +158,8 @@ def test_the_faults_of_a_trace_strike_and_end(run):
     assert everyone - listening() == {"store-b-0", "store-b-1"}
     assert not list((lab.home / "sites" / "b").glob("store*"))
     lab.heal()
-    # Later cuts build on earlier ones, so a cut that is destroyed before it counts restarts the job. Nothing else may.
-    restarts = job.finish() - 1
-    assert restarts <= min(1, sum(line.kind == "lost" for line in job.client.story(job.id)))
+    job.next_checkpoint(), job.next_checkpoint()  # so that the output builds on no cut that was destroyed
+    assert job.finish() == 1
     assert sorted(job.status.snapshot.sites) == ["a", "b"]
 
 

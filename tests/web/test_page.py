@@ -91,3 +91,5 @@ def test_the_coordinator_serves_the_page_and_metrics_to_credentials_only(towline
     assert get("/jobs/1", ada)[0] in (403, 404)
     with pytest.raises(OSError):
         get("/metrics", None)
+    towline("revoke", "ada")
+    assert get("/overview", Home(tmp_path / "ada").credential(Identity("user", "ada")))[0] == 403

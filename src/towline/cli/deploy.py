@@ -1,5 +1,6 @@
 """Commands that set a deployment up, and start and stop its daemons."""
 
+import asyncio
 import os
 import re
 import sys
@@ -73,6 +74,29 @@ def add_user(name: str, directory: Path, admin: bool) -> None:
     """Issue a credential, and write a home for its holder in DIR."""
     deploy.export_person(Home(default_home()), Identity("admin" if admin else "user", name), directory)
     note(f"give {directory} to {name}, to use as TOWLINE_HOME")
+
+
+@click.command()
+@click.argument("name")
+def revoke(name: str) -> None:
+    """Shut out a person's credential, or a daemon's such as store-kestrel-0, at every daemon.
+
+    Run it where `towline init` ran. Exits with 1 if a daemon could not be told yet.
+    """
+    home = Home(default_home())
+    holders = deploy.holders_named(home, name)
+    missed = asyncio.run(deploy.revoke(home, holders))
+    for holder in holders:
+        if not holder.is_person:
+            note(f"{holder} is revoked, and has a new credential: `towline export {holder.site} DIR`, and restart it")
+        elif home.credential(holder).exists():
+            note(f"{holder} is revoked. This home had no other admin, so it has a new credential of that name")
+        else:
+            note(f"{holder} is revoked. Their jobs go on until an admin cancels them")
+    for daemon, reason in missed.items():
+        note(f"{daemon.name} has not been told: {reason}")
+    if missed:
+        sys.exit("towline: those learn of it from any daemon that knows, or from a home that you export again")
 
 
 @click.command()

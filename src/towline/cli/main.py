@@ -14,7 +14,7 @@ _SECTIONS = {
     "Running jobs": {"launch": ["run", "submit"], "jobs": ["wait", "logs", "fetch", "cancel", "rerun", "remove"]},
     "Looking at them": {"inspect": ["status", "history", "why", "sites", "pilots", "web"]},
     "Running a deployment": {
-        "deploy": ["init", "export", "add-user", "up", "down", "drain", "accept-loss", "completion"],
+        "deploy": ["init", "export", "add-user", "revoke", "up", "down", "drain", "accept-loss", "completion"],
         "doctor": ["doctor"],
     },
     "Trying it out": {"demonstration": ["demo"], "laboratory": ["lab"], "simulation": ["simulate"]},

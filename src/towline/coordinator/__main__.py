@@ -1,5 +1,6 @@
 """`python -m towline.coordinator --home HOME --site SITE --index INDEX`"""
 
+import asyncio
 import contextlib
 
 from towline.coordinator.control.api import ControlStore
@@ -8,6 +9,7 @@ from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.replica import Replica
 from towline.host.daemon import run_daemon
 from towline.host.home import Home
+from towline.net.herald import keep_telling
 from towline.net.network import Network
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
@@ -38,6 +40,7 @@ async def serve(home: Home, site: str, index: int) -> None:
 
             web = await start_web(home, network.identity, address, replica.ask, replica.metrics)
             stack.push_async_callback(web.close)
+        stack.callback(asyncio.create_task(keep_telling(network)).cancel)
         await replica.campaign_forever()
 
 

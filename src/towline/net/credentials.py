@@ -16,12 +16,15 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from towline.host.disk import replace_file
 from towline.host.home import Home
+from towline.net.revocation import MAX_REVOKED, list_file, revocations_of
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
 from towline.protocol.identity import Identity
 
 TLS_NAME = "towline"  # in every certificate, for libraries that insist on a host name
 _PEM = serialization.Encoding.PEM
+_AUTHORITY_NAME = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "Towline authority")])
+_FIRST_DAY, _LAST_DAY = datetime.datetime(1970, 1, 1), datetime.datetime(9999, 12, 31)
 
 
 def daemon_identities(deployment: Deployment) -> Iterator[Identity]:
@@ -46,10 +49,11 @@ def issue_all(home: Home, admin: str = "admin") -> None:
 def create_authority(home: Home) -> None:
     home.credentials.mkdir(mode=0o700, parents=True, exist_ok=True)
     key = ec.generate_private_key(ec.SECP256R1())
-    name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "Towline authority")])
-    usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)  # signs certificates only
+    usage = x509.KeyUsage(
+        False, False, False, False, False, True, True, False, False
+    )  # signs certificates and their revocations
     certificate = (
-        _certificate(name, name, key)
+        _certificate(_AUTHORITY_NAME, _AUTHORITY_NAME, key)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         .add_extension(usage, critical=True)
         .sign(key, hashes.SHA256())
@@ -62,12 +66,7 @@ def issue(home: Home, identity: Identity, hosts: Iterable[str] = ()) -> Path:
     """Writes the identity's key and certificate to one file, which it returns."""
     if not re.fullmatch(r"\w[\w.@-]{0,63}", identity.name):
         raise Refusal(f"{identity.name!r} cannot name a credential: use up to 64 letters, digits and . _ @ -")
-    try:
-        signer = serialization.load_pem_private_key(home.authority.with_suffix(".key").read_bytes(), None)
-    except FileNotFoundError:
-        raise Refusal(f"{home.path} lacks the authority's key: issue credentials where `towline init` ran") from None
-    assert isinstance(signer, ec.EllipticCurvePrivateKey)
-    authority = x509.load_pem_x509_certificate(home.authority.read_bytes())
+    signer, authority = _load_authority(home)
     fields = {
         NameOID.COMMON_NAME: identity.name,
         NameOID.ORGANIZATIONAL_UNIT_NAME: identity.role,
@@ -86,6 +85,43 @@ def issue(home: Home, identity: Identity, hosts: Iterable[str] = ()) -> Path:
     )
     replace_file(home.credential(identity), _key_bytes(key) + certificate.public_bytes(_PEM))
     return home.credential(identity)
+
+
+def revoke(home: Home, files: Iterable[Path]) -> None:
+    """Adds the credentials in these files to the home's list, and then removes the files."""
+    signer, authority = _load_authority(home)
+    known = revocations_of(home)
+    held = {file: x509.load_pem_x509_certificate(file.read_bytes()).serial_number for file in files}
+    if len(serials := known.serials.union(held.values())) > MAX_REVOKED:
+        raise Refusal(f"at most {MAX_REVOKED:,} credentials can be revoked: replace them all, as operations.md says")
+    data = _revocation_list(authority.subject, signer, known.number + 1, serials)
+    replace_file(list_file(home), data)
+    known.learn(data)
+    for file in held:
+        file.unlink()
+
+
+def empty_revocation_list() -> bytes:
+    """For etcd, which wants a list from its start, and does not check who signed it."""
+    return _revocation_list(_AUTHORITY_NAME, ec.generate_private_key(ec.SECP256R1()), 0, ())
+
+
+def _revocation_list(issuer: x509.Name, key: ec.EllipticCurvePrivateKey, number: int, serials: Iterable[int]) -> bytes:
+    entries = [x509.RevokedCertificateBuilder(serial, _FIRST_DAY).build() for serial in sorted(serials)]
+    builder = x509.CertificateRevocationListBuilder(issuer, _FIRST_DAY, _LAST_DAY, [], entries)
+    signed = builder.add_extension(x509.CRLNumber(number), critical=False).sign(key, hashes.SHA256())
+    return signed.public_bytes(serialization.Encoding.DER)
+
+
+def _load_authority(home: Home) -> tuple[ec.EllipticCurvePrivateKey, x509.Certificate]:
+    try:
+        signer = serialization.load_pem_private_key(home.authority.with_suffix(".key").read_bytes(), None)
+    except FileNotFoundError:
+        raise Refusal(
+            f"{home.path} lacks the authority's key: issue and revoke credentials where `towline init` ran"
+        ) from None
+    assert isinstance(signer, ec.EllipticCurvePrivateKey)
+    return signer, x509.load_pem_x509_certificate(home.authority.read_bytes())
 
 
 def _hosts(deployment: Deployment, identity: Identity) -> list[str]:
@@ -110,8 +146,8 @@ def _certificate(subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePri
         subject_name=subject,
         public_key=key.public_key(),
         serial_number=x509.random_serial_number(),
-        not_valid_before=datetime.datetime(1970, 1, 1),
-        not_valid_after=datetime.datetime(9999, 12, 31),
+        not_valid_before=_FIRST_DAY,
+        not_valid_after=_LAST_DAY,
     ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
 
 

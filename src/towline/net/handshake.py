@@ -2,6 +2,7 @@
 
 1. The two ends run a TLS 1.3 handshake, each showing a certificate from the deployment's authority.
 2. Inside TLS the caller sends a Greeting, and the other end an Answer. Each holds a random key for its direction.
+   If their lists of revoked credentials differ, the newer is passed on in between.
 3. TLS is dropped. The bare socket can now be spliced by a gateway, or carry frames sealed with those keys.
 
 Every flight has a length in front, so that neither end reads past the handshake.
@@ -17,12 +18,14 @@ import msgspec
 
 from towline.host.home import Home
 from towline.net.link import Link
+from towline.net.revocation import revocations_of
 from towline.net.sockets import closed_on_error
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.identity import Identity
 
-WIRE_VERSION = 1
+WIRE_VERSION = 2
 _MAX_FLIGHT_BYTES = 8192
+_MAX_TRUSTED_FLIGHT_BYTES = 65535
 _KEY_BYTES = 32
 Key = Annotated[bytes, msgspec.Meta(min_length=_KEY_BYTES, max_length=_KEY_BYTES)]
 T = TypeVar("T")
@@ -30,6 +33,10 @@ T = TypeVar("T")
 
 class Unreachable(ConnectionError):
     """The route works, but its far end does not answer, so another route would not help."""
+
+
+class Revoked(Unreachable):
+    """The caller's own credential is."""
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -49,12 +56,16 @@ class Greeting(msgspec.Struct):
     version: int
     key: Key
     request: Request
+    list_number: int = 0
 
 
 class Answer(msgspec.Struct):
     key: Key
     refusal: str | None = None
     final: bool = False  # see Unreachable
+    revoked: bool = False
+    # If set, another Answer follows. This holds a newer list, or is empty to ask for the caller's.
+    revocations: bytes | None = None
 
 
 class Credential:
@@ -73,6 +84,11 @@ class Credential:
                 context.load_cert_chain(home.credential(identity))
             except OSError as error:
                 raise Refusal(f"cannot load {home.credential(identity)} with {home.authority}: {error}") from None
+        self.revocations = revocations_of(home)
+
+
+def serial_of(certificate: Any) -> int:
+    return int(certificate["serialNumber"], 16)
 
 
 def identify(certificate: Any) -> Identity:
@@ -82,8 +98,10 @@ def identify(certificate: Any) -> Identity:
 
 
 class _Tls:
-    def __init__(self, sock: socket.socket, context: ssl.SSLContext, *, server: bool) -> None:
-        self.sock = sock
+    def __init__(self, sock: socket.socket, credential: Credential, *, server: bool) -> None:
+        self.sock, self.revocations = sock, credential.revocations
+        self._max_flight_bytes = _MAX_FLIGHT_BYTES
+        context = credential.answering if server else credential.calling
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=server)
 
@@ -98,9 +116,19 @@ class _Tls:
             except ssl.SSLError as error:
                 await self._flush()  # the alert tells the other end why
                 raise ConnectionError(f"the other end is not of this deployment ({error.reason})") from None
+        self._max_flight_bytes = _MAX_TRUSTED_FLIGHT_BYTES
         return identify(self._tls.getpeercert())
 
-    async def write(self, message: msgspec.Struct) -> None:
+    def admits_peer(self) -> bool:
+        return self.revocations.admits(self.sock, serial_of(self._tls.getpeercert()))
+
+    def learn(self, revocations: bytes) -> None:
+        try:
+            self.revocations.learn(revocations)
+        except ValueError as error:
+            raise ConnectionError(f"the other end sent a false list of revoked credentials: {error}") from None
+
+    async def write(self, message: msgspec.Struct | bytes) -> None:
         self._tls.write(msgspec.msgpack.encode(message))
         await self._flush()
 
@@ -108,7 +136,10 @@ class _Tls:
         if not self._incoming.pending:
             await self._fill()
         try:
-            return msgspec.msgpack.decode(self._tls.read(_MAX_FLIGHT_BYTES), type=shape)
+            data = self._tls.read(_MAX_TRUSTED_FLIGHT_BYTES)
+            while data and self._incoming.pending and (more := self._tls.read(_MAX_TRUSTED_FLIGHT_BYTES)):
+                data += more
+            return msgspec.msgpack.decode(data, type=shape)
         except (ssl.SSLError, msgspec.DecodeError, UnicodeError) as error:
             raise ConnectionError(f"the handshake failed: {error}") from None
 
@@ -118,7 +149,7 @@ class _Tls:
 
     async def _fill(self) -> None:
         size = int.from_bytes(await self._receive(2), "big")
-        if not 0 < size <= _MAX_FLIGHT_BYTES:
+        if not 0 < size <= self._max_flight_bytes:
             raise ConnectionError("the other end does not speak Towline's protocol")
         self._incoming.write(await self._receive(size))
 
@@ -140,8 +171,16 @@ class Callee:
     async def ask(self, request: Request) -> Link:
         with closed_on_error(self._tls.sock) as sock:
             key = secrets.token_bytes(_KEY_BYTES)
-            await self._tls.write(Greeting(WIRE_VERSION, key, request))
-            answer = await self._tls.read(Answer)
+            tls = self._tls
+            await tls.write(Greeting(WIRE_VERSION, key, request, tls.revocations.number))
+            if (answer := await tls.read(Answer)).revocations is not None:
+                if answer.revocations:
+                    tls.learn(answer.revocations)
+                else:
+                    await tls.write(tls.revocations.data)
+                answer = await tls.read(Answer)
+            if answer.revoked:
+                raise Revoked(answer.refusal)
             if answer.refusal is not None:
                 raise (Unreachable if answer.final else ConnectionError)(answer.refusal)
             return Link(sock, self._peer, key, answer.key)
@@ -152,8 +191,11 @@ class Callee:
 
 async def call(sock: socket.socket, credential: Credential) -> Callee:
     with closed_on_error(sock):
-        tls = _Tls(sock, credential.calling, server=False)
-        return Callee(tls, await tls.negotiate())
+        tls = _Tls(sock, credential, server=False)
+        peer = await tls.negotiate()
+        if not tls.admits_peer():
+            raise ConnectionError(f"the credential that {peer} shows has been revoked")
+        return Callee(tls, peer)
 
 
 class Caller:
@@ -174,7 +216,7 @@ class Caller:
 
 
 async def answer(sock: socket.socket, credential: Credential) -> Caller:
-    tls = _Tls(sock, credential.answering, server=True)
+    tls = _Tls(sock, credential, server=True)
     peer = await tls.negotiate()
     greeting = await tls.read(Greeting)
     caller = Caller(tls, peer, greeting)
@@ -182,4 +224,13 @@ async def answer(sock: socket.socket, credential: Credential) -> Caller:
         reason = f"one end speaks version {WIRE_VERSION} and the other {greeting.version}: upgrade the older Towline"
         await caller.refuse(reason, final=True)
         raise ConnectionError(reason)
+    if not tls.admits_peer():
+        reason = f"this credential of {peer} has been revoked; an admin can issue another"
+        await tls.write(Answer(bytes(_KEY_BYTES), reason, revoked=True))
+        raise ConnectionError(reason)
+    if greeting.list_number < tls.revocations.number:
+        await tls.write(Answer(bytes(_KEY_BYTES), revocations=tls.revocations.data))
+    elif greeting.list_number > tls.revocations.number:
+        await tls.write(Answer(bytes(_KEY_BYTES), revocations=b""))
+        tls.learn(await tls.read(bytes))
     return caller

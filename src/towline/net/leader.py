@@ -5,6 +5,7 @@ import functools
 from typing import Any, TypeVar, overload
 
 from towline.net.channel import Channel, Handler
+from towline.net.handshake import Revoked
 from towline.net.network import Network
 from towline.net.race import first_success
 from towline.protocol.base import Endpoint, Message, Refusal
@@ -52,6 +53,8 @@ async def find_leader(
             except (OSError, Refusal) as error:
                 if isinstance(error, Refusal) and error.code != NOT_LEADER:
                     raise
+                if isinstance(error, Revoked) and network.identity.is_person:
+                    raise Refusal(str(error), "revoked") from None
                 problems[endpoint] = f"{endpoint.site}: {error}"
             await asyncio.sleep(_RETRY_S)
         raise ConnectionError(f"no coordinator answers ({'; '.join(problems.values())})")

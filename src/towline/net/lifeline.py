@@ -18,6 +18,7 @@ import struct
 
 from towline.net.link import TAG_BYTES, Cipher, Link
 from towline.net.network import Network
+from towline.net.revocation import never_cut
 from towline.protocol.base import Endpoint
 
 log = logging.getLogger(__name__)
@@ -90,7 +91,7 @@ def _digest(instance: str) -> bytes:
 
 
 def _sign(link: Link) -> None:
-    sock = link.sock
+    never_cut(sock := link.sock)  # which would look like a death
     if sock.family == socket.AF_UNIX:  # nothing stands between the two
         return
     host = socket.inet_pton(sock.family, sock.getpeername()[0].partition("%")[0])

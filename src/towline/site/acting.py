@@ -63,6 +63,9 @@ class ActingAgent:
         self.failure.cancel()
         for task in self._tasks:
             task.cancel()
+        self.hang_up_on_proxies()
+
+    def hang_up_on_proxies(self) -> None:
         for channel in self._proxies.values():
             channel.close()
 

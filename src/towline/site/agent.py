@@ -45,6 +45,12 @@ class Agent:
         # Where all start together, this gives the first in the list the time to come up.
         self._may_act_at_s = now_s() + index * 2 * self._answer_within_s
         self._just_took_over = False
+        self._network.credential.revocations.on_change.append(self._pass_on_revocations)
+
+    def _pass_on_revocations(self) -> None:
+        """Proxies join again at once, and learn the new list in the handshake."""
+        if self._acting:
+            self._acting.hang_up_on_proxies()
 
     async def run(self) -> None:
         with await self._network.listen(self._agents[self._index].address, self._serve):

@@ -9,7 +9,7 @@ from aiohttp import web
 
 from towline.host.home import Home
 from towline.net import sockets
-from towline.net.handshake import Credential, identify
+from towline.net.handshake import Credential, identify, serial_of
 from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
@@ -31,16 +31,20 @@ class WebServer:
 
 async def start_web(home: Home, own: Identity, address: str, ask: Ask, metrics: Callable[[], bytes]) -> WebServer:
     """The coordinator's server: HTTPS, for callers that show a credential of the deployment."""
+    credential = Credential(home, own)
 
     def admit(request: web.Request) -> Identity:
-        return identify(request.get_extra_info("peercert"))
+        certificate = request.get_extra_info("peercert")
+        if serial_of(certificate) in credential.revocations.serials:
+            raise web.HTTPForbidden(text="This credential has been revoked.")
+        return identify(certificate)
 
     async def serve_metrics(request: web.Request) -> web.Response:
         return web.Response(body=metrics(), content_type="text/plain")
 
     app = _application(admit, ask)
     app.router.add_get("/metrics", serve_metrics)
-    return await _start(app, home, address, Credential(home, own))
+    return await _start(app, home, address, credential)
 
 
 async def start_local_web(home: Home, person: Identity, port: int, ask: Ask) -> WebServer:

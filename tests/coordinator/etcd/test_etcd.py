@@ -14,6 +14,9 @@ from towline.coordinator.control.etcd.client import EtcdError, Position
 from towline.coordinator.control.etcd.member import choose_founder
 from towline.coordinator.control.etcd.peers import Standing
 from towline.coordinator.control.etcd.process import running_etcd
+from towline.net import credentials
+from towline.net.handshake import Request
+from towline.net.network import Network
 from towline.net.sockets import split_address
 from towline.protocol.identity import Identity
 
@@ -125,6 +128,15 @@ async def test_only_a_coordinators_certificate_reaches_etcd(cluster):
     assert b"peerURLs" in await answer(Identity("coordinator", "1", "b"))
     assert await answer(Identity("proxy", "node", "a")) == b""
     assert await answer(Identity("admin", "admin")) == b""
+
+    stolen, third = cluster.home.path / "stolen", Identity("coordinator", "2", "c")
+    shutil.copy(cluster.home.credential(third), stolen)
+    credentials.revoke(cluster.home, [cluster.home.credential(third)])
+    shutil.copy(stolen, cluster.home.credential(third))
+    address = cluster.home.deployment.coordinators[0].etcd_client
+    (await Network(cluster.home, Identity("admin", "admin")).open(address, Request())).close()
+    assert await answer(third) == b""
+    assert b"peerURLs" in await answer(Identity("coordinator", "1", "b"))
 
 
 def test_a_cold_start_needs_everyone_and_enough_readable_disks():

@@ -70,6 +70,10 @@ class Gateway:
             return self._spares.add(peer.site, int(peer.name), (await caller.welcome()).sock)
         if request.kind == "talk":  # a check that this gateway is up
             return (await caller.welcome()).close()
+        if request.kind == "introduce" and peer.role == "gateway":  # the same check, relayed
+            async with asyncio.timeout(DIAL_LIMIT_S):
+                caller = await handshake.answer((await caller.welcome()).sock, self._network.credential)
+            return (await caller.welcome()).close()
         if request.kind != "relay" or request.target is None or request.target.site not in self._sites:
             return await caller.refuse("that is no request for a relay to a site of this deployment", final=True)
         try:

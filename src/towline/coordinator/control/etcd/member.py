@@ -24,6 +24,8 @@ from towline.coordinator.control.etcd.process import Peering, running_etcd
 from towline.coordinator.control.etcd.salvage import MEMBER, ReplicaDisk, Salvage
 from towline.coordinator.control.etcd.writes import split
 from towline.host.clock import now_s
+from towline.host.disk import replace_file
+from towline.net.credentials import empty_revocation_list
 from towline.net.network import Network
 from towline.protocol.base import Refusal
 
@@ -56,6 +58,14 @@ class Member:
         self.standing = Standing()
         self.etcd: Etcd | None = None  # while it votes
         self.admission: Admission | None = None
+        self._revoked = directory / "revoked.crl"
+        network.credential.revocations.on_change.append(self._show_revocations)
+
+    def _show_revocations(self) -> None:
+        try:
+            replace_file(self._revoked, self._network.credential.revocations.data or empty_revocation_list())
+        except OSError as error:
+            log.error("etcd cannot be told of revoked credentials: %s", error)
 
     async def run(self) -> None:
         while True:
@@ -97,8 +107,9 @@ class Member:
 
     async def _start(self, stack: contextlib.AsyncExitStack, members: Mapping[str, str], token: str | None) -> Etcd:
         home = self._network.home
+        self._show_revocations()
         credential = home.credential(self._network.identity)
-        peering = Peering(member_name(self._index), members, credential, home.authority, token)
+        peering = Peering(member_name(self._index), members, credential, home.authority, self._revoked, token)
         etcd = await stack.enter_async_context(running_etcd(self._disk.directory, MEMBER, peering))
         await etcd.retry(etcd.health, CATCH_UP_LIMIT_S)
         return etcd

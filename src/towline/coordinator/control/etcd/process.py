@@ -36,6 +36,7 @@ class Peering:
     members: Mapping[str, str]  # peer URLs by name
     credential: Path
     authority: Path
+    revoked: Path  # read again for each connection
     new_token: str | None  # None: join a cluster that has just added this member
 
 
@@ -67,6 +68,7 @@ def _peer_options(peering: Peering | None) -> dict[str, object]:
         "peer-cert-file": peering.credential,
         "peer-key-file": peering.credential,
         "peer-trusted-ca-file": peering.authority,
+        "peer-crl-file": peering.revoked,
         "peer-client-cert-auth": "true",
         "peer-cert-allowed-hostname": _ONLY_IN_COORDINATOR_CERTIFICATES,
         "experimental-peer-skip-client-san-verification": "true",  # the caller may be behind NAT

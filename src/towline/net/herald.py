@@ -1,0 +1,34 @@
+"""Takes the list of revoked credentials to daemons. A handshake is all that it needs."""
+
+import asyncio
+from collections.abc import Sequence
+
+from towline.host.services import Service, services
+from towline.net.network import Network
+from towline.protocol.base import Endpoint
+
+
+async def tell(network: Network, daemons: Sequence[Service], timeout_s: float) -> dict[Service, str]:
+    """Returns those that it could not reach, and why."""
+    missed: dict[Service, str] = {}
+
+    async def shake_hands(daemon: Service) -> None:
+        try:
+            endpoint = Endpoint(daemon.site, daemon.address)
+            (await network.dial(endpoint, role=daemon.kind, timeout_s=timeout_s)).close()
+        except OSError as error:
+            missed[daemon] = str(error)
+
+    await asyncio.gather(*map(shake_hands, daemons))
+    return missed
+
+
+async def keep_telling(network: Network) -> None:
+    """For a coordinator: a daemon that was away may not shake hands with anyone for long after it is back."""
+    revocations, lease_s = network.credential.revocations, network.deployment.timing.lease_s
+    number, untold = 0, list[Service]()
+    while True:
+        if revocations.number > number:
+            number, untold = revocations.number, services(network.deployment)
+        untold = list(await tell(network, untold, lease_s / 4))
+        await asyncio.sleep(lease_s / 8)

@@ -1,0 +1,99 @@
+"""The certificates that the authority has withdrawn, as one process knows them.
+
+The list is an X.509 CRL, signed and numbered by the authority, so anyone may pass it on: in every handshake the end
+with the newer list gives it to the other. A process that learns of one keeps it in its home, and cuts its connections
+to the holders that it names.
+"""
+
+import contextlib
+import functools
+import logging
+import socket
+import weakref
+from collections.abc import Callable
+from pathlib import Path
+
+from towline.host.disk import replace_file
+from towline.host.home import Home
+from towline.protocol.base import Refusal
+
+log = logging.getLogger(__name__)
+
+MAX_REVOKED = 1000
+MAX_LIST_BYTES = 60_000  # what one flight of a handshake holds
+
+_peers: weakref.WeakKeyDictionary[socket.socket, set[int]] = weakref.WeakKeyDictionary()
+
+
+def list_file(home: Home) -> Path:
+    return home.credentials / "revoked.crl"
+
+
+def decode_list(data: bytes, authority: bytes) -> tuple[int, frozenset[int]]:
+    """Returns its number and the serial numbers in it. Raises ValueError unless the authority signed it."""
+    from cryptography import x509  # slow to import, and most deployments have no list
+    from cryptography.hazmat.primitives.asymmetric import ec
+
+    key = x509.load_pem_x509_certificate(authority).public_key()
+    assert isinstance(key, ec.EllipticCurvePublicKey)
+    try:
+        if len(data) > MAX_LIST_BYTES or not (revoked := x509.load_der_x509_crl(data)).is_signature_valid(key):
+            raise ValueError("this deployment's authority did not sign it")
+    except x509.InvalidVersion as error:
+        raise ValueError(str(error)) from None
+    number = revoked.extensions.get_extension_for_class(x509.CRLNumber).value.crl_number
+    return number, frozenset(entry.serial_number for entry in revoked)
+
+
+class Revocations:
+    def __init__(self, file: Path, authority: bytes) -> None:
+        self._file, self._authority = file, authority
+        self.number, self.data, self.serials = 0, b"", frozenset[int]()
+        self.on_change: list[Callable[[], object]] = []
+        try:
+            self._take(file.read_bytes())
+        except FileNotFoundError:
+            pass
+        except (OSError, ValueError) as error:
+            raise Refusal(f"cannot use {file}: {error}. Copy it again from where `towline init` ran") from None
+
+    def learn(self, data: bytes) -> None:
+        """Raises ValueError if it is no list of this deployment."""
+        if not self._take(data):
+            return
+        for sock, serials in list(_peers.items()):
+            if not serials.isdisjoint(self.serials):
+                with contextlib.suppress(OSError):
+                    sock.shutdown(socket.SHUT_RDWR)
+        try:
+            if Revocations(self._file, self._authority).number < self.number:  # many processes share a home
+                replace_file(self._file, data)
+        except (OSError, Refusal) as error:
+            log.warning("cannot keep the list of revoked credentials, so a restart must learn it again: %s", error)
+        for tell in self.on_change:
+            tell()
+
+    def admits(self, sock: socket.socket, serial: int) -> bool:
+        """If so, the socket is shut down once that certificate is revoked."""
+        if serial in self.serials:
+            return False
+        _peers.setdefault(sock, set()).add(serial)
+        return True
+
+    def _take(self, data: bytes) -> bool:
+        number, serials = decode_list(data, self._authority)
+        if is_newer := number > self.number:
+            self.number, self.data, self.serials = number, data, serials
+        return is_newer
+
+
+def never_cut(sock: socket.socket) -> None:
+    _peers.pop(sock, None)
+
+
+_shared = functools.cache(Revocations)
+
+
+def revocations_of(home: Home) -> Revocations:
+    """One for all that a process does in that home."""
+    return _shared(list_file(home), home.authority.read_bytes())
