@@ -36,6 +36,9 @@ long shim_execute(const char *path, char *const *argv, char *const *env);
 void shim_enter(void);
 void shim_leave(void);
 
+/* How many of the program's signal handlers have run on this thread without SA_RESTART. */
+unsigned shim_interruptions(void);
+
 /* Runs `hook` in a restored process, after memory and descriptors are back and before the program goes on. */
 void shim_on_restore(void (*hook)(void));
 /* Leaves a mapping out of images: it comes back as private zeros, for a hook to map over. Length 0 undoes it. */

@@ -18,10 +18,10 @@ static int is_dead(int thread) { /* a zombie has no working directory */
     return SYS(readlink, path, target, 1) == -ENOENT;
 }
 
-int board_try_lock(struct lock *lock, int check_owner) {
+int board_try_lock(struct lock *lock, int thread, int check_owner) {
     int owner = lock->owner;
     if (owner && !(check_owner && is_dead(owner))) return 0;
-    if (!atomic_compare_exchange_strong(&lock->owner, &owner, SYS(gettid))) return 0;
+    if (!atomic_compare_exchange_strong(&lock->owner, &owner, thread)) return 0;
     if (owner) lock->torn = 1;
     return 1;
 }

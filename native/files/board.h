@@ -5,10 +5,12 @@
  * Locks nest as names, file, log. */
 #ifndef TOWLINE_BOARD_H
 #define TOWLINE_BOARD_H
+#include <linux/filter.h>
 #include <stdatomic.h>
 #include <stdint.h>
 
 enum { SLOTS = 1 << 20, MAX_FILES = 750000, LOG_BYTES = 8 << 20, BLOCK_BYTES = 1 << 16, MAX_NODES = 1 << 14 };
+enum { FILTERS = 2, FILTER_STEPS = 254 };
 enum { NO_TOKEN, SHARED_TOKEN, EXCLUSIVE_TOKEN };
 enum { BELL_OFF, BELL_IF_URGENT, BELL_ALWAYS };
 enum {
@@ -17,7 +19,8 @@ enum {
     QUIET = 4,   /* the other nodes know that of this one, so no message waits for a write */
     SOLE = 8,    /* and this node may append without the token */
     OUTSIDE = 16, /* not one of the job's files, but it may be written */
-    UNLOCKED = 32 /* no other node has a file lock on it, or can take one without asking this one */
+    UNLOCKED = 32, /* no other node has a file lock on it, or can take one without asking this one */
+    MAPPED = 64    /* other nodes' writes to it are brought here unasked */
 };
 
 struct lock {
@@ -37,6 +40,12 @@ struct entry {
     int64_t size, mtime_ns;               /* after the last change that was seen */
     int64_t safe_cut, safe_from, safe_to; /* a range that the cut `safe_cut` does not need */
     int64_t lock_turn, lock_uses;         /* the stamp under which this node may take the file locks it has asked for */
+    int64_t unstamped;                    /* `mtime_ns` is from the clock, and the disk has another */
+};
+
+struct filter {
+    uint64_t flags, length;
+    struct sock_filter code[FILTER_STEPS];
 };
 
 struct board {
@@ -45,9 +54,12 @@ struct board {
     _Atomic uint64_t token, token_uses;
     _Atomic int64_t tenure, cut, epoch; /* no value recurs within a job; `cut` is 0 while none is being stored */
     _Atomic uint64_t next_id, files, probes, alone, watching;
+    _Atomic uint64_t unwatched; /* some process can make raw writes that the proxy does not hear of */
+    _Atomic int64_t latest_ns;  /* the time that the kernel last gave a write */
     int64_t small_bytes; /* what is written below this offset of a file travels with the log */
     _Atomic uint64_t node, changes, batches_begun, batches_applied, changes_applied[MAX_NODES]; /* see stamp.h */
     char root[4096];
+    struct filter filters[FILTERS];
     _Alignas(4096) char log[LOG_BYTES];
     struct entry entries[SLOTS];
 };
@@ -61,7 +73,7 @@ struct record { /* followed by a name, and then by another, a link's target or t
     uint64_t slot;
 };
 
-int board_try_lock(struct lock *lock, int check_owner);
+int board_try_lock(struct lock *lock, int thread, int check_owner);
 struct entry *board_find(struct board *board, uint64_t device, uint64_t inode);
 /* These two need the lock on names. A new entry is found only once the caller has set its `inode`. */
 struct entry *board_add(struct board *board, uint64_t device, uint64_t inode, uint64_t id, uint64_t flags);

@@ -7,21 +7,24 @@
 
 enum { RING_ABOVE_BYTES = 32 << 10, WAIT_ABOVE_BYTES = 1 << 20, YIELDS = 200, LONGEST_WAIT_NS = 20000000 };
 
+#define PROXY_PATH ROOT_PATH "/.socket"
+
 struct board *board;
 
 static void sleep_ns(long duration_ns) { SYS(nanosleep, &((struct timespec){0, duration_ns})); }
 
 void back_off(int tries) { tries < YIELDS ? (void)SYS(sched_yield) : sleep_ns(50000); }
 
-static void acquire(struct lock *lock) {
-    for (int tries = 1; lock->wanted || !board_try_lock(lock, tries % YIELDS == 0); tries++) back_off(tries);
+static void acquire(struct call *call, struct lock *lock) {
+    call->thread = call->thread ?: SYS(gettid);
+    for (int tries = 1; lock->wanted || !board_try_lock(lock, call->thread, tries % YIELDS == 0); tries++) back_off(tries);
 }
 
 void hold(struct call *call, struct lock *lock) {
     if (lock == call->held[0]) return;
     if (!call->masked++) /* a handler that used a file would wait for its own thread */
         SYS(rt_sigprocmask, SIG_BLOCK, &(uint64_t){-1}, &call->signal_mask, sizeof call->signal_mask);
-    acquire(lock);
+    acquire(call, lock);
     call->held[call->held[0] != 0] = lock;
 }
 
@@ -35,7 +38,7 @@ static void release(struct call *call) {
 
 /* A socket of its own for each request: the answer finds the right thread, and no descriptor is left for an image. */
 static int64_t send_to_proxy(const struct request *request, const char *text, long text_bytes) {
-    struct sockaddr_un proxy = {AF_UNIX, ROOT_PATH "/.socket"};
+    struct sockaddr_un proxy = {AF_UNIX, PROXY_PATH};
     int64_t thread = SYS(gettid), answer = 0;
     struct iovec parts[] = {{(void *)request, sizeof *request}, {&thread, sizeof thread}, {(void *)text, text_bytes}};
     struct msghdr message = {&proxy, sizeof proxy, parts, 3};
@@ -49,6 +52,16 @@ static int64_t send_to_proxy(const struct request *request, const char *text, lo
     }
     SYS(close, fd);
     return result < 0 ? -EIO : answer;
+}
+
+long give_to_proxy(int fd) {
+    struct sockaddr_un proxy = {AF_UNIX, PROXY_PATH};
+    struct { struct cmsghdr header; int fd; } control = {{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS}, fd};
+    struct msghdr message = {&proxy, sizeof proxy, 0, 0, &control, sizeof control};
+    long channel = SYS(socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC), error;
+    while ((error = SYS(sendmsg, channel, &message, 0)) == -EINTR) continue;
+    SYS(close, channel);
+    return error;
 }
 
 static long real_path(int at, const char *path, char *out) {
@@ -65,7 +78,7 @@ static long real_path(int at, const char *path, char *out) {
 __attribute__((noinline)) static int64_t send_with_path(struct call *call) {
     char text[2 * PATH_MAX + 2];
     long given = strnlen(call->path, PATH_MAX);
-    int about_name = call->request.kind == WRITE_OUTSIDE && call->request.detail; /* so a link is not followed */
+    int about_name = call->request.kind == WRITE_OUTSIDE && call->request.detail == OUTSIDE_NAME; /* a link is not followed */
     long length = about_name ? -1 : real_path(call->path_at, call->path, text);
     if (length < 0) {
         long end = given;
@@ -80,14 +93,17 @@ __attribute__((noinline)) static int64_t send_with_path(struct call *call) {
 }
 
 long run(struct call *call, long (*handler)(struct call *)) {
+    unsigned interruptions = shim_interruptions();
     for (long wait_ns = 200000;;) {
         shim_enter();
+        call->thread = 0; /* a restore changes it */
         long result = handler(call);
         release(call);
         if (call->ring && send_to_proxy(&(struct request){RING}, 0, 0)) board->bell = BELL_ALWAYS;
         call->ring = 0;
         if (result == ASK) call->answer = call->path ? send_with_path(call) : send_to_proxy(&call->request, 0, 0);
         shim_leave();
+        if (result == WAIT && interruptions != shim_interruptions()) return -EINTR;
         if (result == WAIT) sleep_ns(wait_ns = wait_ns < LONGEST_WAIT_NS ? 2 * wait_ns : wait_ns);
         else if (result != ASK && result != AGAIN) return result;
     }
@@ -138,7 +154,7 @@ void record(struct call *call, struct entry *entry, struct record what, const ch
     what.first_bytes = strcspn(first, "/");
     if (what.kind < WROTE) what.second_bytes = strcspn(second, what.kind == RENAMED ? "/" : "");
     what.id = entry->id, what.slot = entry - board->entries, what.mtime_ns = entry->mtime_ns;
-    acquire(&board->log_lock);
+    acquire(call, &board->log_lock);
     uint64_t at = put_in_log(board->log_head, &what, sizeof what);
     board->log_head = put_in_log(put_in_log(at, first, what.first_bytes), second, what.second_bytes);
     board->log_lock.owner = 0;
@@ -161,7 +177,7 @@ struct entry *entry_of_fd(int fd, struct stat *status) {
 }
 
 void note_status(struct entry *entry, const struct stat *status) {
-    entry->size = status->st_size;
+    entry->size = status->st_size, entry->unstamped = 0;
     entry->mtime_ns = status->st_mtim.tv_sec * 1000000000L + status->st_mtim.tv_nsec;
 }
 

@@ -1,6 +1,6 @@
 /* One system call of the program, on its way through this library.
  *
- * A process keeps no state about its descriptors: each call looks its file up on the board by inode. So fork, vfork,
+ * Each call looks its file up on the board by inode, but for the streaks of data.c. So fork, vfork,
  * exec, dup and a restore need no care. A handler makes one attempt, during which the thread is not parked, and returns
  * the call's result or one of the verdicts below. Locks are released after each attempt. */
 #ifndef TOWLINE_CALL_H
@@ -26,7 +26,9 @@ enum {
 };
 
 /* Mirrored in pilot/files/requests.py. */
-enum { RING, DRAIN, TOKEN, RECALL, FETCH, PRESERVE, LOCK, CLOSED, EXECUTE, WRITE_OUTSIDE, UNSEEN, UNSUPPORTED };
+enum { RING, DRAIN, TOKEN, RECALL, FETCH, PRESERVE, LOCK, CLOSED, EXECUTE, WRITE_OUTSIDE, UNSEEN, UNSUPPORTED,
+       MAP, KILLED };
+enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS };
 enum { LOCK_EXCLUSIVE = 1, LOCK_WHOLE_FILE = 2 };
 enum { SHARED_MAPPING, SPECIAL_FILE, NAMING_NAMELESS };
 struct request {
@@ -42,9 +44,11 @@ struct call {
     int path_at;      /* the request also names this path, if there is one; "" stands for the descriptor itself */
     const char *path;
     struct lock *held[2];
+    struct entry *wrote; /* the file that the call wrote to, other than by appending, and up to where */
+    int64_t end;
     uint64_t signal_mask, closed_id; /* closed_id: the call has finished this file, and only the proxy is waited for */
     long result;                     /* of that call */
-    int masked, ring, raced;
+    int masked, ring, raced, thread;
 };
 
 extern struct board *board;
@@ -52,6 +56,7 @@ extern struct board *board;
 /* call.c */
 long run(struct call *call, long (*handler)(struct call *));
 void back_off(int tries);
+long give_to_proxy(int fd);
 long perform(struct call *call);
 void hold(struct call *call, struct lock *lock);
 long need(struct call *call, struct request request);
@@ -69,6 +74,7 @@ uint64_t hash_name(uint64_t seed, const char *name);
 void note_status(struct entry *entry, const struct stat *status);
 
 /* data.c */
+void forget_descriptors(void);
 long change_by_path(struct call *call, int kind, int at, const char *path, int flags, int64_t size);
 long on_read(struct call *), on_write(struct call *), on_resize(struct call *), on_touch(struct call *);
 long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *), on_close(struct call *);
@@ -76,6 +82,8 @@ long on_sync(struct call *), report_closed(struct call *);
 /* names.c */
 long on_open(struct call *), on_make(struct call *), on_link(struct call *), on_unlink(struct call *);
 long on_rename(struct call *), on_execute(struct call *);
+/* guard.c */
+int raise_guard(void);
 /* locks.c */
 long on_lock(struct call *);
 /* view.c */

@@ -3,6 +3,7 @@
 #include <linux/falloc.h>
 #include <sys/mman.h>
 #include <sys/uio.h>
+#include <time.h>
 #include <unistd.h>
 
 static int64_t end_of(int64_t from, uint64_t bytes) {
@@ -69,6 +70,7 @@ long on_map(struct call *call) {
         return consent_for_path(call, (struct request){WRITE_OUTSIDE}, call->arg[4], "") ?: PASS;
     if (!entry) return PASS;
     if (writes) return need(call, (struct request){UNSUPPORTED, entry->id, .detail = SHARED_MAPPING});
+    if (!board->alone && !(entry->flags & MAPPED)) return need(call, (struct request){MAP, entry->id});
     hold(call, &entry->lock);
     return make_present(call, entry, call->arg[5], INT64_MAX) ?: perform(call);
 }
@@ -76,7 +78,56 @@ long on_map(struct call *call) {
 static int is_as_noted(struct entry *entry, const struct stat *status) {
     struct entry now;
     note_status(&now, status);
-    return now.size == entry->size && now.mtime_ns == entry->mtime_ns;
+    return now.size == entry->size && (entry->unstamped || now.mtime_ns == entry->mtime_ns);
+}
+
+static int is_needed_by_cut(struct entry *entry, int64_t cut, int64_t from, int64_t to) {
+    return cut && from < to && !(entry->safe_cut == cut && from >= entry->safe_from && to <= entry->safe_to);
+}
+
+static void record_write(struct call *call, struct entry *entry, int kind, int64_t from, int64_t to) {
+    struct record what = {kind, .a = from, .b = to};
+    if (to <= board->small_bytes && !is_vectored(call->number)) what.second_bytes = to - from;
+    record(call, entry, what, "", what.second_bytes ? (char *)call->arg[1] : "");
+}
+
+/* A streak is a thread's run of writes to one descriptor, each where the last one ended. Looking at the file before
+ * and after each would cost more than a small write does, so a streak trusts the board, and takes times from the clock.
+ * The thread's id tells it from a child's, and the epoch from one before a restore. */
+enum { STREAKS = 8 };
+struct streak {
+    struct entry *entry;
+    uint64_t id, generation;
+    int64_t epoch, end;
+    int fd, thread;
+};
+static __thread __attribute__((tls_model("initial-exec"))) struct streak streaks[STREAKS];
+static _Atomic uint64_t generation;
+
+void forget_descriptors(void) { generation++; }
+
+/* PASS: the write needs the whole treatment. */
+static long continue_streak(struct call *call, struct streak *streak) {
+    struct streak known = *streak; /* a signal handler may change it until the lock is held */
+    if (known.fd != (int)call->arg[0] || known.generation != generation || known.epoch != board->epoch) return PASS;
+    long result = prepare_change(call);
+    if (result) return result;
+    struct entry *entry = known.entry;
+    hold(call, &entry->lock);
+    int64_t from = known.end;
+    if (memcmp(&known, streak, sizeof known) || known.thread != call->thread || known.id != entry->id ||
+        entry->flags & FOREIGN || entry->lock.torn || board->unwatched || from != offset_of(call) ||
+        is_needed_by_cut(entry, board->cut, from, end_of(from, bytes_of(call))))
+        return streak->epoch = 0, AGAIN;
+    entry->unstamped = 1;
+    if ((result = perform(call)) <= 0) return result;
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME_COARSE, &now); /* as the kernel does, so that no later file is older */
+    int64_t now_ns = now.tv_sec * 1000000000L + now.tv_nsec, latest_ns = board->latest_ns;
+    entry->mtime_ns = now_ns > latest_ns ? now_ns : latest_ns;
+    if ((streak->end += result) > entry->size) entry->size = streak->end;
+    record_write(call, entry, WROTE, from, streak->end);
+    return result;
 }
 
 /* Makes the call, which changes the file at (at, path, flags), and logs it. `status` may predate the file's lock.
@@ -93,20 +144,24 @@ static long change(struct call *call, struct entry *entry, struct stat *status, 
     int64_t from = size >= 0 ? size : kind == APPENDED ? entry->size : kind == WROTE ? offset_of(call) : 0;
     int64_t to = kind == RESIZED ? INT64_MAX : size >= 0 || kind == TOUCHED ? from : end_of(from, bytes_of(call));
     int64_t cut = board->cut;
-    if (cut && from < to && !(entry->safe_cut == cut && from >= entry->safe_from && to <= entry->safe_to)) {
+    if (is_needed_by_cut(entry, cut, from, to)) {
         long verdict = consent(call, (struct request){PRESERVE, entry->id, from, to}, cut);
         if (verdict) return verdict;
     }
     entry->used = 1;
+    if (kind == TOUCHED && entry->unstamped) { /* or a new mode would bring a new time */
+        struct timespec times[] = {{0, UTIME_OMIT}, {entry->mtime_ns / 1000000000, entry->mtime_ns % 1000000000}};
+        SYS(utimensat, at, *path ? path : 0, times, *path ? flags : 0);
+    }
     long result = perform(call);
     if (result < 0) return result;
     *path ? SYS(newfstatat, at, path, status, flags) : SYS(fstat, at, status);
     note_status(entry, status);
     if (kind == TOUCHED) from = status->st_mode & 07777;
-    struct record what = {kind, .a = from, .b = size >= 0 || kind == TOUCHED ? from : from + result};
-    if (what.b <= board->small_bytes && !is_vectored(call->number)) what.second_bytes = what.b - what.a;
-    if (result || size >= 0 || kind == TOUCHED)
-        record(call, entry, what, "", what.second_bytes ? (char *)call->arg[1] : "");
+    if (size >= 0 || kind == TOUCHED) record(call, entry, (struct record){kind, .a = from, .b = from}, "", "");
+    else if (result) record_write(call, entry, kind, from, call->end = from + result);
+    if (result) board->latest_ns = entry->mtime_ns;
+    if (kind == WROTE) call->wrote = entry;
     return result;
 }
 
@@ -142,7 +197,17 @@ long change_by_path(struct call *call, int kind, int at, const char *path, int f
     return consent_for_path(call, (struct request){WRITE_OUTSIDE}, at, path) ?: PASS;
 }
 
-long on_write(struct call *call) { return change_by_fd(call, WROTE, -1); }
+long on_write(struct call *call) {
+    struct streak *streak = &streaks[(unsigned)call->arg[0] % STREAKS];
+    long result = call->number == SYS_pwritev2 ? PASS : continue_streak(call, streak);
+    if (result != PASS) return result;
+    uint64_t before = generation;
+    result = change_by_fd(call, WROTE, -1);
+    struct entry *entry = call->wrote; /* its lock is still held, and signals blocked */
+    if (result > 0 && entry && !board->unwatched)
+        *streak = (struct streak){entry, entry->id, before, board->epoch, call->end, call->arg[0], call->thread};
+    return result;
+}
 
 long on_resize(struct call *call) {
     long *a = call->arg;

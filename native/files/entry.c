@@ -72,7 +72,7 @@ static long dispatch(struct call *call) {
     case SYS_read: case SYS_pread64: case SYS_readv: case SYS_preadv: case SYS_preadv2: return run(call, on_read);
     case SYS_write: case SYS_pwrite64: case SYS_writev: case SYS_pwritev: case SYS_pwritev2: return run(call, on_write);
     case SYS_openat:
-        return third & (O_CREAT | O_TRUNC | (O_TMPFILE & ~O_DIRECTORY)) && !(third & O_PATH) ? run(call, on_open) : PASS;
+        return third & (O_ACCMODE | O_CREAT | O_TRUNC) && !(third & O_PATH) ? run(call, on_open) : PASS;
     case SYS_truncate: case SYS_ftruncate: case SYS_fallocate: return run(call, on_resize);
     case SYS_chmod: case SYS_fchmod: case SYS_fchmodat:
     case SYS_utime: case SYS_utimes: case SYS_utimensat: case SYS_futimesat: return run(call, on_touch);
@@ -98,12 +98,19 @@ static long dispatch(struct call *call) {
         return run(call, on_bypass);
     case SYS_sendfile: case SYS_copy_file_range: case SYS_splice:
     case SYS_setxattr: case SYS_lsetxattr: case SYS_fsetxattr: return run(call, on_bypass);
-    case SYS_io_setup: case SYS_io_uring_setup: case SYS_openat2: return -ENOSYS;
     case SYS_close: return first == ROOT_FD ? 0 : board->watching ? run(call, on_close) : PASS;
     case SYS_dup2: case SYS_dup3: return second == ROOT_FD ? -EBUSY : board->watching ? run(call, on_close) : PASS;
     case SYS_close_range: return close_around_root(call);
     default: return PASS;
     }
+}
+
+static long perform_cancellable(struct call *call) {
+    int old;
+    pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &old);
+    long result = perform(call);
+    pthread_setcanceltype(old, 0);
+    return result;
 }
 
 static long make_call(struct call *call, int cancels) {
@@ -112,14 +119,14 @@ static long make_call(struct call *call, int cancels) {
     long number = call->number;
     if (number == SYS_openat || number == SYS_newfstatat || number == SYS_statx || number == SYS_readlinkat)
         call->arg[1] = call->arg[1] ? (long)shim_host_path((char *)call->arg[1], room) : 0;
+    int changes_descriptors = number == SYS_close || number == SYS_close_range || number == SYS_dup2 ||
+                              number == SYS_dup3 || (number == SYS_fcntl && (int)call->arg[1] == F_SETFL);
+    if (changes_descriptors) forget_descriptors();
     long result = dispatch(call);
-    if (result != PASS) return result;
-    if (number == SYS_execve) return shim_execute((char *)call->arg[0], (char **)call->arg[1], (char **)call->arg[2]);
-    if (!cancels || __libc_single_threaded) return perform(call);
-    int old;
-    pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &old);
-    result = perform(call);
-    pthread_setcanceltype(old, 0);
+    if (result == PASS && number == SYS_execve)
+        return shim_execute((char *)call->arg[0], (char **)call->arg[1], (char **)call->arg[2]);
+    if (result == PASS) result = cancels && !__libc_single_threaded ? perform_cancellable(call) : perform(call);
+    if (changes_descriptors) forget_descriptors(); /* again, for a thread that looked meanwhile */
     return result;
 }
 
@@ -204,12 +211,13 @@ static void patch_libc(void) {
     SYS(mprotect, low, high - low, PROT_READ | PROT_EXEC);
 }
 
-static void map_board(void) {
+static void join_node(void) {
     long fd = SYS(openat, ROOT_FD, ".board", O_RDWR | O_CLOEXEC);
     long at = SYS(mmap, board, sizeof *board, PROT_READ | PROT_WRITE, MAP_SHARED | (board ? MAP_FIXED : 0), fd, 0);
     SYS(close, fd);
     if (at < 0) give_up("towline: this process has lost the job's directory, which was open as " ROOT_PATH "\n");
     board = (void *)at;
+    if (!raise_guard()) give_up("towline: this system does not allow a seccomp filter, so files cannot be followed\n");
 }
 
 /* Other libraries' constructors may already use files, so the image library, which starts first, calls this one early.
@@ -224,9 +232,9 @@ __attribute__((constructor)) EXPORT void files_start(int count, char **arguments
         SYS(dup2, fd, ROOT_FD);
         SYS(close, fd);
     }
-    map_board();
+    join_node();
     shim_exclude(board, sizeof *board);
-    shim_on_restore(map_board);
+    shim_on_restore(join_node);
     patch_libc();
     SYS(setrlimit, RLIMIT_CORE, &(struct rlimit){0}); /* the kernel would write a core file unseen */
 }

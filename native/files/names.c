@@ -38,7 +38,7 @@ __attribute__((noinline)) static long locate(struct call *call, int at, const ch
 }
 
 static long outside(struct call *call, struct place *place) {
-    return consent_for_path(call, (struct request){WRITE_OUTSIDE, .detail = 1}, place->at, place->path) ?: PASS;
+    return consent_for_path(call, (struct request){WRITE_OUTSIDE, .detail = OUTSIDE_NAME}, place->at, place->path) ?: PASS;
 }
 
 static uint64_t fresh_id(void) { return hash_name(board->next_id++, "") >> 1; }
@@ -82,6 +82,19 @@ static long open_nameless(struct call *call) {
     return verdict;
 }
 
+/* No descriptor may be able to change what the job may not, as a static child could inherit it. But gfortran opens
+ * every input for writing too, if it can, so such a file is opened for reading, and judged when it is written. */
+static long open_outside(struct call *call, const char *path, const struct stat *status) {
+    int at = call->arg[0], mode = call->arg[2] & O_ACCMODE;
+    if (mode == O_RDONLY || !status->st_nlink || board_find(board, status->st_dev, status->st_ino)) return PASS;
+    if (SYS(faccessat, at, path, W_OK)) return PASS;
+    struct request request = {WRITE_OUTSIDE, .detail = mode == O_RDWR ? OUTSIDE_PERHAPS : OUTSIDE_CONTENT};
+    long verdict = consent_for_path(call, request, at, path);
+    if (verdict != -EROFS || mode != O_RDWR) return verdict ?: PASS;
+    call->arg[2] &= ~O_ACCMODE;
+    return PASS;
+}
+
 static long open_at(struct call *call, const char *path, int depth);
 
 /* Creating through a dangling link creates its target. */
@@ -111,7 +124,7 @@ static long open_at(struct call *call, const char *path, int depth) {
         return verdict == -ENOENT ? open_target(call, &place, depth) : verdict;
     if (!S_ISREG(status.st_mode)) return PASS;
     if (flags & O_TRUNC) return change_by_path(call, RESIZED, at, path, 0, 0);
-    return entry_of(&status) ? perform(call) : PASS;
+    return entry_of(&status) ? perform(call) : open_outside(call, path, &status);
 }
 
 long on_open(struct call *call) {

@@ -75,6 +75,8 @@ EXPORT int sched_setaffinity(pid_t id, size_t size, const cpu_set_t *set) {
 
 /* ---- waiting ---- */
 
+EXPORT void files_on_sigsys(void) __attribute__((weak));
+
 static long collect(idtype_t type, id_t id, siginfo_t *info, int options, struct rusage *usage) {
     long error = SYS(waitid, type, type == P_PID || type == P_PGID ? host_pid(id) : id, info, options, usage);
     info->si_pid = program_pid(info->si_pid);
@@ -86,6 +88,8 @@ static long collect(idtype_t type, id_t id, siginfo_t *info, int options, struct
 static int await_child(idtype_t type, id_t id, siginfo_t *info, int options, struct rusage *usage) {
     for (;;) {
         long error = ATOMICALLY(collect(type, id, info, options | WNOHANG, usage));
+        if (!error && info->si_pid && info->si_code != CLD_EXITED && info->si_status == SIGSYS && files_on_sigsys)
+            files_on_sigsys();
         if (!error && (info->si_pid || options & WNOHANG)) return 0;
         if (error || collect(type, id, info, options | WNOWAIT, 0) == -EINTR) return errno = error ? -error : EINTR, -1;
     }

@@ -8,7 +8,10 @@ static const int SHIELDED[] = {SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTER
 enum { SHIELDED_COUNT = sizeof SHIELDED / sizeof *SHIELDED, FIRST_STAND_IN = _NSIG - SHIELDED_COUNT };
 
 TLS volatile unsigned our_interruptions, program_interruptions;
+static TLS volatile unsigned lasting_interruptions;
 static struct sigaction program_actions[_NSIG];
+
+unsigned shim_interruptions(void) { return lasting_interruptions; }
 
 int host_signal(int signal) {
     for (int i = 0; shim_active() && i < SHIELDED_COUNT; i++)
@@ -69,6 +72,7 @@ static void deliver(int signal, siginfo_t *info, void *frame) {
     unsigned long outer = outer_registers_used;
     outer_registers_used |= registers_used(frame);
     program_interruptions++;
+    lasting_interruptions += !(action->sa_flags & SA_RESTART);
     to_program_info(info);
     allow_parking(SIG_UNBLOCK);
     handler(program_signal(signal), info, frame);

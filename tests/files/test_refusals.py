@@ -1,77 +1,9 @@
 """What cannot be followed fails the job with its cause."""
 
 import errno
-import subprocess
+import secrets
 
 import pytest
-
-from towline.pilot.parts import CannotCut
-
-RAW = r"""
-#include <fcntl.h>
-#include <sys/syscall.h>
-static long raw(long number, long a, long b, long c) {
-    __asm__ volatile("syscall" : "+a"(number) : "D"(a), "S"(b), "d"(c) : "rcx", "r11", "memory");
-    return number;
-}
-int main(int count, char **words) {
-    char byte = 0;
-    long name = (long)words[2];
-    switch (*words[1]) {
-    case 'c': return raw(SYS_open, name, O_CREAT, 0644) < 0;
-    case 'w': return raw(SYS_write, raw(SYS_open, name, O_WRONLY, 0), (long)"x", 1) < 0;
-    case 'u': return raw(SYS_unlink, name, 0, 0) < 0;
-    case 'm': return raw(SYS_chmod, name, 0600, 0) < 0;
-    case 'r': return raw(SYS_read, raw(SYS_open, name, O_RDONLY, 0), (long)&byte, 1) < 0 ? 1 : byte;
-    }
-}
-"""
-
-
-@pytest.fixture(scope="module")
-def raw(tmp_path_factory):
-    """A program that makes its own system calls, linked both ways."""
-    directory = tmp_path_factory.mktemp("raw")
-    for name, flags in (("dynamic", []), ("static", ["-static"])):
-        subprocess.run(["cc", "-xc", "-", "-o", directory / name, *flags], input=RAW.encode(), check=True)
-    return directory
-
-
-@pytest.mark.parametrize(
-    ("call", "words"),
-    [
-        ("c new", "new was created"),
-        ("w old", "old was changed"),
-        ("u old", "old was removed"),
-        ("m old", "old was given another mode"),
-        ("r far", "far was read"),
-    ],
-)
-async def test_a_raw_system_call_is_found_out_before_a_cut_counts(job, raw, call, words):
-    (job.inputs / "old").write_text("content")
-    a, b = await job.start(2)
-    await b("Path('far').write_text('content' * 9999)")
-    await a.shell(f"{raw}/dynamic {call}")
-    with pytest.raises(CannotCut, match=words):
-        await job.cut()
-    assert "raw system calls" in job.failures.pop()
-
-
-async def test_a_later_ordinary_write_does_not_hide_a_raw_one(job, raw):
-    (job.inputs / "old").write_text("content")
-    (a,) = await job.start(1)
-    await a.shell(f"{raw}/static w old")
-    assert (await a.attempt("os.write(os.open('old', os.O_WRONLY), b'y')")).errno == errno.EIO
-    assert "old was changed" in job.failures.pop()
-
-
-async def test_a_program_without_the_shim_reads_the_right_bytes(job, raw):
-    a, b = await job.start(2)
-    await b("Path('far').write_text('A' * 99999)")
-    assert await a.shell(f"{raw}/static r far || echo $?") == "65\n"
-    await b("Path('far').write_text('B' * 99999)")
-    assert await a.shell("env -i /bin/cat far") == "B" * 99999
-    await job.cut()
 
 
 @pytest.mark.parametrize(
@@ -124,3 +56,16 @@ async def test_what_is_not_supported_is_named(job, call, words):
     (a,) = await job.start(1)
     assert isinstance(await a.attempt(call), OSError)
     assert words in job.failures.pop()
+
+
+async def test_a_named_semaphore_may_not_span_nodes(job):
+    a, b = await job.start(2)
+    name = f"/towline-test-{secrets.token_hex(8)}".encode()
+    use = "libc = ctypes.CDLL(None); libc.sem_open(name, os.O_CREAT, 0o600, 1); libc.sem_unlink(name)"
+    await a(use, name=name)
+    await a(use)
+    assert not job.failures
+    await b(use, name=name)
+    assert f"named semaphore {name.decode()}" in job.failures[0]
+    await job.stop()
+    job.failures.clear()

@@ -171,6 +171,7 @@ async def test_a_rule_that_does_not_fit_the_program_fails_the_job(watched, monke
     for rank, script in zip(await watched.start(2, restart_marker="m.*", **rule), scripts, strict=True):
         await rank.shell(script)
     assert words in watched.job.failures[0]
+    await watched.job.stop()
     watched.job.failures.clear()
 
 

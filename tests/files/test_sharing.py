@@ -2,10 +2,13 @@
 
 import asyncio
 import errno
+import mmap
 import os
 import random
 
 import pytest
+
+from tests.files.nodes import Puppet
 
 BIG = random.Random(1).randbytes(20 << 20)  # more than a node fetches unasked
 
@@ -290,3 +293,66 @@ async def test_a_library_that_is_rewritten_while_another_node_reads_it_stalls_no
     rewriting = a("for i in range(60): Path('lib.so').write_bytes(bytes([i]) * (90000 - i)), time.sleep(0.003)")
     await asyncio.gather(rewriting, b("while Path('lib.so').read_bytes()[:1] != bytes([59]): pass"))
     assert await b("Path('lib.so').read_bytes()") == bytes([59]) * 89941
+
+
+@pytest.mark.parametrize("restored", [False, True])
+async def test_a_mapping_shows_what_another_node_writes_later(job, restored):
+    a, b = await job.start(2, delay_s=0.005)
+    await b("fd = os.open('f', os.O_CREAT | os.O_RDWR); os.write(fd, bytes(1 << 20))")
+    if restored:  # the restorer maps it without the shim, as this process does
+        await job.spaces[1].flush()
+        await job.spaces[0].materialize(job.spaces[0].cwd / "f")
+        with open(job.spaces[0].cwd / "f") as file:
+            mapped = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+    else:
+        await a("import mmap; mapped = mmap.mmap(os.open('f', os.O_RDONLY), 0, prot=mmap.PROT_READ)")
+    for step in range(1, 6):
+        await b("os.pwrite(fd, bytes([step]) * 99999, 500000)", step=step)
+        seen = await a("None" if restored else "mapped[550000]")
+        assert (mapped[550000] if restored else seen) == step
+
+
+@pytest.mark.parametrize("node", [0, 1], ids=["same_node", "other_node"])
+async def test_a_signal_ends_the_wait_for_a_lock(job, node):
+    await job.start(2)
+    holder, waiter = await job.process(0), await job.process(node)
+    await holder("held = open('f', 'w'); fcntl.lockf(held, fcntl.LOCK_EX)")
+    await waiter("import signal; signal.signal(signal.SIGALRM, lambda *_: 1 / 0); signal.setitimer(0, 0.3, 0.3)")
+    error = await waiter.attempt("try: fcntl.lockf(open('f', 'w'), fcntl.LOCK_EX)\nfinally: signal.setitimer(0, 0)")
+    assert isinstance(error, ZeroDivisionError)
+
+
+@pytest.mark.parametrize(
+    "between",
+    [
+        "os.lseek(fd, 3, 0)",
+        "os.dup2(os.open('g', os.O_CREAT | os.O_WRONLY), fd), os.lseek(fd, 40, 0)",
+        "os.close(fd), os.lseek(os.open('g', os.O_CREAT | os.O_WRONLY), 40, 0)",
+        "os.ftruncate(fd, 7)",
+        "os.pwrite(fd, b'far', 99), fcntl.fcntl(fd, fcntl.F_SETFL, os.O_APPEND)",
+        "os.waitpid(os.fork() or os._exit(not os.write(fd, b'child')), 0)",
+        "subprocess.run(['echo', 'child'], stdout=fd)",
+        "os.rename('f', 'g'), os.chmod('g', 0o600)",
+    ],
+)
+async def test_a_run_of_writes_follows_whatever_happens_to_its_descriptor(job, tmp_path, between):
+    run = "[os.write(fd, b'%4d' % number) for number in range(10)]"
+    script = f"fd = os.open('f', os.O_CREAT | os.O_WRONLY); {run}; {between}; {run}"
+    look = "{name: Path(name).read_bytes() for name in os.listdir()}"
+    (tmp_path / "plain").mkdir()
+    job.puppets.append(plain := await Puppet.start(tmp_path / "plain"))
+    await plain(script)
+    expected = await plain(look)
+    a, b = await job.start(2)
+    await a(script)
+    assert await b(look) == expected == {path.name: path.read_bytes() for path in (await job.fetch()).iterdir()}
+
+
+async def test_a_run_of_writes_gives_its_file_one_time_everywhere_and_in_order(job):
+    a, b = await job.start(2)
+    await a("fd = os.open('f', os.O_CREAT | os.O_WRONLY); os.write(fd, b'x'); time.sleep(0.02)")
+    await a("Path('before').write_text('x'), os.write(fd, b'x'), Path('after').write_text('x')")
+    look = "[os.stat(name).st_mtime_ns for name in ('before', 'f', 'after')]"
+    times = await a(look)
+    await a("os.chmod('f', 0o600)")
+    assert sorted(times) == times == await b(look) == await a(look)

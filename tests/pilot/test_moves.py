@@ -158,10 +158,12 @@ async def test_a_rest_within_a_set_is_not_taken_for_its_end(rig, write):
     spec = await rig.spec(2, "sh", "-c", script, checkpoint="files", restart_marker="ice.?", markers_per_rank=1)
     run = rig.launch(spec, await rig.add_nodes("a", "a"))
     await run.report(Started)
-    for _ in range(3):
+    seen = set()
+    while len(seen) < 3:
         saved = await rig.fetch(await run.cut())
         steps = [(saved / name).read_text() for name in ("ocean.0", "ice.0", "ocean.1", "ice.1")]
         assert len(set(steps)) == 1 and steps[0]
+        seen.update(steps)
 
 
 @pytest.mark.parametrize("final", [False, True])

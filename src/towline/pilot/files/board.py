@@ -8,18 +8,20 @@ import mmap
 import os
 import secrets
 import struct
+import threading
 from collections.abc import Iterator
 from ctypes import c_char, c_int16, c_int32, c_int64, c_uint64, c_void_p
 from pathlib import Path
 from typing import Final
 
 from towline.host.native import NATIVE_DIR
+from towline.pilot.files.filters import filters
 
 SLOTS, MAX_FILES, LOG_BYTES, BLOCK_BYTES, MAX_NODES = 1 << 20, 750_000, 8 << 20, 1 << 16, 1 << 14
-STALE, FOREIGN, QUIET, SOLE, OUTSIDE, UNLOCKED = 1, 2, 4, 8, 16, 32
+STALE, FOREIGN, QUIET, SOLE, OUTSIDE, UNLOCKED, MAPPED = 1, 2, 4, 8, 16, 32, 64
 CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED = range(8)
 
-_LOG_AT: Final = 8192 + 8 * MAX_NODES
+_LOG_AT: Final = 12288 + 8 * MAX_NODES
 _ENTRIES_AT: Final = _LOG_AT + LOG_BYTES
 _RECORD = struct.Struct("HHIQqqqQ")
 _SPINS = 50
@@ -57,16 +59,16 @@ class Lock(ctypes.Structure):
     _fields_ = (("owner", c_int32), ("wanted", c_int16), ("torn", c_int16))
 
     async def __aenter__(self) -> None:
-        try_lock, address = _library().board_try_lock, ctypes.byref(self)
-        if try_lock(address, 0):
+        try_lock, address, thread = _library().board_try_lock, ctypes.byref(self), threading.get_native_id()
+        if try_lock(address, thread, 0):
             return
         self.wanted += 1
         try:
             for _ in range(_SPINS):
                 await asyncio.sleep(0)
-                if try_lock(address, 0):
+                if try_lock(address, thread, 0):
                     return
-            while not try_lock(address, 1):
+            while not try_lock(address, thread, 1):
                 await asyncio.sleep(0.001)
         finally:
             self.wanted -= 1
@@ -89,14 +91,14 @@ class Entry(ctypes.Structure):
             (name, c_int64)
             for name in ("size", "mtime_ns", "safe_cut", "safe_from", "safe_to", "lock_turn", "lock_uses")
         ),
-        ("_padding", c_char * 8),
+        ("unstamped", c_int64),
     )
 
     def note(self, status: os.stat_result) -> None:
-        self.size, self.mtime_ns = status.st_size, status.st_mtime_ns
+        self.size, self.mtime_ns, self.unstamped = status.st_size, status.st_mtime_ns, False
 
     def is_as_noted(self, status: os.stat_result) -> bool:
-        return bool(self.size == status.st_size and self.mtime_ns == status.st_mtime_ns)
+        return bool(self.size == status.st_size and (self.unstamped or self.mtime_ns == status.st_mtime_ns))
 
     def was_read_unseen(self, status: os.stat_result) -> bool:
         """For a file with missing content, whose access time the proxy keeps before its mtime."""
@@ -107,16 +109,22 @@ class Entry(ctypes.Structure):
         self.present = first << 32 | last if first < last else 0
 
 
+class _Filter(ctypes.Structure):
+    _fields_ = (("flags", c_uint64), ("length", c_uint64), ("code", c_uint64 * 254))
+
+
 class _Header(ctypes.Structure):
     _fields_ = (
         ("names", Lock),
         ("log_lock", Lock),
         *((name, c_uint64) for name in ("log_head", "log_tail", "bell", "token", "token_uses")),
         *((name, c_int64) for name in ("tenure", "cut", "epoch")),
-        *((name, c_uint64) for name in ("next_id", "files", "probes", "alone", "watching", "small_bytes")),
+        *((name, c_uint64) for name in ("next_id", "files", "probes", "alone", "watching", "unwatched")),
+        *((name, c_int64) for name in ("latest_ns", "small_bytes")),
         *((name, c_uint64) for name in ("node", "changes", "batches_begun", "batches_applied")),
         ("changes_applied", c_uint64 * MAX_NODES),
         ("root", c_char * 4096),
+        ("filters", _Filter * 2),
     )
 
 
@@ -136,6 +144,9 @@ class Board:
         self.header.root, self.header.alone, self.header.next_id = bytes(root), alone, secrets.randbits(63)
         self.header.token = Token.EXCLUSIVE if alone else Token.SHARED
         self.header.tenure, self.header.bell = self._stamp, Bell.ALWAYS
+        for place, (flags, code) in zip(self.header.filters, filters(), strict=False):
+            place.flags, place.length = flags, len(code) // 8
+            place.code[: place.length] = memoryview(code).cast("Q")
 
     def stamp(self) -> int:
         """A number that no process of the job has seen on this board, or on one of an earlier epoch."""

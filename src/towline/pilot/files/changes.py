@@ -73,9 +73,15 @@ class Marked(_Change):
     rank: int
 
 
+class Semaphore(_Change):
+    """A process on the sender uses this named semaphore. `id` is 0."""
+
+    path: bytes
+
+
 NameChange = Created | Linked | Removed | Renamed
 ContentChange = Wrote | Resized | Touched
-Change = NameChange | ContentChange | Claimed | Recalled | Released | Dropped | Marked
+Change = NameChange | ContentChange | Claimed | Recalled | Released | Dropped | Marked | Semaphore
 
 encode_changes = msgspec.msgpack.Encoder().encode
 decode_changes = msgspec.msgpack.Decoder(list[Change]).decode

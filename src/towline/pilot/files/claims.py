@@ -55,6 +55,13 @@ class Claims:
             await self._give_up(file_id)
         await self._released.until(lambda: not self._is_foreign(file_id))
 
+    async def forbid(self, file_id: int) -> None:
+        """Once this returns, no node has a claim on the file, or will make one."""
+        self._exchange.flush(Recalled(file_id))
+        await self._give_up(file_id)
+        await self._exchange.settle()
+        await self.recall(file_id)
+
     def forget(self, file_id: int) -> None:
         for files in (self._written_before, self._contended, self._own, *self._foreign.values()):
             files.discard(file_id)

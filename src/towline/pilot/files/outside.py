@@ -1,41 +1,79 @@
 """What may be changed outside the job's directory. Nothing there rolls back or moves, so the answer is: very little."""
 
-import enum
+import errno
 import os
-from collections.abc import Iterable
+from pathlib import Path
+
+from towline.pilot.files.changes import Semaphore
+from towline.pilot.files.errors import readable
+from towline.pilot.files.exchange import Exchange
+from towline.pilot.files.model import TOPS
+from towline.pilot.parts import NodeContext
 
 WRITABLE_VARIABLE = "TOWLINE_WRITABLE"
 
 _KERNEL = (b"/dev/", b"/proc/", b"/sys/")
 _SHARED_MEMORY = b"/dev/shm/"
 _RUNTIMES = (b"sem.", b"mpich", b"__KMP", b"pym-", b"ucx")  # their objects in shared memory end with the process
+_SEMAPHORES, _PYTHON_SEMAPHORES = b"/dev/shm/sem.", b"/dev/shm/sem.mp-"  # Python's have random names
+_MOST_SEMAPHORES = 10_000
 _CACHES = {b"__pycache__", b".cache", b".config"}
 
 
-class Verdict(enum.Enum):
-    ALLOW = enum.auto()
-    READ_ONLY = enum.auto()  # a cache, whose owner does without it
-    FAIL = enum.auto()
-
-
-class OutsidePolicy:
-    def __init__(self, writable: Iterable[str]) -> None:
+class Outside:
+    def __init__(self, context: NodeContext, root: Path, exchange: Exchange) -> None:
+        self._fail, self._exchange, self._root = context.fail, exchange, bytes(root) + b"/"
+        writable = [str(context.run_dir), *context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":")]
         self._writable = tuple(os.fsencode(os.path.realpath(path)).rstrip(b"/") + b"/" for path in writable if path)
+        self._semaphores: dict[bytes, int] = {}  # the node that made each
 
-    def judge(self, real_path: bytes) -> Verdict:
-        if (real_path + b"/").startswith(self._writable):
-            return Verdict.ALLOW
-        if real_path.startswith(_SHARED_MEMORY):
-            return Verdict.ALLOW if real_path.removeprefix(_SHARED_MEMORY).startswith(_RUNTIMES) else Verdict.FAIL
-        if real_path.startswith(_KERNEL):
-            return Verdict.ALLOW
+    def is_inside(self, real_path: bytes) -> bool:
+        return real_path.startswith(tuple(self._root + top + b"/" for top in TOPS.values()))
+
+    def judge(self, real_path: bytes, *, certain: bool = True) -> int:
+        """The error for a call that changes the path, or 0. Not `certain`: it only opens it for reading and writing."""
+        if real_path.startswith(self._root):
+            real_path = b"../" + real_path.removeprefix(self._root)
+        elif self._allows(real_path):
+            return 0
         is_cache = real_path.startswith(b"/var/cache/") or _CACHES.intersection(real_path.split(b"/"))
-        return Verdict.READ_ONLY if is_cache else Verdict.FAIL
+        if certain and not is_cache:  # a cache's owner does without it
+            self._fail(
+                f"the program tried to change {readable(real_path)}, which is outside its working directory and would"
+                " not survive a restart. Use a relative path, or $TMPDIR for scratch files. If it does no harm that"
+                f" changes there are repeated or left behind, name the directory in --env {WRITABLE_VARIABLE}=DIR."
+            )
+        return errno.EROFS
 
+    def _allows(self, real_path: bytes) -> bool:
+        if (real_path + b"/").startswith(self._writable):
+            return True
+        if real_path.startswith(_SEMAPHORES) and not real_path.startswith(_PYTHON_SEMAPHORES):
+            if real_path not in self._semaphores:
+                self._exchange.flush(Semaphore(0, real_path))
+            self.on_semaphore(real_path, self._exchange.node)
+        if real_path.startswith(_SHARED_MEMORY):
+            return real_path.removeprefix(_SHARED_MEMORY).startswith(_RUNTIMES)
+        return real_path.startswith(_KERNEL)
 
-def refusal(path: str) -> str:
-    return (
-        f"the program tried to change {path}, which is outside its working directory and would not survive a restart."
-        " Use a relative path, or $TMPDIR for scratch files. If it does no harm that changes there are repeated or"
-        f" left behind, name the directory in --env {WRITABLE_VARIABLE}=DIR."
-    )
+    def on_semaphore(self, path: bytes, node: int) -> None:
+        if self._semaphores.setdefault(path, node) != node:
+            self._fail(
+                f"ranks on two nodes use the named semaphore /{readable(path.removeprefix(_SEMAPHORES))}, which cannot"
+                " span nodes. Lock a file in the working directory instead."
+            )
+        if len(self._semaphores) > _MOST_SEMAPHORES:
+            del self._semaphores[next(iter(self._semaphores))]
+
+    def refuse_unknown(self) -> None:
+        self._fail(
+            "a process changes a file without going through the C library, and this node does not let Towline see"
+            " which. The usual causes are a statically linked or Go program, and raw system calls."
+        )
+
+    def refuse_killed(self) -> None:
+        self._fail(
+            "a process was killed by SIGSYS. Towline stops 32-bit programs in this way, and on kernels before 5.8 any"
+            " that open a file for writing or change a name without going through the C library, as statically linked"
+            " and Go programs do. Use a dynamically linked 64-bit program."
+        )

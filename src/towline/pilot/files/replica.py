@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator
 from pathlib import Path
 
 from towline.pilot.files import board as records
-from towline.pilot.files.board import STALE, Board, Entry
+from towline.pilot.files.board import OUTSIDE, STALE, Board, Entry
 from towline.pilot.files.changes import (
     Change,
     ContentChange,
@@ -55,6 +55,11 @@ class Replica:
 
     def entry(self, file_id: int) -> Entry:
         return self.board.entry(self.slots[file_id])
+
+    def id_of(self, status: os.stat_result) -> int | None:
+        """None for what is not one of the job's files."""
+        entry = self.board.find(status.st_dev, status.st_ino)
+        return int(entry.id) if entry and not entry.flags & OUTSIDE else None
 
     def is_file(self, file_id: int) -> bool:
         return file_id in self.model.inodes and stat.S_ISREG(self.model.inodes[file_id].mode)

@@ -16,15 +16,16 @@ from pathlib import Path
 
 from towline.host.tasks import Tasks
 from towline.pilot.files.audit import check_file
-from towline.pilot.files.board import MAX_FILES, OUTSIDE, Token
+from towline.pilot.files.board import MAPPED, MAX_FILES, OUTSIDE, Token
 from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
 from towline.pilot.files.cut import Cuts
 from towline.pilot.files.errors import Unseen, readable
 from towline.pilot.files.exchange import Exchange
+from towline.pilot.files.guard import Guard
 from towline.pilot.files.locks import Locks
 from towline.pilot.files.markers import Markers
-from towline.pilot.files.outside import WRITABLE_VARIABLE, OutsidePolicy, Verdict, refusal
+from towline.pilot.files.outside import Outside
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.unobserved import reads_by_itself
@@ -37,9 +38,12 @@ _LONGEST_WAIT_S = 0.02
 _MOST_TO_REMEMBER = MAX_FILES // 2
 _ASK_AGAIN = 0
 _LOCK_EXCLUSIVE, _LOCK_WHOLE_FILE = 1, 2
+_OUTSIDE_NAME, _OUTSIDE_PERHAPS = 1, 2
 
 Kind = enum.IntEnum(
-    "Kind", "RING DRAIN TOKEN RECALL FETCH PRESERVE LOCK CLOSED EXECUTE WRITE_OUTSIDE UNSEEN UNSUPPORTED", start=0
+    "Kind",
+    "RING DRAIN TOKEN RECALL FETCH PRESERVE LOCK CLOSED EXECUTE WRITE_OUTSIDE UNSEEN UNSUPPORTED MAP KILLED",
+    start=0,
 )
 _UNSUPPORTED = (
     (
@@ -62,11 +66,11 @@ class Requests:
     content: Content
     cuts: Cuts
     markers: Markers
+    outside: Outside
     tasks: Tasks
 
     def __post_init__(self) -> None:
-        writable = self.context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":")
-        self._outside = OutsidePolicy([str(self.context.run_dir), *writable])
+        self._guard = Guard(self.replica, self.outside, self.bring_whole, self.tasks)
         self._header = self.replica.board.header
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._under_way: dict[bytes, asyncio.Task[int]] = {}  # at most one for each thread of the job
@@ -84,12 +88,16 @@ class Requests:
         if self._socket.fileno() >= 0:
             asyncio.get_running_loop().remove_reader(self._socket.fileno())
             self._socket.close()
+        self._guard.close()
 
     def _receive(self) -> None:
         try:
-            request, sender = self._socket.recvfrom(_MAX_REQUEST_BYTES)
+            request, listeners, _, sender = socket.recv_fds(self._socket, _MAX_REQUEST_BYTES, 1)
         except BlockingIOError:
             return
+        for listener in listeners:
+            os.set_inheritable(listener, False)
+            self._guard.watch(listener)
         if not sender or len(request) < _REQUEST.size:
             return self.exchange.ring()
         if request not in self._under_way:
@@ -136,7 +144,14 @@ class Requests:
                 await self.prepare_to_execute(real_path, preloaded=bool(detail))
                 return int(self._header.epoch)
             case Kind.WRITE_OUTSIDE:
-                return await self._write_outside(_join(real_path, given_path) if detail else real_path, bool(detail))
+                return await self._write_outside(
+                    _join(real_path, given_path) if detail == _OUTSIDE_NAME else real_path, detail
+                )
+            case Kind.MAP:
+                await self.keep_current(file_id)
+            case Kind.KILLED:
+                self.outside.refuse_killed()
+                return -errno.ECHILD
             case Kind.UNSEEN if file_id:
                 await check_file(self.replica, file_id)
             case Kind.UNSEEN:
@@ -168,11 +183,17 @@ class Requests:
     async def bring_whole(self, path: bytes) -> None:
         """For a reader that does not ask. Does nothing for a file that is not the job's."""
         with contextlib.suppress(FileNotFoundError, NotADirectoryError):
-            status = os.stat(path)
-            entry = self.replica.board.find(status.st_dev, status.st_ino)
-            if entry and not entry.flags & OUTSIDE:
-                await self.claims.recall(file_id := entry.id)
+            if (file_id := self.replica.id_of(os.stat(path))) is not None:
+                await self.claims.recall(file_id)
                 await self.content.bring(file_id)
+
+    async def keep_current(self, file_id: int) -> None:
+        """For a file that is mapped, and so is read without any call."""
+        if self._header.alone or self.replica.entry(file_id).flags & MAPPED:
+            return
+        with self.replica.pinned(file_id):
+            await self.claims.forbid(file_id)
+            self.replica.entry(file_id).flags |= MAPPED
 
     async def prepare_to_execute(self, path: bytes, *, preloaded: bool) -> None:
         await self.bring_whole(path)
@@ -181,7 +202,8 @@ class Requests:
                 await self.claims.recall(file_id)
             await self.content.bring_all(self.replica.missing)
 
-    async def _write_outside(self, path: bytes, is_name: bool) -> int:
+    async def _write_outside(self, path: bytes, detail: int) -> int:
+        is_name = detail == _OUTSIDE_NAME
         board, root = self.replica.board, bytes(self.replica.root) + b"/"
         if path.startswith(root) and not is_name:
             async with board.names:  # it may have been in the making
@@ -189,11 +211,8 @@ class Requests:
                 if status and not board.find(status.st_dev, status.st_ino):
                     raise Unseen(path.removeprefix(root), "created")
             return _ASK_AGAIN
-        verdict = Verdict.FAIL if path.startswith(root) else self._outside.judge(path)
-        if verdict is Verdict.FAIL:
-            self.context.fail(refusal(readable(b"../" + path.removeprefix(root) if path.startswith(root) else path)))
-        if verdict is not Verdict.ALLOW:
-            return -errno.EROFS
+        if error := self.outside.judge(path, certain=detail != _OUTSIDE_PERHAPS):
+            return -error
         if not is_name:
             async with board.names:
                 with contextlib.suppress(OSError):

@@ -1,6 +1,7 @@
 """The working directory as a part of an incarnation on one node. docs/files.md says how it works."""
 
 import asyncio
+import contextlib
 import logging
 import os
 from collections.abc import Mapping, Sequence
@@ -9,8 +10,20 @@ from pathlib import Path
 from towline.host.native import NATIVE_DIR
 from towline.host.tasks import Tasks
 from towline.pilot.directories import remove_tree
-from towline.pilot.files.board import OUTSIDE, Board
-from towline.pilot.files.changes import Change, Claimed, Dropped, Linked, Marked, Recalled, Released, Renamed, Wrote
+from towline.pilot.files.board import MAPPED, OUTSIDE, Board
+from towline.pilot.files.changes import (
+    Change,
+    Claimed,
+    Dropped,
+    Linked,
+    Marked,
+    Recalled,
+    Released,
+    Renamed,
+    Resized,
+    Semaphore,
+    Wrote,
+)
 from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
 from towline.pilot.files.cut import Cuts
@@ -21,6 +34,7 @@ from towline.pilot.files.layout import lay_out
 from towline.pilot.files.locks import Locks
 from towline.pilot.files.markers import Markers
 from towline.pilot.files.model import is_library
+from towline.pilot.files.outside import Outside
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
 from towline.pilot.files.snapshot import SHOWN_ROOT, get_listing
@@ -61,6 +75,7 @@ class Workspace:
         self._cuts = Cuts(replica, leads=context.node == 0, on_error=self._on_error)
         self._unlinked = Unlinked(replica, exchange, self._on_forgotten)
         self._markers = Markers(context, replica, exchange, tasks)
+        self._outside = Outside(context, root, exchange)
         self._requests = Requests(
             context,
             replica,
@@ -71,6 +86,7 @@ class Workspace:
             self._content,
             self._cuts,
             self._markers,
+            self._outside,
             tasks,
         )
         exchange.on_note, exchange.on_change, exchange.after_batch = self._on_note, self._on_change, self._after_batch
@@ -117,7 +133,15 @@ class Workspace:
         return RankSetup(env=env, preload=[NATIVE_DIR / "libtowline-files.so"])
 
     async def materialize(self, path: Path) -> None:
-        """Brings a file's content to this node, for a reader that is not one of the job's processes."""
+        """Brings a file to this node and keeps it current, for a reader that does not ask, such as a mapping."""
+        programs = (self.cwd / program.executable for program in self._context.launch.spec.programs)
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            if (
+                path not in programs
+                and not is_library(bytes(path))
+                and (file_id := self._replica.id_of(path.stat())) is not None
+            ):
+                await self._requests.keep_current(file_id)
         await self._requests.bring_whole(bytes(path))
 
     def locate(self, device: int, inode: int) -> Path | None:
@@ -191,15 +215,20 @@ class Workspace:
             self._unlinked.on_dropped(change.id)
         elif isinstance(change, Marked):
             self._markers.on_marked(change, origin)
+        elif isinstance(change, Semaphore):
+            self._outside.on_semaphore(change.path, origin)
         elif isinstance(change, Claimed | Recalled | Released):
             await self._claims.on_change(change, origin)
 
     async def _after_batch(self, changes: list[Change], origin: int) -> None:
         replica = self._replica
-        for file_id in {change.id: None for change in changes if isinstance(change, Wrote | Renamed | Linked)}:
+        for file_id in {
+            change.id: None for change in changes if isinstance(change, Wrote | Resized | Renamed | Linked)
+        }:
             if file_id in replica.missing:
                 self._content.note_written(file_id, origin)
-                if any(is_library(name) for _, name in replica.model.inodes[file_id].links):
+                links = replica.model.inodes[file_id].links
+                if replica.entry(file_id).flags & MAPPED or any(is_library(name) for _, name in links):
                     await self._content.try_to_bring(file_id)
 
     def _on_forgotten(self, file_id: int) -> None:

@@ -1,0 +1,29 @@
+/* Has the kernel stop file calls that do not come through this library. pilot/files/guard.py writes the filters. */
+#include "call.h"
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+
+enum { GUARDED = 800 }; /* the filters' error for a system call that Linux does not have */
+
+/* A filter is inherited by children and through exec, but a restored process has none. */
+int raise_guard(void) {
+    if (SYS(tuxcall) == -GUARDED) return 1;
+    SYS(prctl, PR_SET_NO_NEW_PRIVS, 1);
+    for (struct filter *filter = board->filters; filter < board->filters + FILTERS; filter++) {
+        long listener = SYS(seccomp, SECCOMP_SET_MODE_FILTER, filter->flags,
+                            &((struct sock_fprog){filter->length, filter->code}));
+        if (listener < 0) continue;
+        if (!(filter->flags & SECCOMP_FILTER_FLAG_NEW_LISTENER)) return board->unwatched = 1;
+        long error = give_to_proxy(listener);
+        SYS(close, listener);
+        return !error;
+    }
+    return 0;
+}
+
+static long report_killed(struct call *call) { return need(call, (struct request){KILLED}); }
+
+/* A filter that has no listener kills, and only the parent learns of it. */
+EXPORT void files_on_sigsys(void) {
+    if (board) run(&(struct call){0}, report_killed);
+}

@@ -1,0 +1,80 @@
+"""The seccomp filters under which a job's processes run. They let through what the shim has marked as its own.
+
+A kernel from 5.8 on hands any other file call to the proxy, which can look at its path. An older one cannot, so there
+such a call kills its process if it could change a file, and reading and writing open files is left to `audit.py`.
+"""
+
+import enum
+import errno
+import os
+import re
+import struct
+
+_MARK = 0x546F776C696E65  # SHIM_MARK in native/image/syscall.h
+_GUARDED = 800  # in native/files/guard.c
+
+_LOAD, _IF_EQUAL, _IF_AT_LEAST, _IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x35, 0x45, 0x06
+_ALLOW, _KILL, _NOTIFY, _ERROR = 0x7FFF0000, 0x80000000, 0x7FC00000, 0x50000
+_NUMBER_AT, _ARCHITECTURE_AT, _ARGUMENTS_AT = 0, 4, 16
+_X86_64, _FIRST_X32_CALL = 0xC000003E, 0x40000000
+# SPEC_ALLOW: or kernels before 5.16 would turn on a mitigation that slows all computing.
+_ALL_THREADS, _SPEC_ALLOW, _NEW_LISTENER, _THREAD_ERRORS = 1, 4, 8, 16
+_LOADER_READ_BYTES = 832  # of each library's head; the proxy brings libraries unasked
+_TUXCALL, _IO_SETUP, _IO_URING_SETUP, _OPENAT2 = 184, 206, 425, 437
+
+WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+
+_Step = tuple[int, int, int, int]
+
+
+class Call(enum.IntEnum):
+    READ, WRITE, OPEN, PREAD, PWRITE, READV, WRITEV, TRUNCATE = 0, 1, 2, 17, 18, 19, 20, 76
+    RENAME, MKDIR, RMDIR, CREAT, LINK, UNLINK, SYMLINK, MKNOD = 82, 83, 84, 85, 86, 87, 88, 133
+    OPENAT, MKDIRAT, MKNODAT, UNLINKAT, RENAMEAT, LINKAT, SYMLINKAT = 257, 258, 259, 263, 264, 265, 266
+    PREADV, PWRITEV, RENAMEAT2 = 295, 296, 316
+
+
+READS = {Call.READ, Call.PREAD, Call.READV, Call.PREADV}
+WRITES = {Call.WRITE, Call.PWRITE, Call.WRITEV, Call.PWRITEV}
+
+
+def can_notify() -> bool:
+    return tuple(map(int, re.findall(r"[0-9]+", os.uname().release)[:2])) >= (5, 8)
+
+
+def filters() -> list[tuple[int, bytes]]:
+    """Flags and code, in the order in which a process tries them. A container may have taken the only listener."""
+    flags = _ALL_THREADS | _SPEC_ALLOW
+    killing = flags, _program(set(Call) - READS - WRITES, _KILL)
+    return (
+        [(flags | _NEW_LISTENER | _THREAD_ERRORS, _program(set(Call), _NOTIFY)), killing] if can_notify() else [killing]
+    )
+
+
+def _argument(index: int, half: int = 0) -> _Step:
+    return _LOAD, 0, 0, _ARGUMENTS_AT + 8 * index + 4 * half
+
+
+def _end(action: int) -> _Step:
+    return _RETURN, 0, 0, action
+
+
+def _program(calls: set[Call], action: int) -> bytes:
+    """It looks at the number first, so that the kernel can remember that all other calls are allowed."""
+    unless_marked = [
+        *(_argument(5), (_IF_EQUAL, 0, 3, _MARK & 0xFFFFFFFF), _argument(5, 1), (_IF_EQUAL, 0, 1, _MARK >> 32)),
+        *(_end(_ALLOW), _end(action)),
+    ]
+    first = {
+        Call.OPEN: [_argument(1), (_IF_ANY_BIT, 1, 0, WRITING), _end(_ALLOW)],
+        Call.OPENAT: [_argument(2), (_IF_ANY_BIT, 1, 0, WRITING), _end(_ALLOW)],
+        Call.READ: [_argument(2), (_IF_EQUAL, 0, 1, _LOADER_READ_BYTES), _end(_ALLOW)],
+    }
+    cases: dict[int, list[_Step]] = {call: [*first.get(call, []), *unless_marked] for call in sorted(calls)}
+    cases |= {number: [_end(_ERROR | errno.ENOSYS)] for number in (_IO_SETUP, _IO_URING_SETUP, _OPENAT2)}
+    cases[_TUXCALL] = [_end(_ERROR | _GUARDED)]
+    steps = [(_LOAD, 0, 0, _ARCHITECTURE_AT), (_IF_EQUAL, 1, 0, _X86_64), _end(_KILL)]
+    steps += [(_LOAD, 0, 0, _NUMBER_AT), (_IF_AT_LEAST, 0, 1, _FIRST_X32_CALL), _end(_KILL)]
+    for number, case in cases.items():
+        steps += [(_IF_EQUAL, 0, len(case), number), *case]
+    return b"".join(struct.pack("HBBI", *step) for step in [*steps, _end(_ALLOW)])

@@ -1,0 +1,159 @@
+"""Judges the file calls that do not come through the shim: those of static and Go programs, and raw system calls.
+
+The kernel holds each such call until it is answered (`filters.py`). This guards against accidents, not attacks.
+"""
+
+import asyncio
+import contextlib
+import errno
+import fcntl
+import os
+import select
+import stat
+import struct
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from ctypes import c_int
+
+from towline.host.tasks import Tasks
+from towline.pilot.files.errors import Unseen
+from towline.pilot.files.filters import READS, WRITES, Call
+from towline.pilot.files.outside import Outside
+from towline.pilot.files.replica import Replica
+
+_NOTICE, _RESPONSE = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
+_RECEIVE, _RESPOND, _GO_ON = 0xC0502100, 0xC0182101, 1
+_AT_CWD, _PATH_BYTES, _MOST_LINKS = -100, 4096, 40
+
+_Path = tuple[int | None, int]  # which arguments are a directory's descriptor and a path from there
+_OPENS: dict[Call, _Path] = {Call.OPEN: (None, 0), Call.CREAT: (None, 0), Call.TRUNCATE: (None, 0), Call.OPENAT: (0, 1)}
+_REMOVES: dict[Call, _Path] = {
+    **dict.fromkeys((Call.UNLINK, Call.RMDIR, Call.RENAME), (None, 0)),
+    **dict.fromkeys((Call.UNLINKAT, Call.RENAMEAT, Call.RENAMEAT2), (0, 1)),
+}
+_REPLACES: dict[Call, _Path] = {Call.RENAME: (None, 1), Call.RENAMEAT: (2, 3), Call.RENAMEAT2: (2, 3)}
+_MAKES: dict[Call, _Path] = {
+    **dict.fromkeys((Call.MKDIR, Call.MKNOD), (None, 0)),
+    **dict.fromkeys((Call.MKDIRAT, Call.MKNODAT), (0, 1)),
+    **dict.fromkeys((Call.LINK, Call.SYMLINK), (None, 1)),
+    Call.LINKAT: (2, 3),
+    Call.SYMLINKAT: (1, 2),
+}
+
+
+class Guard:
+    def __init__(
+        self, replica: Replica, outside: Outside, bring_whole: Callable[[bytes], Awaitable[None]], tasks: Tasks
+    ) -> None:
+        self._replica, self._outside, self._bring_whole, self._tasks = replica, outside, bring_whole, tasks
+        self._listeners: set[int] = set()  # one for each process that was started or restored, with its children
+
+    def watch(self, listener: int) -> None:
+        self._listeners.add(listener)
+        asyncio.get_running_loop().add_reader(listener, self._receive, listener)
+
+    def close(self) -> None:
+        for listener in list(self._listeners):
+            self._drop(listener)
+
+    def _drop(self, listener: int) -> None:
+        self._listeners.remove(listener)
+        asyncio.get_running_loop().remove_reader(listener)
+        os.close(listener)
+
+    def _receive(self, listener: int) -> None:
+        (poll := select.poll()).register(listener, select.POLLIN)  # the ioctl would block, whatever the flags
+        events = sum(event for _, event in poll.poll(0))
+        if events & select.POLLIN:
+            with contextlib.suppress(FileNotFoundError):  # a signal has broken the call off
+                notice, thread, _, number, _, _, *arguments = _NOTICE.unpack(
+                    fcntl.ioctl(listener, _RECEIVE, bytes(_NOTICE.size))
+                )
+                self._tasks.start(self._answer(listener, notice, thread, Call(number), arguments))
+        elif events & select.POLLHUP:
+            self._drop(listener)
+
+    async def _answer(self, listener: int, notice: int, thread: int, call: Call, arguments: Sequence[int]) -> None:
+        error = errno.EIO
+        try:
+            error = await self._judge(thread, call, arguments)
+        except PermissionError:
+            self._outside.refuse_unknown()
+        except OSError:  # the process has gone, or the call is about to fail by itself
+            error = 0
+        finally:
+            if listener in self._listeners:
+                with contextlib.suppress(FileNotFoundError):
+                    fcntl.ioctl(listener, _RESPOND, _RESPONSE.pack(notice, 0, -error, 0 if error else _GO_ON))
+
+    async def _judge(self, thread: int, call: Call, arguments: Sequence[int]) -> int:
+        """An error for the call, or 0 to let it go on."""
+        if call in READS or call in WRITES:
+            path = b"/proc/%d/fd/%d" % (thread, c_int(arguments[0]).value)
+            if call in READS:
+                with contextlib.suppress(PermissionError):
+                    await self._bring_whole(path)
+            elif (file_id := self._job_file(path)) is not None:
+                raise Unseen(self._replica.model.path(file_id), "changed")
+            return 0
+        for path, certain in _changed_paths(thread, call, arguments):
+            # What such calls do to names in the job's directory is found by `audit.py`, unless they undo it in time.
+            if not self._outside.is_inside(path) and (error := self._outside.judge(path, certain=certain)):
+                return error
+        return 0
+
+    def _job_file(self, path: bytes) -> int | None:
+        with contextlib.suppress(PermissionError):
+            self._replica.drain()
+            return self._replica.id_of(os.stat(path))
+        return None
+
+
+def _changed_paths(thread: int, call: Call, arguments: Sequence[int]) -> Iterator[tuple[bytes, bool]]:
+    """The real paths that a call would change, and whether that is certain: a file that is opened may only be read."""
+
+    def find(where: _Path, *, follow: bool = False) -> bytes:
+        at = _AT_CWD if where[0] is None else c_int(arguments[where[0]]).value
+        start = b"cwd" if at == _AT_CWD else b"fd/%d" % at
+        return _resolve(thread, os.path.join(b"/proc/self", start, _text_at(thread, arguments[where[1]])), follow)
+
+    def may_change_name(path: bytes) -> bool:
+        return os.access(os.path.dirname(path), os.W_OK)
+
+    if where := _OPENS.get(call):
+        path = find(where, follow=True)
+        flags = {Call.CREAT: os.O_CREAT | os.O_TRUNC, Call.TRUNCATE: os.O_TRUNC}.get(call) or arguments[where[1] + 1]
+        if not os.path.lexists(path):
+            if flags & os.O_CREAT and may_change_name(path):
+                yield path, True
+        elif stat.S_ISREG(os.lstat(path).st_mode) and os.access(path, os.W_OK) and not flags & os.O_EXCL:
+            yield path, bool(flags & (os.O_WRONLY | os.O_TRUNC))
+    if where := _REMOVES.get(call):
+        if not os.path.lexists(path := find(where)):
+            return
+        yield from [(path, True)] if may_change_name(path) else []
+    if where := _MAKES.get(call) or _REPLACES.get(call):
+        path = find(where)
+        if may_change_name(path) and (call in _REPLACES or not os.path.lexists(path)):
+            yield path, True
+
+
+def _text_at(thread: int, address: int) -> bytes:
+    fd = os.open(f"/proc/{thread}/mem", os.O_RDONLY)
+    try:
+        return os.pread(fd, _PATH_BYTES, address % 2**63).partition(b"\0")[0]
+    finally:
+        os.close(fd)
+
+
+def _resolve(thread: int, path: bytes, follow: bool) -> bytes:
+    """Like `realpath`, but /proc/self, through which /dev/fd leads, is the thread's."""
+    real, names, links = b"/", [name for name in path.split(b"/") if name], 0
+    while names:
+        real = os.path.normpath(os.path.join(real, names.pop(0)))
+        if real in (b"/proc/self", b"/proc/thread-self"):
+            real = b"/proc/%d" % thread
+        elif (names or follow) and os.path.islink(real) and (links := links + 1) <= _MOST_LINKS:
+            target = os.readlink(real)
+            real = b"/" if target.startswith(b"/") else os.path.dirname(real)
+            names[:0] = [name for name in target.split(b"/") if name]
+    return real

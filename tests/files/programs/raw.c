@@ -1,0 +1,31 @@
+/* raw CALL PATH [PATH]: makes its own system calls. It exits with the byte that it read, or with the error. */
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+static long raw(long number, long a, long b, long c) {
+    __asm__ volatile("syscall" : "+a"(number) : "D"(a), "S"(b), "d"(c) : "rcx", "r11", "memory");
+    return number;
+}
+
+static int error_of(long result) { return result < 0 ? -result : 0; }
+static int put(long fd) { return error_of(fd < 0 ? fd : raw(SYS_write, fd, (long)"x", 1)); }
+
+int main(int count, char **words) {
+    char byte = 0;
+    long name = (long)words[2], other = (long)words[3];
+    switch (*words[1]) {
+    case 'c': return error_of(raw(SYS_open, name, O_CREAT, 0644));
+    case 'w': return put(raw(SYS_open, name, O_WRONLY, 0));
+    case 'a': return put(raw(SYS_openat, AT_FDCWD, name, O_WRONLY | O_APPEND));
+    case 'b': return put(raw(SYS_open, name, O_RDWR, 0));
+    case 'l': return put(open(words[2], O_RDWR));
+    case 'o': return put(1);
+    case 'u': return error_of(raw(SYS_unlink, name, 0, 0));
+    case 'd': return error_of(raw(SYS_mkdirat, AT_FDCWD, name, 0755));
+    case 't': return error_of(raw(SYS_truncate, name, 0, 0));
+    case 'n': return error_of(raw(SYS_rename, name, other, 0));
+    case 's': return error_of(raw(SYS_symlink, name, other, 0));
+    case 'm': return error_of(raw(SYS_chmod, name, 0600, 0));
+    case 'r': return error_of(raw(SYS_read, open(words[2], O_RDONLY | 01000000 /* O_NOATIME */), (long)&byte, 1)) ?: byte;
+    }
+}

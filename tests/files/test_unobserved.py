@@ -1,0 +1,106 @@
+"""Programs that do without the C library change nothing in silence, on new kernels and on old ones."""
+
+import errno
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from towline.pilot.files import filters
+from towline.pilot.parts import CannotCut
+
+new_kernel = pytest.mark.skipif(not filters.can_notify(), reason="needs Linux 5.8")
+both_links = pytest.mark.parametrize("link", ["static", "dynamic"])
+
+
+@pytest.fixture(scope="module")
+def raw(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("raw")
+    for name, flags in (("dynamic", []), ("static", ["-static"])):
+        subprocess.run(["cc", Path(__file__).parent / "programs/raw.c", "-o", directory / name, *flags], check=True)
+    return directory
+
+
+@pytest.fixture(params=[pytest.param("new", marks=new_kernel), "old"])
+def kernel(request, monkeypatch):
+    monkeypatch.setattr(filters, "can_notify", lambda: request.param == "new")
+    return request.param
+
+
+@pytest.fixture
+def outside(tmp_path):
+    (outside := tmp_path / "outside").mkdir()
+    (outside / "old").write_text("old")
+    yield outside
+    assert {path.name: path.read_text() for path in outside.iterdir()} == {"old": "old"}
+
+
+@both_links
+async def test_a_change_outside_is_stopped_and_fails_the_job(job, raw, outside, kernel, link):
+    (a,) = await job.start(1)
+    await a.shell(f"ln -s {outside}/old link; ln -s {outside} place")
+    calls = ["c X/new", "w X/old", "a X/old", "u X/old", "d X/new", "t X/old", "n X/old X/new", "s X/old X/new"]
+    for call in [*(call.replace("X", str(outside)) for call in calls), "w link", "c $PWD/place/new"]:
+        await a.shell(f"{raw}/{link} {call} || true")
+        assert (str(outside) if kernel == "new" else "SIGSYS") in job.failures.pop(), call
+
+
+async def test_a_descriptor_cannot_carry_a_change_outside(job, raw, outside, kernel):
+    (a,) = await job.start(1)
+    await a.shell(f"{raw}/static o >> {outside}/old || true")
+    assert str(outside) in job.failures.pop()
+    assert await a.shell(f"{raw}/dynamic l {outside}/old || echo $?") == f"{errno.EBADF}\n"
+
+
+@new_kernel
+@both_links
+async def test_what_is_harmless_outside_still_works(job, raw, outside, tmp_path, link):
+    (allowed := tmp_path / "allowed").mkdir()
+    (a,) = await job.start(1, env={"TOWLINE_WRITABLE": str(allowed)})
+    calls = ["w /dev/null", "w /dev/stdout", "o", f"c {allowed}/new", "c $TMPDIR/own", "u $TMPDIR/own"]
+    assert await a.shell("; ".join(f"{raw}/{link} {call}" for call in calls)) == "xx"
+    assert (allowed / "new").exists()
+    for call, error in [("b old", errno.EROFS), ("u absent", errno.ENOENT), ("d .", errno.EEXIST)]:
+        assert await a.shell(f"cd {outside}; {raw}/{link} {call} || echo $?") == f"{error}\n"
+    await job.cut()
+
+
+@new_kernel
+@pytest.mark.parametrize(
+    ("call", "words"),
+    [("c new", "new was created"), ("u old", "old was removed"), ("m old", "old was given another mode")],
+)
+async def test_a_change_of_names_inside_is_found_out_before_a_cut_counts(job, raw, call, words):
+    (job.inputs / "old").write_text("content")
+    a, _ = await job.start(2)
+    await a.shell(f"{raw}/dynamic {call}")
+    with pytest.raises(CannotCut, match=words):
+        await job.cut()
+    assert "raw system calls" in job.failures.pop()
+
+
+async def test_ordinary_writes_do_not_hide_a_raw_one(job, raw, kernel):
+    (a,) = await job.start(1)
+    await a(
+        "fd = os.open('log', os.O_WRONLY | os.O_CREAT); [os.write(fd, b'line') for _ in range(9)]; time.sleep(0.02)"
+    )
+    await a.shell(f"{raw}/dynamic l log || true")
+    await a.attempt("os.write(fd, b'line')")
+    assert "log was changed" in job.failures.pop()
+
+
+@new_kernel
+async def test_a_raw_read_gets_the_right_bytes(job, raw):
+    a, b = await job.start(2)
+    await b("Path('far').write_text('A' * 99999)")
+    assert await a.shell(f"{raw}/dynamic r far || echo $?") == "65\n"
+    await job.cut()
+
+
+async def test_a_program_without_the_shim_reads_the_right_bytes(job, raw, kernel):
+    a, b = await job.start(2)
+    await b("Path('far').write_text('A' * 99999)")
+    assert await a.shell(f"{raw}/static r far || echo $?") == "65\n"
+    await b("Path('far').write_text('B' * 99999)")
+    assert await a.shell("env -i /bin/cat far") == "B" * 99999
+    await job.cut()
