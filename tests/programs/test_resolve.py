@@ -5,6 +5,7 @@ import pytest
 from towline.client import Job, Refusal
 from towline.client.members import expand
 
+CLONES = '__attribute__((target_clones("avx512f", "default")))'
 MAIN = '#include <stdlib.h>\nint helper(void); int main(void) { return helper() + !getenv("TIDE_GAUGE"); }'
 
 
@@ -86,3 +87,14 @@ def test_what_cannot_run_is_refused_with_the_remedy(inputs):
     for program, cause in causes.items():
         with pytest.raises(Refusal, match=cause):
             member(inputs, program)
+
+
+@pytest.mark.parametrize(
+    ("option", "attribute", "needs"),
+    [("-march=haswell", "", []), ("-march=skylake-avx512", "", ["avx512f"]), ("-O3", CLONES, [])],
+)
+def test_a_binary_that_uses_avx512_without_asking_is_noticed(tmp_path, option, attribute, needs):
+    loops = "for (int i = 0; i < 4096; i++) a[i] = a[i] * b[i] + c[i], b[i] += c[i], c[i] *= a[i];"
+    source = f"double a[4096], b[4096], c[4096]; {attribute} void step(void) {{ {loops} }} int main(void) {{ step(); }}"
+    compile_c(tmp_path, "model", source, "-O3", "-mprefer-vector-width=512", option)
+    assert member(tmp_path, "./model").spec.compiled_for == needs

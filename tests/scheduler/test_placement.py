@@ -3,6 +3,7 @@ import pytest
 from tests.support.scheduling import Bench, ended, only, site
 from towline.protocol.base import Incarnation
 from towline.protocol.orders import Profile
+from towline.protocol.site import UNMASKED
 from towline.scheduler import events
 from towline.scheduler.instructions import PlaceJob, RefuseJob, RequestPilot, StopJob
 
@@ -82,6 +83,29 @@ def test_the_baseline_is_what_all_allowed_sites_have():
     bench = Bench(new=site(slots_per_node=2), old=site(slots_per_node=2, cpu_flags=["sse2"]))
     bench.tell(bench.running("new", "x", cpu_flags=["avx2", "sse2"]))
     assert bench.submit("1", 2)[0].cpu_flags == ["sse2"]
+
+
+def test_the_baseline_is_the_same_on_each_kind_of_node_at_a_site():
+    bench = Bench(a=site(slots_per_node=2, node_limit=2))
+    bench.tell(bench.running("a", "x", cpu_flags=["avx2"]), bench.running("a", "y", cpu_flags=["avx2", "avx512f"]))
+    assert [bench.submit(job, 2)[0].cpu_flags for job in "12"] == [["avx2"]] * 2
+
+
+@pytest.mark.parametrize(("wide_nodes", "baseline", "pilot"), [(1, ["avx2"], "y"), (3, ["avx2", "avx512f"], "x")])
+def test_a_node_that_cannot_hide_its_features_runs_only_jobs_that_are_shown_them(wide_nodes, baseline, pilot):
+    bench = Bench(wide=site(slots_per_node=2, node_limit=wide_nodes), narrow=site(slots_per_node=2, node_limit=2))
+    bench.tell(bench.running("wide", "x", cpu_flags=["avx2", "avx512f", UNMASKED]))
+    bench.tell(bench.running("narrow", "y", cpu_flags=["avx2", UNMASKED]))
+    (place,) = only(PlaceJob, bench.submit("1", 2))
+    assert (place.cpu_flags, place.shares[0].pilot) == (baseline, pilot)
+    assert not only(PlaceJob, bench.submit("2", 2))
+
+
+def test_a_binary_that_needs_a_feature_keeps_to_the_sites_that_have_it():
+    bench = Bench(new=site(slots_per_node=2), old=site(slots_per_node=2, node_limit=9))
+    bench.tell(bench.running("new", "x", cpu_flags=["avx2", "avx512f"]), bench.running("old", "y", cpu_flags=["avx2"]))
+    assert only(PlaceJob, bench.submit("1", 2, compiled_for=["avx512f"]))[0].shares[0].pilot == "x"
+    assert not only(PlaceJob, bench.submit("2", 2, compiled_for=["avx512f"]))
 
 
 def test_a_gang_takes_pilots_whose_deadlines_are_close():

@@ -14,6 +14,7 @@ from towline.client.units import parse_duration, parse_members, parse_size
 from towline.programs.bundle import Bundle
 from towline.programs.environment import forwarded_environment, refuse_secrets
 from towline.programs.glibc import locale_variables
+from towline.programs.instructions import compiled_for
 from towline.programs.machine import Machine
 from towline.programs.resolve import Resolver
 from towline.protocol.base import Refusal
@@ -129,6 +130,7 @@ def _member(
         markers_per_rank=job.markers_per_rank,
         marker_ranks=job.marker_ranks,
         restart_files=optional(job.restart_files),
+        compiled_for=compiled_for(resolver.own_builds()),
         cores_per_rank=job.cores_per_rank,
         memory_per_rank_bytes=parse_size(job.memory_per_rank) if job.memory_per_rank else None,
         sites=job.sites,

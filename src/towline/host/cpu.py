@@ -17,8 +17,15 @@ _USER_FLAGS = frozenset(
 @cache
 def cpu_flags() -> list[str]:
     """This node's features, sorted."""
-    line = next(line for line in Path("/proc/cpuinfo").read_text().splitlines() if line.startswith("flags"))
-    return sorted(flag for flag in line.split() if flag in _USER_FLAGS or flag.startswith(("avx512", "amx_")))
+    return sorted(flag for flag in _all_flags() if flag in _USER_FLAGS or flag.startswith(("avx512", "amx_")))
+
+
+def can_mask_cpuid() -> bool:
+    return "cpuid_fault" in _all_flags()
+
+
+def _all_flags() -> list[str]:
+    return next(line for line in Path("/proc/cpuinfo").read_text().splitlines() if line.startswith("flags")).split()
 
 
 def missing_flags(needed: Iterable[str]) -> list[str]:

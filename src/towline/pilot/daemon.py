@@ -13,7 +13,7 @@ from pathlib import Path
 import uvloop
 
 from towline.host.clock import now_s
-from towline.host.cpu import cpu_flags
+from towline.host.cpu import can_mask_cpuid, cpu_flags
 from towline.host.daemon import raise_file_limit
 from towline.host.home import Home
 from towline.host.log import log_to_stderr
@@ -27,7 +27,7 @@ from towline.pilot.switchboard import Switchboard
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.deployment import SiteConfig
 from towline.protocol.identity import Identity
-from towline.protocol.site import NodeInfo
+from towline.protocol.site import UNMASKED, NodeInfo
 from towline.store.client import StoreClient
 
 
@@ -81,7 +81,8 @@ async def serve(args: argparse.Namespace) -> None:
         for directory in held:
             loop.run_in_executor(None, directory.sweep)
         endpoint = Endpoint(args.site, listener.address)
-        await proxy.run(NodeInfo(endpoint=endpoint, slots=slots, memory_bytes=memory_bytes, cpu_flags=cpu_flags()))
+        flags = cpu_flags() + [UNMASKED] * (not can_mask_cpuid())
+        await proxy.run(NodeInfo(endpoint=endpoint, slots=slots, memory_bytes=memory_bytes, cpu_flags=flags))
 
 
 def main() -> None:

@@ -63,6 +63,10 @@ class Resolver:
         if self._commands:
             self._commands.add_script("\n".join(["", *texts]), is_python=is_python)
 
+    def own_builds(self) -> set[Path]:
+        """The job's programs, and those of their libraries that the system did not bring."""
+        return self.code | {path for path in self._libraries if not path.resolve().is_relative_to("/usr/lib")}
+
     def finish(self) -> set[Path]:
         """Returns all the code that the job may run, apart from commands and Python's own modules."""
         code = {*self.code, *self._libraries, *self._machine.code_in(self._directory)}

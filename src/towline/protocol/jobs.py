@@ -43,6 +43,7 @@ class JobSpec(Record):
     markers_per_rank: int | None = None  # None: one rank writes one marker for the whole set
     marker_ranks: int | None = None  # how many ranks write markers; None: all, given `markers_per_rank`
     restart_files: str | None = None  # a glob; None: every file that such a rank writes may be a restart file
+    compiled_for: list[str] = []  # processor features that its binaries use without asking
     cores_per_rank: int = 1
     memory_per_rank_bytes: int | None = None
     sites: list[str] = []  # empty: any

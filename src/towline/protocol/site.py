@@ -9,6 +9,8 @@ from typing import Literal
 from towline.protocol.base import Endpoint, Incarnation, JobId, Message, PilotId, Record
 from towline.protocol.orders import Order, Report
 
+UNMASKED = "no_cpuid_fault"  # among `cpu_flags`: the node cannot hide its features from a program
+
 
 class NodeInfo(Record):
     endpoint: Endpoint

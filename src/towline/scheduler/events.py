@@ -35,6 +35,7 @@ class JobSubmitted(Record):
     priority: int = 0
     # The rest is for a job that is told again after a failover.
     age_s: float = 0.0
+    compiled_for: list[str] = []
     cpu_flags: list[str] = []  # its baseline, once fixed
     progress_s: float = 0.0  # `Scheduler.progress_s` as of its newest checkpoint
     checkpoint_sites: list[str] = []

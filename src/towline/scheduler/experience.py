@@ -1,7 +1,7 @@
 """What the scheduler has learned, as one small record that outlives a leader.
 
-It holds only what takes hours to learn again. CPU features and node memory are left out: every pilot reports them,
-and a stale value would keep jobs off a site for good.
+It holds what takes hours to learn again, and CPU features, which decide how a job rounds. Node memory is left out:
+every pilot reports it, and a stale value would keep jobs off a site for good.
 """
 
 import heapq
@@ -35,6 +35,7 @@ class _Site(msgspec.Struct, kw_only=True):
     node_bytes_s: Positive | None
     overshot_age_s: Amount | None
     link_slowness: dict[str, Annotated[float, msgspec.Meta(ge=1, le=WORST_SLOWNESS)]]
+    cpu_flags: list[str] = []
 
 
 class _Versioned(msgspec.Struct):
@@ -62,6 +63,7 @@ def _summarize_site(site: Site, now_s: float) -> _Site:
         node_bytes_s=site.node_bytes_s if site.node_rate_is_measured else None,
         overshot_age_s=now_s - site.overshot_at_s if now_s - site.overshot_at_s < DAY_S else None,
         link_slowness={target.name: link.slowness for target, link in site.links.items() if link.slowness > 1},
+        cpu_flags=[] if site.config.cpu_flags else sorted(site.cpu_flags),
     )
 
 
@@ -73,6 +75,7 @@ def recall(state: State, data: bytes) -> None:
         if site := state.sites.get(name):
             site.waits.resume((ms / 1000 for ms in learned.started_ms), (ms / 1000 for ms in learned.given_up_ms))
             site.losses.evidence, site.surprises.evidence = learned.losses, learned.surprises
+            site.cpu_flags = site.cpu_flags or frozenset(learned.cpu_flags)
             if learned.node_bytes_s:
                 site.note_node_rate(learned.node_bytes_s)
             site.overshot_at_s = -math.inf if learned.overshot_age_s is None else state.now_s - learned.overshot_age_s

@@ -55,7 +55,7 @@ def _why_closed(site: Site) -> str:
         return f"{site.name} is drained"
     if site.over_budget:
         return f"{site.name} has spent its budget of {site.config.budget_slot_hours:g} slot-hours"
-    return f"the CPUs at {site.name} lack features that the job started with"
+    return f"the CPUs at {site.name} differ from those that the job keeps to"
 
 
 def why(state: State, job: Job) -> list[str]:

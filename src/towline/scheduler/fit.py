@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from towline.scheduler import costs
 from towline.scheduler.jobs import Gang, Job
+from towline.scheduler.processors import suits
 from towline.scheduler.sites import Node, Pilot, Site
 from towline.scheduler.spanning import is_worth_spanning, must_span, splits
 from towline.scheduler.state import State
@@ -106,7 +107,7 @@ class Room:
                 for node in pilot.nodes
                 if (node.free_slots > 0 or node in self._tenants)
                 and (ranks := self._ranks_on(node, self._tenants.get(node, ()))) > 0
-                and (not job.cpu_flags or job.cpu_flags <= node.cpu_flags)
+                and (not job.cpu_flags or suits(job.cpu_flags, node.cpu_flags))
             ]
             if parts:
                 offers.append((pilot, sum(ranks for _, ranks in parts), parts))

@@ -8,6 +8,7 @@ from typing import Literal
 
 from towline.protocol.orders import Profile
 from towline.scheduler.events import JobSubmitted
+from towline.scheduler.processors import suits
 from towline.scheduler.sites import Link, Node, Site
 
 Phase = Literal["waiting", "starting", "running", "stopping"]
@@ -85,7 +86,8 @@ class Job:
     order: int
     slots: int
     per_node: dict[Site, int]  # ranks that fit on a node, for each site that it may use
-    cpu_flags: frozenset[str] | None  # None until its first placement
+    cpu_flags: frozenset[str]  # its baseline
+    cpu_flags_fixed: bool  # by its first placement
     waiting_since_s: float
     phase: Phase = "waiting"
     ended: bool = False
@@ -183,7 +185,7 @@ class Job:
         return max(max(self.user.longest_s, self.user.horizon_s) - left_s, 0.0) if left_s < math.inf else math.inf
 
     def can_use(self, site: Site) -> bool:
-        lacking = self.cpu_flags and site.cpu_flags and not self.cpu_flags <= site.cpu_flags
+        lacking = self.cpu_flags and site.cpu_flags and not suits(self.cpu_flags, site.cpu_flags)
         return site.open and site in self.per_node and not lacking
 
     def footprint(self, site: Site, ranks: int) -> float:

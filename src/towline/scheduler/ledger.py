@@ -3,13 +3,14 @@
 import itertools
 import math
 
-from towline.protocol.site import PilotNews
+from towline.protocol.site import UNMASKED, PilotNews
 from towline.scheduler import costs, events
 from towline.scheduler.admission import ranks_per_node, refusal
 from towline.scheduler.checkpoints import Checkpoints
 from towline.scheduler.estimates import blend
 from towline.scheduler.instructions import RefuseJob
 from towline.scheduler.jobs import Gang, Job, User
+from towline.scheduler.processors import baseline_for, with_node
 from towline.scheduler.sites import Node, Pilot, Site
 from towline.scheduler.state import State
 
@@ -101,13 +102,15 @@ class Ledger:
             state.instructions.append(RefuseJob(job=event.job, reason=reason))
             return
         user = state.users.setdefault(event.user, User(event.user))
+        per_node = ranks_per_node(state.sites, event)
         job = state.jobs[event.job] = Job(
             spec=event,
             user=user,
             order=next(self._orders),
             slots=event.ranks * event.cores_per_rank,
-            per_node=ranks_per_node(state.sites, event),
-            cpu_flags=frozenset(event.cpu_flags) or None,
+            per_node=per_node,
+            cpu_flags=frozenset(event.cpu_flags) or baseline_for(per_node, event.compiled_for),
+            cpu_flags_fixed=bool(event.cpu_flags),
             waiting_since_s=state.now_s - event.age_s,
             progress_s=event.progress_s,
             saved_s=event.progress_s,
@@ -210,11 +213,11 @@ class Ledger:
         else:
             site.waits.gave_up(pilot.known_wait_s(now_s))
         for index, node in enumerate(news.nodes):
-            flags = frozenset(node.cpu_flags)
+            flags = frozenset(node.cpu_flags) - ({UNMASKED} if site.config.cpu_flags else set())
             flags = site.cpu_flags if flags == site.cpu_flags else flags  # thousands of nodes share one set
             pilot.nodes.append(Node(pilot, index, node.slots, node.memory_bytes or math.inf, flags))
             if not site.config.cpu_flags:
-                site.cpu_flags = flags
+                self._learn_processors(site, with_node(site, flags))
             if node.memory_bytes and not site.config.memory_per_node_bytes:
                 self._learn_memory(site, node.memory_bytes)
         pilot.node_count = len(pilot.nodes)
@@ -235,6 +238,13 @@ class Ledger:
         if sum(each.node_count for each in staying) > site.node_limit:
             pilot.is_excess = pilot.retiring = True
             site.overshot_at_s = now_s
+
+    def _learn_processors(self, site: Site, flags: frozenset[str]) -> None:
+        if flags != site.cpu_flags:
+            site.cpu_flags = flags
+            for job in self._state.jobs.values():
+                if not job.cpu_flags_fixed:
+                    job.cpu_flags = baseline_for(job.per_node, job.spec.compiled_for)
 
     def _learn_memory(self, site: Site, memory_bytes: int) -> None:
         """Goes by the largest node seen, and refuses the waiting jobs that turn out never to fit."""

@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator
 from towline.scheduler import costs, neighbours, queue
 from towline.scheduler.fit import Room
 from towline.scheduler.instructions import PlaceJob
-from towline.scheduler.jobs import Claim, Gang, Job, User
+from towline.scheduler.jobs import Claim, Job, User
 from towline.scheduler.sites import Site
 from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
@@ -197,14 +197,7 @@ class Placement:
         if job.reserved_s is not None and not self._is_wide(job):
             job.reserved_s = None
         job.backfilled = not claim.earned
-        if job.cpu_flags is None:
-            job.cpu_flags = _baseline(job, claim.gang)
+        job.cpu_flags_fixed = True
         state.occupy(job, claim.gang)
         shares = neighbours.shares(claim.gang, job.spec.ranks, job.profile.pairs if job.profile else [])
         state.instructions.append(PlaceJob(job=job.id, shares=shares, cpu_flags=sorted(job.cpu_flags), why=claim.why))
-
-
-def _baseline(job: Job, gang: Gang) -> frozenset[str]:
-    """What every CPU has that the job is known to be able to meet."""
-    known = [site.cpu_flags for site in job.per_node if site.cpu_flags]
-    return frozenset.intersection(*known, *(node.cpu_flags for node, _ in gang.parts))

@@ -28,6 +28,7 @@ def describe(job: JobId, user: str, spec: JobSpec) -> events.JobSubmitted:
         cores_per_rank=spec.cores_per_rank,
         memory_per_rank_bytes=spec.memory_per_rank_bytes,
         sites=spec.sites,
+        compiled_for=spec.compiled_for,
         time_s=spec.time_s,
         checkpoint_every_s=spec.checkpoint_every_s,
         priority=spec.priority,
