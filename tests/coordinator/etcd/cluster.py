@@ -97,6 +97,11 @@ class Cluster:
                 await asyncio.sleep(0.05)
         return await self.leader()
 
+    async def paired(self):
+        async with asyncio.timeout(90):
+            while not all([await self.ask(index, "paired") for index in self.processes]):
+                await asyncio.sleep(0.05)
+
     async def insist(self, verb, **arguments):
         while (answer := await self.ask(await self.leader(), verb, **arguments)) is None:
             pass

@@ -9,6 +9,7 @@ import uvloop
 
 from towline.coordinator.control.api import Deposed
 from towline.coordinator.control.etcd import open_etcd
+from towline.coordinator.control.etcd.client import EtcdError
 from towline.host.home import Home
 from towline.host.log import log_to_stderr
 
@@ -26,6 +27,8 @@ async def main():
     async def answer(verb, changes=None, count=0, size=0):
         if verb == "votes":
             return store._member.standing.state == "voting"
+        if verb == "paired":
+            return bool((etcd := store._member.etcd) and (await etcd.pair())[0])
         if term is None:
             raise Deposed("never led")
         if verb == "commit":
@@ -45,7 +48,7 @@ async def main():
         assert not leading.done(), leading.exception()
         try:
             print(json.dumps(await answer(**json.loads(line))), flush=True)
-        except Deposed:
+        except (Deposed, EtcdError):
             print("null", flush=True)
     leading.cancel()
     await store.close()

@@ -113,6 +113,44 @@ async def test_a_cold_start_without_the_leaders_disk_keeps_its_last_write(cluste
         assert await cluster.insist("confirm") > term
 
 
+async def test_with_one_replica_gone_the_other_two_restart_with_every_write(cluster, tmp_path):
+    older = cluster.copy_disk(1, tmp_path / "older")
+    await cluster.kill(2)
+    written = {}
+    for victims, disk in [([1], "same"), ([1], older), ([0, 1], "same"), ([0, 1], None)]:
+        await cluster.paired()
+        written[str(len(written))] = "yes"
+        await cluster.insist("commit", changes=written)
+        await cluster.kill(*victims)
+        if disk != "same":
+            cluster.replace_disk(1, disk)
+        await cluster.start(*victims)
+        assert await cluster.insist("load") == written
+    await cluster.start(2)
+    await cluster.settled()
+    await cluster.kill(0)
+    assert await cluster.insist("load") == written
+
+
+async def test_an_older_disk_that_says_they_were_a_pair_is_not_believed(cluster, tmp_path):
+    await cluster.kill(2)
+    await cluster.paired()
+    await cluster.insist("commit", changes={"first": "yes"})
+    older = cluster.copy_disk(0, tmp_path / "older")
+    await cluster.start(2)
+    await cluster.settled()
+    await cluster.kill(1)
+    await cluster.insist("commit", changes={"second": "yes"})
+    await cluster.kill(0, 2)
+    cluster.replace_disk(0, older)
+    await cluster.start(0, 1)
+    for _ in range(30):
+        assert [await cluster.ask(index, "confirm") for index in (0, 1)] == [None, None]
+        await asyncio.sleep(0.2)
+    await cluster.start(2)
+    assert await cluster.insist("load") == {"first": "yes", "second": "yes"}
+
+
 async def test_only_a_coordinators_certificate_reaches_etcd(cluster):
     async def answer(identity):
         context = ssl.create_default_context(cafile=cluster.home.authority)
@@ -155,6 +193,20 @@ def test_a_cold_start_needs_everyone_and_enough_readable_disks():
     assert founder(Standing(state="voting"), waiting(3), waiting(3)) is None
 
 
+def test_two_start_cold_only_if_one_bad_disk_cannot_have_made_them_a_pair():
+    def founder(first, second, third=None):
+        return choose_founder({0: Standing(state="waiting", **first), 1: Standing(state="waiting", **second), 2: third})
+
+    claims, plain = {"position": Position(4), "partner": 1}, {"position": Position(3)}
+    assert founder(claims, {"position": Position(5), "partner": 0}) == 1
+    assert founder(claims, {}) == founder(claims, plain | {"readable": False}) == 0
+    assert founder(claims | {"is_firsthand": True}, plain) == 0
+    assert founder(claims, plain) is None
+    assert founder(claims | {"partner": 2, "is_firsthand": True}, {}) is None
+    assert founder(claims | {"readable": False}, {}) is None
+    assert founder(claims, {}, Standing(state="voting")) is None
+
+
 async def churn(cluster, seed, faults, tmp_path):
     """Random faults under constant writes. A second disk is lost only after the cluster has healed."""
     rng, acknowledged, terms = random.Random(seed), {}, []
@@ -193,6 +245,36 @@ async def churn(cluster, seed, faults, tmp_path):
     assert len(set(terms)) == len(dict(terms)), "two replicas committed in one term"
     assert all("cannot read" not in log.read_text() for log in cluster.home.path.glob("*.log"))
     return len(acknowledged)
+
+
+async def churn_with_absences(cluster, seed, faults, tmp_path):
+    """Replicas stay away while others come and go. Whenever any leads, it must have every write."""
+    rng, acknowledged, forgetful = random.Random(seed), {}, seed % 3
+    olders = [None]
+    for step in range(faults):
+        index = rng.randrange(3)
+        if index in cluster.processes and rng.random() < 0.6:
+            if index == forgetful:
+                olders.append(cluster.copy_disk(index, tmp_path / f"older-{step}"))
+            await cluster.kill(index)
+        elif index not in cluster.processes:
+            if index == forgetful and rng.random() < 0.7:
+                cluster.replace_disk(index, rng.choice(olders))
+            await cluster.start(index)
+        for number in range(rng.choice([2, 20, 40])):
+            await asyncio.sleep(0.1)
+            for index in list(cluster.processes):
+                if (records := await cluster.ask(index, "load")) is not None:
+                    assert records.items() >= acknowledged.items()
+                    if await cluster.ask(index, "commit", changes={f"{step}/{number}": "yes"}):
+                        acknowledged[f"{step}/{number}"] = "yes"
+    await cluster.start(*{0, 1, 2} - set(cluster.processes))
+    assert (await cluster.insist("load")).items() >= acknowledged.items()
+    return len(acknowledged)
+
+
+async def test_no_write_is_lost_while_replicas_stay_away(cluster, tmp_path):
+    await churn_with_absences(cluster, 1, 12, tmp_path)
 
 
 async def test_no_acknowledged_write_is_lost_under_random_faults(cluster, tmp_path):

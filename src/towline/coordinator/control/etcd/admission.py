@@ -1,7 +1,14 @@
-"""Lets another replica's member in: its old self is removed, and the new one votes only once it has caught up."""
+"""Changes who the members are.
+
+A replica that comes back has its old self removed, and the new one votes only once it has caught up.
+
+One that stays away is removed, and the two that are left are recorded as a pair. Every write then needs both, so either
+disk holds them all. The record is cleared, on both disks, before any other member votes.
+"""
 
 import asyncio
 from dataclasses import dataclass
+from typing import Any
 
 from towline.coordinator.control.etcd.client import Etcd, EtcdError
 from towline.net.channel import Channel
@@ -35,8 +42,31 @@ class Admission:
         self._applicant: _Applicant | None = None  # etcd takes one learner at a time
         self._changing = asyncio.Lock()
 
+    @property
+    def _is_busy(self) -> bool:
+        return self._changing.locked() or bool(self._applicant and self._applicant.channel.is_open)
+
+    async def pair_off(self, pair: set[int]) -> None:
+        def are_the_pair(members: list[Any]) -> list[bool]:
+            return [not member.isLearner and member.name in map(member_name, pair) for member in members]
+
+        if self._is_busy:
+            return
+        async with self._changing:
+            await self._etcd.barrier()
+            members = await self._etcd.members()
+            if sum(staying := are_the_pair(members)) != 2:
+                return
+            for member in [member for member, stays in zip(members, staying, strict=True) if not stays]:
+                await self._etcd.remove_member(member.ID)
+            # Whoever promotes a learner writes the key first. So either that learner is seen, or the swap fails.
+            _, revision = await self._etcd.pair()
+            await self._etcd.barrier()
+            if are_the_pair(await self._etcd.members()) == [True, True]:
+                await self._etcd.set_pair(pair, revision)
+
     async def admit(self, channel: Channel) -> dict[str, str]:
-        if self._changing.locked() or (self._applicant and self._applicant.channel.is_open):
+        if self._is_busy:
             raise Refusal("another replica is joining", "busy")
         applicant = self._applicant = _Applicant(channel)
         index = int(channel.peer.name)
@@ -68,6 +98,7 @@ class Admission:
             if not member.name:  # it names itself through the log, which shows that it follows the log
                 raise EtcdError("the applicant has not started")
             if member.isLearner:
+                await self._etcd.set_pair(set())
                 await self._etcd.promote(member_id)
 
         async with self._changing:

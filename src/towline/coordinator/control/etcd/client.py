@@ -1,7 +1,7 @@
 """The calls that Towline makes to its own etcd member, and what it keeps there.
 
 `head` holds a Position, which every write compares and advances. The records are under `r/`, and the parts of a
-large write under `s/`.
+large write under `s/`. `pair` names two replicas while they are the only members: see `admission.py`.
 """
 
 import asyncio
@@ -19,6 +19,7 @@ from towline.protocol.base import Refusal
 ETCD_LAYOUT_VERSION = 1
 CALL_LIMIT_S = 1.0
 _HEAD, _BARRIER, _RECORDS, _RECORDS_END = b"head", b"barrier", b"r/", b"r0"
+_PAIR = b"pair"
 _STAGED, _STAGED_END = b"s/", b"s0"
 _PAGE_RECORDS = 1000
 _PAGE_LIMIT_S = 30.0
@@ -176,6 +177,19 @@ class Etcd:
                 return records
             request.key, request.serializable = page.kvs[-1].key + b"\0", True
             request.revision = request.revision or page.header.revision
+
+    async def pair(self) -> tuple[set[int], int]:
+        """As this member has it, even with no quorum: the replicas' indexes, and the key's revision."""
+        found = (await self._call(self._kv.Range, pb.RangeRequest(key=_PAIR, serializable=True))).kvs
+        return (set(found[0].value), found[0].mod_revision) if found else (set(), 0)
+
+    async def set_pair(self, indexes: set[int], if_revision: int | None = None) -> None:
+        request = pb.TxnRequest()
+        if if_revision is not None:
+            request.compare.add(key=_PAIR, target=pb.Compare.MOD, mod_revision=if_revision)
+        request.success.add(request_put=pb.PutRequest(key=_PAIR, value=bytes(sorted(indexes))))
+        await self._call(self._kv.Txn, request)
+        await self.barrier()
 
     async def members(self) -> list[Any]:
         return list((await self._call(self._cluster.MemberList, pb.MemberListRequest())).members)

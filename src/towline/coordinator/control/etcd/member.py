@@ -2,11 +2,13 @@
 
 A member that comes back with an empty or older disk has forgotten writes that it acknowledged. With a lagging member
 it would form a quorum that loses them. No disk can show that it is the newest, so a member that has stopped never
-votes again, and the replica starts a new one in one of two ways:
+votes again, and the replica starts a new one in one of three ways:
 
 - It joins a live quorum as a learner, and is promoted once it has caught up.
 - If every replica is present and none has a member running, the one with the newest records founds a new cluster
   from them. Every acknowledged write was on a majority of the disks, so this survives the loss of any minority.
+- Two of three do the same if they were the only members when they stopped, and that can be believed even if one of
+  their disks is lost or older.
 """
 
 import asyncio
@@ -16,6 +18,8 @@ import secrets
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
+
+from msgspec.structs import replace
 
 from towline.coordinator.control.etcd.admission import CATCH_UP_LIMIT_S, Admission, majority, member_name, peer_url
 from towline.coordinator.control.etcd.client import Etcd, EtcdError, Health, Position
@@ -40,13 +44,22 @@ log = logging.getLogger(__name__)
 def choose_founder(standings: Mapping[int, Standing | None]) -> int | None:
     """Who may start the cluster cold, if anyone."""
     present = {index: s for index, s in standings.items() if s and s.state == "waiting"}
-    if len(present) < len(standings):
+    if len(present) == len(standings):
+        unreadable = sum(not standing.readable for standing in present.values())
+        empty = sum(standing.readable and standing.position == Position() for standing in present.values())
+        if unreadable and unreadable + empty > (len(standings) - 1) // 2:
+            return None  # what cannot be read may hold the only copy of a write
+    elif len(present) != 2 or sum(map(bool, standings.values())) != 2 or not any(_vouches(i, present) for i in present):
         return None
-    unreadable = sum(not standing.readable for standing in present.values())
-    empty = sum(standing.readable and standing.position == Position() for standing in present.values())
-    if unreadable and unreadable + empty > (len(standings) - 1) // 2:
-        return None  # what cannot be read may hold the only copy of a write
     return max(present, key=lambda index: (present[index].position, -index))
+
+
+def _vouches(index: int, present: Mapping[int, Standing]) -> bool:
+    """Whether that replica's claim to a partner shows that the two have every write, given at most one bad disk."""
+    own = present[index]
+    if not own.readable or own.partner is None or (other := present.get(own.partner)) is None:
+        return False
+    return own.is_firsthand or other.partner == index or not other.readable or other.position == Position()
 
 
 class Member:
@@ -58,6 +71,7 @@ class Member:
         self.standing = Standing()
         self.etcd: Etcd | None = None  # while it votes
         self.admission: Admission | None = None
+        self._is_firsthand = False
         self._revoked = directory / "revoked.crl"
         network.credential.revocations.on_change.append(self._show_revocations)
 
@@ -79,6 +93,13 @@ class Member:
                 log.warning("the etcd member could not start: %s (see %s/etcd.log)", error, self._disk.directory)
                 await asyncio.sleep(1.0)
 
+    def consent(self, wait_id: str) -> bool:
+        if self.standing.state != "waiting" or self.standing.wait_id != wait_id:
+            return False
+        self.standing = replace(self.standing, partner=None)
+        self._disk.give_up_pair()
+        return True
+
     async def _enter(self, stack: contextlib.AsyncExitStack) -> Etcd:
         salvage, readable = await self._disk.retire_member()
         complain_at_s = now_s() + _COMPLAIN_EVERY_S
@@ -86,6 +107,8 @@ class Member:
             if self.standing.state != "waiting":
                 wait_id = secrets.token_hex(8)
                 self.standing = Standing(state="waiting", wait_id=wait_id, position=salvage.position, readable=readable)
+                if self._index in (pair := self._disk.pair()):
+                    self.standing.partner, self.standing.is_firsthand = sum(pair) - self._index, self._is_firsthand
             await asyncio.sleep(POLL_EVERY_S)
             seen = {peer.index: peer.standing for peer in self.peers}
             if leader := next((peer for peer in self.peers if peer.standing and peer.standing.leads_etcd), None):
@@ -93,14 +116,15 @@ class Member:
                     return etcd
             elif choose_founder(seen | {self._index: self.standing}) == self._index:
                 self.standing = Standing(state="founding")
-                # If the others have waited throughout, there was an instant at which no member ran.
-                again = await asyncio.gather(*(peer.ask() for peer in self.peers))
-                if [s and s.wait_id for s in again] == [s and s.wait_id for s in seen.values()]:
+                # If the others have waited throughout, there was an instant at which no member could write.
+                consents = [peer.consents(s.wait_id) for peer in self.peers if (s := seen[peer.index])]
+                if all(await asyncio.gather(*consents)):
+                    self._disk.give_up_pair()
                     return await self._found(stack, salvage)
             elif now_s() > complain_at_s:
                 complain_at_s = now_s() + _COMPLAIN_EVERY_S
                 states = {index: s and (s.state if s.readable else "unreadable") for index, s in seen.items()}
-                log.warning("waiting for a quorum, or for every replica so as to start cold", extra={"others": states})
+                log.warning("waiting for a quorum, or for enough replicas to start cold", extra={"others": states})
                 if not readable:  # the cause may have passed, as with a full disk
                     self.standing = Standing()
                     salvage, readable = await self._disk.retire_member()
@@ -156,15 +180,19 @@ class Member:
         """Returns why the member must stop."""
         self.etcd, self.admission = etcd, Admission(etcd, self._deployment)
         led_at_s = now_s()
+        pairing = asyncio.create_task(self._pair_off(etcd, self.admission))
         try:
             while etcd.is_alive:
                 health = Health()
                 with contextlib.suppress(EtcdError):
                     health = await etcd.health()
-                self.standing = Standing(state="voting", leads_etcd=health.is_leader)
+                misses = [peer.index for peer in self.peers if peer.is_gone]
+                self.standing = Standing(state="voting", leads_etcd=health.is_leader, misses=misses)
                 others = [peer.standing for peer in self.peers if peer.standing]
                 if health.has_leader:
                     led_at_s = now_s()
+                elif await self._partner_waits(etcd):
+                    return "its partner waits for a cold start"
                 elif len(others) == len(self.peers):
                     if 1 + sum(other.state != "waiting" for other in others) < majority(self._deployment):
                         return "the others wait for a cold start"
@@ -175,5 +203,25 @@ class Member:
                 await asyncio.sleep(POLL_EVERY_S)
             return f"etcd has exited (see {self._disk.directory}/etcd.log)"
         finally:
+            pairing.cancel()
+            self._is_firsthand = self._disk.is_voter
             self.etcd = self.admission = None
             self.standing = Standing()
+
+    async def _partner_waits(self, etcd: Etcd) -> bool:
+        try:
+            pair, _ = await etcd.pair()
+        except EtcdError:
+            return False
+        return any(peer.index in pair and peer.standing and peer.standing.state == "waiting" for peer in self.peers)
+
+    async def _pair_off(self, etcd: Etcd, admission: Admission) -> None:
+        """Removes the third replica once both others miss it."""
+        while len(self.peers) == 2:
+            await asyncio.sleep(2 * POLL_EVERY_S)
+            for partner, third in (self.peers, self.peers[::-1]):
+                if self.standing.leads_etcd and third.is_gone and (s := partner.standing) and third.index in s.misses:
+                    with contextlib.suppress(EtcdError):
+                        if not (await etcd.pair())[0]:
+                            log.warning("replica %d is gone; the other two go on as a pair", third.index)
+                            await admission.pair_off({self._index, partner.index})

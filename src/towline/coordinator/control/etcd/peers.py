@@ -14,6 +14,7 @@ from towline.protocol.identity import Identity
 
 POLL_EVERY_S = 0.1
 ANSWER_LIMIT_S = 1.5
+_STOPPED_FOR_S = 1.0
 
 
 class Standing(Record):
@@ -23,6 +24,9 @@ class Standing(Record):
     wait_id: str = ""  # new for each time that it waits
     position: Position = Position()  # while waiting: of the newest records on its disk
     readable: bool = True  # while waiting: whether that is all that its disk holds
+    partner: int | None = None  # while waiting: its disk says that it and this replica were the only members
+    is_firsthand: bool = False  # while waiting: that member ran in this very process, so the disk is no older copy
+    misses: list[int] = []  # while voting: the replicas that it takes to be gone for long
     leads_etcd: bool = False
     leads: bool = False  # it holds a term
     hears_leader: bool = False  # another replica has just told it that it holds a term
@@ -30,6 +34,12 @@ class Standing(Record):
 
 class GetStanding(Message):
     """-> Standing"""
+
+
+class Consent(Message):
+    """From a founder. -> bool: whether it is still in that wait. If so, it no longer claims a partner."""
+
+    wait_id: str
 
 
 class Admit(Message):
@@ -49,12 +59,19 @@ class Peer:
         self._network, self._config = network, network.deployment.coordinators[index]
         self._channel: Channel | None = None
         self._standing: Standing | None = None
-        self._heard_at_s = 0.0
+        self._heard_at_s = now_s()
+        self._refuses = False
 
     @property
     def standing(self) -> Standing | None:
         """None while it is out of reach."""
         return self._standing if now_s() - self._heard_at_s < ANSWER_LIMIT_S else None
+
+    @property
+    def is_gone(self) -> bool:
+        """A guess, on which no write rests. One that is only cut off may soon be needed, so it gets longer."""
+        limit_s = _STOPPED_FOR_S if self._refuses else self._network.deployment.timing.patience_s
+        return now_s() - self._heard_at_s > limit_s
 
     async def connect(self) -> Channel:
         async with asyncio.timeout(2 * ANSWER_LIMIT_S):
@@ -71,11 +88,21 @@ class Peer:
                 return await self._channel.call(GetStanding(), Standing, ANSWER_LIMIT_S)
         return None
 
+    async def consents(self, wait_id: str) -> bool:
+        if self._channel:
+            with contextlib.suppress(OSError, Refusal):
+                return await self._channel.call(Consent(wait_id=wait_id), bool, 4 * ANSWER_LIMIT_S)
+        return False
+
     async def watch(self) -> None:
         while True:
-            with contextlib.suppress(OSError), contextlib.closing(await self.connect()) as self._channel:
-                while standing := await self.ask():
-                    self._standing, self._heard_at_s = standing, now_s()
-                    await asyncio.sleep(POLL_EVERY_S)
+            try:
+                with contextlib.closing(await self.connect()) as self._channel:
+                    self._refuses = False
+                    while standing := await self.ask():
+                        self._standing, self._heard_at_s = standing, now_s()
+                        await asyncio.sleep(POLL_EVERY_S)
+            except OSError as error:
+                self._refuses = isinstance(error, ConnectionRefusedError)
             self._standing = None
             await asyncio.sleep(2 * POLL_EVERY_S)

@@ -6,6 +6,7 @@ read out into `salvage`, which is kept until a new member has caught up, in case
     member/      etcd's data
     member/voter exists once that member may have voted
     salvage      the newest records that this disk has held
+    pair         the two replicas that were the only members when it stopped; empty if that is not so, or no longer
     unread/      an earlier voter's data that has not been read out yet, or could not be
 """
 
@@ -40,7 +41,7 @@ class ReplicaDisk:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self._member, self._unread, self._salvage = (directory / name for name in (MEMBER, _UNREAD, "salvage"))
-        self._voter = self._member / "voter"
+        self._voter, self._pair = self._member / "voter", directory / "pair"
 
     @property
     def is_voter(self) -> bool:
@@ -49,6 +50,16 @@ class ReplicaDisk:
     def mark_voter(self) -> None:
         replace_file(self._voter, b"")
         sync_directory(self.directory)
+
+    def pair(self) -> set[int]:
+        try:
+            return set(self._pair.read_bytes())
+        except OSError:
+            return set()
+
+    def give_up_pair(self) -> None:
+        """Before a new cluster is founded, which may go on without this replica."""
+        replace_file(self._pair, b"")
 
     def forget_earlier(self) -> None:
         """Once the member has caught up."""
@@ -88,7 +99,10 @@ class ReplicaDisk:
                 if was_only_a_learner(self.directory):
                     return Salvage()  # no write was acknowledged on the strength of this disk
                 raise
-            return Salvage(position or Position(), await etcd.records())
+            records, (pair, _) = await etcd.records(), await etcd.pair()
+            if not self._pair.exists():
+                await asyncio.to_thread(replace_file, self._pair, bytes(sorted(pair)))
+            return Salvage(position or Position(), records)
 
     async def retire_member(self) -> tuple[Salvage, bool]:
         """Clears the way for a new member. Returns the newest records, and whether all on the disk could be read."""
@@ -97,6 +111,7 @@ class ReplicaDisk:
         if self.is_voter:
             await self._read_out()
             await asyncio.to_thread(self._discard, self._unread)
+            self._pair.unlink(missing_ok=True)
             self._member.rename(self._unread)
             sync_directory(self.directory)
         await asyncio.to_thread(self._discard, self._member)

@@ -17,7 +17,7 @@ from towline.coordinator.control.api import ControlStore
 from towline.coordinator.control.etcd.admission import majority
 from towline.coordinator.control.etcd.client import Etcd, EtcdError, Position
 from towline.coordinator.control.etcd.member import Member
-from towline.coordinator.control.etcd.peers import POLL_EVERY_S, Admit, GetStanding, Promote
+from towline.coordinator.control.etcd.peers import POLL_EVERY_S, Admit, Consent, GetStanding, Promote
 from towline.coordinator.control.etcd.process import find_etcd
 from towline.coordinator.control.etcd.term import EtcdTerm
 from towline.coordinator.control.etcd.writes import settled_head, write
@@ -31,6 +31,7 @@ from towline.protocol.identity import Identity
 
 _GIVE_WAY_S = 0.5  # to the replica beside etcd's leader, whose commits take one round trip fewer
 _APPLICANT_SILENCE_S = 3.0
+_Request = GetStanding | Consent | Admit | Promote
 
 log = logging.getLogger(__name__)
 
@@ -69,13 +70,15 @@ class EtcdStore:
     async def _serve(self, link: Link) -> None:
         if link.peer.role != "coordinator" or link.peer.name not in [str(peer.index) for peer in self._member.peers]:
             return link.close()
-        await Channel(link, GetStanding | Admit | Promote, self._answer, silence_s=_APPLICANT_SILENCE_S).wait_closed()
+        await Channel(link, _Request, self._answer, silence_s=_APPLICANT_SILENCE_S).wait_closed()
 
-    def _answer(self, channel: Channel, request: GetStanding | Admit | Promote) -> object:
+    def _answer(self, channel: Channel, request: _Request) -> object:
         if isinstance(request, GetStanding):
             leads = self._claiming or bool(self._term and self._term.holds)
             hears_leader = any(peer.standing and peer.standing.leads for peer in self._member.peers)
             return replace(self._member.standing, leads=leads, hears_leader=hears_leader)
+        if isinstance(request, Consent):
+            return self._member.consent(request.wait_id)
         return self._change_members(channel, request)
 
     async def _change_members(self, channel: Channel, request: Admit | Promote) -> object:
