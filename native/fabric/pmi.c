@@ -11,7 +11,7 @@
 #include <unistd.h>
 
 enum { PMI_FD = 2000000001 }; /* as in the environment, and never a real descriptor */
-enum { MAX_LINE_BYTES = 1000 };
+enum { MAX_LINE_BYTES = 1000, SPAWN_RETRY_US = 50000 };
 static char answer[MAX_LINE_BYTES];
 
 #define ANSWER(...) (void)snprintf(answer, sizeof answer, __VA_ARGS__)
@@ -63,20 +63,26 @@ static void answer_name_request(const char *verb, const char *request) {
     else ANSWER("cmd=%s_result rc=0 port=%s\n", verb, *port ? port : "none");
 }
 
-/* The proxy starts the processes, and answers with a plus or with why it has not. */
-static void answer_spawn(const char *request, size_t length) {
-    char cause[400] = "";
+static void ask_to_spawn(int tries, const char *request, size_t length, char *verdict, size_t room) {
     shim_enter();
     int fd = shim_connect("spawn.sock", SOCK_STREAM);
-    SYS(sendto, fd, &(int32_t){shim_rank()}, sizeof(int32_t), MSG_NOSIGNAL);
+    SYS(sendto, fd, ((int32_t[]){shim_rank(), tries}), 2 * sizeof(int32_t), MSG_NOSIGNAL);
     for (long sent; length && ((sent = SYS(sendto, fd, request, length, MSG_NOSIGNAL)) > 0 || sent == -EINTR);)
         request += MAX(sent, 0), length -= MAX(sent, 0);
     SYS(shutdown, fd, SHUT_WR);
-    while (SYS(read, fd, cause, sizeof cause - 1) == -EINTR) continue;
+    memset(verdict, 0, room);
+    while (SYS(read, fd, verdict, room - 1) == -EINTR) continue;
     shim_close_fd(fd);
     shim_leave();
-    if (*cause != '+') complain(*cause ? cause : "MPI_Comm_spawn failed: the proxy could not be reached");
-    ANSWER("cmd=spawn_result rc=%d\n", *cause != '+');
+}
+
+/* The proxy's verdict is "+" (started), "?" (ask again), or why it refuses. */
+static void answer_spawn(const char *request, size_t length) {
+    char verdict[400];
+    for (int tries = 0; ask_to_spawn(tries, request, length, verdict, sizeof verdict), *verdict == '?'; tries++)
+        usleep(SPAWN_RETRY_US);
+    if (*verdict != '+') complain(*verdict ? verdict : "MPI_Comm_spawn failed: the proxy could not be reached");
+    ANSWER("cmd=spawn_result rc=%d\n", *verdict != '+');
 }
 
 static void answer_request(const char *request) {

@@ -86,6 +86,18 @@ async def test_a_bad_end_fails_the_job_with_its_cause(tmp_path, call, status, te
     assert exited.exit_status == status
 
 
+async def test_a_spawn_past_the_limit_waits_for_earlier_processes_to_end(tmp_path, programs):
+    script = f'''{PRELUDE}
+spawn("parent.Disconnect(); time.sleep(1)").Disconnect()
+many = MPI.COMM_SELF.Spawn("{programs}/cases", ["appnum"], 256)
+print(many.remote_size)
+'''
+    async with Rig(tmp_path) as rig:
+        spec = await rig.spec(1, sys.executable, "-c", script)
+        exited = await rig.launch(spec, await rig.add_nodes("a")).report(Exited)
+        assert await rig.printed(exited) == "256\n" + "0 of 256\n" * 256
+
+
 async def test_a_pool_of_mpi4py_futures_works_through_restarts(tmp_path, stop):
     (inputs := tmp_path / "inputs").mkdir()
     (inputs / "pool.py").write_text("""if __name__ == "__main__":

@@ -130,7 +130,8 @@ class Crew:
         if running + request.count > MAX_RUNNING_GUESTS:
             raise CannotSpawn(
                 f"a rank and its offspring may have at most {MAX_RUNNING_GUESTS} spawned processes at once, since these"
-                " share the rank's node. Spawn from several ranks, or start them with the job: -n 8 a : -n 2 b"
+                " share the rank's node. Spawn from several ranks, or start them with the job: -n 8 a : -n 2 b",
+                may_pass=request.count <= MAX_RUNNING_GUESTS,  # those that have just disconnected are about to end
             )
         counts = [command.count for command in request.commands]
         commands = [command for command in request.commands for _ in range(command.count)]
@@ -144,7 +145,7 @@ class Crew:
                     await self.processes.spawn(guest, SHELL, argv, env, cwd, stdio)
             except OSError as error:
                 self._context.fail(f"{name_of(guest)} could not be started: {error.strerror}")
-                raise CannotSpawn(error.strerror) from None
+                raise CannotSpawn(str(error)) from None
             self._adopt([guest])
 
     def _family(self, home: int) -> dict[int, asyncio.Future[int]]:

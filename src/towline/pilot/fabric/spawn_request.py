@@ -12,6 +12,10 @@ _SCRIPT = 'cd -- "$1" && PATH=${2:+$2:}$PATH && shift 2 && exec "$@"'
 class CannotSpawn(Exception):
     """The call returns an error to the program, and the text goes to its stderr."""
 
+    def __init__(self, text: str, *, may_pass: bool = False) -> None:
+        super().__init__(text)
+        self.may_pass = may_pass
+
 
 @dataclass(frozen=True)
 class Command:
