@@ -18,6 +18,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent.parent))
 
+from benchmarks.daemon_cost import print_cost, spent
 from tests.support.rig import Rig
 from towline.protocol.deployment import Timing
 from towline.protocol.orders import CutStored, Exited, Started, Unpark
@@ -58,12 +59,13 @@ async def measure(directory, args):
         windows = []
         for cut in range(1, args.cuts + 1):
             await asyncio.sleep(QUIET_S)
-            start_s = time.time()
+            before, start_s = spent(directory), time.time()
             await run.cut(stay_parked=args.stay_parked)
             if args.stay_parked:
                 run.nodes[0].order(Unpark(incarnation=run.incarnation, cut=cut))
             await asyncio.sleep(AFTERMATH_S)
             windows.append((start_s, time.time()))
+        print_cost(before, spent(directory), args.ranks * args.megabytes << 20)  # of the last cut
         await asyncio.sleep(QUIET_S)
         log.with_suffix(".stop").touch()
         if failure := (await run.report(Exited)).failure:
