@@ -1,10 +1,14 @@
+import asyncio
 import errno
 import fcntl
+import gc
 import os
 import random
+import weakref
 
 import pytest
 
+from tests.store.steps import CUT
 from towline.store.api import MAX_CHUNK_BYTES, digest_of
 from towline.store.pool import borrow, is_final
 from towline.store.server.blobs import DiskBlobs
@@ -44,3 +48,20 @@ def test_blobs_of_any_size_and_alignment_come_back_whole(tmp_path, monkeypatch, 
         for source in (data, filled(data), memoryview(b"x" + data)[1:]):
             name, _ = blobs.write(digest_of(data), source)
             assert (tmp_path / "chunks" / name).read_bytes() == bytes(blobs.read(name)) == data
+
+
+async def test_chunks_return_to_the_pool_without_a_garbage_collection(site):
+    writer, loans = site.client("a").writer("a", CUT), weakref.WeakValueDictionary()
+    gc.disable()
+    try:
+        for number in range(8):
+            view = filled(os.urandom(MAX_CHUNK_BYTES)).toreadonly()
+            loans[number] = view.obj
+            await writer.put(view)
+        del view
+        await writer.sync()
+        async with asyncio.timeout(30):
+            while loans:
+                await asyncio.sleep(0.01)
+    finally:
+        gc.enable()

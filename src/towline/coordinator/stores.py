@@ -46,8 +46,8 @@ class StoreErrands:
                 task.add_done_callback(lambda _: self._copies.pop(ticket))
             case do.CallOff(ticket) if ticket in self._copies:
                 self._copies[ticket].cancel()
-            case do.ProbeStorage(site):
-                self._start(lambda: admin.usage(site), lambda state, result: state.probed(site, result))
+            case do.ProbeStorage(site, spanned):
+                self._start(lambda: admin.usage(site, spanned), lambda state, result: state.probed(site, result))
             case do.Collect(site):
                 self._start(
                     lambda: admin.collect(site, lambda: self._keep(site)),

@@ -172,6 +172,7 @@ class GetUsage(Message):
     """-> Usage, of this server. It is answered even for a leader that is refused everything else."""
 
     leader: Leader | None = None
+    spanned: Sites | None = None  # a leader's word on which sites' links carry jobs' messages
 
 
 Request = (

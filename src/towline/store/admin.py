@@ -106,18 +106,18 @@ class StoreAdmin:
         )
         return Collected(freed_bytes=sum(freed.values()), incomplete=marked.incomplete)
 
-    async def usage(self, site: str) -> Usage:
-        return await site_usage(self._fleet, site, self._leader())
+    async def usage(self, site: str, spanned: list[str] | None = None) -> Usage:
+        return await site_usage(self._fleet, site, GetUsage(leader=self._leader(), spanned=spanned))
 
     async def close(self) -> None:
         await self._fleet.close()
 
 
-async def site_usage(fleet: Fleet, site: str, leader: Leader | None = None) -> Usage:
+async def site_usage(fleet: Fleet, site: str, request: GetUsage | None = None) -> Usage:
     """Sums the servers in reach. Anyone with a credential may ask."""
     servers = fleet.servers(site)
     answers: dict[Server, Usage] = await _ask_all(
-        fleet.responsive(site) or servers, lambda _: GetUsage(leader=leader), Usage
+        fleet.responsive(site) or servers, lambda _: request or GetUsage(), Usage
     )
     parts = answers.values()
     problems = [answers[server].problem if server in answers else f"{server} is out of reach" for server in servers]

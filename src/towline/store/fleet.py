@@ -7,7 +7,7 @@ same, so a search ends only when every server has answered. A suspect server is 
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import TypeVar
 
 from blake3 import blake3
@@ -98,29 +98,32 @@ class Fleet:
             await asyncio.sleep(_RETRY_EVERY_S)
 
     async def spread(
-        self, site: str, digests: Iterable[Digest], place: Callable[[Server, list[Digest]], Awaitable[object]]
+        self,
+        site: str,
+        digests: Iterable[Digest],
+        place: Callable[[Server, list[Digest]], Awaitable[object]],
+        failed: Mapping[Server, StoreError] = {},
     ) -> None:
-        """Places each chunk on the first of its servers that works and has room."""
+        """Places each chunk on the first of its servers that works and has room.
 
-        async def attempt(left: Iterable[Digest], failed: dict[Server, StoreError]) -> None:
-            if len(failed) == len(self.servers(site)):
-                raise worst(list(failed.values()))
-            shares: dict[Server, list[Digest]] = defaultdict(list)
-            for digest in left:
-                shares[next(server for server in self.ranked(site, digest) if server not in failed)].append(digest)
+        It makes no cycle of references, which would keep `place`'s chunks out of the pool until a garbage collection.
+        """
+        if len(failed) == len(self.servers(site)):
+            raise worst(list(failed.values()))
+        shares: dict[Server, list[Digest]] = defaultdict(list)
+        for digest in digests:
+            shares[next(server for server in self.ranked(site, digest) if server not in failed)].append(digest)
 
-            async def place_share(server: Server) -> None:
-                try:
-                    placing = place(server, shares[server])
-                    await (server.promptly(placing) if len(failed) + 1 < len(self.servers(site)) else placing)
-                except StoreError as error:
-                    if error.code not in ("unreachable", "full"):
-                        raise
-                    await attempt(shares[server], {**failed, server: error})
+        async def place_share(server: Server) -> None:
+            try:
+                placing = place(server, shares[server])
+                await (server.promptly(placing) if len(failed) + 1 < len(self.servers(site)) else placing)
+            except StoreError as error:
+                if error.code not in ("unreachable", "full"):
+                    raise
+                await self.spread(site, shares[server], place, {**failed, server: error})
 
-            await for_each(shares, place_share, len(shares))
-
-        await attempt(digests, {})
+        await for_each(shares, place_share, len(shares))
 
     async def get(self, digest: Digest, sites: Sequence[str]) -> Data:
         errors = []

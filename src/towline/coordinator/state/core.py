@@ -199,7 +199,7 @@ class Coordinator:
         self._pilots.tick()
         self._custody.tick()
         self._retention.tick()
-        self._upkeep.tick()
+        self._upkeep.tick(self._lifecycle.runs)
         self._submissions.tick()
         self._lifecycle.tick()
         self._traffic.tick()

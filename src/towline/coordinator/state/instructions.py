@@ -44,6 +44,7 @@ class ProbeStorage:
     """Answered by `Coordinator.probed`."""
 
     site: str
+    spanned: list[str]  # the sites that jobs span at present
 
 
 @dataclass(slots=True)

@@ -7,6 +7,7 @@ from towline.coordinator.state.custody import Copying, Custody
 from towline.coordinator.state.instructions import Collect, Log, ProbeStorage
 from towline.coordinator.state.records import Copies
 from towline.coordinator.state.retention import counted_roots
+from towline.coordinator.state.runs import Runs
 from towline.protocol.base import Digest
 from towline.protocol.store import Collected, Usage
 from towline.scheduler.events import StorageChanged
@@ -113,13 +114,14 @@ class Upkeep:
                 self._survey_at_s = min(self._survey_at_s, context.now_s)
         self._wake_jobs()
 
-    def tick(self) -> None:
+    def tick(self, runs: Runs) -> None:
         context = self._context
         now_s, lease_s = context.now_s, context.timing.lease_s
         for site, chores in self._chores.items():
             if not chores.probing and now_s >= chores.probe_at_s:
                 chores.probing, chores.probe_at_s = True, now_s + lease_s / 4
-                context.instruct(ProbeStorage(site))
+                spanning = (active.sites for active in runs.active.values() if len(active.sites) > 1)
+                context.instruct(ProbeStorage(site, sorted({name for sites in spanning for name in sites})))
             wanted = now_s >= chores.audit_at_s or chores.garbage_marks != context.garbage_marks
             storage = self._custody.storage[site]
             ready = storage.reachable and storage.usage.servers_up and chores.collecting_since_s is None

@@ -15,7 +15,8 @@ from towline.protocol.store import Reserve
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
 from towline.store.fleet import Fleet
 
-LINK_SHARE = 0.9
+SHARED_LINK_SHARE = 0.9  # while a job spans from either end, or nobody has said that none does
+FREE_LINK_SHARE = 0.97
 _SPREAD_TURNS = 8
 _SPREAD_ROUND_TRIPS = 12  # at most, so that a lone message is not held up much
 _LEAST_STREAMS, _MOST_STREAMS = 3, 24  # of one server to one site
@@ -30,6 +31,15 @@ class Pacer:
         self._deployment = fleet.network.deployment
         self._link_free_at_s: dict[str, float] = {}
         self._uplink_free_at_s = 0.0
+        self._spanned: list[str] = []
+        self._spanned_known_until_s = -math.inf
+
+    def note_spanned(self, sites: list[str]) -> None:
+        self._spanned, self._spanned_known_until_s = sites, now_s() + self._deployment.timing.lease_s
+
+    def _share(self, other: str) -> float:
+        is_free = now_s() < self._spanned_known_until_s and not {self._site, other} & set(self._spanned)
+        return FREE_LINK_SHARE if is_free else SHARED_LINK_SHARE
 
     def _links(self, other: str) -> list[LinkConfig]:
         return [link for link in self._deployment.links if set(link.between) == {self._site, other}]
@@ -41,7 +51,7 @@ class Pacer:
             return None
         limits = [link.bytes_s for link in self._links(other)]
         limits += filter(None, (sites[self._site].uplink_bytes_s, sites[other].uplink_bytes_s))
-        return LINK_SHARE * min(limits) if limits else None
+        return self._share(other) * min(limits) if limits else None
 
     def reserve(self, other: str, size_bytes: int) -> float:
         if not (bytes_s := self.bytes_s(other)):
@@ -50,7 +60,8 @@ class Pacer:
         start_s = max(now, self._link_free_at_s.get(other, 0.0), self._uplink_free_at_s)
         self._link_free_at_s[other] = start_s + size_bytes / bytes_s
         if uplink_bytes_s := self._deployment.sites[self._site].uplink_bytes_s:
-            self._uplink_free_at_s = max(now, self._uplink_free_at_s) + size_bytes / (LINK_SHARE * uplink_bytes_s)
+            turn_s = size_bytes / (self._share(self._site) * uplink_bytes_s)
+            self._uplink_free_at_s = max(now, self._uplink_free_at_s) + turn_s
         return start_s - now
 
     async def await_turn(self, other: str, size_bytes: int) -> float | None:

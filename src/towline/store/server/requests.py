@@ -167,6 +167,8 @@ class Requests:
                 if request.leader:
                     with contextlib.suppress(StoreError):
                         await self._fence.admit_leader(request.leader)
+                        if request.spanned is not None:
+                            self._pacer.note_spanned(request.spanned)
                 return await self._usage()
             case _:
                 assert_never(request)
