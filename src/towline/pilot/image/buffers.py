@@ -17,6 +17,7 @@ from towline.host.clock import now_s
 from towline.pilot.memory import family, own_bytes
 
 _MEMORY_POLL_S = 0.25
+_AT_HAND_GROWTH = 1.05
 _LEAST_PREPARED_BYTES = _ALLOCATION_BYTES = 16 << 20
 
 
@@ -66,6 +67,11 @@ class Buffers:
             self._kept, buffers = self._kept | buffers, {}
         self._drop()
         return buffers
+
+    def at_hand(self, pid: int, size_bytes: int) -> Buffer | None:
+        """Its kept buffer, if filling that takes next to no new memory. It must still be taken afterwards."""
+        buffer = self._kept.get(pid)
+        return buffer if buffer and size_bytes <= buffer.used_bytes * _AT_HAND_GROWTH else None
 
     def keep(self, buffers: Mapping[int, Buffer]) -> None:
         self._kept.update(buffers)

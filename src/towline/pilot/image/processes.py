@@ -2,9 +2,8 @@
 
 import asyncio
 import contextlib
-import functools
 import os
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -15,7 +14,7 @@ from towline.pilot.files.outside import WRITABLE_VARIABLE
 from towline.pilot.image import baseline, layout, pages, procfs
 from towline.pilot.image.address_space import MappedFiles
 from towline.pilot.image.buffers import Buffer, Buffers
-from towline.pilot.image.capture import CapturedRank, Report, capture_rank, check_nothing_is_shared
+from towline.pilot.image.capture import CapturedProcess, CapturedRank, Report, capture_rank, check_nothing_is_shared
 from towline.pilot.image.copies import Copies
 from towline.pilot.image.frozen import FrozenImages
 from towline.pilot.image.keeper import Keeper
@@ -188,9 +187,7 @@ class Processes:
         ranks = [self._empty_capture(rank, entry) for rank, entry in self._ranks.items()]
         frozen = FrozenImages(ranks, {}, self._copies, self._threads, self._on_stored)
         try:
-            await self._capture(ranks)
-            if not stay_parked:
-                await self._copy_to_buffers(ranks, frozen.buffers)
+            await (self._capture(ranks) if stay_parked else self._capture_to_buffers(ranks, frozen.buffers))
         except BaseException as error:
             frozen.discard()
             if isinstance(error, CannotCut):
@@ -216,7 +213,9 @@ class Processes:
         files = OpenFiles(entry.stdio, self._roots, self._writable, self._context.data_dir)
         return CapturedRank(rank, image, files, [])
 
-    async def _capture(self, ranks: Sequence[CapturedRank]) -> None:
+    async def _capture(
+        self, ranks: Sequence[CapturedRank], then: Callable[[CapturedRank], Awaitable[None]] | None = None
+    ) -> None:
         parked = self._parked
         tops = {rank: [entry.pid] if entry.pid in parked.puppets else [] for rank, entry in self._ranks.items()}
         firsts = {entry.pid for entry in self._ranks.values()}
@@ -227,21 +226,33 @@ class Processes:
                 raise CannotCut(f"{procfs.name(orphan)} belongs to no rank. Leave TOWLINE_RANK as it is")
             tops[report.rank].append(orphan)
         mapped = MappedFiles(self._roots)
-        jobs = (
-            functools.partial(capture_rank, rank, tops[rank.rank], reports, parked, self._ranks[rank.rank].pids, mapped)
-            for rank in ranks
-        )
+
+        async def describe(rank: CapturedRank) -> None:
+            arguments = (rank, tops[rank.rank], reports, parked, self._ranks[rank.rank].pids, mapped)
+            await asyncio.wrap_future(self._describing.submit(capture_rank, *arguments))
+            if then:
+                await then(rank)
+
         # Each must be done with its pipes before any process is released, so none is cancelled.
-        await to_the_end(*(asyncio.wrap_future(self._describing.submit(job)) for job in jobs))
+        await to_the_end(*map(describe, ranks))
         check_nothing_is_shared(ranks)
 
-    async def _copy_to_buffers(self, ranks: Sequence[CapturedRank], buffers: dict[int, Buffer]) -> None:
+    async def _capture_to_buffers(self, ranks: Sequence[CapturedRank], buffers: dict[int, Buffer]) -> None:
+        """A rank whose buffers are at hand fills them while the next is being described."""
+        filled: dict[int, Buffer] = {}
+
+        async def fill(process: CapturedProcess, buffer: Buffer | None) -> None:
+            if buffer and buffer is not filled.get(process.puppet.pid):
+                await self._run(pages.copy_out, process.puppet, process.space, process.space.batches, buffer)
+                filled[process.puppet.pid] = buffer
+
+        async def fill_early(rank: CapturedRank) -> None:
+            await together(fill(p, self._buffers.at_hand(p.puppet.pid, p.space.size_bytes)) for p in rank.processes)
+
+        await self._capture(ranks, fill_early)
         processes = [process for rank in ranks for process in rank.processes]
         buffers |= self._buffers.take({p.puppet.pid: p.space.size_bytes for p in processes})
-        if buffers:
-            await together(
-                self._run(pages.copy_out, p.puppet, p.space, p.space.batches, buffers[p.puppet.pid]) for p in processes
-            )
+        await together(fill(process, buffers.get(process.puppet.pid)) for process in processes)
 
     def _on_stored(self, frozen: FrozenImages) -> None:
         self._buffers.keep(frozen.buffers)
