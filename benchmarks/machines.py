@@ -20,6 +20,8 @@ def summarise(record, layout):
     print(f"clocks agree within {max(each.error_s for each in record.all('clock doubt')) * 1e3:.1f} ms")
     restarts = [each for each in record.all("silence") if each.restarted and each.machine == layout.users]
     seen = Counter({"machines restarted": len(restarts), "disks lost": len(record.all("destroyed"))})
+    seen.update(f"credentials revoked, {'' if each.everywhere else 'not '}everywhere" for each in record.all("revoked"))
+    seen["credentials served before that"] = len({each.person for each in record.all("served")})
     return report([verdict(record), seen])
 
 

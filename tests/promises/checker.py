@@ -39,6 +39,10 @@ def _the_rest(record):
     for census in record.all("census"):
         if census.ranks:
             yield f"ranks live on after every job has ended: {census.ranks}"
+    at_rest_s = min((each.at_s for each in record.all("finished")), default=float("inf"))
+    for revoked, served in itertools.product(record.all("revoked"), record.all("served")):
+        if served.person == revoked.person and served.asked_s > (revoked.at_s if revoked.everywhere else at_rest_s):
+            yield f"{served.person} was served at {served.at_s:.1f}, although revoked at {revoked.at_s:.1f}"
     for left in record.all("left over"):
         if left.what:
             yield f"long after every job was removed, this is left: {left.what}"

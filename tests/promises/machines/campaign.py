@@ -9,6 +9,7 @@ import time
 
 from tests.promises.disks import Unseen
 from tests.promises.load import REST_WITHIN_S, Load, draw_shapes
+from tests.promises.machines.dismissals import Dismissals
 from tests.promises.machines.layout import Layout
 from tests.promises.machines.merge import merge
 from tests.promises.machines.pulse import Pulse
@@ -37,18 +38,21 @@ def play(home, directory, seed, user_count, hasty_count, duration_s):
             load.add_user(f"hasty{number}-", [_HASTY])
         users.start(_audit_after_restarts, layout, pulse, users)
         print("at work", flush=True)
-        pulse.facts["at_work"], luck, end_s, cancels = True, random.Random(seed), now_s() + duration_s, []
+        pulse.facts["at_work"], luck, end_s, others = True, random.Random(seed), now_s() + duration_s, []
+        dismissals = Dismissals(home, recorder, users.pause)
+        others.append(users.start(dismissals.run, lambda: now_s() < end_s))
         while now_s() < end_s:
-            time.sleep(min(end_s - now_s(), luck.expovariate(1 / 20)))
+            time.sleep(max(0.0, min(end_s - now_s(), luck.expovariate(1 / 20))))
             if jobs := [name for name, job in users.statuses.items() if job.state not in ENDED and name in users.ids]:
-                cancels.append(users.start(users.cancel, luck.choice(jobs)))
+                others.append(users.start(users.cancel, luck.choice(jobs)))
         pulse.facts["at_work"] = False
 
         def live_ranks():
             return [name for name, beat in pulse.heard.items() if beat.get("ranks")]
 
-        if users.come_to_rest(load.wind_down() + cancels, live_ranks, REST_WITHIN_S):
+        if users.come_to_rest(load.wind_down() + others, live_ranks, REST_WITHIN_S):
             users.start(users.remove_all)
+            dismissals.ask_again()
             wait_for(lambda: not _left_over(layout), REST_WITHIN_S, 2.0)
             recorder.add("left over", what=_left_over(layout))
         gather(layout, directory)
