@@ -36,7 +36,7 @@ class Uplink:
         self._timing = network.deployment.timing
         site = network.identity.site
         self._agents = [Endpoint(site, agent.address) for agent in network.deployment.sites[site].agents]
-        self._channels: set[Channel] = set()  # the joined one, and any whose Join is under way
+        self._channels: list[Channel] = []  # the joined one, and any whose Join is under way
         self._renew_now = asyncio.Event()
         self._heard_s = now_s()
 
@@ -68,7 +68,7 @@ class Uplink:
     async def _join(self, agent: Endpoint) -> Channel:
         link = await self._network.dial(agent, role="agent", timeout_s=self._network.silence_s)
         channel = Channel(link, NodeOrders | Release, lambda _, message: self._node.obey(message))
-        self._channels.add(channel)
+        self._channels.append(channel)
         channel.closed.add_done_callback(lambda _: self._lose(channel))
         try:
             await channel.call(self._node.join())
@@ -80,7 +80,7 @@ class Uplink:
         return channel
 
     def _lose(self, channel: Channel) -> None:
-        self._channels.discard(channel)
+        self._channels.remove(channel)
         self._renew_now.set()
 
     async def _renew(self, channel: Channel) -> None:
@@ -91,7 +91,7 @@ class Uplink:
                 asked, sent_s = self._node.incarnations(), now_s()
                 lease = await channel.call(RenewNodeLease(incarnations=asked), NodeLease, self._network.silence_s)
                 self._heard_s = now_s()
-                granted = set(asked).intersection(lease.incarnations)
+                granted = [incarnation for incarnation in asked if incarnation in lease.incarnations]
                 for incarnation in granted:
                     self._node.extend_lease(incarnation, sent_s + lease.lease_s)
                 gap_s = self._timing.lease_s / 2 / _RENEWALS_PER_LEASE

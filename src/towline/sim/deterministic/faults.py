@@ -5,6 +5,8 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from towline.sim.deterministic.agents import Agent
+from towline.sim.deterministic.kernel import Host
+from towline.sim.deterministic.nodes import Node
 from towline.sim.deterministic.queues import Allocation, Queue
 from towline.sim.deterministic.replicas import ControlStore
 from towline.sim.deterministic.stores import StoreServer
@@ -20,7 +22,10 @@ class Faults:
     def __init__(self, world: "World") -> None:
         self._world, self._kernel, self._draw = world, world.kernel, world.kernel.random
         self._sites = list(world.deployment.sites)
-        self._ranks_killed = 0
+        self.count = self._ranks_killed = 0
+        self._chosen: list[str] = []
+        self._ambush_rate = 0.0
+        self._aim: Host | None = None
         self.kinds: dict[str, Callable[[str, float], None]] = {
             "coordinator_crash": self._crash_coordinator,
             "coordinator_freeze": self._freeze_coordinator,
@@ -47,6 +52,25 @@ class Faults:
             "storage_damaged": self._damage_storage,
         }
 
+    def storm(self, for_s: float) -> None:
+        """Each seed leaves some kinds out, so that the others get to interact more often."""
+        draw = self._draw
+        self._chosen = draw.sample(list(self.kinds), draw.randint(2, len(self.kinds)))
+        self._chosen += ["coordinator_disk_lost"] * (len(self._chosen) // 8 + 1) * self._world.may_lose_disk
+        self._ambush_rate = draw.choice([0.0, 0.01, 0.04])
+        for _ in range(draw.randint(2, 24)):
+            self._kernel.nature.after(draw.uniform(0, for_s), self.strike, draw.choice(self._chosen))
+
+    def tempt(self, host: Host, weight: float = 1.0) -> None:
+        """The host is in a step that lasts too briefly for a fault at a random time to meet it."""
+        if self._world.stormy and self._kernel.chance(self._ambush_rate * weight):
+            self._kernel.nature.after(self._draw.choice([0.003, 0.03, 0.3]) * self._draw.random(), self._ambush, host)
+
+    def _ambush(self, host: Host) -> None:
+        self._aim = host
+        self.strike(self._draw.choice(self._chosen), host.site)
+        self._aim = None
+
     def strike(self, kind: str, site: str | None = None, for_s: float | None = None) -> None:
         """Durations cluster around the lease and the patience, where the edges are."""
         timing = self._world.deployment.timing
@@ -54,6 +78,7 @@ class Faults:
         if for_s is None:
             for_s = self._draw.choice([2.0, timing.lease_s, timing.patience_s]) * self._draw.uniform(0.3, 2.0)
         self._kernel.note("FAULT", f"{kind} at {site} for {for_s:.1f} s")
+        self.count += 1
         self.kinds[kind](site, for_s)
 
     def _crash_coordinator(self, site: str, for_s: float) -> None:
@@ -130,44 +155,47 @@ class Faults:
             until_s = self._kernel.now_s + max(for_s, self._kernel.cut_for_s(source, target))
             self._kernel.cut_until_s[source, target] = until_s
 
-    def _victims(self, site: str) -> list[tuple[Queue, Allocation]]:
+    def _victims(self, site: str) -> list[tuple[Queue, Allocation, Node]]:
+        """One, if the site has any."""
         queue = self._world.queues[site]
-        return [(queue, self._draw.choice(queue.running))] if queue.running else []
+        victims = [(queue, allocation, node) for allocation in queue.running for node in allocation.nodes]
+        victims = [victim for victim in victims if victim[2].host is self._aim] or victims
+        return [self._draw.choice(victims)] if victims else []
 
     def _preempt(self, site: str, for_s: float) -> None:
-        for queue, allocation in self._victims(site):
+        for queue, allocation, _ in self._victims(site):
             notice_s = self._world.deployment.sites[site].notice_s if self._kernel.chance(0.7) else 0.0
             queue.preempt(allocation, "preempted", notice_s)
 
     def _crash_node(self, site: str, for_s: float) -> None:
-        for queue, allocation in self._victims(site):
-            self._draw.choice(allocation.nodes).die(power_off=self._kernel.chance(0.5))
+        for queue, allocation, node in self._victims(site):
+            node.die(power_off=self._kernel.chance(0.5))
             self._kernel.nature.after(for_s / 2, queue.kill, allocation, "lost")
 
     def _make_zombie(self, site: str, for_s: float) -> None:
-        for queue, allocation in self._victims(site):
+        for queue, allocation, _ in self._victims(site):
             queue.kill(allocation, "expired", linger_s=for_s)
             for node in allocation.nodes:
                 node.freeze(for_s * self._draw.random())
 
     def _freeze_node(self, site: str, for_s: float) -> None:
-        for _, allocation in self._victims(site):
-            self._draw.choice(allocation.nodes).freeze(for_s)
+        for _, _, node in self._victims(site):
+            node.freeze(for_s)
 
     def _freeze_proxy(self, site: str, for_s: float) -> None:
         """Its ranks run on for as long as their lease lasts."""
-        for _, allocation in self._victims(site):
-            self._draw.choice(allocation.nodes).host.freeze(for_s)
+        for _, _, node in self._victims(site):
+            node.host.freeze(for_s)
 
     def _unplug_node(self, site: str, for_s: float) -> None:
-        for _, allocation in self._victims(site):
-            self._draw.choice(allocation.nodes).host.unplugged_until_s = self._kernel.now_s + for_s
+        for _, _, node in self._victims(site):
+            node.host.unplugged_until_s = self._kernel.now_s + for_s
 
     def _kill_rank(self, site: str, for_s: float) -> None:
         """A job to which this keeps happening is meant to fail."""
-        for _, allocation in self._victims(site) if self._ranks_killed < MAX_RANKS_KILLED else ():
+        for _, _, node in self._victims(site) if self._ranks_killed < MAX_RANKS_KILLED else ():
             self._ranks_killed += 1
-            self._draw.choice(allocation.nodes).signal_a_rank(signal.SIGKILL)
+            node.signal_a_rank(signal.SIGKILL)
 
     def _break_connections(self, site: str, for_s: float) -> None:
         """Again and again, as when a gateway keeps restarting."""
@@ -179,7 +207,8 @@ class Faults:
             self._kernel.nature.after(self._draw.uniform(0, 2), self._break_connections, site, for_s / 2)
 
     def _server(self, site: str) -> StoreServer:
-        return self._draw.choice(self._world.stores.servers[site])
+        servers = self._world.stores.servers[site]
+        return self._draw.choice([server for server in servers if server.host is self._aim] or servers)
 
     def _stop_queue(self, site: str, for_s: float) -> None:
         self._world.queues[site].down_until_s = self._kernel.now_s + for_s

@@ -15,8 +15,18 @@ _LATE_S = 1e-7  # so that rounding never lets a timer see a time before its own
 _MAX_WIND_UP_ROUNDS = 100
 
 
+class Future(asyncio.Future[Any]):
+    """Hashed by its number and not by its address, so that a set of them has the same order in every run."""
+
+    __slots__ = ("number",)
+    number: int
+
+    def __hash__(self) -> int:
+        return self.number
+
+
 class Task(asyncio.Task[Any]):
-    """Hashed by its number and not by its address, so that a set of tasks has the same order in every run."""
+    """Likewise."""
 
     def __init__(self, work: Coroutine[Any, Any, Any], loop: "Loop", number: int) -> None:
         self._number = number
@@ -46,7 +56,8 @@ class Loop:
     def __init__(self, host: "Host") -> None:
         self.host, self._kernel = host, host.kernel
         self.ready: deque[Call] = deque()
-        self._tasks: dict[Task, None] = {}
+        self._tasks: list[Task] = []
+        self._prune_at = 0
         self._numbers = itertools.count(1)
         self._closed = False
 
@@ -63,13 +74,16 @@ class Loop:
         """Called by the garbage collector, at no set time, so it must have no effect."""
 
     def create_future(self) -> asyncio.Future[Any]:
-        return asyncio.Future(loop=cast(asyncio.AbstractEventLoop, self))
+        future = Future(loop=cast(asyncio.AbstractEventLoop, self))
+        future.number = next(self._numbers)
+        return future
 
     def create_task(self, work: Coroutine[Any, Any, Any], **_: object) -> Task:
         task = Task(work, self, next(self._numbers))
-        self._tasks[task] = None
-        if not task._number % 64:
-            self._tasks = {task: None for task in self._tasks if not task.done()}
+        self._tasks.append(task)
+        if len(self._tasks) >= self._prune_at:
+            self._tasks = [task for task in self._tasks if not task.done()]
+            self._prune_at = 2 * len(self._tasks) + 32
         return task
 
     def call_soon(self, callback: Callable[..., object], *args: Any, context: object = None) -> Call:
@@ -128,7 +142,7 @@ class Loop:
         """After a crash, with the host cut off. Left to the garbage collector, `finally` blocks would run at random."""
         self._closed = True
         for _ in range(_MAX_WIND_UP_ROUNDS):
-            self._tasks = {task: None for task in self._tasks if not task.done()}
+            self._tasks = [task for task in self._tasks if not task.done()]
             if not self._tasks:
                 return
             for task in self._tasks:

@@ -35,6 +35,7 @@ def _tenant(context: NodeContext) -> Tenant:
 
 def _while(tenant: Tenant, most_s: float) -> Awaitable[None]:
     host = tenant.node.host
+    tenant.world.faults.tempt(host)
     return pause(host, most_s * host.kernel.random.random() ** 3)
 
 
@@ -238,6 +239,7 @@ class Crew:
 
     async def load(self, phase: Phase, saved: Sequence[Digest]) -> None:
         images = (await _load(self._context.reader, saved)).images
+        await _while(self._tenant, 0.5)
         self._tenant.parked = self._unreleased = True
         self._adopt({rank: images[rank] for rank in self.ranks_of(phase)})
 
@@ -266,8 +268,12 @@ class Crew:
     async def freeze(self, *, stay_parked: bool) -> Frozen:
         """Ranks that stay parked are not copied: their memory is read when it is stored."""
 
+        live = [number for number, rank in self._tenant.ranks.items() if rank.status is None]
+
         def capture() -> Piece:
             images = {number: copy.copy(rank) for number, rank in self._tenant.ranks.items()}
+            if any(rank.status and number in live for number, rank in images.items()):
+                raise ProcessLookupError("a rank has died, and its memory with it")
             return _piece(self._tenant, images=images, nonce=self._world.kernel.now_s)
 
         return Frozen(capture) if stay_parked else _frozen(capture())

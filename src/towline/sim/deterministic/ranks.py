@@ -72,7 +72,7 @@ class Tenant:
     """One incarnation on one node."""
 
     def __init__(self, world: "World", node: "Node", gang: Gang, index: int, page: Page) -> None:
-        self._world, self._kernel = world, world.kernel
+        self.world, self._kernel = world, world.kernel
         self.node, self.gang, self.index, self.launch, self._page = node, gang, index, gang.launch, page
         self.own_ranks = self.launch.nodes[index].ranks
         self.ranks: dict[int, Rank] = {}
@@ -114,7 +114,7 @@ class Tenant:
 
     def _lease_changed(self) -> None:
         if self.leased:
-            self._kernel.watch(self._world.checker.leased, self)
+            self._kernel.watch(self.world.checker.leased, self)
             if self._starved:
                 self._starved = False
                 self.wake()
@@ -176,7 +176,7 @@ class Tenant:
 
     def _act(self) -> None:
         self.gang.acts += 1
-        self._world.checker.acted(self)
+        self.world.checker.acted(self)
 
     def _send(self, to: int, value: int) -> None:
         receiver = self.gang.tenants[self.gang.node_of[to]]
@@ -188,8 +188,8 @@ class Tenant:
         """The routers deliver in order and once, for as long as both ends live."""
         receiver, job = self.gang.tenants[self.gang.node_of[to]], self.launch.incarnation.job
         here, there = self.node.host, receiver.node.host
-        if not there.up and job not in self._world.aborted and self._kernel.chance(0.3):
-            self._world.aborted.add(job)  # as a program may do when a peer vanishes
+        if not there.up and job not in self.world.aborted and self._kernel.chance(0.3):
+            self.world.aborted.add(job)  # as a program may do when a peer vanishes
             self.node.programs.after(0.0, self.end_rank, (to - 1) % self.launch.spec.ranks, 1)
         elif not (self.alive and receiver.alive):
             return

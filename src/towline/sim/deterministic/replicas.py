@@ -57,6 +57,7 @@ class Term:
                 self._host.soon(resolve, written, holds)
 
         if self._host.up:
+            self._world.faults.tempt(self._host)
             self._world.kernel.nature.soon(write)  # it is on its way even if this host now dies
         if not await written:
             raise Deposed("a commit failed")

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, cast
 
 from towline.protocol.base import Digest
 from towline.protocol.identity import Identity
-from towline.protocol.store import MakeDurable, MarkRoots, Request
+from towline.protocol.store import MakeDurable, MarkRoots, Put, Request, Sweep
 from towline.sim.deterministic.cuts import Contents
 from towline.sim.deterministic.disks import Disk
 from towline.sim.deterministic.fencing import Fencing
@@ -33,6 +33,8 @@ class _WatchedRequests(Requests):
             await pause(server.host, draw.expovariate(1 / world.copy_s))
         elif isinstance(request, MarkRoots):
             await pause(server.host, draw.expovariate(draw.choice(world.marking_rates)))
+        if isinstance(request, MakeDurable | Put | MarkRoots | Sweep):
+            world.faults.tempt(server.host, 0.3)
         staleness = server.fencing.arrived(request)
         answer = await super()._answer(peer, request, chunks)
         world.kernel.watch(server.fencing.served, request, staleness)

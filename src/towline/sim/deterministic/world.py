@@ -130,19 +130,14 @@ class World:
         for index in range(draw.randint(1, 3)):
             wishes = [draw_wish(draw, slots) for _ in range(draw.randint(1, 2))]
             self.users.append(User(self, f"user{index}", wishes, draw.uniform(0, 20)))
-        # Each seed leaves some kinds out, so that the others get to interact more often.
-        kinds = draw.sample(list(self.faults.kinds), draw.randint(2, len(self.faults.kinds)))
-        kinds += ["coordinator_disk_lost"] * (len(kinds) // 8 + 1) * self.may_lose_disk
-        faults = draw.randint(2, 30)
-        for _ in range(faults):
-            kernel.nature.after(draw.uniform(0, STORM_S), self.faults.strike, draw.choice(kinds))
+        self.faults.storm(STORM_S)
         self.stormy = True
         kernel.run_until(STORM_S)
         self.stormy = False
         self.settle()
         jobs = self.checker.jobs.values()
         incarnations, checkpoints = len(self.gangs), sum(len(job.checkpoints) for job in jobs)
-        return Summary(kernel.steps, kernel.now_s, faults, len(jobs), incarnations, checkpoints, self.terms)
+        return Summary(kernel.steps, kernel.now_s, self.faults.count, len(jobs), incarnations, checkpoints, self.terms)
 
     def settle(self) -> None:
         until_s = self.kernel.now_s + CALM_S
