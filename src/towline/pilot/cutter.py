@@ -62,7 +62,7 @@ class Cutter:
     async def capture(self, *, stay_parked: bool = False, final: bool = False, patience_s: float = 0.0) -> Capture:
         """Tries again for `patience_s`, then raises CannotCut with the ranks running. Follow it with `end`."""
         give_up_s = now_s() + patience_s
-        if final and not await self._store.all_answer(self._written_at):  # no later cut could make up for it
+        if final and not await self._store.all_answer(sorted(self._written_at)):  # no later cut could make up for it
             self.start_afresh()
         for tries in itertools.count():
             started_s = now_s()

@@ -5,6 +5,7 @@ import dataclasses
 import gc
 import multiprocessing
 import os
+import signal
 import sys
 import time
 import traceback
@@ -13,11 +14,19 @@ from collections import Counter
 from towline.sim.deterministic.breach import Breach
 from towline.sim.deterministic.world import Summary, World
 
+SEED_LIMIT_S = 300  # of processor time: a seed that spins must not hold up the rest
+
+
+def _give_up(*_: object) -> None:
+    raise SystemExit(f"it has not ended in {SEED_LIMIT_S} s")  # which no task swallows
+
 
 def run_seed(seed: int) -> Summary | str:
+    signal.signal(signal.SIGVTALRM, _give_up)
+    signal.setitimer(signal.ITIMER_VIRTUAL, SEED_LIMIT_S)
     try:
         return World(seed).run()
-    except Exception as error:
+    except (Exception, SystemExit) as error:
         place = traceback.extract_tb(error.__traceback__)[-1]
         return f"seed {seed}: {error!r}" + ("" if isinstance(error, Breach) else f" in {place.name}")
     finally:
