@@ -12,7 +12,7 @@ from towline.sim.deterministic import parts, ranks
 from towline.sim.deterministic.world import TIMING
 from towline.site.leases import Leases
 from towline.store.api import StoreError
-from towline.store.server.copying import Forwarder
+from towline.store.server.forwarding import Forwarder
 from towline.store.server.roots import Roots
 
 

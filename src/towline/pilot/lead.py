@@ -76,9 +76,12 @@ class Lead:
     async def _run(self) -> None:
         try:
             await self._run_phases()
-        except Refusal:  # the node has either told its agent that it is broken, or is about to name the job's fault
-            if not await self._changes.until(lambda: self._failure, self._timing.patience_s):
+        except Refusal as refusal:
+            if refusal.code != gang.PASSING:
                 raise
+            # The node is about to name the job's fault, or has told its agent why it is broken. A report from here
+            # could overtake that one, and would blame a restore for what may be an outage.
+            await self._changes.until(lambda: self._failure)
         await self._while_running.close()
         stored = await self._store_output()
         self._report(

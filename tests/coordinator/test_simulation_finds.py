@@ -1,0 +1,48 @@
+"""Bugs that a seed found. A change to the code moves every seed, so each is staged here by hand."""
+
+from tests.support.scene import Scene
+from towline.protocol.orders import Broken
+from towline.sim.deterministic import parts
+from towline.sim.deterministic.world import TIMING
+from towline.store.api import StoreError
+
+
+def test_a_slow_cut_with_nothing_new_to_put_does_not_stop_the_scheduler(monkeypatch):
+    """Seed 36 at first: the rate that the scheduler learned from it was zero."""
+    monkeypatch.setattr(parts, "STEPS_PER_BLOCK", 1000)
+    scene = Scene("ab", compute="b", kind="on_demand")
+    job = scene.submit(steps=100)
+    scene.until_checkpoints(job, 1)
+    (tenant,) = scene.gangs[0].tenants.values()
+    scene.until(lambda: tenant.parked, step_s=0.001)
+    scene.faults.strike("storage_down", "b", 4.5)
+    scene.until_checkpoints(job, 3)
+    scene.submit()
+    scene.settle()
+    assert scene.control.term == 1
+
+
+def test_a_lead_does_not_blame_a_restore_for_data_that_another_node_cannot_reach(monkeypatch):
+    """Seed 2000147: while the coordinator was away, the lead lost patience and reported a failed restore."""
+    scene = Scene("ab", compute="b")
+
+    async def start(files, saved, real=parts.Workspace.start):
+        if files._context.node and files._context.launch.incarnation.epoch == 1:
+            scene.kernel.nature.after(0.0, scene.faults.strike, "coordinator_freeze", "a", 2 * TIMING.patience_s)
+            await parts.pause(files._tenant.node.host, 1.0)
+            raise StoreError("no copy is in reach")
+        await real(files, saved)
+
+    monkeypatch.setattr(parts.Workspace, "start", start)
+    job = scene.submit(ranks=4)
+    scene.until(lambda: scene.gangs)
+    scene.wait(1.5 * TIMING.patience_s)
+    reports = [
+        report
+        for node in scene.queues["b"].nodes.values()
+        for kept in node._proxy._reports.values()
+        for report in kept.values()
+    ]
+    assert [report.cause for report in reports if isinstance(report, Broken)] == ["data"]
+    scene.settle()
+    assert scene.record(job).outcome == "completed"
