@@ -170,6 +170,15 @@ class Workspace(_Part):
         tenant.on_marker = hold
         await written
 
+    def standing(self) -> str:
+        """How many steps its ranks have done, and at which they wrote their restart files."""
+        tenant = self._tenant
+        counts = (logs.get(rank, (0, 0))[0] for logs in (tenant.files, tenant.restarts) for rank in tenant.own_ranks)
+        return " ".join(map(str, counts)) if tenant.launch.spec.restart_marker else ""
+
+    def may_cut(self, standings: Sequence[str]) -> bool:
+        return len(set(" ".join(standings).split())) <= 1
+
     def pass_over(self) -> None:
         self._tenant.let_go()
 
