@@ -4,7 +4,8 @@
 
 3,300 members of 512 ranks are submitted while the queues grant nothing. Then all slots are granted at once, and 300
 members run and checkpoint. Meanwhile each user asks for the status of all their jobs once a second, and waits for
-changes. At the end the leader and its etcd member are killed, under that same load.
+changes. Then all 300 are cancelled, so that the next 300 launch at once. At the end the leader
+and its etcd member are killed, under that same load.
 """
 
 import argparse
@@ -23,7 +24,7 @@ import uvloop
 from towline.host.daemon import raise_file_limit
 from towline.protocol import api
 from towline.protocol.deployment import Timing
-from towline.protocol.jobs import StoryLine
+from towline.protocol.jobs import JobStatus, StoryLine
 from towline.sim.stubs.rig import StubRig, describe_stubs
 
 NODES = {f"site{index}": 304 if index < 4 else 296 for index in range(8)}
@@ -105,6 +106,18 @@ async def hold_steady(rig, seen, latencies, for_s):
     print(f"  {leader.memory_info().rss >> 20} MiB; {counted} checkpoints counted in {for_s:.0f} s")
 
 
+async def relaunch(rig, seen, latencies):
+    """The harshest launch: every slot comes free at once, on pilots that already run."""
+    cancelled, began = list(running(seen)), time.monotonic()
+    latencies.clear()
+    await rig.admin.leader.call(api.Cancel(ids=cancelled), list[JobStatus])
+    async with asyncio.timeout(300):
+        while len(running(seen).keys() - cancelled) < GANGS:
+            await asyncio.sleep(0.1)
+    print(f"300 more ran {time.monotonic() - began:.1f} s after those were cancelled (target 30)")
+    print(f"  status meanwhile, over {len(latencies)} requests: {percentiles([*latencies, 0, 0])}")
+
+
 async def fail_over(rig, seen):
     """Returns how many jobs restarted."""
     before, name = running(seen), await rig.leader_name()
@@ -133,6 +146,7 @@ async def measure(path, args):
         await asyncio.sleep(5)
         await launch(rig, seen, latencies)
         await hold_steady(rig, seen, latencies, args.steady_s)
+        await relaunch(rig, seen, latencies)
         restarted = await fail_over(rig, seen)
         for task in load:
             if task.done():

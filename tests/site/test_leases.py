@@ -95,6 +95,17 @@ def test_a_coordinator_in_doubt_renews_only_a_lease_that_has_not_ended(rig, outa
     assert rig.lease(A).incarnations == [RUN]
 
 
+def test_a_lease_for_an_incarnation_that_has_gone_or_never_comes_is_answered_with_broken(rig):
+    stop(rig)
+    for node in (A, B):
+        rig.say(node, NodeReports(reports=[Gone(incarnation=RUN)]))
+    rig.leased = [RUN, unknown := Incarnation("2", 1)]
+    rig.advance(TIMING.patience_s - 5)
+    assert {report.incarnation for report in rig.told(Broken)} == {RUN}
+    rig.advance(10)
+    assert {report.incarnation for report in rig.told(Broken)} == {RUN, unknown}
+
+
 def test_a_lifeline_that_broke_is_tied_again(rig):
     rig.lifelines.remove(A)
     rig.give(ev.LifelineEnd(A, died=False))

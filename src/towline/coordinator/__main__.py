@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 
 from towline.coordinator.control.api import ControlStore
 from towline.coordinator.control.mirrored import MirroredStore
@@ -45,4 +46,6 @@ async def serve(home: Home, site: str, index: int) -> None:
 
 
 if __name__ == "__main__":
+    gc.freeze()
+    gc.set_threshold(20_000, 5, 20)  # a full collection of a large state keeps every request waiting
     run_daemon(serve)

@@ -220,7 +220,8 @@ class Leader:
             case do.SendOrders(site, orders):
                 if channel := self.agents.get(site):
                     for start in range(0, len(orders), ORDERS_PER_MESSAGE):
-                        channel.send(SiteOrders(term=self.term.number, orders=orders[start:][:ORDERS_PER_MESSAGE]))
+                        some = orders[start : start + ORDERS_PER_MESSAGE]
+                        channel.send(SiteOrders(term=self.term.number, orders=some, revision=self._revision))
             case do.AnswerSubmission(ticket, answer):
                 for future in [future for future in self._answers.pop(ticket, ()) if not future.done()]:
                     if isinstance(answer, Refusal):

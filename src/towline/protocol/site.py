@@ -42,6 +42,7 @@ class SiteHello(Message):
     highest_term: int
     highest_epochs: dict[JobId, int]
     highest_promise: int = 0  # of any SiteLease
+    obeyed: tuple[int, int] = (0, 0)  # the term and revision of the newest SiteOrders
     heard_all: bool = False  # every proxy of every pilot that it or the queue knows of has joined
 
 
@@ -82,6 +83,7 @@ class ReleasePilot(Message):
 class SiteOrders(Message):
     term: int
     orders: list[RequestPilot | ReleasePilot | Order]
+    revision: int = 0  # of the records that they follow from
 
 
 class Watch(Message):

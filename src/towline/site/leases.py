@@ -11,6 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from towline.protocol.base import Incarnation, JobId
+from towline.protocol.deployment import Timing
 from towline.protocol.orders import Accepted, Broken, Gone, Launch, Order, Report, Stop, TakeCut, Unpark
 from towline.protocol.pilot import NodeLease
 from towline.protocol.site import SiteLease
@@ -35,12 +36,14 @@ class Run:
 
 class Leases:
     def __init__(
-        self, site: str, lease_s: float, order: Callable[[NodeKey, Order], None], report: Callable[[Report], None]
+        self, site: str, timing: Timing, order: Callable[[NodeKey, Order], None], report: Callable[[Report], None]
     ) -> None:
         self.runs: dict[Incarnation, Run] = {}
         self.highest_epochs: dict[JobId, int] = {}
         self.blind_until_s = 0.0
-        self._site, self._lease_s, self._order, self._report = site, lease_s, order, report
+        self._site, self._lease_s, self._order, self._report = site, timing.lease_s, order, report
+        self._patience_s = timing.patience_s
+        self._missing_s: dict[Incarnation, float] = {}  # leased, yet not here: since when
         self._gone: dict[JobId, int] = {}  # the newest epoch of each job that was reported Gone
         self._leased: set[Incarnation] = set()
         self._leased_until_s = float("-inf")
@@ -58,6 +61,12 @@ class Leases:
         for incarnation, run in list(self.runs.items()):
             if not (run.launched or run.stopped or incarnation in named) and run.known_at_s < asked_at_s:
                 self.stop(incarnation, now_s)  # a proxy brought it from a past that the coordinator has left behind
+        self._missing_s = {
+            each: self._missing_s.get(each, now_s) for each in lease.incarnations if each not in self.runs
+        }
+        for incarnation, since_s in self._missing_s.items():
+            if self._is_past(incarnation) or now_s > since_s + self._patience_s:
+                self._report(Broken(incarnation=incarnation, reason=f"{self._site} has none of its ranks"))
 
     def grant(self, node: NodeKey, asked: list[Incarnation], now_s: float) -> NodeLease:
         left_s = max(0.0, self._leased_until_s - now_s)

@@ -29,7 +29,7 @@ class AgentState:
     ) -> None:
         self.ready = False  # to greet a coordinator: it has found out what runs here, or has waited long enough
         self.highest_term, self._reign = memory.highest_term, memory.reign
-        self._highest_promise = memory.highest_promise
+        self._highest_promise, self._obeyed = memory.highest_promise, (0, 0)
         self._timing, self._has_standby = timing, has_standby
         self._out: list[ev.Instruction] = []
         self._orders: dict[int, list[Order]] = {}
@@ -37,7 +37,7 @@ class AgentState:
         self.pilots = Pilots(timing, self._out.append, self._pilot_changed)
         self.pilots.live = {known.request.id: Pilot.recall(known, memory.cpus, now_s) for known in memory.pilots}
         self.requests = Requests(self.pilots, timing, poll_s, self._out.append)
-        self.leases = Leases(site, timing.lease_s, self._order, self._report)
+        self.leases = Leases(site, timing, self._order, self._report)
         self.leases.highest_epochs.update(memory.highest_epochs)
         self.leases.assume_leased(now_s)
 
@@ -115,6 +115,7 @@ class AgentState:
                         self._highest_promise, self._unsaved = event.lease.promise, True
             case SiteOrders():
                 if self._accept_term(event.term, now_s):
+                    self._obeyed = (event.term, event.revision)
                     for order in event.orders:
                         self._obey(order, now_s)
             case ev.SubmitResult():
@@ -153,6 +154,7 @@ class AgentState:
             highest_term=self.highest_term,
             highest_promise=self._highest_promise,
             highest_epochs=dict(self.leases.highest_epochs),
+            obeyed=self._obeyed,
             heard_all=self._has_heard_all(),
         )
         self._out.append(ev.Greet(hello))

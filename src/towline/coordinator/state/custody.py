@@ -23,6 +23,7 @@ class Storage:
     usage: Usage = field(default_factory=Usage)
     problem: str | None = None
     down_since_s: float | None = None
+    up_since_s: float = float("-inf")
 
     @property
     def reachable(self) -> bool:
@@ -86,6 +87,11 @@ class Custody:
             self.storage[site].reachable and self.storage[site].usage.servers_up >= len(sites[site].stores)
             for site in copying.done
         )
+
+    def is_steady(self) -> bool:
+        """Whether enough stores have answered for so long that any which came back with them would have too."""
+        since_s = self._context.now_s - self._context.timing.lease_s
+        return sum(each.reachable and each.up_since_s < since_s for each in self.storage.values()) >= self._needed
 
     def is_stranded(self, copying: Copying) -> bool:
         """Whether it still fails everywhere, long after the stores seemed well: a part is on a server that is down."""

@@ -27,6 +27,7 @@ class History:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._meta = meta = context.ledger.meta
+        self._first_revision = meta.revision
         self._unheard = {name for name, site in context.deployment.sites.items() if site.agents}
         self._leased_until_s = context.now_s + max(meta.lease_s, context.timing.lease_s) * CLOCK_DRIFT
 
@@ -39,7 +40,13 @@ class History:
     def is_halted(self) -> bool:
         return self._meta.behind is not None or self._context.term <= self._meta.skipped_terms
 
+    @property
+    def _may_catch_up(self) -> bool:
+        return self._context.is_mirrored and self._context.replicated is None
+
     def require_current(self) -> None:
+        if self._meta.behind is not None and self._may_catch_up:
+            raise Refusal("its records are out of date, and it waits for the other sites' stores", "not_leader")
         if self._meta.behind is not None and not self._meta.is_harmless:
             raise Refusal(
                 f"the coordinator's records are out of date, so it does nothing: {self._meta.behind}. Put back its "
@@ -58,6 +65,9 @@ class History:
             self._halt(evidence, is_harmless=False)
         if hello.highest_term > self._context.term:
             self._halt(f"{site} has seen term {hello.highest_term}, and this is term {self._context.term}")
+        term, revision = hello.obeyed
+        if revision > (known := self._first_revision if term < self._context.term else self._meta.revision):
+            self._halt(f"{site} has obeyed revision {revision}, and they were at {known}")
         for job, epoch in hello.highest_epochs.items():
             is_known = job in jobs and epoch <= max(jobs[job].epoch, self._meta.skipped_epochs)
             if not is_known and (job in jobs or (job.isdecimal() and int(job) >= self._meta.next_job)):
@@ -77,7 +87,9 @@ class History:
     def accept_loss(self) -> None:
         """Ends the term. The next one stops every incarnation, and restarts each job from what it still has."""
         meta = self._meta
-        if meta.behind is not None:
+        if self._may_catch_up:
+            self.require_current()
+        elif meta.behind is not None:
             meta.skipped_terms = self._context.term + SKIPPED_TERMS
             meta.skipped_epochs += SKIPPED_EPOCHS
             meta.next_job += SKIPPED_JOBS

@@ -99,7 +99,7 @@ class Outcomes:
         copying = self._copying.get(job.id)
         if copying is None or copying.trouble is None:
             return "committing its output"
-        if self._is_overdue(copying) and not self._is_within_reach(copying):
+        if self._is_overdue(copying) and not self._is_within_reach(copying) and self._custody.is_steady():
             return None
         return f"its output is not yet durable: {copying.trouble}"
 

@@ -46,6 +46,7 @@ class Upkeep:
         was_reachable, before, old_problem = storage.reachable, storage.usage, storage.problem
         if isinstance(result, Usage) and result.servers_up:
             storage.usage, storage.down_since_s = result, None
+            storage.up_since_s = storage.up_since_s if was_reachable else context.now_s
             storage.problem = result.problem or (f"the storage at {site} is full" if result.full else None)
             chores.vanished_bytes += max(0, before.stored_bytes - result.stored_bytes)
             shrunk = False
