@@ -39,6 +39,11 @@ void shim_leave(void);
 /* How many of the program's signal handlers have run on this thread without SA_RESTART. */
 unsigned shim_interruptions(void);
 
+/* Between these two, which do not nest, the program's signal handlers wait. Unlike a signal mask they cost no system
+ * call, but a signal that has no handler still acts at once. */
+void shim_hold_handlers(void);
+void shim_release_handlers(void);
+
 /* Runs `hook` in a restored process, after memory and descriptors are back and before the program goes on. */
 void shim_on_restore(void (*hook)(void));
 /* Leaves a mapping out of images: it comes back as private zeros, for a hook to map over. Length 0 undoes it. */

@@ -56,6 +56,7 @@ struct board {
     _Atomic uint64_t next_id, files, probes, alone, watching;
     _Atomic uint64_t unwatched; /* some process can make raw writes that the proxy does not hear of */
     _Atomic int64_t latest_ns;  /* the time that the kernel last gave a write */
+    _Atomic int64_t applying_from; /* if not 0: a file with a later version is part of a batch that is half applied */
     int64_t small_bytes; /* what is written below this offset of a file travels with the log */
     _Atomic uint64_t node, changes, batches_begun, batches_applied, changes_applied[MAX_NODES]; /* see stamp.h */
     char root[4096];

@@ -20,20 +20,24 @@ static void acquire(struct call *call, struct lock *lock) {
     for (int tries = 1; lock->wanted || !board_try_lock(lock, call->thread, tries % YIELDS == 0); tries++) back_off(tries);
 }
 
+static void unlock(struct lock *lock) { atomic_store_explicit(&lock->owner, 0, memory_order_release); }
+
 void hold(struct call *call, struct lock *lock) {
     if (lock == call->held[0]) return;
-    if (!call->masked++) /* a handler that used a file would wait for its own thread */
-        SYS(rt_sigprocmask, SIG_BLOCK, &(uint64_t){-1}, &call->signal_mask, sizeof call->signal_mask);
+    /* A handler that used a file would wait for its own thread, and a fatal signal could part a change from its record. */
+    if (!call->held[0] && call->may_die) shim_hold_handlers();
+    else if (!call->held[0]) SYS(rt_sigprocmask, SIG_BLOCK, &(uint64_t){-1}, &call->signal_mask, sizeof call->signal_mask);
     acquire(call, lock);
     call->held[call->held[0] != 0] = lock;
 }
 
 static void release(struct call *call) {
-    for (int i = 0; i < 2; i++)
-        if (call->held[i]) call->held[i]->owner = 0;
-    call->held[0] = call->held[1] = 0;
-    if (call->masked) SYS(rt_sigprocmask, SIG_SETMASK, &call->signal_mask, 0, sizeof call->signal_mask);
-    call->masked = 0;
+    if (!call->held[0]) return;
+    if (call->held[1]) unlock(call->held[1]);
+    unlock(call->held[0]);
+    if (call->may_die) shim_release_handlers();
+    else SYS(rt_sigprocmask, SIG_SETMASK, &call->signal_mask, 0, sizeof call->signal_mask);
+    call->held[0] = call->held[1] = 0, call->may_die = 0;
 }
 
 /* A socket of its own for each request: the answer finds the right thread, and no descriptor is left for an image. */
@@ -130,7 +134,7 @@ long consent_for_path(struct call *call, struct request request, int at, const c
 }
 
 long prepare_change(struct call *call) {
-    if (call->masked) return 0;
+    if (call->held[0]) return 0;
     if (board->log_head - board->log_tail > WAIT_ABOVE_BYTES) return need(call, (struct request){DRAIN});
     shim_await_lease();
     return 0;
@@ -143,21 +147,24 @@ long hold_token(struct call *call, uint64_t token) {
     return 0;
 }
 
-static uint64_t put_in_log(uint64_t at, const void *data, size_t bytes) {
-    size_t room = LOG_BYTES - at % LOG_BYTES, first = bytes < room ? bytes : room;
-    memcpy(board->log + at % LOG_BYTES, data, first);
-    memcpy(board->log, (const char *)data + first, bytes - first);
+static inline uint64_t put_in_log(uint64_t at, const void *data, size_t bytes) {
+    size_t room = LOG_BYTES - at % LOG_BYTES;
+    if (bytes > room) {
+        memcpy(board->log + at % LOG_BYTES, data, room);
+        memcpy(board->log, (const char *)data + room, bytes - room);
+    } else if (bytes) memcpy(board->log + at % LOG_BYTES, data, bytes);
     return at + bytes;
 }
 
 void record(struct call *call, struct entry *entry, struct record what, const char *first, const char *second) {
-    what.first_bytes = strcspn(first, "/");
+    what.first_bytes = *first ? strcspn(first, "/") : 0;
     if (what.kind < WROTE) what.second_bytes = strcspn(second, what.kind == RENAMED ? "/" : "");
     what.id = entry->id, what.slot = entry - board->entries, what.mtime_ns = entry->mtime_ns;
     acquire(call, &board->log_lock);
     uint64_t at = put_in_log(board->log_head, &what, sizeof what);
     board->log_head = put_in_log(put_in_log(at, first, what.first_bytes), second, what.second_bytes);
-    board->log_lock.owner = 0;
+    unlock(&board->log_lock);
+    __builtin_prefetch(board->log + (at + 256) % LOG_BYTES, 1);
     int awaited = !board->alone && !(what.kind >= WROTE && what.kind <= RESIZED && entry->flags & QUIET);
     if (awaited) board->changes++;
     int urgent = awaited || at - board->log_tail > RING_ABOVE_BYTES;
@@ -174,6 +181,13 @@ struct entry *entry_of_fd(int fd, struct stat *status) {
     struct entry *entry = S_ISREG(status->st_mode) ? entry_of(status) : 0;
     if (entry && !entry->used) entry->used = 1;
     return entry;
+}
+
+int await_batch(struct entry *entry) {
+    int tries = 0;
+    for (int64_t from = board->applying_from; from && from == board->applying_from && entry->version > from;)
+        back_off(++tries);
+    return tries;
 }
 
 void note_status(struct entry *entry, const struct stat *status) {

@@ -48,7 +48,8 @@ struct call {
     int64_t end;
     uint64_t signal_mask, closed_id; /* closed_id: the call has finished this file, and only the proxy is waited for */
     long result;                     /* of that call */
-    int masked, ring, raced, thread;
+    int may_die; /* it only extends a file, which the proxy can make sense of if the process dies half way */
+    int ring, raced, thread;
 };
 
 extern struct board *board;
@@ -70,13 +71,15 @@ void record(struct call *call, struct entry *entry, struct record what, const ch
 /* The job's entry for a file, or null. */
 struct entry *entry_of(const struct stat *status);
 struct entry *entry_of_fd(int fd, struct stat *status);
+/* Waits until what came before the file's last change has arrived too. True if it had to. No lock may be held. */
+int await_batch(struct entry *entry);
 uint64_t hash_name(uint64_t seed, const char *name);
 void note_status(struct entry *entry, const struct stat *status);
 
 /* data.c */
-void forget_descriptors(void);
+void forget_descriptors(void), note_own_pid(void);
 long change_by_path(struct call *call, int kind, int at, const char *path, int flags, int64_t size);
-long on_read(struct call *), on_write(struct call *), on_resize(struct call *), on_touch(struct call *);
+long on_read(struct call *), run_write(struct call *), on_resize(struct call *), on_touch(struct call *);
 long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *), on_close(struct call *);
 long on_sync(struct call *), report_closed(struct call *);
 /* names.c */

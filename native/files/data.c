@@ -45,8 +45,10 @@ long on_read(struct call *call) {
     struct stat status;
     struct entry *entry = entry_of_fd(call->arg[0], &status);
     if (!entry) return PASS;
-    if (call->raced) hold(call, &entry->lock);
-    int64_t version = entry->version, from = entry->flags & STALE ? offset_of(call) : 0;
+    int64_t version = entry->version;
+    await_batch(entry);
+    if (call->raced) hold(call, &entry->lock), version = entry->version;
+    int64_t from = entry->flags & STALE ? offset_of(call) : 0;
     long result = make_present(call, entry, from, end_of(from, bytes_of(call))) ?: perform(call);
     if (result <= 0 || version == entry->version) return result;
     if (!is_positioned(call)) SYS(lseek, call->arg[0], -result, SEEK_CUR);
@@ -93,32 +95,39 @@ static void record_write(struct call *call, struct entry *entry, int kind, int64
 
 /* A streak is a thread's run of writes to one descriptor, each where the last one ended. Looking at the file before
  * and after each would cost more than a small write does, so a streak trusts the board, and takes times from the clock.
- * The thread's id tells it from a child's, and the epoch from one before a restore. */
+ * The kernel is still asked for the offset, which any process that shares the descriptor may have moved. */
 enum { STREAKS = 8 };
 struct streak {
     struct entry *entry;
     uint64_t id, generation;
-    int64_t epoch, end;
+    int64_t end;
     int fd, thread;
 };
 static __thread __attribute__((tls_model("initial-exec"))) struct streak streaks[STREAKS];
 static _Atomic uint64_t generation;
+static long process; /* a child of vfork shares this memory but not the descriptors, so it may begin no streak */
 
 void forget_descriptors(void) { generation++; }
+
+void note_own_pid(void) {
+    process = SYS(getpid);
+    forget_descriptors();
+}
 
 /* PASS: the write needs the whole treatment. */
 static long continue_streak(struct call *call, struct streak *streak) {
     struct streak known = *streak; /* a signal handler may change it until the lock is held */
-    if (known.fd != (int)call->arg[0] || known.generation != generation || known.epoch != board->epoch) return PASS;
+    if (known.fd != (int)call->arg[0] || known.generation != generation) return PASS;
     long result = prepare_change(call);
     if (result) return result;
     struct entry *entry = known.entry;
-    hold(call, &entry->lock);
     int64_t from = known.end;
-    if (memcmp(&known, streak, sizeof known) || known.thread != call->thread || known.id != entry->id ||
+    call->thread = known.thread, call->may_die = from >= entry->size;
+    hold(call, &entry->lock);
+    if (memcmp(&known, streak, sizeof known) || known.id != entry->id ||
         entry->flags & FOREIGN || entry->lock.torn || board->unwatched || from != offset_of(call) ||
         is_needed_by_cut(entry, board->cut, from, end_of(from, bytes_of(call))))
-        return streak->epoch = 0, AGAIN;
+        return streak->generation = 0, AGAIN;
     entry->unstamped = 1;
     if ((result = perform(call)) <= 0) return result;
     struct timespec now;
@@ -165,7 +174,7 @@ static long change(struct call *call, struct entry *entry, struct stat *status, 
     return result;
 }
 
-static long change_by_fd(struct call *call, int kind, int64_t size) {
+__attribute__((noinline)) static long change_by_fd(struct call *call, int kind, int64_t size) {
     struct stat status;
     int fd = call->arg[0];
     struct entry *entry = entry_of_fd(fd, &status);
@@ -197,17 +206,20 @@ long change_by_path(struct call *call, int kind, int at, const char *path, int f
     return consent_for_path(call, (struct request){WRITE_OUTSIDE}, at, path) ?: PASS;
 }
 
-long on_write(struct call *call) {
+static long on_write(struct call *call) {
     struct streak *streak = &streaks[(unsigned)call->arg[0] % STREAKS];
     long result = call->number == SYS_pwritev2 ? PASS : continue_streak(call, streak);
     if (result != PASS) return result;
     uint64_t before = generation;
     result = change_by_fd(call, WROTE, -1);
     struct entry *entry = call->wrote; /* its lock is still held, and signals blocked */
-    if (result > 0 && entry && !board->unwatched)
-        *streak = (struct streak){entry, entry->id, before, board->epoch, call->end, call->arg[0], call->thread};
+    if (result > 0 && entry && !board->unwatched && SYS(getpid) == process)
+        *streak = (struct streak){entry, entry->id, before, call->end, call->arg[0], call->thread};
     return result;
 }
+
+/* In one frame, since each return after a system call is mispredicted. */
+__attribute__((flatten)) long run_write(struct call *call) { return run(call, on_write); }
 
 long on_resize(struct call *call) {
     long *a = call->arg;

@@ -70,7 +70,7 @@ static long dispatch(struct call *call) {
     int first = call->arg[0], second = call->arg[1], third = call->arg[2];
     switch (call->number) {
     case SYS_read: case SYS_pread64: case SYS_readv: case SYS_preadv: case SYS_preadv2: return run(call, on_read);
-    case SYS_write: case SYS_pwrite64: case SYS_writev: case SYS_pwritev: case SYS_pwritev2: return run(call, on_write);
+    case SYS_write: case SYS_pwrite64: case SYS_writev: case SYS_pwritev: case SYS_pwritev2: return run_write(call);
     case SYS_openat:
         return third & (O_ACCMODE | O_CREAT | O_TRUNC) && !(third & O_PATH) ? run(call, on_open) : PASS;
     case SYS_truncate: case SYS_ftruncate: case SYS_fallocate: return run(call, on_resize);
@@ -113,7 +113,7 @@ static long perform_cancellable(struct call *call) {
     return result;
 }
 
-static long make_call(struct call *call, int cancels) {
+__attribute__((always_inline)) static inline long make_call(struct call *call, int cancels) {
     char room[128];
     to_at_form(call);
     long number = call->number;
@@ -217,6 +217,7 @@ static void join_node(void) {
     SYS(close, fd);
     if (at < 0) give_up("towline: this process has lost the job's directory, which was open as " ROOT_PATH "\n");
     board = (void *)at;
+    note_own_pid();
     if (!raise_guard()) give_up("towline: this system does not allow a seccomp filter, so files cannot be followed\n");
 }
 
@@ -235,6 +236,7 @@ __attribute__((constructor)) EXPORT void files_start(int count, char **arguments
     join_node();
     shim_exclude(board, sizeof *board);
     shim_on_restore(join_node);
+    pthread_atfork(0, 0, note_own_pid);
     patch_libc();
     SYS(setrlimit, RLIMIT_CORE, &(struct rlimit){0}); /* the kernel would write a core file unseen */
 }

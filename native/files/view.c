@@ -59,6 +59,7 @@ long on_stat(struct call *call) {
         .st_dev = makedev(more->stx_dev_major, more->stx_dev_minor), .st_ino = more->stx_ino});
     if (!entry) return 0;
     if (entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
+    if (await_batch(entry)) return AGAIN;
     struct timespec time = {entry->mtime_ns / 1000000000, entry->mtime_ns % 1000000000};
     if (extended) {
         if (S_ISREG(more->stx_mode))

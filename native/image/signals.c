@@ -55,12 +55,33 @@ void restore_signals(unsigned long mask) { SYS(rt_sigprocmask, SIG_SETMASK, &mas
 
 void allow_parking(int how) { SYS(rt_sigprocmask, how, &(long){BIT(SIG_PARK)}, 0, sizeof(long)); }
 
+static TLS volatile int holding_handlers, handler_waits;
+static TLS volatile unsigned long mask_before_waiting;
+
+void shim_hold_handlers(void) { holding_handlers = 1; }
+
+void shim_release_handlers(void) {
+    holding_handlers = 0;
+    if (handler_waits) handler_waits = 0, restore_signals(mask_before_waiting);
+}
+
+/* Makes the signal pending again, and returns to the thread with all signals blocked. */
+static void put_off(int signal, siginfo_t *info, ucontext_t *frame, struct sigaction *action) {
+    int error = errno;
+    block_signals();
+    if (action->sa_flags & SA_RESETHAND) sigaction(program_signal(signal), action, 0);
+    SYS(rt_tgsigqueueinfo, SYS(getpid), SYS(gettid), signal, info);
+    if (!handler_waits) mask_before_waiting = frame->uc_sigmask.__val[0], handler_waits = 1;
+    frame->uc_sigmask.__val[0] = -1, errno = error;
+}
+
 /* Every handler of the program runs below this one, which mends the signal's frame if a restore came in between. */
 static void deliver(int signal, siginfo_t *info, void *frame) {
     int seen = restores;
     struct xsave_layout layout = xsave_layout;
     struct sigaction *action = &program_actions[program_signal(signal)];
     void (*handler)(int, siginfo_t *, void *) = action->sa_sigaction;
+    if (holding_handlers) return put_off(signal, info, frame, action);
     if (signal == SIGSEGV && cpuid_masked) {
         if (emulate_cpuid(info, frame)) return;
         if (action->sa_flags & SA_RESETHAND) action->sa_handler = SIG_DFL;

@@ -5,6 +5,7 @@ import errno
 import mmap
 import os
 import random
+from pathlib import Path
 
 import pytest
 
@@ -346,6 +347,22 @@ async def test_a_run_of_writes_follows_whatever_happens_to_its_descriptor(job, t
     a, b = await job.start(2)
     await a(script)
     assert await b(look) == expected == {path.name: path.read_bytes() for path in (await job.fetch()).iterdir()}
+
+
+async def test_signal_handlers_that_write_lose_nothing_in_a_run_of_writes(job):
+    a, b = await job.start(2)
+    signals = int(await a.shell(f"cc {Path(__file__).parent}/programs/interrupted.c -o $TMPDIR/run; $TMPDIR/run"))
+    written = await b("Path('f').read_bytes()")
+    assert (written.count(b"s"), written.count(b"w"), len(written)) == (signals, 50_000, signals + 50_000)
+
+
+async def test_a_file_is_never_seen_before_one_that_was_written_first(job):
+    """The log's lines travel as one change, ahead of the files that they tell of."""
+    a, b = await job.start(2)
+    await a("Path('log').touch()")
+    follow = "n = 0\nwhile n < 3000:\n if n := len(Path('log').read_bytes()): assert Path(f'{n}').read_text() == 'data'"
+    write = "log = os.open('log', os.O_WRONLY)\nfor n in range(1, 3001): Path(f'{n}').write_text('data'), os.write(log, b'.')"
+    await asyncio.gather(b(follow), a(write))
 
 
 async def test_a_run_of_writes_gives_its_file_one_time_everywhere_and_in_order(job):

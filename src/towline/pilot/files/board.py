@@ -120,7 +120,7 @@ class _Header(ctypes.Structure):
         *((name, c_uint64) for name in ("log_head", "log_tail", "bell", "token", "token_uses")),
         *((name, c_int64) for name in ("tenure", "cut", "epoch")),
         *((name, c_uint64) for name in ("next_id", "files", "probes", "alone", "watching", "unwatched")),
-        *((name, c_int64) for name in ("latest_ns", "small_bytes")),
+        *((name, c_int64) for name in ("latest_ns", "applying_from", "small_bytes")),
         *((name, c_uint64) for name in ("node", "changes", "batches_begun", "batches_applied")),
         ("changes_applied", c_uint64 * MAX_NODES),
         ("root", c_char * 4096),
@@ -139,7 +139,7 @@ class Board:
         self.header = _Header.from_buffer(self._memory)
         self.names: Lock = self.header.names
         self._entries = (Entry * SLOTS).from_buffer(self._memory, _ENTRIES_AT)
-        self._address = ctypes.addressof(self.header)
+        self.address = ctypes.addressof(self.header)
         self._stamp = self.header.epoch = first_stamp(epoch)
         self.header.root, self.header.alone, self.header.next_id = bytes(root), alone, secrets.randbits(63)
         self.header.token = Token.EXCLUSIVE if alone else Token.SHARED
@@ -158,15 +158,15 @@ class Board:
         return entry
 
     def _slot_at(self, address: int) -> int:
-        return (address - self._address - _ENTRIES_AT) // ctypes.sizeof(Entry)
+        return (address - self.address - _ENTRIES_AT) // ctypes.sizeof(Entry)
 
     def find(self, device: int, inode: int) -> Entry | None:
-        address = _library().board_find(self._address, device, inode)
+        address = _library().board_find(self.address, device, inode)
         return self.entry(self._slot_at(address)) if address else None
 
     def add(self, status: os.stat_result, file_id: int, flags: int = 0) -> int:
         """Needs the lock on names. Returns the slot."""
-        slot = self._slot_at(_library().board_add(self._address, status.st_dev, status.st_ino, file_id, flags))
+        slot = self._slot_at(_library().board_add(self.address, status.st_dev, status.st_ino, file_id, flags))
         entry = self.entry(slot)
         entry.note(status)
         entry.version, entry.inode = self.stamp(), status.st_ino

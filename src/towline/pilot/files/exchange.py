@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections import deque
-from collections.abc import Awaitable, Callable, Container, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 
 from towline.host.tasks import Signal, Tasks
 from towline.net.link import Link
@@ -14,12 +14,12 @@ from towline.pilot.files.changes import (
     Created,
     Marked,
     NameChange,
-    Wrote,
     decode_changes,
     encode_changes,
 )
 from towline.pilot.files.hub import Applied, Batch, Hub, Note, Settled
 from towline.pilot.files.replica import Replica
+from towline.pilot.files.staging import Staged, Stager
 from towline.pilot.files.wire import Wire, dial
 from towline.pilot.parts import NodeContext
 
@@ -42,6 +42,9 @@ class Exchange:
         self._context, self._replica, self._tasks = context, replica, tasks
         self.node, self.nodes = context.node, len(context.launch.nodes)
         self._inbox: asyncio.Queue[Note] = asyncio.Queue()  # bounded by every node's _MAX_UNSETTLED_BYTES
+        self._arrived: deque[tuple[list[Change], Staged]] = deque()  # for the other nodes' batches in the inbox
+        self._continuing: set[int] = set()  # the nodes whose last batch is not the end of what they flushed
+        self._stager = Stager(replica)
         self._rung = asyncio.Event()
         self._unconfirmed: deque[list[Change]] = deque()
         self._header = replica.board.header
@@ -58,7 +61,7 @@ class Exchange:
             return
         self._tasks.start(self._read_inbox())
         if self.node:
-            self._wires[0] = Wire(self._inbox.put_nowait)
+            self._wires[0] = Wire(self._receive)
             self._tasks.start(self._stay_connected())
             return
         hub = self._hub = Hub(self.nodes, self._context.launch.incarnation.epoch, self._send_from_hub)
@@ -66,9 +69,10 @@ class Exchange:
             self._wires[node] = Wire(lambda note, node=node: hub.receive(node, note))  # type: ignore[misc]
         self._context.peers.listen(_PURPOSE, self._accept)
 
-    def close(self) -> None:
+    async def close(self) -> None:
         for wire in self._wires.values():
             wire.close()
+        await self._stager.close()
 
     async def _accept(self, node: int, link: Link) -> None:
         await self._wires[node].carry(link)
@@ -79,7 +83,13 @@ class Exchange:
             await asyncio.sleep(0.02)
 
     def _send_from_hub(self, node: int, note: Note) -> None:
-        self._wires[node].send(note) if node else self._inbox.put_nowait(note)
+        self._wires[node].send(note) if node else self._receive(note)
+
+    def _receive(self, note: Note) -> None:
+        if isinstance(note, Batch) and note.origin != self.node:
+            changes = decode_changes(note.changes)
+            self._arrived.append((changes, self._stager.stage(changes)))
+        self._inbox.put_nowait(note)
 
     def send(self, note: Note) -> None:
         self._hub.receive(0, note) if self._hub else self._wires[0].send(note)
@@ -122,9 +132,9 @@ class Exchange:
                 self._unsettled.append(len(encoded))
                 self._unsettled_bytes += len(encoded)
                 self._sent += 1
-                if at + _BATCH_CHANGES >= len(changes):
+                if not (continued := at + _BATCH_CHANGES < len(changes)):
                     self._count_sent = count
-                self.send(Batch(self.node, self._count_sent, encoded))
+                self.send(Batch(self.node, self._count_sent, encoded, continued))
         return bool(changes)
 
     async def settle(self) -> None:
@@ -152,9 +162,7 @@ class Exchange:
                     if own and isinstance(own[-1], Marked):  # `flush` puts it last
                         await self.on_change(own[-1], self.node)
                 else:
-                    changes = decode_changes(note.changes)
-                    await self._apply(changes, note.origin)
-                    await self.after_batch(changes, note.origin)
+                    await self._apply(note)
                     unreported += 1
                 header.changes_applied[note.origin] = note.count
                 header.batches_applied += 1
@@ -163,17 +171,27 @@ class Exchange:
             else:
                 self.on_note(note)
 
-    async def _apply(self, changes: Iterable[Change], origin: int) -> None:
+    async def _apply(self, batch: Batch) -> None:
+        """A batch may show a write before a change that came first, so readers wait for the files that it touches."""
+        changes, staged = self._arrived.popleft()
+        await staged.ready()
+        self._header.applying_from = self._header.applying_from or self._replica.board.stamp()
+        await self._apply_in_turns(changes, staged, batch.origin)
+        self._continuing.add(batch.origin) if batch.continued else self._continuing.discard(batch.origin)
+        if not self._continuing:
+            self._header.applying_from = 0
+        await self.after_batch(changes, batch.origin)
+
+    async def _apply_in_turns(self, changes: Iterable[Change], staged: Staged, origin: int) -> None:
         replica, rest = self._replica, iter(changes)
         while turn := list(itertools.islice(rest, _CHANGES_PER_TURN)):
             replica.drain()  # most of the work, without keeping the processes out
             async with replica.board.names:
                 replica.drain()
-                whole = _whole_small_files(turn, replica.model.inodes)
                 for change in turn:
-                    if isinstance(change, Created) and change.id in whole:
-                        replica.create_whole(change, whole[change.id], origin)
-                    elif change is whole.get(change.id):
+                    if isinstance(change, Created) and change.id in staged.writes:
+                        staged.place(change, origin)
+                    elif change is staged.writes.get(change.id):
                         continue
                     elif isinstance(change, NameChange):
                         replica.apply_names(change)
@@ -182,16 +200,3 @@ class Exchange:
                     else:
                         await self.on_change(change, origin)
             await asyncio.sleep(0)
-
-
-def _whole_small_files(changes: list[Change], known: Container[int]) -> dict[int, Wrote]:
-    """For each new file whose first change is to get its content from the start, that change."""
-    whole, empty = {}, set()
-    for change in changes:
-        if isinstance(change, Created) and change.id not in known:
-            empty.add(change.id)
-        elif change.id in empty:
-            empty.remove(change.id)
-            if isinstance(change, Wrote) and change.data and not change.start:
-                whole[change.id] = change
-    return whole

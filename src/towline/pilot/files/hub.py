@@ -22,6 +22,7 @@ class Batch(_Note):
     origin: int
     count: int  # of the sender's changes that messages wait for, up to and including these
     changes: bytes
+    continued: bool = False  # the sender's next batch was flushed with this one
 
 
 class Applied(_Note):
@@ -90,7 +91,7 @@ class Hub:
                 self._batches += 1
                 self._unsettled[node].append(self._batches)
                 for other in self._nodes:
-                    self._send(other, Batch(node, note.count, b"" if other == node else note.changes))
+                    self._send(other, Batch(node, note.count, b"") if other == node else note)
             case Applied():
                 self._applied[node] = note.batches
                 self._settle()

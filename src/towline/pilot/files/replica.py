@@ -138,12 +138,6 @@ class Replica:
 
     # What other nodes did. The caller holds the lock on names, and has drained under it.
 
-    def create_whole(self, created: Created, wrote: Wrote, origin: int) -> None:
-        """A new small file with its content, in one go."""
-        self.model.change_names(created)
-        self.model.change_content(wrote, AtNode(origin))
-        self.place(self.model.inodes[created.id], self.model.path(created.parent, created.name), wrote.data)
-
     def apply_names(self, change: NameChange) -> None:
         model, at = self.model, self.root_fd
         path = model.path(change.parent, change.name)
@@ -169,16 +163,15 @@ class Replica:
     def link(self, old: bytes, new: bytes) -> None:
         os.link(old, new, src_dir_fd=self.root_fd, dst_dir_fd=self.root_fd, follow_symlinks=False)
 
-    def place(self, inode: Inode, path: bytes, data: bytes = b"") -> None:
-        """Puts a new inode on the disk and on the board. Its content is `data`, or else missing."""
+    def place(self, inode: Inode, path: bytes) -> None:
+        """Puts a new inode on the disk and on the board. Its content is missing."""
         at = self.root_fd
         if stat.S_ISREG(inode.mode):
             fd = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, stat.S_IMODE(inode.mode), dir_fd=at)
             try:
-                write_now(fd, data, 0)
                 os.utime(fd, ns=(inode.mtime_ns, inode.mtime_ns))
                 self.slots[inode.id] = self.board.add(status := os.fstat(fd), inode.id)
-                for start, end, _ in () if data else inode.sources.within():
+                for start, end, _ in inode.sources.within():
                     self._mark_missing(inode.id, start, end)
                 if inode.size != status.st_size or inode.mode != status.st_mode:
                     self._conform(inode, fd, status)

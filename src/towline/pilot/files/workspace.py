@@ -191,7 +191,7 @@ class Workspace:
         self._closed = True
         self._requests.close()
         await self._tasks.close()
-        self._exchange.close()
+        await self._exchange.close()
         self._content.close()
         if self._laying_out:
             await asyncio.wait([self._laying_out])

@@ -1,0 +1,47 @@
+/* For pilot/files/staging.py, in the proxy: makes many small files in one call, without Python's lock. */
+#include "board.h"
+#include "image/syscall.h"
+#include <errno.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+struct staged {
+    uint64_t id, number, mode, bytes; /* `number` is its name while it is staged */
+    int64_t mtime_ns;
+    uint64_t device, inode;
+};
+
+static char *name_of(const struct staged *file, char *room) { return *put_number(room, file->number, 16) = 0, room; }
+
+static long fill(long fd, struct staged *file, const char *data) {
+    struct timespec time = {file->mtime_ns / 1000000000, file->mtime_ns % 1000000000};
+    struct stat status;
+    long result = SYS(write, fd, data, file->bytes);
+    if (result != (long)file->bytes) return result < 0 ? result : -ENOSPC;
+    if ((result = SYS(utimensat, fd, 0, ((struct timespec[]){time, time}), 0) ?: SYS(fstat, fd, &status))) return result;
+    file->device = status.st_dev, file->inode = status.st_ino;
+    file->mtime_ns = status.st_mtim.tv_sec * 1000000000L + status.st_mtim.tv_nsec;
+    return status.st_mode == file->mode ? 0 : SYS(fchmod, fd, file->mode & 07777);
+}
+
+/* `data` is their contents, one after another. Both functions return minus an errno if they fail. */
+int stage_files(int directory, struct staged *files, long count, const char *data) {
+    for (struct staged *file = files; file < files + count; data += file++->bytes) {
+        long fd = SYS(openat, directory, name_of(file, (char[32]){0}), O_WRONLY | O_CREAT | O_CLOEXEC, file->mode & 0777);
+        long error = fd < 0 ? fd : fill(fd, file, data);
+        SYS(close, fd);
+        if (error) return error;
+    }
+    return 0;
+}
+
+/* Needs the lock on names. Returns the file's slot. */
+int place_staged(struct board *board, int directory, struct staged *file, int root, const char *path, int64_t version) {
+    struct entry *entry = board_add(board, file->device, file->inode, file->id, 0);
+    entry->size = file->bytes, entry->mtime_ns = file->mtime_ns;
+    entry->version = version;
+    entry->inode = file->inode;
+    char name[32];
+    return SYS(linkat, directory, name_of(file, name), root, path, 0) ?: SYS(unlinkat, directory, name, 0)
+           ?: entry - board->entries;
+}

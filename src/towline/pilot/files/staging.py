@@ -1,0 +1,120 @@
+"""Makes other nodes' new small files ahead of their turn, in threads, so that under the lock each needs only a name.
+
+journal/files-speed.md has the profile that calls for this, and for the C in native/files/staging.c.
+"""
+
+import asyncio
+import ctypes
+import functools
+import itertools
+import os
+import struct
+from ctypes import c_char_p, c_int, c_int64, c_void_p
+
+from towline.host.native import NATIVE_DIR
+from towline.pilot.files.changes import Change, Created, Wrote
+from towline.pilot.files.model import AtNode
+from towline.pilot.files.replica import Replica
+
+_STAGED = struct.Struct("QQQQq16x")
+_DIRECTORIES = 4  # the kernel makes one file at a time in each
+_FILES_PER_THREAD, _IN_THREADS_FROM_FILES = 64, 8
+
+
+@functools.cache
+def _library(kind: type[ctypes.CDLL]) -> ctypes.CDLL:
+    library = kind(str(NATIVE_DIR / "libtowline-board.so"))
+    library.stage_files.argtypes = [c_int, c_void_p, c_int64, c_char_p]
+    library.place_staged.argtypes = [c_void_p, c_int, c_void_p, c_int, c_char_p, c_int64]
+    return library
+
+
+def _checked(result: int) -> int:
+    if result < 0:
+        raise OSError(-result, os.strerror(-result))
+    return result
+
+
+def _whole_small_files(changes: list[Change]) -> list[tuple[Created, Wrote]]:
+    """The new files whose first change is to get their content from the start."""
+    whole, empty = [], {}
+    for change in changes:
+        if isinstance(change, Created):
+            empty[change.id] = change
+        elif (created := empty.pop(change.id, None)) and isinstance(change, Wrote) and change.data and not change.start:
+            whole.append((created, change))
+    return whole
+
+
+class Staged:
+    """The files of one batch."""
+
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self.writes: dict[int, Wrote] = {}  # by file; such a change needs no applying once its file is placed
+        self.places: dict[int, tuple[int, int, int]] = {}  # its directory, its number there, and its `struct staged`
+        self.memory: list[ctypes.Array[ctypes.c_char]] = []
+        self.running: list[asyncio.Future[int]] = []
+
+    async def ready(self) -> None:
+        for running in self.running:
+            _checked(await asyncio.shield(running))
+
+    def place(self, created: Created, origin: int) -> None:
+        """Needs the lock on names."""
+        replica, (directory, number, address) = self._replica, self.places[created.id]
+        model, board = replica.model, replica.board
+        if created.id in model.inodes:  # two nodes created it at once
+            del self.writes[created.id]
+            return os.unlink(f"{number:x}", dir_fd=directory)
+        model.change_names(created)
+        model.change_content(self.writes[created.id], AtNode(origin))
+        path = model.path(created.parent, created.name)
+        slot = _library(ctypes.PyDLL).place_staged(
+            board.address, directory, address, replica.root_fd, path, board.stamp()
+        )
+        replica.slots[created.id] = _checked(slot)
+
+
+class Stager:
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self._directories: list[int] = []
+        self._numbers, self._turns = itertools.count(), itertools.count()
+        self._running: set[asyncio.Future[int]] = set()
+
+    def stage(self, changes: list[Change]) -> Staged:
+        staged, files = Staged(self._replica), _whole_small_files(changes)
+        for at in range(0, len(files), _FILES_PER_THREAD):
+            work = self._prepare(staged, files[at : at + _FILES_PER_THREAD])
+            if len(files) < _IN_THREADS_FROM_FILES:
+                (running := asyncio.get_running_loop().create_future()).set_result(work())
+            else:
+                self._running.add(running := asyncio.get_running_loop().run_in_executor(None, work))
+                running.add_done_callback(self._running.discard)
+            staged.running.append(running)
+        return staged
+
+    def _prepare(self, staged: Staged, files: list[tuple[Created, Wrote]]) -> functools.partial[int]:
+        directory, memory = self._next_directory(), ctypes.create_string_buffer(len(files) * _STAGED.size)
+        staged.memory.append(memory)
+        for at, (created, wrote) in zip(itertools.count(0, _STAGED.size), files):
+            number = next(self._numbers)
+            _STAGED.pack_into(memory, at, created.id, number, created.mode, wrote.end, wrote.mtime_ns)
+            staged.writes[created.id] = wrote
+            staged.places[created.id] = directory, number, ctypes.addressof(memory) + at
+        data = b"".join(wrote.data for _, wrote in files)
+        return functools.partial(_library(ctypes.CDLL).stage_files, directory, memory, len(files), data)
+
+    def _next_directory(self) -> int:
+        turn = next(self._turns) % _DIRECTORIES
+        if turn == len(self._directories):
+            (path := self._replica.root / f".staging{turn}").mkdir()
+            self._directories.append(os.open(path, os.O_RDONLY))
+        return self._directories[turn]
+
+    async def close(self) -> None:
+        if self._running:
+            await asyncio.wait(self._running)
+        while self._directories:
+            os.close(self._directories.pop())
