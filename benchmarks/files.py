@@ -1,6 +1,6 @@
 """Times the working directory with real proxies and ranks, beside stock mpiexec on the same disk. Reads are checked.
 
-.venv/bin/python benchmarks/files.py small|large|pause|steps [--repeats N]
+.venv/bin/python benchmarks/files.py small|large|pause|steps [--repeats N] [--kib N...]
 """
 
 import argparse
@@ -109,6 +109,7 @@ def main():
     parser.add_argument("case", choices=["small", "large", "pause", "steps"])
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--gigabytes", type=int, default=10, help="for `pause`; it needs twice that of free disk")
+    parser.add_argument("--kib", type=int, nargs="+", default=[1024, 64, 4], help="for `large`: the sizes of a write")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         scratch = Path(name)
@@ -117,7 +118,7 @@ def main():
         if args.case == "small":
             asyncio.run(compare(scratch, inputs, {"2,000 files of 4 KiB": ["small", "2000"]}, args.repeats))
         elif args.case == "large":
-            cases = {f"1 GiB in writes of {kib} KiB": ["large", str(1 << 30), str(kib << 10)] for kib in (1024, 64, 4)}
+            cases = {f"1 GiB in writes of {kib} KiB": ["large", str(1 << 30), str(kib << 10)] for kib in args.kib}
             asyncio.run(compare(scratch, inputs, cases, args.repeats))
         elif args.case == "pause":
             asyncio.run(pauses(scratch, inputs, args.repeats, args.gigabytes))
