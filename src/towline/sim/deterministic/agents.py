@@ -1,12 +1,13 @@
 """A site's real acting agent, with a simulated queue and disk. Which of a site's agents acts is left to the faults."""
 
 import asyncio
+import errno
 from typing import TYPE_CHECKING
 
 from towline.protocol.identity import Identity
 from towline.protocol.providers import LocalConfig
 from towline.sim.deterministic.kernel import Host
-from towline.sim.deterministic.links import Network
+from towline.sim.deterministic.links import Network, pause
 from towline.site.acting import ActingAgent
 from towline.site.memory import Memory, decode_memory, encode_memory
 
@@ -23,6 +24,7 @@ class Agent:
         self._identity, self._config = Identity("agent", str(index), site), world.deployment.sites[site].agents[index]
         self.host = Host(world.kernel, f"agent-{site}-{index}", site)
         self.host.timer_grain_s = TIMER_GRAIN_S
+        self.full_until_s = 0.0
         self.saved = [Memory()]  # every version that its disk has held
 
     def start(self, memory: Memory) -> None:
@@ -30,6 +32,9 @@ class Agent:
 
     async def _act(self, memory: Memory) -> None:
         async def save(memory: Memory) -> None:
+            if self._world.kernel.now_s < self.full_until_s:
+                await pause(self.host, 0.01)
+                raise OSError(errno.ENOSPC, "No space left on device")
             await asyncio.to_thread(self.saved.append, memory)
 
         async def may_greet() -> bool:

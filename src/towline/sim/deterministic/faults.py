@@ -4,12 +4,14 @@ import signal
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
+from towline.protocol.api import Drain
 from towline.sim.deterministic.agents import Agent
 from towline.sim.deterministic.kernel import Host
 from towline.sim.deterministic.nodes import Node
 from towline.sim.deterministic.queues import Allocation, Queue
 from towline.sim.deterministic.replicas import ControlStore
 from towline.sim.deterministic.stores import StoreServer
+from towline.sim.deterministic.users import Admin
 from towline.site.memory import Memory
 
 if TYPE_CHECKING:
@@ -23,6 +25,7 @@ class Faults:
         self._world, self._kernel, self._draw = world, world.kernel, world.kernel.random
         self._sites = list(world.deployment.sites)
         self.count = self._ranks_killed = 0
+        self._admin = Admin(world)
         self._chosen: list[str] = []
         self._ambush_rate = 0.0
         self._aim: Host | None = None
@@ -34,6 +37,8 @@ class Faults:
             "clock_step": self._step_clock,
             "agent_crash": self._crash_agent,
             "agent_freeze": self._freeze_agent,
+            "agent_disk_full": self._fill_agent_disks,
+            "drain": self._drain,
             "site_cut_off": self._cut_off,
             "link_cut": self._cut_link,
             "preemption": self._preempt,
@@ -77,6 +82,8 @@ class Faults:
         site = site or self._draw.choice(self._sites)
         if for_s is None:
             for_s = self._draw.choice([2.0, timing.lease_s, timing.patience_s]) * self._draw.uniform(0.3, 2.0)
+        if kind.startswith("stor") and site not in self._world.stores.servers:
+            site = self._draw.choice(list(self._world.stores.servers))
         self._kernel.note("FAULT", f"{kind} at {site} for {for_s:.1f} s")
         self.count += 1
         self.kinds[kind](site, for_s)
@@ -138,6 +145,14 @@ class Faults:
     def _stand_down(self, old: Agent, new: Agent) -> None:
         if new.host.up:
             old.host.crash()
+
+    def _fill_agent_disks(self, site: str, for_s: float) -> None:
+        for agent in self._world.agents[site]:
+            agent.full_until_s = self._kernel.now_s + for_s
+
+    def _drain(self, site: str, for_s: float) -> None:
+        """No fault, but it starts planned moves and calls them off."""
+        self._admin.insist(Drain(site=site, draining=True), Drain(site=site, draining=False), for_s)
 
     def _cut_off(self, site: str, for_s: float) -> None:
         for other in self._sites:

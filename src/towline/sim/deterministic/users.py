@@ -138,3 +138,27 @@ class User:
             self._world.checker.saw(answer, known)
             return all(status.state in ENDED for status in answer) and not self._world.stormy
         return False
+
+
+class Admin:
+    def __init__(self, world: "World") -> None:
+        self._host = Host(world.kernel, "admin", "")
+        self._host.timer_grain_s = TIMER_GRAIN_S
+        self._leader = LeaderConnection(Network(world, self._host, Identity("admin", "admin")), patience_s=None)
+        self._host.start()
+
+    def insist(self, request: api.Request, undo: api.Request, after_s: float) -> None:
+        """A lost disk may take the undoing with it, so that is repeated."""
+
+        async def ask(request: api.Request) -> None:
+            with contextlib.suppress(Refusal):
+                await self._leader.call(request, Any)
+
+        async def work() -> None:
+            await ask(request)
+            await asyncio.sleep(after_s)
+            while True:
+                await ask(undo)
+                await asyncio.sleep(PATIENCE_S)
+
+        self._host.spawn(work)

@@ -55,12 +55,12 @@ def store_configs(count: int) -> list[StoreConfig]:
 def draw_deployment(draw: random.Random) -> Deployment:
     names = ["a", "b", "c"][: draw.choice([1, 2, 2, 3, 3, 3])]
 
-    def site() -> SiteConfig:
+    def site(name: str) -> SiteConfig:
         batch = draw.random() < 0.6
         return SiteConfig(
             provider=LocalConfig(),
             agents=[AgentConfig(address=f"agent{index}", path="") for index in range(draw.choice([1, 1, 2]))],
-            stores=store_configs(draw.choice([1, 2])),
+            stores=store_configs(draw.choice([0, 1, 2, 2] if name == "c" else [1, 2])),
             kind="batch" if batch else "on_demand",
             slots_per_node=draw.randint(1, 4),
             node_limit=2,
@@ -77,7 +77,7 @@ def draw_deployment(draw: random.Random) -> Deployment:
         version=DEPLOYMENT_VERSION,
         name="simulated",
         coordinators=[CoordinatorConfig(site=name, address=name, path="", **members) for name in replicas],
-        sites={name: site() for name in names},
+        sites={name: site(name) for name in names},
         timing=TIMING,
     )
 
