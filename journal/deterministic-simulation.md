@@ -51,7 +51,7 @@ With the real daemons:
 |---|---|---|
 | A slow cut with no new bytes taught the scheduler a rate of zero, and every later plan raised. The model had always reported 1 MiB. | Scheduler | 5 of 200 seeds |
 | With the coordinator away, a lead lost patience with a node that could not reach its data, and reported a failed restore. Three fail a job. | Proxy | 1 of 12,000 |
-| A lone coordinator stopped an incarnation and then lost that commit with its disk. The job read `running` for ever, with no ranks. | Coordinator | 4 of 21,000 |
+| A lone coordinator stopped an incarnation and then lost that commit with its disk. The job read `running` for ever, with no ranks. | Coordinator | 7 of 21,000 |
 | At the end of a long outage of all storage, one site answered a second before the one with a job's output, and the job was run again. The model had answered all probes at one instant. | Coordinator | A staged test |
 
 None gave a wrong result. The stand-ins erred too: one read the memory of a dead rank, and one counted a restart set that the real

@@ -1,8 +1,11 @@
 """Bugs that a seed found. A change to the code moves every seed, so each is staged here by hand."""
 
+import signal
+
 from tests.support.scene import Scene
 from towline.protocol.orders import Broken
 from towline.sim.deterministic import parts
+from towline.sim.deterministic.replicas import ControlStore
 from towline.sim.deterministic.world import TIMING
 from towline.store.api import StoreError
 
@@ -46,3 +49,32 @@ def test_a_lead_does_not_blame_a_restore_for_data_that_another_node_cannot_reach
     assert [report.cause for report in reports if isinstance(report, Broken)] == ["data"]
     scene.settle()
     assert scene.record(job).outcome == "completed"
+
+
+def test_a_job_goes_on_after_the_commit_that_stopped_it_is_lost_with_the_disk():
+    """Seed 1003877: the records said that it ran, on a pilot that was alive and had no ranks."""
+    scene = Scene("a", compute="a", mirrored=True)
+    job = scene.submit(steps=100, checkpoint_every_s=1000)
+    scene.until(lambda: any(gang.steps > 2 for gang in scene.gangs))
+    scene.faults.strike("storage_down", "a", 20)
+    scene.wait(5)
+    disk = ControlStore(scene.control.term, scene.control.records)
+    (tenant,) = scene.gangs[0].tenants.values()
+    tenant.node.signal_a_rank(signal.SIGKILL)
+    scene.until(lambda: not scene.record(job).holds_slots, limit_s=10)
+    (replica,) = scene.replicas
+    replica.host.crash()
+    scene.control, scene.lost_a_disk = disk, True
+    replica.start()
+    scene.until(lambda: scene.record(job).outcome)
+    scene.settle()
+
+
+def test_output_is_not_made_again_because_its_site_is_the_last_to_come_back_from_an_outage():
+    scene = Scene("ab", compute="b")
+    scene.copy_s = 5.0
+    job = scene.submit(steps=20, checkpoint_every_s=30)
+    scene.until(lambda: scene.record(job).ending, step_s=0.005)
+    scene.faults.strike("storage_down", "a", 100), scene.faults.strike("storage_down", "b", 104)
+    scene.settle()
+    assert scene.record(job).epoch == 1
