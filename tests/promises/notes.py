@@ -81,4 +81,4 @@ class Notes:
                     ours += theirs
                     gang_of.update(dict.fromkeys(theirs, ours))
         gangs = {id(gang): sorted(gang, key=lambda each: each.born_s) for gang in gang_of.values()}
-        return sorted(gangs, key=lambda gang: gang[0].born_s)
+        return sorted(gangs.values(), key=lambda gang: gang[0].born_s)
