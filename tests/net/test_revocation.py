@@ -100,7 +100,7 @@ def test_the_command_reaches_every_daemon_and_pilot_and_one_that_was_away(tmp_pa
                 words = process.as_dict(["cmdline"])["cmdline"] or []
                 if "--home" in words and "towline.lab" not in words:
                     file = Home(Path(f"/proc/{process.pid}/root{home.path}"))
-                    found[" ".join(words[4:])] = list_file(file).exists() and list_file(file).read_bytes() == wanted
+                    found[" ".join(words)] = list_file(file).exists() and list_file(file).read_bytes() == wanted
             return found
 
         assert "no credential of 'nobody'" in admin("revoke", "nobody", status=1).stderr

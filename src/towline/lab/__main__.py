@@ -9,7 +9,6 @@ import os
 import secrets
 import shutil
 import signal
-import struct
 import subprocess
 import sys
 from collections.abc import Awaitable, Callable, Coroutine
@@ -65,10 +64,9 @@ class Supervisor:
         shutil.rmtree(files.scratch, ignore_errors=True)
         for site in self._trace.sites:
             name = site.name
-            for directory in (files.queue(name), files.doors(name), files.entry(name).parent, files.clock(name).parent):
+            for directory in (files.queue(name), files.doors(name), files.entry(name).parent):
                 directory.mkdir(parents=True, exist_ok=True)
             files.open_entry(name)
-            files.clock(name).write_bytes(struct.pack("d", 0.0))
 
     async def start(self) -> None:
         for name, queue in self._queues.items():

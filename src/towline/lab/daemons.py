@@ -1,22 +1,26 @@
 """The product's daemons, each on a machine of its own, and started again when it exits as an init system would."""
 
 import asyncio
+import contextlib
 import os
 import resource
 import shutil
 import signal
 import socket
+import subprocess
 from collections.abc import Callable
 
 from towline.host.services import Service
 from towline.lab import linux
 from towline.lab.machines import Machines, freeze, processes_of, send_signal
+from towline.lab.power import PowerSupply
 from towline.lab.record import Recorder
 from towline.net.sockets import split_address
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
 
 _RESTART_S = 1.0
+_UNFLUSHED_S = 0.5  # before a power loss, the time in which only what is synced reaches the disk
 
 
 class Daemon:
@@ -32,6 +36,12 @@ class Daemon:
         self._holds = 0  # faults that keep it down
         self._fulls = 0  # faults that fill its disk
         self._killed = False
+        self._power: PowerSupply | None = None
+        self._meddling = asyncio.Lock()
+        if service.kind == "coordinator":
+            self._power = PowerSupply(self._disk, machines.files.lab / "synced" / service.name)
+            with self._power.far:
+                machines.watch(subprocess.Popen(self._power.command, stdin=self._power.far.fileno()))
 
     def start(self) -> None:
         if self.pid is not None or self._holds:
@@ -46,7 +56,10 @@ class Daemon:
         log_fd = self._open_log()
         try:
             identity = Identity(kind, str(index), site)
-            self.pid = self._machines.run_python(self.machine, arguments, identity, shown, log_fd, self._exited)
+            prepare = self._power.plug_in if self._power else None
+            self.pid = self._machines.run_python(
+                self.machine, arguments, identity, shown, log_fd, self._exited, prepare
+            )
         finally:
             os.close(log_fd)
         self._killed = False
@@ -102,10 +115,24 @@ class Daemon:
             await asyncio.sleep(0.005)
         return come_back
 
+    async def cut_power(self) -> Callable[[], None]:
+        assert self._power
+        async with self._meddling:
+            thaw = freeze([self.machine])
+            try:
+                await self._power.arm()
+            finally:
+                thaw()
+            await asyncio.sleep(_UNFLUSHED_S)
+            come_back = await self.kill(lose_host=True)
+            self._record.note("power lost", daemon=self.name, unsynced=await self._power.cut())
+        return come_back
+
     async def wipe(self) -> Callable[[], None]:
-        come_back = await self.kill()
-        if self._disk.exists():
-            shutil.rmtree(self._disk)
+        async with self._meddling:
+            come_back = await self.kill()
+            if self._disk.exists():
+                shutil.rmtree(self._disk)
         return come_back
 
     def copy_disk(self) -> None:
@@ -137,8 +164,9 @@ class Daemon:
     def _limit_writes(self) -> None:
         """A limit of zero on the size of files fails every write, as a full disk does, and needs no privilege."""
         soft, hard = resource.getrlimit(resource.RLIMIT_FSIZE)
-        if self.pid is not None and processes_of([self.machine]):
-            resource.prlimit(self.pid, resource.RLIMIT_FSIZE, (0 if self._fulls else soft, hard))
+        for pid in processes_of([self.machine]):
+            with contextlib.suppress(ProcessLookupError):
+                resource.prlimit(pid, resource.RLIMIT_FSIZE, (0 if self._fulls else soft, hard))
 
 
 def _not_data(directory: str, names: list[str]) -> list[str]:

@@ -3,13 +3,13 @@
 import functools
 import math
 import random
-import struct
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import assert_never
 
 import msgspec
 
+from towline.lab.clocks import Clocks
 from towline.lab.control import Strike
 from towline.lab.daemons import Daemon
 from towline.lab.machines import Machines, freeze
@@ -22,6 +22,7 @@ from towline.protocol.base import Refusal
 from towline.sim.trace import Fault
 
 Undo = Callable[[], None]
+_MAX_STEP_S = 1e9
 
 
 @dataclass(eq=False)
@@ -39,6 +40,7 @@ class Faults:
         self._luck = random.Random(f"{seed}/faults")
         self._slowings: dict[str, list[float]] = {}
         self._cut_off: list[str] = []
+        self._clocks = Clocks(machines)
 
     async def from_trace(self, fault: Fault) -> None:
         fields = msgspec.structs.asdict(fault)
@@ -77,7 +79,7 @@ class Faults:
         match strike.kind:
             case "coordinator_crash":
                 leader = await self._leader()
-                return [leader.name], [await leader.kill(lose_host=True)]
+                return [leader.name], [await leader.cut_power()]
             case "gateway_crash":
                 gateway = self._gateway(strike)
                 return [gateway.name], [await gateway.kill()]
@@ -101,7 +103,10 @@ class Faults:
             case "storage_lost":
                 return [strike.site], [await store.wipe() for store in self._of_kind("store", strike.site)]
             case "clock_step":
-                self._step_clock(self._queue(strike.site).site.name, _needed(strike, "offset_s", strike.offset_s))
+                offset_s = _needed(strike, "offset_s", strike.offset_s)
+                if not abs(offset_s) <= _MAX_STEP_S:
+                    raise Refusal(f"a clock can be stepped by at most {_MAX_STEP_S:g} s")
+                self._clocks.step(self._queue(strike.site).site.name, offset_s)
                 return [strike.site], []
             case "kill" | "lose_host":
                 return [strike.daemon], [await self._daemon(strike).kill(lose_host=strike.kind == "lose_host")]
@@ -203,12 +208,6 @@ class Faults:
 
         apply(factors.append)
         return lambda: apply(factors.remove)
-
-    def _step_clock(self, site: str, offset_s: float) -> None:
-        with self._machines.files.clock(site).open("r+b") as file:
-            (before_s,) = struct.unpack("d", file.read())
-            file.seek(0)
-            file.write(struct.pack("d", before_s + offset_s))
 
 
 def _strike_pilot(strike: Strike, queue: Queue, pilot: QueuedPilot) -> list[Undo]:

@@ -74,9 +74,6 @@ class Files:
         self.entry(site).unlink(missing_ok=True)
         self.entry(site).symlink_to(Path("..", self.doors(site).relative_to(self.home)))
 
-    def clock(self, site: str) -> Path:
-        return self.lab / "clocks" / site
-
     def disk(self, site: str, daemon: str) -> Path:
         return self.home / "sites" / site / daemon
 

@@ -106,12 +106,11 @@ class Machines:
         shown: dict[Path, Path],
         log_fd: int,
         on_exit: OnExit,
+        prepare: Callable[[], None] | None = None,
     ) -> int:
         """Of the home directory it sees the deployment, its own credential, and `shown`."""
-        clock = self.files.clock(machine.site)
-        own = (self.home.file, self.home.authority, self.home.credential(identity), clock)
-        command = [sys.executable, "-P", str(Path(__file__).with_name("stepped_clock.py")), str(clock), *arguments]
-        return self.run(machine, command, {path: path for path in own} | shown, log_fd, on_exit)
+        own = {path: path for path in (self.home.file, self.home.authority, self.home.credential(identity))}
+        return self.run(machine, [sys.executable, "-P", *arguments], own | shown, log_fd, on_exit, prepare)
 
     def run(
         self,
@@ -120,6 +119,7 @@ class Machines:
         shown: dict[Path, Path] | None,
         log_fd: int = subprocess.DEVNULL,
         on_exit: OnExit | None = None,
+        prepare: Callable[[], None] | None = None,
     ) -> int:
         """With `shown` None, the command sees the host's whole file system."""
         if machine.tmp is None:
@@ -130,6 +130,8 @@ class Machines:
         def move_in() -> None:
             linux.unshare(linux.NEW_HOSTNAME)
             socket.sethostname(machine.name)
+            if prepare:
+                prepare()
             if shown is not None:
                 try:
                     view.enter()
