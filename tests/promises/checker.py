@@ -120,7 +120,9 @@ class _Job:
             started = {other.rank for other in self.processes if early_s < other.born_s < late_s}
             struck = any(start_s < late_s and early_s < end_s for start_s, end_s in blows_s)
             partial = len(started) < self.submission.ranks and late_s < self.record.end_s
-            if partial and not (struck or self._was_called_off(process) or self._was_cut_at_once(process)):
+            if partial and not (
+                struck or self._was_called_off(process) or self._was_cut_at_once(process, len(started))
+            ):
                 yield 2, f"{process} started in a gang of only {sorted(started)}"
         for gang in self.gangs:
             if len({process.rank for process in gang}) < len(gang):
@@ -135,10 +137,20 @@ class _Job:
         whole = stopped and sum(stopped[0]["incarnations"][-1]["sites"].values()) == self.submission.ranks
         return whole and later and process.pid not in later[0].pids and not process.deliveries()
 
-    def _was_cut_at_once(self, process):
-        """A restored rank is seen only at its next note. A whole gang that resumes from this one shows the rest."""
+    def _was_cut_at_once(self, process, started):
+        """A restored rank is seen only at its next note, so the rest may have been parked before they made one.
+
+        Then this one is soon gone, or the census has enough ranks that no note names. And a whole gang resumes from it.
+        """
         heirs = [gang for gang in self.gangs if any(each.parent is process for each in gang)]
-        return process.parent and any(len({each.rank for each in gang}) == self.submission.ranks for gang in heirs)
+        if not process.parent or all(len({each.rank for each in gang}) < self.submission.ranks for gang in heirs):
+            return False
+        seen = [each for each in self.record.all("alive") if each.began_s > process.born_s and process.pid in each.pids]
+        if max([process.notes[-1].at_s, *(each.began_s for each in seen)]) < process.born_s + CALL_OFF_S:
+            return True
+        jobs = [each.job for each in self.record.all("submitting")]
+        named = {each.pid for job in jobs for each in self.record.notes(job).processes.values()}
+        return seen and started + len(set(seen[0].pids) - named) >= self.submission.ranks
 
     def never_split(self):
         """A gang is live from its first note until it last asks for a message and gets one."""
