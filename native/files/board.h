@@ -18,9 +18,10 @@ enum {
     FOREIGN = 2, /* another node may have written to it without saying so yet */
     QUIET = 4,   /* the other nodes know that of this one, so no message waits for a write */
     SOLE = 8,    /* and this node may append without the token */
-    OUTSIDE = 16, /* not one of the job's files, but it may be written */
+    OUTSIDE = 16, /* not one of the job's files, but it has been judged */
     UNLOCKED = 32, /* no other node has a file lock on it, or can take one without asking this one */
-    MAPPED = 64    /* other nodes' writes to it are brought here unasked */
+    MAPPED = 64,   /* other nodes' writes to it are brought here unasked */
+    WRITABLE = 128 /* though it is OUTSIDE */
 };
 
 struct lock {
@@ -60,6 +61,7 @@ struct board {
     int64_t small_bytes; /* what is written below this offset of a file travels with the log */
     _Atomic uint64_t node, changes, batches_begun, batches_applied, changes_applied[MAX_NODES]; /* see stamp.h */
     char root[4096];
+    char not_data[512]; /* see pilot/files/outside_inputs.py; each part of a path ends in a zero byte */
     struct filter filters[FILTERS];
     _Alignas(4096) char log[LOG_BYTES];
     struct entry entries[SLOTS];

@@ -176,6 +176,11 @@ struct entry *entry_of(const struct stat *status) {
     return entry && !(entry->flags & OUTSIDE) ? entry : 0;
 }
 
+int is_writable_outside(const struct stat *status) {
+    struct entry *entry = board_find(board, status->st_dev, status->st_ino);
+    return entry && entry->flags & WRITABLE;
+}
+
 struct entry *entry_of_fd(int fd, struct stat *status) {
     if (SYS(fstat, fd, status)) status->st_mode = 0;
     struct entry *entry = S_ISREG(status->st_mode) ? entry_of(status) : 0;

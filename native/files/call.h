@@ -27,10 +27,10 @@ enum {
 
 /* Mirrored in pilot/files/requests.py. */
 enum { RING, DRAIN, TOKEN, RECALL, FETCH, PRESERVE, LOCK, CLOSED, EXECUTE, WRITE_OUTSIDE, UNSEEN, UNSUPPORTED,
-       MAP, KILLED };
+       MAP, KILLED, READ_OUTSIDE };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS };
 enum { LOCK_EXCLUSIVE = 1, LOCK_WHOLE_FILE = 2 };
-enum { SHARED_MAPPING, SPECIAL_FILE, NAMING_NAMELESS };
+enum { SHARED_MAPPING, SPECIAL_FILE, NAMING_NAMELESS, TOO_MANY_FILES };
 struct request {
     int64_t kind;
     uint64_t id;
@@ -47,7 +47,7 @@ struct call {
     struct entry *wrote; /* the file that the call wrote to, other than by appending, and up to where */
     int64_t end;
     uint64_t signal_mask, closed_id; /* closed_id: the call has finished this file, and only the proxy is waited for */
-    long result;                     /* of that call */
+    long result;                     /* of a call that has been made */
     int may_die; /* it only extends a file, which the proxy can make sense of if the process dies half way */
     int ring, raced, thread;
 };
@@ -73,6 +73,7 @@ struct entry *entry_of(const struct stat *status);
 struct entry *entry_of_fd(int fd, struct stat *status);
 /* Waits until what came before the file's last change has arrived too. True if it had to. No lock may be held. */
 int await_batch(struct entry *entry);
+int is_writable_outside(const struct stat *status);
 uint64_t hash_name(uint64_t seed, const char *name);
 void note_status(struct entry *entry, const struct stat *status);
 
@@ -84,7 +85,7 @@ long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *), on
 long on_sync(struct call *), report_closed(struct call *);
 /* names.c */
 long on_open(struct call *), on_make(struct call *), on_link(struct call *), on_unlink(struct call *);
-long on_rename(struct call *), on_execute(struct call *);
+long on_rename(struct call *), on_execute(struct call *), on_opened(struct call *);
 /* guard.c */
 int raise_guard(void);
 /* locks.c */

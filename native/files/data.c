@@ -182,7 +182,7 @@ __attribute__((noinline)) static long change_by_fd(struct call *call, int kind, 
     if (!entry) {
         if (!S_ISREG(status.st_mode) || !status.st_nlink) return PASS;
         shim_await_lease();
-        if (board_find(board, status.st_dev, status.st_ino)) return PASS;
+        if (is_writable_outside(&status)) return PASS;
         return consent_for_path(call, (struct request){WRITE_OUTSIDE}, fd, "") ?: PASS;
     }
     long verdict = prepare_change(call);

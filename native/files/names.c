@@ -51,7 +51,8 @@ static uint64_t id_for(struct place *place) {
 
 /* Makes the call, which puts a new file, directory or symbolic link at `place`. */
 static long create(struct call *call, struct place *place, uint64_t id, const char *target) {
-    if (board->files >= MAX_FILES) return -ENOSPC;
+    if (board->files >= MAX_FILES)
+        return need(call, (struct request){UNSUPPORTED, place->parent->id, .detail = TOO_MANY_FILES});
     long result = perform(call);
     if (result < 0) return result;
     struct stat *status = &place->status;
@@ -76,9 +77,11 @@ static long open_nameless(struct call *call) {
     uint64_t id = fresh_id();
     long verdict = locate(call, ROOT_FD, unlinked_path(path, id), &place);
     if (verdict) return verdict;
-    struct call named = {SYS_openat, {ROOT_FD, (long)path, (call->arg[2] & ~O_TMPFILE) | O_CREAT, call->arg[3]}};
-    verdict = create(&named, &place, id, "");
-    call->ring = named.ring;
+    long asked[6];
+    memcpy(asked, call->arg, sizeof asked);
+    call->arg[0] = ROOT_FD, call->arg[1] = (long)path, call->arg[2] = (asked[2] & ~O_TMPFILE) | O_CREAT;
+    verdict = create(call, &place, id, "");
+    memcpy(call->arg, asked, sizeof asked);
     return verdict;
 }
 
@@ -86,7 +89,7 @@ static long open_nameless(struct call *call) {
  * every input for writing too, if it can, so such a file is opened for reading, and judged when it is written. */
 static long open_outside(struct call *call, const char *path, const struct stat *status) {
     int at = call->arg[0], mode = call->arg[2] & O_ACCMODE;
-    if (mode == O_RDONLY || !status->st_nlink || board_find(board, status->st_dev, status->st_ino)) return PASS;
+    if (mode == O_RDONLY || !status->st_nlink || is_writable_outside(status)) return PASS;
     if (SYS(faccessat, at, path, W_OK)) return PASS;
     struct request request = {WRITE_OUTSIDE, .detail = mode == O_RDWR ? OUTSIDE_PERHAPS : OUTSIDE_CONTENT};
     long verdict = consent_for_path(call, request, at, path);
@@ -129,6 +132,18 @@ static long open_at(struct call *call, const char *path, int depth) {
 
 long on_open(struct call *call) {
     return (call->arg[2] & O_TMPFILE) == O_TMPFILE ? open_nameless(call) : open_at(call, (char *)call->arg[1], 0);
+}
+
+/* After an open that gave `result`, of a file that may be an input from outside. */
+long on_opened(struct call *call) {
+    const char *path = (char *)call->arg[1];
+    for (const char *part = board->not_data; *part; part += strlen(part) + 1)
+        if (*part == '/' ? !strncmp(path, part, strlen(part)) : strstr(path, part) != 0) return call->result;
+    struct stat status;
+    if (SYS(fstat, call->result, &status) || !S_ISREG(status.st_mode) || !status.st_nlink ||
+        board_find(board, status.st_dev, status.st_ino))
+        return call->result;
+    return consent_for_path(call, (struct request){READ_OUTSIDE}, call->arg[0], path) == ASK ? ASK : call->result;
 }
 
 /* mkdirat, symlinkat and mknodat */

@@ -102,8 +102,8 @@ async def test_a_missing_part_and_an_unknown_version_are_refused(payloads):
     for part in payloads:
         with pytest.raises(StoreError, match="invalid saved files"):
             combine([part])
-    with pytest.raises(StoreError, match="version 2"):
-        decode_part(msgspec.msgpack.encode({"version": 2}))
+    with pytest.raises(StoreError, match="version 99"):
+        decode_part(msgspec.msgpack.encode({"version": 99}))
 
 
 def test_a_damaged_program_is_judged_without_an_error(tmp_path):

@@ -5,6 +5,9 @@ import secrets
 
 import pytest
 
+from towline.pilot.files.board import MAX_FILES
+from towline.pilot.parts import CannotCut
+
 
 @pytest.mark.parametrize(
     "change",
@@ -69,3 +72,67 @@ async def test_a_named_semaphore_may_not_span_nodes(job):
     assert f"named semaphore {name.decode()}" in job.failures[0]
     await job.stop()
     job.failures.clear()
+
+
+@pytest.mark.parametrize("size_bytes", [10, 40 << 20])
+@pytest.mark.parametrize("where", ["another_node", "after_a_move"])
+async def test_an_input_from_outside_must_be_the_same_everywhere(job, tmp_path, where, size_bytes):
+    (forcing := tmp_path / "forcing.nc").write_bytes(bytes(size_bytes))
+    look = f"open('{forcing}', 'r+b').read(1)"
+    a, b, c = await job.start(3)
+    await a(look), await b(look)
+    if where == "after_a_move":
+        c, same = await job.start(2, await job.cut())
+        await same(look)
+    assert not job.failures
+    forcing.write_bytes(bytes(size_bytes - 1) + b"x")  # as a site with a stale copy has it
+    await c(look)
+    assert f"{forcing}, which the program reads, differs" in job.failures.pop()
+    (a,) = await job.start(1, await job.cut(), env={"TOWLINE_WRITABLE": str(tmp_path)})
+    await a(look)
+
+
+async def test_a_file_past_the_limit_fails_the_job(job):
+    (a,) = await job.start(1)
+    job.header(0).files = MAX_FILES
+    for call in ("open('f', 'w')", "os.open('.', os.O_TMPFILE | os.O_RDWR)"):
+        assert (await a.attempt(call)).errno == errno.ENOSPC
+        assert "only 750,000" in job.failures.pop()
+
+
+async def test_a_mapping_that_is_made_writable_later_is_found_out(job):
+    (job.inputs / "f").write_text("content")
+    (a,) = await job.start(1)
+    await a(
+        "libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p\n"
+        "at = ctypes.c_void_p(libc.mmap(None, 7, 1, 1, os.open('f', os.O_RDWR), ctypes.c_long(0)))\n"
+        "libc.mprotect(at, 7, 3); ctypes.memset(at, 0, 7)"
+    )
+    with pytest.raises(CannotCut, match="f was changed"):
+        await job.cut()
+    job.failures.pop()
+
+
+@pytest.mark.parametrize(
+    ("call", "error"),
+    [
+        ("os.setxattr('f', 'user.a', b'b')", errno.EOPNOTSUPP),
+        ("fcntl.ioctl(g, 0x40049409, f)", errno.EOPNOTSUPP),  # FICLONE
+        ("check(libc.fallocate(f, 3, ctypes.c_long(0), ctypes.c_long(1)))", errno.EOPNOTSUPP),  # punches a hole
+        ("check(libc.renameat2(-100, b'f', -100, b'g', 2))", errno.EINVAL),  # RENAME_EXCHANGE
+        ("os.sendfile(g, f, 0, 1)", errno.EINVAL),
+        ("os.splice(f, os.pipe()[1], 1)", errno.EINVAL),
+        ("os.copy_file_range(f, g, 1)", errno.EXDEV),
+        *((f"check(libc.syscall({number}, 0, 0, 0, 0))", errno.ENOSYS) for number in (206, 425, 437)),
+    ],
+)
+async def test_an_optional_call_fails_as_where_it_is_missing(job, call, error):
+    (job.inputs / "f").write_text("content")
+    (a,) = await job.start(1)
+    await a(
+        "f, g = os.open('f', os.O_RDWR), os.open('g', os.O_CREAT | os.O_RDWR)\n"
+        "libc = ctypes.CDLL(None, use_errno=True)\n"
+        "def check(result):\n if result < 0: raise OSError(ctypes.get_errno(), '')"
+    )
+    assert (await a.attempt(call)).errno == error
+    assert (await job.fetch() / "f").read_text() == "content"

@@ -359,9 +359,9 @@ async def test_signal_handlers_that_write_lose_nothing_in_a_run_of_writes(job):
 async def test_a_file_is_never_seen_before_one_that_was_written_first(job):
     """The log's lines travel as one change, ahead of the files that they tell of."""
     a, b = await job.start(2)
-    await a("Path('log').touch()")
+    await a("log = os.open('log', os.O_WRONLY | os.O_CREAT)")
     follow = "n = 0\nwhile n < 3000:\n if n := len(Path('log').read_bytes()): assert Path(f'{n}').read_text() == 'data'"
-    write = "log = os.open('log', os.O_WRONLY)\nfor n in range(1, 3001): Path(f'{n}').write_text('data'), os.write(log, b'.')"
+    write = "for n in range(1, 3001): Path(f'{n}').write_text('data'), os.write(log, b'.')"
     await asyncio.gather(b(follow), a(write))
 
 

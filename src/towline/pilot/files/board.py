@@ -18,10 +18,10 @@ from towline.host.native import NATIVE_DIR
 from towline.pilot.files.filters import filters
 
 SLOTS, MAX_FILES, LOG_BYTES, BLOCK_BYTES, MAX_NODES = 1 << 20, 750_000, 8 << 20, 1 << 16, 1 << 14
-STALE, FOREIGN, QUIET, SOLE, OUTSIDE, UNLOCKED, MAPPED = 1, 2, 4, 8, 16, 32, 64
+STALE, FOREIGN, QUIET, SOLE, OUTSIDE, UNLOCKED, MAPPED, WRITABLE = (1 << bit for bit in range(8))
 CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED = range(8)
 
-_LOG_AT: Final = 12288 + 8 * MAX_NODES
+_LOG_AT: Final = 12288 + 8 * MAX_NODES  # the header, to a whole page
 _ENTRIES_AT: Final = _LOG_AT + LOG_BYTES
 _RECORD = struct.Struct("HHIQqqqQ")
 _SPINS = 50
@@ -124,6 +124,7 @@ class _Header(ctypes.Structure):
         *((name, c_uint64) for name in ("node", "changes", "batches_begun", "batches_applied")),
         ("changes_applied", c_uint64 * MAX_NODES),
         ("root", c_char * 4096),
+        ("not_data", ctypes.c_ubyte * 512),
         ("filters", _Filter * 2),
     )
 

@@ -79,9 +79,16 @@ class Semaphore(_Change):
     path: bytes
 
 
+class ReadOutside(_Change):
+    """A process on the sender has opened this file, which is not the job's. `id` is 0."""
+
+    path: bytes
+    fingerprint: bytes
+
+
 NameChange = Created | Linked | Removed | Renamed
 ContentChange = Wrote | Resized | Touched
-Change = NameChange | ContentChange | Claimed | Recalled | Released | Dropped | Marked | Semaphore
+Change = NameChange | ContentChange | Claimed | Recalled | Released | Dropped | Marked | Semaphore | ReadOutside
 
 encode_changes = msgspec.msgpack.Encoder().encode
 decode_changes = msgspec.msgpack.Decoder(list[Change]).decode

@@ -33,8 +33,11 @@ _FILES_PER_TURN = 256
 class Cuts:
     """All cuts that are frozen and not yet stored."""
 
-    def __init__(self, replica: Replica, *, leads: bool, on_error: Callable[[CannotFollow], None]) -> None:
+    def __init__(
+        self, replica: Replica, outside: dict[bytes, bytes], *, leads: bool, on_error: Callable[[CannotFollow], None]
+    ) -> None:
         self.replica, self.leads, self.on_error = replica, leads, on_error
+        self.outside = outside
         self.frozen: list[FrozenFiles] = []
 
     def freeze(self, unwanted: set[int]) -> "FrozenFiles":
@@ -164,6 +167,7 @@ class FrozenFiles:
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
         part.fingerprint = fingerprint.digest()
+        part.outside = self._cuts.outside if self._cuts.leads else {}
         return part, fresh
 
     async def _put(self, ranges: list[tuple[int, int, int]], writer: Writer) -> list[tuple[int, Extent]]:

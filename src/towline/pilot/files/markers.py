@@ -57,11 +57,21 @@ class Markers:
 
     async def whole_set(self) -> None:
         if not self._replica.board.header.watching:
+            self._require_leases()
             self._replica.drain()  # what the `before` step wrote is no share
             self._replica.on_own_change = self._shares.on_change
             self._replica.board.header.watching = True
         self._waiter = asyncio.get_running_loop().create_future()
         await self._waiter
+
+    def _require_leases(self) -> None:
+        (probe := self._replica.root / ".lease").touch()
+        with probe.open("rb") as file:
+            if is_in_use(file.fileno(), fcntl.F_RDLCK):
+                self._context.fail(
+                    f"the file system of {self._replica.root} grants no leases, so it cannot show when a restart marker"
+                    " is closed. Set the site's node_path to a local disk, or use --checkpoint process."
+                )
 
     async def on_closed(self, file_id: int, rank: int) -> None:
         """A process has closed a descriptor through which it could write the file, or has renamed the file."""

@@ -45,8 +45,12 @@ class Outside:
             )
         return errno.EROFS
 
+    def is_named(self, real_path: bytes) -> bool:
+        """Whether the job has said that what happens there does no harm."""
+        return (real_path + b"/").startswith(self._writable)
+
     def _allows(self, real_path: bytes) -> bool:
-        if (real_path + b"/").startswith(self._writable):
+        if self.is_named(real_path):
             return True
         if real_path.startswith(_SEMAPHORES) and not real_path.startswith(_PYTHON_SEMAPHORES):
             if real_path not in self._semaphores:

@@ -16,7 +16,7 @@ from pathlib import Path
 
 from towline.host.tasks import Tasks
 from towline.pilot.files.audit import check_file
-from towline.pilot.files.board import MAPPED, MAX_FILES, OUTSIDE, Token
+from towline.pilot.files.board import MAPPED, MAX_FILES, OUTSIDE, WRITABLE, Token
 from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
 from towline.pilot.files.cut import Cuts
@@ -26,6 +26,7 @@ from towline.pilot.files.guard import Guard
 from towline.pilot.files.locks import Locks
 from towline.pilot.files.markers import Markers
 from towline.pilot.files.outside import Outside
+from towline.pilot.files.outside_inputs import OutsideInputs
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.unobserved import reads_by_itself
@@ -42,7 +43,8 @@ _OUTSIDE_NAME, _OUTSIDE_PERHAPS = 1, 2
 
 Kind = enum.IntEnum(
     "Kind",
-    "RING DRAIN TOKEN RECALL FETCH PRESERVE LOCK CLOSED EXECUTE WRITE_OUTSIDE UNSEEN UNSUPPORTED MAP KILLED",
+    "RING DRAIN TOKEN RECALL FETCH PRESERVE LOCK CLOSED EXECUTE WRITE_OUTSIDE UNSEEN UNSUPPORTED"
+    " MAP KILLED READ_OUTSIDE",
     start=0,
 )
 _UNSUPPORTED = (
@@ -52,6 +54,7 @@ _UNSUPPORTED = (
     ),
     (errno.EPERM, "the program made a named pipe or a device in {}, which can neither move nor span nodes."),
     (errno.ENOENT, "the program linked a nameless (O_TMPFILE) file into {}. Use a temporary name, and rename it."),
+    (errno.ENOSPC, f"the program made a file in {{}}, but a job may have only {MAX_FILES:,}. Remove or pack some."),
 )
 
 
@@ -67,6 +70,7 @@ class Requests:
     cuts: Cuts
     markers: Markers
     outside: Outside
+    inputs: OutsideInputs
     tasks: Tasks
 
     def __post_init__(self) -> None:
@@ -147,6 +151,8 @@ class Requests:
                 return await self._write_outside(
                     _join(real_path, given_path) if detail == _OUTSIDE_NAME else real_path, detail
                 )
+            case Kind.READ_OUTSIDE:
+                return await self._read_outside(real_path, given_path)
             case Kind.MAP:
                 await self.keep_current(file_id)
             case Kind.KILLED:
@@ -208,18 +214,32 @@ class Requests:
         if path.startswith(root) and not is_name:
             async with board.names:  # it may have been in the making
                 status = os.stat(path) if os.path.exists(path) else None
-                if status and not board.find(status.st_dev, status.st_ino):
+                if status and self.replica.id_of(status) is None:
                     raise Unseen(path.removeprefix(root), "created")
             return _ASK_AGAIN
         if error := self.outside.judge(path, certain=detail != _OUTSIDE_PERHAPS):
             return -error
         if not is_name:
-            async with board.names:
-                with contextlib.suppress(OSError):
-                    status = os.stat(path)
-                    if not board.find(status.st_dev, status.st_ino) and self._header.files < _MOST_TO_REMEMBER:
-                        board.add(status, 0, OUTSIDE)  # so that the next write need not ask
+            await self._remember_outside(path, WRITABLE)
         return int(self._header.epoch)
+
+    async def _read_outside(self, real_path: bytes, given_path: bytes) -> int:
+        if not self.outside.is_inside(real_path):
+            if not self.outside.is_named(real_path):
+                with contextlib.suppress(OSError):  # removed meanwhile
+                    await self.inputs.on_opened(real_path, given_path)
+            await self._remember_outside(real_path, 0)
+        return int(self._header.epoch)
+
+    async def _remember_outside(self, path: bytes, flags: int) -> None:
+        """So that the next use need not ask."""
+        board = self.replica.board
+        async with board.names:
+            with contextlib.suppress(OSError):
+                if entry := board.find((status := os.stat(path)).st_dev, status.st_ino):
+                    entry.flags |= flags
+                elif self._header.files < _MOST_TO_REMEMBER:
+                    board.add(status, 0, OUTSIDE | flags)
 
 
 def _join(real_parent: bytes, given_path: bytes) -> bytes:

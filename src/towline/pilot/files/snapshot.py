@@ -10,7 +10,7 @@ from towline.store.api import Reader, StoreError, Writer
 from towline.store.tree import Directory, Entry, Extent, File, HardLink, Symlink, check_tree, get_tree, put_tree
 from towline.store.versioned import Versioned, decode_versioned
 
-PART_VERSION = 1
+PART_VERSION = 2
 SHOWN_ROOT = "/dev/fd/800"  # ROOT_PATH in native/files/call.h
 
 _WORK = TOPS[WORK] + b"/"
@@ -25,6 +25,7 @@ class Part(Versioned):
     extents: dict[int, list[Extent]]  # by file id
     entries: list[Entry] = []  # paths start with one of TOPS; files have no extents here
     ids: list[int] = []  # of the entries
+    outside: dict[bytes, bytes] = {}  # by path: the fingerprints of what the job has read from elsewhere
 
 
 Listing = list[tuple[int, Entry]]
@@ -75,6 +76,11 @@ async def get_listing(saved: Sequence[Digest], reader: Reader) -> Listing:
             entry.target = _WORK + entry.target
         listing.append((file_id, entry))
     return listing
+
+
+async def get_outside(saved: Sequence[Digest], reader: Reader) -> dict[bytes, bytes]:
+    """The first node's part has them."""
+    return decode_part(await reader.get_manifest(saved[1])).outside if len(saved) > 1 else {}
 
 
 async def merge(parts: Sequence[Digest], reader: Reader, writer: Writer) -> Digest:

@@ -17,6 +17,7 @@ from towline.pilot.files.changes import (
     Dropped,
     Linked,
     Marked,
+    ReadOutside,
     Recalled,
     Released,
     Renamed,
@@ -35,9 +36,10 @@ from towline.pilot.files.locks import Locks
 from towline.pilot.files.markers import Markers
 from towline.pilot.files.model import is_library
 from towline.pilot.files.outside import Outside
+from towline.pilot.files.outside_inputs import NOT_DATA, OutsideInputs
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
-from towline.pilot.files.snapshot import SHOWN_ROOT, get_listing
+from towline.pilot.files.snapshot import SHOWN_ROOT, get_listing, get_outside
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.unlinked import Unlinked
 from towline.pilot.parts import Frozen, NodeContext, RankSetup
@@ -62,6 +64,8 @@ class Workspace:
         board = Board(context.run_dir / "files.board", root, context.launch.incarnation.epoch, alone=alone)
         spans_sites = len({node.endpoint.site for node in context.launch.nodes}) > 1
         board.header.small_bytes = 0 if alone else _SMALL_BYTES_ACROSS_SITES if spans_sites else _SMALL_BYTES
+        not_data = b"\0".join(NOT_DATA)
+        board.header.not_data[: len(not_data)] = not_data
         for name in ("board", "socket"):
             (root / f".{name}").symlink_to(context.run_dir.resolve() / f"files.{name}")
 
@@ -72,7 +76,8 @@ class Workspace:
         self._locks = Locks(replica, exchange, tasks)
         self._claims = Claims(replica, exchange)
         self._content = Content(context, replica, tasks)
-        self._cuts = Cuts(replica, leads=context.node == 0, on_error=self._on_error)
+        self._inputs = OutsideInputs(context, exchange)
+        self._cuts = Cuts(replica, self._inputs.fingerprints, leads=context.node == 0, on_error=self._on_error)
         self._unlinked = Unlinked(replica, exchange, self._on_forgotten)
         self._markers = Markers(context, replica, exchange, tasks)
         self._outside = Outside(context, root, exchange)
@@ -87,6 +92,7 @@ class Workspace:
             self._cuts,
             self._markers,
             self._outside,
+            self._inputs,
             tasks,
         )
         exchange.on_note, exchange.on_change, exchange.after_batch = self._on_note, self._on_change, self._after_batch
@@ -102,7 +108,9 @@ class Workspace:
         spec, replica = self._context.launch.spec, self._replica
         if self._own_restarts and not spec.restart_marker:  # from a client that did not check
             self._context.fail("--checkpoint files needs --restart-marker: submit the job again with one")
-        listing = await get_listing(saved or [spec.inputs], self._context.reader)
+        saved, reader = saved or [spec.inputs], self._context.reader
+        listing, outside = await asyncio.gather(get_listing(saved, reader), get_outside(saved, reader))
+        self._inputs.fingerprints |= outside
         self._laying_out = asyncio.get_running_loop().run_in_executor(None, lay_out, replica, listing)
         try:
             await asyncio.shield(self._laying_out)
@@ -217,6 +225,8 @@ class Workspace:
             self._markers.on_marked(change, origin)
         elif isinstance(change, Semaphore):
             self._outside.on_semaphore(change.path, origin)
+        elif isinstance(change, ReadOutside):
+            self._inputs.compare(change)
         elif isinstance(change, Claimed | Recalled | Released):
             await self._claims.on_change(change, origin)
 

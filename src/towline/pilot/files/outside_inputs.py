@@ -1,0 +1,68 @@
+"""Checks that a file which the job reads from outside its directory is the same on every node and after every move."""
+
+import asyncio
+import os
+import sys
+
+from blake3 import blake3
+
+from towline.pilot.files.changes import ReadOutside
+from towline.pilot.files.errors import readable
+from towline.pilot.files.exchange import Exchange
+from towline.pilot.files.outside import WRITABLE_VARIABLE
+from towline.pilot.parts import NodeContext
+
+# Software and settings, which differ between sites by design. Processes have this list too, and do not ask about them.
+# One that starts with a slash is the start of a path, and any other is a part of one.
+NOT_DATA = (
+    *(b"/%b/" % top for top in b"dev proc sys run var etc usr opt bin sbin lib lib64".split()),
+    *(b"lib/python", b"lib64/python", b"site-packages/", b"__pycache__/", b"pyvenv.cfg"),
+)
+_SAMPLES, _SAMPLE_BYTES = 64, 256 << 10
+_MOST_FILES = 100_000
+
+
+def _fingerprint(path: bytes) -> bytes:
+    with open(path, "rb") as file:
+        size_bytes = os.fstat(file.fileno()).st_size
+        digest, last = blake3(b"%d" % size_bytes), max(size_bytes, _SAMPLES * _SAMPLE_BYTES) - _SAMPLE_BYTES
+        for sample in range(_SAMPLES):
+            digest.update(os.pread(file.fileno(), _SAMPLE_BYTES, last * sample // (_SAMPLES - 1)))
+    return digest.digest(16)
+
+
+def _is_data(path: bytes) -> bool:
+    return not any(path.startswith(part) if part.startswith(b"/") else part in path for part in NOT_DATA)
+
+
+class OutsideInputs:
+    def __init__(self, context: NodeContext, exchange: Exchange) -> None:
+        self._fail, self._exchange = context.fail, exchange
+        self._own = tuple(bytes(path.resolve()) + b"/" for path in (context.data_dir, context.cache_dir))
+        self._own += (os.fsencode(os.path.realpath(sys.prefix)) + b"/",)
+        self._home_settings = os.path.expanduser(b"~/.")
+        self.fingerprints: dict[bytes, bytes] = {}  # by path; they roll back with the files
+        self._under_way: dict[bytes, asyncio.Future[bytes]] = {}
+
+    async def on_opened(self, real_path: bytes, given_path: bytes) -> None:
+        """By the path that the program gave, since sites may have it lead to different places."""
+        path = os.path.normpath(given_path) if given_path.startswith(b"/") else real_path
+        if not _is_data(real_path) or real_path.startswith(self._own) or path.startswith(self._home_settings):
+            return
+        if real_path not in self._under_way:
+            self._under_way[real_path] = asyncio.ensure_future(asyncio.to_thread(_fingerprint, real_path))
+            self._under_way[real_path].add_done_callback(lambda _: self._under_way.pop(real_path))
+        read = ReadOutside(0, path, await asyncio.shield(self._under_way[real_path]))
+        if path not in self.fingerprints:
+            self._exchange.flush(read)
+        self.compare(read)
+
+    def compare(self, read: ReadOutside) -> None:
+        if len(self.fingerprints) < _MOST_FILES:
+            self.fingerprints.setdefault(read.path, read.fingerprint)
+        if self.fingerprints.get(read.path, read.fingerprint) != read.fingerprint:
+            self._fail(
+                f"{readable(read.path)}, which the program reads, differs between its nodes or has changed since it"
+                " was first read, so the result would depend on where the ranks run. Link to it from the input"
+                f" directory, or if that does no harm, name its directory in --env {WRITABLE_VARIABLE}=DIR."
+            )
