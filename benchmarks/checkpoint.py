@@ -25,6 +25,7 @@ from towline.protocol.orders import CutStored, Exited, Started, Unpark
 
 QUIET_S = 2.0
 AFTERMATH_S = 0.5
+CHUNKS = "**/store-*/chunks/*/*"
 
 
 def build_dirty(directory):
@@ -59,14 +60,18 @@ async def measure(directory, args):
         windows = []
         for cut in range(1, args.cuts + 1):
             await asyncio.sleep(QUIET_S)
+            earlier = set(directory.glob(CHUNKS))
             before, start_s = spent(directory), time.time()
             await run.cut(stay_parked=args.stay_parked)
             if args.stay_parked:
                 run.nodes[0].order(Unpark(incarnation=run.incarnation, cut=cut))
             await asyncio.sleep(AFTERMATH_S)
             windows.append((start_s, time.time()))
-        print_cost(before, spent(directory), args.ranks * args.megabytes << 20)  # of the last cut
-        await asyncio.sleep(QUIET_S)
+            after = spent(directory)
+            await asyncio.sleep(QUIET_S)
+            for chunk in set(directory.glob(CHUNKS)) - earlier:  # in the place of a coordinator's collection
+                chunk.unlink()
+        print_cost(before, after, args.ranks * args.megabytes << 20)  # of the last cut
         log.with_suffix(".stop").touch()
         if failure := (await run.report(Exited)).failure:
             sys.exit(f"the program failed, so this run does not count: {failure}")
@@ -79,7 +84,7 @@ def main():
     parser.add_argument("--megabytes", type=int, default=256, help="of each rank")
     parser.add_argument("--cuts", type=int, default=5)
     parser.add_argument("--stay-parked", action="store_true", help="until the checkpoint is stored, as for a move")
-    parser.add_argument("--directory", default="/dev/shm", help="for the store; a slow disk only spreads the cost out")
+    parser.add_argument("--directory", help="for the store")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=args.directory) as directory:
         times, windows, cuts = asyncio.run(measure(Path(directory), args))

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from benchmarks.checkpoint import build_dirty, step_times
 from benchmarks.daemon_cost import print_cost, spent
-from benchmarks.store import disk_bytes_s
+from benchmarks.disk_rate import disk_bytes_s
 from tests.support.lab import running_lab, site, trace, wait_until
 from towline.client import Client, Job
 from towline.protocol.deployment import Timing
@@ -76,7 +76,7 @@ def main():
     parser.add_argument("--link-mb-s", type=float, default=500)
     parser.add_argument("--servers", type=int, default=2, help="at each site")
     parser.add_argument("--every-s", type=int, default=8, help="if it is short, the next cut competes with the first")
-    parser.add_argument("--directory", default="/dev/shm", help="for both sites' stores")
+    parser.add_argument("--directory", help="for both sites' stores")
     parser.add_argument("--verbose", action="store_true", help="show the progress, and what the daemons spent")
     args = parser.parse_args()
     state_bytes = args.ranks * args.megabytes << 20

@@ -6,7 +6,6 @@
 import argparse
 import asyncio
 import contextlib
-import mmap
 import os
 import random
 import socket
@@ -14,7 +13,6 @@ import subprocess
 import sys
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy
@@ -23,6 +21,7 @@ import uvloop
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 
 from benchmarks.daemon_cost import print_cost, spent
+from benchmarks.disk_rate import disk_bytes_s
 from towline.host.home import Home
 from towline.host.tasks import for_each
 from towline.net.network import Network
@@ -40,22 +39,6 @@ ECHO_PORT = 7777  # inside the lab
 
 def p99_ms(samples):
     return 1e3 * sorted(samples)[int(0.99 * len(samples))]
-
-
-def disk_bytes_s(directory, chunks=256):
-    """Synced writes past the page cache, which is the disk's best. Both sites' stores share it, so each gets half."""
-    data = mmap.mmap(-1, MAX_CHUNK_BYTES)
-    data.write(os.urandom(MAX_CHUNK_BYTES))
-
-    def write(path):
-        with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DIRECT), "wb", buffering=0) as file:
-            file.write(data)
-            os.fdatasync(file.fileno())
-
-    with tempfile.TemporaryDirectory(dir=directory) as scratch, ThreadPoolExecutor(16) as threads:
-        began = time.monotonic()
-        list(threads.map(write, (f"{scratch}/{number}" for number in range(chunks))))
-        return chunks * MAX_CHUNK_BYTES / (time.monotonic() - began) / 2
 
 
 async def time_ticks(ticks):

@@ -14,22 +14,28 @@ from towline.store.api import Data, StoreError
 from towline.store.fleet import Fleet, not_found
 from towline.store.remote import Server
 from towline.store.server.shelf import Shelf
-from towline.store.wire import fit_messages
+from towline.store.wire import Chunks, fit_messages
 
 _WRITES_AT_ONCE = 16  # for each site, beside its streams
+_SMALL_BYTES, _SMALL_STREAMS = 256 << 10, 8
 _MAX_OFFERED_MESSAGES = 1 << 18
 
 _Group = tuple[Server, dict[Digest, int]]  # one message's chunks, with their sizes
 log = logging.getLogger(__name__)
 
 
-class _Inflow:
-    """What comes from one site."""
-
+class _Lane:
     def __init__(self, streams: int) -> None:
         self.at_once = streams + _WRITES_AT_ONCE
         self.streams = asyncio.Semaphore(streams)
         self.room = asyncio.Semaphore(self.at_once)  # a stream goes on to its next message while the disk writes
+
+
+class _Inflow:
+    """What comes from one site. Manifests and small inputs have a lane of their own, past the checkpoints' pages."""
+
+    def __init__(self, streams: int) -> None:
+        self.large, self.small = _Lane(streams), _Lane(_SMALL_STREAMS)
         self.offered: deque[tuple[_Group, Hold]] = deque(maxlen=_MAX_OFFERED_MESSAGES)
         self.fetchers = 0
 
@@ -39,6 +45,7 @@ class Puller:
         self._fleet, self._shelf, self._site = fleet, shelf, site
         self._inflows = {other: _Inflow(streams_from(other)) for other in fleet.search_order()}
         self._arriving: dict[Digest, asyncio.Event] = {}
+        self._keeping = asyncio.Semaphore(_WRITES_AT_ONCE)
 
     @contextlib.contextmanager
     def _bringing(self, digests: Sequence[Digest]) -> Iterator[None]:
@@ -58,16 +65,23 @@ class Puller:
             await self._arriving[digest].wait()
             if found := await self._shelf.read([digest]):
                 return found[digest]
-        with self._bringing([digest]):
+        with contextlib.ExitStack() as bringing:
+            bringing.enter_context(self._bringing([digest]))
             with contextlib.suppress(StoreError):  # it may be at another server here, or have just arrived
                 located, _ = await self._fleet.locate([digest], self._fleet.responsive(self._site))
                 if located and digest in (found := await located[digest][0].get([digest])):
                     return found[digest]
             others = [site for site in self._fleet.search_order(sources) if site != self._site]
             data = await self._fleet.get(digest, [*others, self._site])
-            with contextlib.suppress(StoreError):  # a full store still serves reads
-                await self._shelf.write({digest: data}, None)
+            await self._keeping.acquire()
+            bringing.callback(self._keeping.release)
+            self._fleet.background.start(self._keep({digest: data}, bringing.pop_all()))
             return data
+
+    async def _keep(self, chunks: Chunks, bringing: contextlib.ExitStack) -> None:
+        """The reader does not wait for the disk, and a full store still serves reads."""
+        with bringing, contextlib.suppress(StoreError):
+            await self._shelf.write(chunks, None)
 
     async def take_offer(self, source: Server, sizes: dict[Digest, int], hold: Hold) -> None:
         """Returns once the fetches are in line. One that fails, or finds no place, is dropped: it only saves time."""
@@ -76,7 +90,7 @@ class Puller:
             inflow = self._inflows[source.site]
             for group in fit_messages({digest: sizes[digest] for digest in missing}):
                 inflow.offered.append(((source, group), hold))
-                if inflow.fetchers < inflow.at_once:
+                if inflow.fetchers < inflow.large.at_once:
                     inflow.fetchers += 1
                     self._fleet.background.start(self._fetch_offered(inflow))
 
@@ -102,7 +116,7 @@ class Puller:
                 if group[0] not in failed and (error := await self._bring(*group, None)):
                     failed[group[0]] = error
 
-            await for_each(groups, bring, max(self._inflows[source.site].at_once for source, _ in groups))
+            await for_each(groups, bring, max(self._inflows[source.site].large.at_once for source, _ in groups))
             missing = await self._missing(missing, None)
 
     async def _missing_at_site(self, digests: Sequence[Digest], hold: Hold | None) -> list[Digest]:
@@ -140,7 +154,8 @@ class Puller:
     async def _bring(self, source: Server, sizes: dict[Digest, int], hold: Hold | None) -> StoreError | None:
         """Returns the source's failure, and raises this server's own."""
         inflow = self._inflows[source.site]
-        async with inflow.room:
+        lane = inflow.small if sum(sizes.values()) < _SMALL_BYTES else inflow.large
+        async with lane.room:
             others = [self._arriving[digest] for digest in sizes if digest in self._arriving]
             mine = [digest for digest in sizes if digest not in self._arriving]
             with self._bringing(mine):
@@ -149,7 +164,7 @@ class Puller:
                     totals = itertools.accumulate(sizes[digest] for digest in wanted)
                     wanted = wanted[: sum(total <= room_bytes for total in totals)]
                     try:
-                        async with inflow.streams:
+                        async with lane.streams:
                             chunks = await source.get(wanted)
                     except StoreError as error:
                         return error
