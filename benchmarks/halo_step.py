@@ -1,4 +1,4 @@
-"""Times a halo step (compute, then four messages a rank) under `towline run` and under stock `mpiexec`, in turn.
+"""Times a halo step of any shape (compute, then four messages a rank) under Towline and stock `mpiexec`, in turn.
 
 .venv/bin/python benchmarks/halo_step.py                       8 ranks on this machine
 .venv/bin/python benchmarks/halo_step.py --nodes 2             on two nodes of one site in the lab
@@ -7,7 +7,16 @@
 
 import argparse
 
-from message_rig import compare, in_the_lab, on_this_machine
+from message_report import add_options, report
+from message_rig import in_the_lab, on_this_machine
+
+
+def halo_steps(args, nodes):
+    place = in_the_lab(args.sites, args.nodes, args.ranks // nodes, args.rtt_ms)
+    with place if nodes > 1 else on_this_machine(args.ranks) as bench:
+        title = f"halo {args.bytes} B, {args.sites} x {args.nodes} nodes"
+        arguments = ["halo", args.steps, args.compute_ms, args.bytes]
+        yield from bench.compare(title, arguments, ["exchange_ms", "step_ms", "p99_ms", "max_ms"], args)
 
 
 def main():
@@ -19,16 +28,12 @@ def main():
     parser.add_argument("--compute-ms", type=float, default=40)
     parser.add_argument("--bytes", type=int, default=130_000)
     parser.add_argument("--steps", type=int, default=100)
-    parser.add_argument("--repeats", type=int, default=3)
+    add_options(parser)
     args = parser.parse_args()
     nodes = args.sites * args.nodes
     if args.ranks % nodes:
         parser.error(f"{args.ranks} ranks do not divide among {nodes} nodes")
-    place = in_the_lab(args.sites, args.nodes, args.ranks // nodes, args.rtt_ms)
-    with place if nodes > 1 else on_this_machine(args.ranks) as bench:
-        title = f"halo {args.bytes} B, {args.sites} x {args.nodes} nodes"
-        arguments = ["halo", args.steps, args.compute_ms, args.bytes]
-        compare(title, bench, arguments, ["exchange_ms", "max_ms", "p99_ms", "step_ms"], args.repeats)
+    report(halo_steps(args, nodes), args)
 
 
 if __name__ == "__main__":

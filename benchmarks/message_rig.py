@@ -53,10 +53,23 @@ class Bench:
             launcher = self.lab.mpiexec(self.places) if self.lab else [BIN / "mpiexec", "-n", self.ranks]
             env = os.environ | stock_env(settings)
             try:
-                results[name] = result_of(self._start([*launcher, self.inputs / "traffic", *arguments], env), 90)
+                process = self._start([*launcher, self.inputs / "traffic", *arguments], env)
+                results[f"stock {name}"] = result_of(process, 90)
             except RuntimeError as error:
                 print(f"stock with {name}: {error}", file=sys.stderr)
         return results
+
+    def start_gforker(self, *arguments):
+        """Hydra deadlocks with hundreds of ranks on one host, so this is stock's best launcher for them."""
+        command = [BIN / "mpiexec.gforker", "-n", self.ranks, self.inputs / "traffic", *arguments]
+        return self._start(command, os.environ | stock_env(SHARED_MEMORY["ofi"]))
+
+    def compare(self, case, arguments, figures, args):
+        """Runs Towline and stock in turn."""
+        for _ in range(args.repeats):
+            results = {"towline": self.towline(*arguments)} | (self.stock(*arguments) if args.stock else {})
+            for who, result in results.items():
+                yield case, who, {figure: result[figure] for figure in figures}
 
     def _start(self, command, env):
         pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
@@ -86,33 +99,15 @@ def on_this_machine(ranks):
 
 
 @contextlib.contextmanager
-def in_the_lab(sites, nodes, ranks_per_node, rtt_ms=20.0, link_bytes_s=UNLIMITED_BYTES_S, **options):
-    """Each site has just `nodes` nodes, and the job needs them all."""
-    names = ["kestrel", "marlin", "osprey"][:sites]
+def in_the_lab(sites, nodes, ranks_per_node, rtt_ms=20.0, link_bytes_s=UNLIMITED_BYTES_S, idle_sites=0, **options):
+    """Each site has just `nodes` nodes, and the job needs all but those of the idle sites."""
+    names = ["kestrel", "marlin", "osprey"][: sites + idle_sites]
     shape = {"slots_per_node": ranks_per_node, "node_limit": nodes, "max_nodes_per_pilot": nodes, "wall_limit_s": 7200}
     rates = {"uplink_bytes_s": UNLIMITED_BYTES_S, "node_bytes_s": UNLIMITED_BYTES_S}
     layout = trace(*(site(name, **shape, **rates) for name in names), rtt_ms=rtt_ms, link_bytes_s=link_bytes_s)
     if sites == 1:
         places = {(names[0], f"node{index + 1}"): ranks_per_node for index in range(nodes)}
     else:  # stock MPICH has no gateways, so it runs on the machines that have a route between sites
-        places = dict.fromkeys(names, nodes * ranks_per_node)
+        places = dict.fromkeys(names[:sites], nodes * ranks_per_node)
     with tempfile.TemporaryDirectory() as directory, running_lab(Path(directory, "lab"), layout, **options) as lab:
         yield Bench(Path(directory), sites * nodes * ranks_per_node, lab, places)
-
-
-def spread(values):
-    return f"{statistics.median(values):.4g} ({min(values):.4g} to {max(values):.4g})"
-
-
-def compare(title, bench, arguments, figures, repeats):
-    """Runs the two in turn, and prints each figure's median and range. The first figure picks stock's best settings."""
-    ours, theirs = [], {}
-    for _ in range(repeats):
-        ours.append(bench.towline(*arguments))
-        for name, result in bench.stock(*arguments).items():
-            theirs.setdefault(name, []).append(result)
-    best = min(theirs, key=lambda name: statistics.median(run[figures[0]] for run in theirs[name]))
-    for figure in figures:
-        towline, stock = ([run[figure] for run in runs] for runs in (ours, theirs[best]))
-        ratio = statistics.median(towline) / statistics.median(stock)
-        print(f"{title}, {figure}: towline {spread(towline)}, {best} {spread(stock)}, ratio {ratio:.3f}", flush=True)

@@ -1,52 +1,74 @@
 """Times messages under Towline beside stock MPICH, one row of docs/performance/messages.md at a time.
 
-.venv/bin/python benchmarks/messages.py ROW...
+.venv/bin/python benchmarks/messages.py ROW... [--baseline OTHER/.venv/bin/python]
 
-The rows about halo steps are in halo_step.py. Every rank needs a core of its own, except in the row `start`.
+Every rank needs a core of its own, except in the row `start`. With --baseline, each run is followed by the same run
+under the Towline that the other interpreter has installed.
 """
 
 import argparse
-import os
 import statistics
-import subprocess
 import time
 
 import psutil
-from message_rig import BIN, UNLIMITED_BYTES_S, compare, in_the_lab, on_this_machine, result_of, spread, stock_env
+from message_report import add_options, report
+from message_rig import UNLIMITED_BYTES_S, in_the_lab, on_this_machine, result_of
 
 from towline.client import Client
+from towline.protocol.deployment import Timing
 
 SLOWED_GATEWAY_BYTES_S = 125e6  # a tenth of 10 Gbit/s
+HALO_FIGURES = ["exchange_ms", "step_ms", "p99_ms", "max_ms"]
 
 
 def _pingpong(title, bench, args):
     for size in (8, 4_000_000):
-        compare(f"{title}, {size} B", bench, ["pingpong", size, 1], ["one_way_us"], args.repeats)
+        yield from bench.compare(f"{title}, {size} B", ["pingpong", size, 1], ["one_way_us"], args)
 
 
 def node(args):
     """Latency and transfer time on one node."""
     with on_this_machine(2) as bench:
-        _pingpong("same node", bench, args)
+        yield from _pingpong("same node", bench, args)
 
 
 def site(args):
     """Latency, transfer time and reductions between two nodes of a site."""
     with in_the_lab(1, 2, 1) as bench:
-        _pingpong("same site", bench, args)
-        compare("same site, 300 reductions a step", bench, ["solver", 30], ["step_ms"], args.repeats)
+        yield from _pingpong("same site", bench, args)
+        yield from bench.compare("same site, 300 reductions a step", ["solver", 30], ["step_ms"], args)
 
 
 def reductions(args):
     """A model with 300 reductions a step, on one node."""
     with on_this_machine(args.ranks or 8) as bench:
-        compare("300 reductions a step", bench, ["solver", 300], ["step_ms"], args.repeats)
+        yield from bench.compare("300 reductions a step", ["solver", 300], ["step_ms"], args)
+
+
+def halo_site(args):
+    """Steps of 40 ms with four halos of 130 KB, on two nodes of a site."""
+    with in_the_lab(1, 2, (args.ranks or 8) // 2) as bench:
+        yield from bench.compare("halo in a site", ["halo", 50, 40, 130_000], ["step_ms"], args)
+
+
+def halo_wan(args):
+    """The same across two sites 20 ms apart."""
+    with in_the_lab(2, 1, (args.ranks or 8) // 2) as bench:
+        yield from bench.compare("130 KB halo across sites", ["halo", 100, 40, 130_000], HALO_FIGURES, args)
+
+
+def halo_4mb(args):
+    """The same with halos of 4 MB."""
+    with in_the_lab(2, 1, (args.ranks or 8) // 2) as bench:
+        yield from bench.compare("4 MB halo across sites", ["halo", 30, 40, 4_000_000], HALO_FIGURES, args)
 
 
 def _lab_processes(lab, module):
-    commands = {each: each.info["cmdline"] or [] for each in psutil.process_iter(["cmdline"])}
-    running = (each for each, command in commands.items() if module in command)
-    return [each for each in running if str(lab.home) in commands[each] + commands.get(each.parent(), [])]
+    def commands(process):
+        return [word for each in (process, *process.parents()) for word in each.cmdline()]
+
+    running = (each for each in psutil.process_iter(["cmdline"]) if module in (each.info["cmdline"] or []))
+    return [each for each in running if str(lab.home) in commands(each)]
 
 
 def _cpu_s(processes):
@@ -58,9 +80,8 @@ def throughput(args):
     for rtt_ms in args.rtt_ms:
         for gateways in args.gateways:
             with in_the_lab(2, (args.ranks or 12) // 4, 2, rtt_ms, gateways=gateways) as bench:
-                runs = [_stream(bench) for _ in range(args.repeats)]
-            figures = ", ".join(f"{name} {spread([run[name] for run in runs])}" for name in runs[0])
-            print(f"30% across {rtt_ms:g} ms, {gateways} gateways a site: {figures}", flush=True)
+                for _ in range(args.repeats):
+                    yield f"30% across {rtt_ms:g} ms, {gateways} gateways a site", "towline", _stream(bench)
 
 
 def _stream(bench):
@@ -70,8 +91,8 @@ def _stream(bench):
     before = {name: _cpu_s(processes) for name, processes in watched.items()}
     time.sleep(watch_s)
     cores = {name: (_cpu_s(processes) - before[name]) / watch_s for name, processes in watched.items()}
-    router_mb = max(router.memory_info().rss for router in watched["router"]) / 2**20
-    result = result_of(process) | {"router_mb": router_mb}
+    memory = {f"{name}_mb": max(each.memory_info().rss for each in watched[name]) / 2**20 for name in modules}
+    result = result_of(process) | memory
     return result | {f"{name}_cores_per_gb_s": used / result["crossing_gb_s"] for name, used in cores.items()}
 
 
@@ -90,78 +111,100 @@ def _steps_between(result, from_at, to_at):
     return steps_ms
 
 
+def _strike(bench, process, kind, **fields):
+    """Returns the steps before the fault, those from 2 s after it, and the longest since it."""
+    _once_warm(process)
+    time.sleep(2)
+    struck_at = time.time()
+    bench.lab.fault(kind, **fields)
+    result = result_of(process)
+    bench.lab.heal()
+    with Client(bench.lab.home) as client:
+        assert len(client.status("last").incarnations) == 1, "the job was restarted"
+    while not all(daemon.listens for daemon in bench.lab.state().daemons):
+        time.sleep(0.1)
+    before = _steps_between(result, 0, struck_at)
+    return before, _steps_between(result, struck_at + 2, float("inf")), max(result["steps_ms"][len(before) :])
+
+
 def gateway(args):
     """One of four gateways is slowed, or killed, under halos of 4 MB."""
     faults = {"slow_gateway": {"factor": SLOWED_GATEWAY_BYTES_S / UNLIMITED_BYTES_S}, "gateway_crash": {}}
-    with in_the_lab(2, 2, (args.ranks or 8) // 4, gateways=4) as bench, Client(bench.lab.home) as client:
+    with in_the_lab(2, 2, (args.ranks or 8) // 4, gateways=4) as bench:
         for kind, fields in faults.items():
-            ratios, worst_ms = [], []
             for _ in range(args.repeats):
-                process = _once_warm(bench.start_towline("halo", 120, 40, 4_000_000))
-                time.sleep(2.5)
-                struck_at = time.time()
-                bench.lab.fault(kind, site="kestrel", **fields)
-                result = result_of(process)
-                bench.lab.heal()
-                assert len(client.status("last").incarnations) == 1, "the job was restarted"
-                before = _steps_between(result, 0, struck_at)
-                after = _steps_between(result, struck_at + 2, float("inf"))
-                ratios.append(statistics.mean(after) / statistics.mean(before))
-                worst_ms.append(max(result["steps_ms"][len(before) :]))
-                time.sleep(2)  # a killed gateway comes back
-            print(f"{kind}: step from 2 s on over step before {spread(ratios)}, worst step ms {spread(worst_ms)}")
+                process = bench.start_towline("halo", 100, 40, 4_000_000)
+                before, after, worst_ms = _strike(bench, process, kind, site="kestrel", **fields)
+                ratio = statistics.mean(after) / statistics.mean(before)
+                yield kind, "towline", {"step_after_2_s_over_before": ratio, "worst_step_ms": worst_ms}
+
+
+def _silent_fault(title, bench, args, kind, choices):
+    """A step that writes a file needs the job's channels too, and not only its lanes."""
+    options = "--checkpoint-every", "1h", "--site", "kestrel", "--site", "marlin"
+    for fields in choices * args.repeats:
+        process = bench.start_towline("logged", 90, 40, 130_000, options=options)
+        yield title, "towline", {"worst_step_ms": _strike(bench, process, kind, **fields)[2]}
+
+
+def vanish(args):
+    """Each of a site's two gateways loses its host, under halo steps that write a file. Default time-outs."""
+    with in_the_lab(2, 1, 2, timing=Timing()) as bench:
+        victims = [{"daemon": f"gateway-kestrel-{index}"} for index in range(2)]
+        yield from _silent_fault("a gateway's host vanishes", bench, args, "lose_host", victims)
+
+
+def detour(args):
+    """The link between the job's two sites is cut under the same steps, and a third site is linked to both."""
+    with in_the_lab(2, 1, 2, idle_sites=1, timing=Timing()) as bench:
+        yield from _silent_fault("the link is cut", bench, args, "link_cut", [{"source": "kestrel", "to": "marlin"}])
+
+
+def _p99(steps_ms):
+    return statistics.quantiles(steps_ms, n=100, method="inclusive")[98]
 
 
 def copy(args):
     """Halo steps while a checkpoint of 256 MB a rank crosses the same link of 4 Gbit/s."""
     with in_the_lab(2, 1, (args.ranks or 8) // 2, link_bytes_s=500e6) as bench, Client(bench.lab.home) as client:
-        quiet_ms, busy_ms = [], []
         for _ in range(args.repeats):
-            quiet_ms.append(bench.towline("halo", 150, 40, 130_000)["p99_ms"])
+            quiet_ms = bench.towline("halo", 150, 40, 130_000)["p99_ms"]
             process = bench.start_towline("halo", 400, 40, 130_000, 256, options=("--checkpoint-every", "6s"))
             result, during = result_of(process), []
             durable = [line.at for line in client.story("last") if line.kind == "checkpointed"]
             for at in durable:  # each direction's 1 GB needs the link for the last 2 s at least
                 during += _steps_between(result, at - 1.9, at)
-            busy_ms.append(statistics.quantiles(during, n=100, method="inclusive")[98])
-        ratio = statistics.median(busy_ms) / statistics.median(quiet_ms)
-        print(f"halo p99 ms: while copying {spread(busy_ms)}, without {spread(quiet_ms)}, ratio {ratio:.3f}")
+            figures = {"p99_ratio": _p99(during) / quiet_ms, "p99_copying_ms": _p99(during), "p99_without_ms": quiet_ms}
+            yield "halo during a copy", "towline", figures
 
 
 def start(args):
     """From the command to the end of the last MPI_Init, with Towline's pilots already running."""
     ranks = args.ranks or 512
     with in_the_lab(1, args.nodes, ranks // args.nodes) as bench:
+        launchers = {"towline": bench.start_towline} | ({"stock": bench.start_gforker} if args.stock else {})
         bench.towline("init")
-        ours, theirs = [], []
         for _ in range(args.repeats):
-            began_at = time.time()
-            ours.append(bench.towline("init")["ready_at"] - began_at)
-            began_at = time.time()
-            # Hydra deadlocks with this many ranks on one host, so stock's best launcher here is gforker.
-            command = [BIN / "mpiexec.gforker", "-n", str(ranks), bench.inputs / "traffic", "init"]
-            pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
-            process = subprocess.Popen(command, env=os.environ | stock_env({"MPIR_CVAR_CH4_NETMOD": "ofi"}), **pipes)
-            theirs.append(result_of(process)["ready_at"] - began_at)
-        ratio = statistics.median(ours) / statistics.median(theirs)
-        print(f"start of {ranks} ranks, s: towline {spread(ours)}, stock {spread(theirs)}, ratio {ratio:.3f}")
+            for who, launch in launchers.items():
+                began_at = time.time()
+                yield f"start of {ranks} ranks", who, {"ready_s": result_of(launch("init"))["ready_at"] - began_at}
 
 
 def main():
-    rows = {row.__name__: row for row in (node, site, reductions, throughput, gateway, copy, start)}
+    inside, across = (node, site, reductions, halo_site, start), (halo_wan, halo_4mb, throughput)
+    rows = {row.__name__.replace("_", "-"): row for row in (*inside, *across, gateway, vanish, detour, copy)}
     listing = "\n".join(f"  {name:12}{row.__doc__}" for name, row in rows.items())
     parser = argparse.ArgumentParser(
         description=__doc__, epilog=f"rows:\n{listing}", formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("rows", nargs="+", choices=rows, metavar="ROW")
-    parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--ranks", type=int)
     parser.add_argument("--nodes", type=int, default=16, help="for `start`")
     parser.add_argument("--rtt-ms", type=float, nargs="+", default=[10, 40], help="for `throughput`")
-    parser.add_argument("--gateways", type=int, nargs="+", default=[1, 2, 4], help="for `throughput`")
+    parser.add_argument("--gateways", type=int, nargs="+", default=[4], help="for `throughput`")
+    add_options(parser)
     args = parser.parse_args()
-    for name in args.rows:
-        rows[name](args)
+    report((run for name in args.rows for run in rows[name](args)), args)
 
 
 if __name__ == "__main__":

@@ -74,8 +74,14 @@ static void exchange(struct halo *halo, int step) {
     for (int i = 0; i < 4; i++) check(halo->in[i], halo->bytes, step, halo->neighbours[i]);
 }
 
-/* halo STEPS COMPUTE_MS BYTES [STATE_MB]. Prints rank 0's steps, and the Unix time at which the first began. */
-static void halo_steps(int steps, double compute_s, long bytes, long state_bytes) {
+static void log_step(int step) {
+    FILE *file = fopen("step", "w");
+    if (!file || fprintf(file, "%d\n", step) < 0 || fclose(file)) MPI_Abort(WORLD, 4);
+}
+
+/* halo STEPS COMPUTE_MS BYTES [STATE_MB]. Prints rank 0's steps, and the Unix time at which the first began.
+ * Under the name `logged`, the last rank also rewrites a file in every step. */
+static void halo_steps(int steps, double compute_s, long bytes, long state_bytes, int logged) {
     enum { WARM_UP = 25 };
     struct halo halo = new_halo(bytes);
     volatile uint64_t *state = new_message(state_bytes);
@@ -86,6 +92,7 @@ static void halo_steps(int steps, double compute_s, long bytes, long state_bytes
         double start = now();
         for (long i = 0; i < state_bytes / 8; i += 4096) state[i]++; /* so that every checkpoint is all new */
         compute(compute_s);
+        if (logged && me == ranks - 1) log_step(step);
         double computed = now();
         exchange(&halo, step + WARM_UP);
         if (step >= 0) step_s[step] = now() - start, exchange_s += now() - computed;
@@ -191,7 +198,8 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(WORLD, &me);
     MPI_Comm_size(WORLD, &ranks);
 #define IS(name) !strcmp(argv[1], name)
-    if (IS("halo")) halo_steps(atoi(argv[2]), atof(argv[3]) / 1e3, atol(argv[4]), argc > 5 ? atol(argv[5]) << 20 : 0);
+    if (IS("halo") || IS("logged"))
+        halo_steps(atoi(argv[2]), atof(argv[3]) / 1e3, atol(argv[4]), argc > 5 ? atol(argv[5]) << 20 : 0, IS("logged"));
     if (IS("pingpong")) pingpong(atol(argv[2]), atof(argv[3]));
     if (IS("solver")) solver(atoi(argv[2]));
     if (IS("stream")) stream(atof(argv[2]));
