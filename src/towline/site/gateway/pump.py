@@ -1,7 +1,7 @@
-"""Moves bytes between pairs of sockets with `splice`, so that they never enter Python.
+"""Moves bytes between pairs of sockets with `splice`, so that they seldom enter Python.
 
-A direction borrows a pipe only while bytes are on their way: an ordinary account may have few large pipes, and a
-gateway has thousands of mostly idle connections.
+A pump has one pipe, which it always leaves empty: what a socket will not take yet is copied out. An account's pipes
+have an allowance, commonly 64 MB, past which each new one, a rank's stdout included, gets two pages.
 """
 
 import contextlib
@@ -14,9 +14,9 @@ import threading
 
 from towline.net.sockets import favour_bursts
 
-_PIPE_BYTES = 1 << 20
-_IDLE_PIPES = 4
+_PIPE_BYTES = 512 << 10
 _FLAGS = os.SPLICE_F_MOVE | os.SPLICE_F_NONBLOCK
+_NOTHING = memoryview(b"")
 
 
 class _End:
@@ -25,8 +25,7 @@ class _End:
     def __init__(self, sock: socket.socket) -> None:
         self.sock, self.fd = sock, sock.fileno()
         self.other = self
-        self.pipe: tuple[int, int] | None = None
-        self.pending_bytes = 0
+        self.pending = _NOTHING
         self.finished = False  # nothing more will be read
         self.mask = 0
 
@@ -37,7 +36,7 @@ class Pump:
     def __init__(self) -> None:
         self._epoll = select.epoll()
         self._ends: dict[int, _End] = {}
-        self._pipes: list[tuple[int, int]] = []
+        self._outlet, self._inlet = os.pipe()
         self._arrivals: queue.SimpleQueue[tuple[socket.socket, socket.socket]] = queue.SimpleQueue()
         self._bell = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_SEMAPHORE)
         self._epoll.register(self._bell, select.EPOLLIN)
@@ -47,6 +46,8 @@ class Pump:
         """Takes both sockets over, and closes them when they are done."""
         favour_bursts(first)
         favour_bursts(second)
+        with contextlib.suppress(PermissionError):  # past the account's allowance; the next pair tries again
+            fcntl.fcntl(self._inlet, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
         self._arrivals.put((first, second))
         os.eventfd_write(self._bell, 1)
 
@@ -64,41 +65,33 @@ class Pump:
 
     def _serve(self, end: _End, events: int) -> None:
         try:
-            if end.other.pending_bytes and events & ~select.EPOLLIN:
-                self._write_from(end.other)
-            if end.mask & select.EPOLLIN and events & ~select.EPOLLOUT:
-                self._read_from(end)
+            if events != select.EPOLLIN and (pending := end.other.pending):
+                end.other.pending = pending[end.sock.send(pending) :] or _NOTHING
+            if events != select.EPOLLOUT and end.mask & select.EPOLLIN:
+                self._pass_on(end)
+        except BlockingIOError:
+            pass
         except OSError:
             end.finished = end.other.finished = True
-        self._watch(end)
+        if events != select.EPOLLIN or end.pending or end.finished:
+            self._watch(end)
 
-    def _read_from(self, end: _End) -> None:
-        end.pipe = self._pipes.pop() if self._pipes else _new_pipe()
-        with contextlib.suppress(BlockingIOError):
-            end.pending_bytes = os.splice(end.fd, end.pipe[1], _PIPE_BYTES, flags=_FLAGS)
-            if not end.pending_bytes:
-                end.finished = True
-                end.other.sock.shutdown(socket.SHUT_WR)
-        self._write_from(end)
-
-    def _write_from(self, end: _End) -> None:
-        assert end.pipe
+    def _pass_on(self, end: _End) -> None:
+        if not (piped_bytes := os.splice(end.fd, self._inlet, _PIPE_BYTES, flags=_FLAGS)):
+            end.finished = True
+            return end.other.sock.shutdown(socket.SHUT_WR)
         try:
-            while end.pending_bytes:
-                end.pending_bytes -= os.splice(end.pipe[0], end.other.fd, end.pending_bytes, flags=_FLAGS)
-        except BlockingIOError:
-            return
-        if len(self._pipes) < _IDLE_PIPES:
-            self._pipes.append(end.pipe)
-            end.pipe = None
-        else:
-            _close_pipe(end)
+            while piped_bytes:
+                piped_bytes -= os.splice(self._outlet, end.other.fd, piped_bytes, flags=_FLAGS)
+        finally:
+            if piped_bytes:
+                end.pending = memoryview(os.read(self._outlet, piped_bytes))
 
     def _watch(self, one: _End) -> None:
         done = one.finished and one.other.finished
         for end in (one, one.other):
-            mask = 0 if end.finished or end.pending_bytes else select.EPOLLIN
-            mask |= select.EPOLLOUT if end.other.pending_bytes and not done else 0
+            mask = 0 if end.finished or end.pending else select.EPOLLIN
+            mask |= select.EPOLLOUT if end.other.pending and not done else 0
             if mask != end.mask:
                 # A socket with an empty mask would still report hang-ups, over and over.
                 if not mask:
@@ -109,17 +102,3 @@ class Pump:
             if done:
                 del self._ends[end.fd]
                 end.sock.close()
-                _close_pipe(end)
-
-
-def _new_pipe() -> tuple[int, int]:
-    pipe = os.pipe()
-    with contextlib.suppress(PermissionError):  # past the account's allowance, a small pipe still works
-        fcntl.fcntl(pipe[1], fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
-    return pipe
-
-
-def _close_pipe(end: _End) -> None:
-    for fd in end.pipe or ():
-        os.close(fd)
-    end.pipe = None

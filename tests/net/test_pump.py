@@ -1,0 +1,47 @@
+"""A gateway's pump, between plain sockets."""
+
+import contextlib
+import random
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+from towline.site.gateway.pump import Pump
+
+
+def _through(pump, stack):
+    ends = []
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        for _ in range(2):
+            ends += [stack.enter_context(socket.create_connection(server.getsockname(), 30)), server.accept()[0]]
+    for inner in ends[1::2]:
+        inner.setblocking(False)
+        inner.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 20_000)
+    pump.join(*ends[1::2])
+    return ends[::2]
+
+
+def _send(sock, data):
+    sock.sendall(data)
+    sock.shutdown(socket.SHUT_WR)
+
+
+def _receive(sock):
+    return b"".join(iter(lambda: sock.recv(1 << 16), b""))
+
+
+def test_pairs_that_share_the_pipe_neither_mix_nor_wait_for_a_blocked_or_broken_one():
+    pump, chance = Pump(), random.Random(1)
+    with ThreadPoolExecutor(16) as threads, contextlib.ExitStack() as stack:
+        blocked, broken, *busy = (_through(pump, stack) for _ in range(5))
+        held = chance.randbytes(12 << 20)
+        threads.submit(_send, blocked[0], held)
+        threads.submit(_send, broken[0], held)
+        broken[1].recv(1)
+        broken[1].close()
+        flows = [(*ends, chance.randbytes(3 << 20)) for pair in busy for ends in (pair, pair[::-1])]
+        arrivals = []
+        for source, sink, data in flows:
+            threads.submit(_send, source, data)
+            arrivals.append(threads.submit(_receive, sink))
+        assert all(arrival.result() == data for arrival, (_, _, data) in zip(arrivals, flows, strict=True))
+        assert _receive(blocked[1]) == held
