@@ -108,6 +108,28 @@ def test_a_slow_lane_is_avoided_and_used_again_when_it_recovers():
     assert lane.acknowledged - before >= 15
 
 
+def test_a_new_lane_is_loaded_only_as_it_proves_itself():
+    trunk = SimulatedTrunk([10])
+    for _ in range(5):
+        trunk.step(packets=30)
+    trunk.open(10)
+    new, carried = list(trunk.paths)[1], []
+    for _ in range(12):
+        before = new.acknowledged
+        trunk.step(packets=30)
+        carried.append(new.acknowledged - before)
+    assert max(carried[:2]) <= 3 and carried[-1] >= 12
+
+
+def test_lanes_that_lag_under_load_draw_few_copies():
+    trunk = SimulatedTrunk([10] * 3)
+    for step in range(60):
+        for index, path in enumerate(trunk.paths.values()):
+            path["delay_ms"] = 10 if index == step % 3 else 60
+        trunk.step(packets=60)
+    assert trunk.carried < 1.12 * trunk.sender.sent
+
+
 def test_an_acknowledgement_of_what_was_never_sent_is_refused():
     trunk = SimulatedTrunk([1])
     trunk.send(b"x")

@@ -21,6 +21,7 @@ from towline.protocol.guests import GUESTS_PER_RANK, guests_of, home_of, is_gues
 _KIB, _MIB = 1 << 10, 1 << 20
 _MAX_RING_BYTES, _MIN_RING_BYTES = _MIB, 16 * _KIB
 _SPIN_ON_OWN_CORE_S, _SPIN_ON_SHARED_CORE_S = 0.1, 0.002
+_SPIN_ACROSS_SITES_S = 0.0003  # a longer wait is for the link, and the router needs the core meanwhile
 _REPORTED_PAIRS_PER_RANK = 8
 
 
@@ -78,6 +79,7 @@ class Fabric:
 
     async def start(self, saved: Sequence[Digest] | None) -> None:
         context, ranks = self._context, len(self._node_of)
+        own_spin_s = _SPIN_ACROSS_SITES_S if self._far else _SPIN_ON_OWN_CORE_S
         # Inside a site, busy pairs leave the router for sockets of their own, so one plane is enough.
         planes = min(MAX_PLANES, max(len(node.ranks) for node in context.launch.nodes)) if self._far else 1
         self._file = NodeFile.create(
@@ -88,7 +90,7 @@ class Fabric:
             _ring_bytes(shutil.disk_usage(context.run_dir).free, len(self._local)),
             _limits(ranks),
             own_cores=bool(context.cores),
-            spin_s=_SPIN_ON_OWN_CORE_S if context.cores else _SPIN_ON_SHARED_CORE_S,
+            spin_s=own_spin_s if context.cores else _SPIN_ON_SHARED_CORE_S,
             planes=planes,
         )
         self._mailboxes = self._file.mailboxes

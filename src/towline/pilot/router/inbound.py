@@ -4,6 +4,7 @@ import contextlib
 from collections import defaultdict, deque
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from time import monotonic
 
 from towline.pilot.router import control
 from towline.pilot.router.loop import Loop
@@ -12,6 +13,9 @@ from towline.pilot.router.packets import NUMBER, records_in
 from towline.pilot.router.trunk import Receiver
 from towline.pilot.router.wire import Wire
 from towline.protocol.guests import home_of
+
+# An acknowledgement costs each gateway as much as 64 KB do, so those of a burst wait for each other.
+_BURST_BYTES, _ACKNOWLEDGE_AFTER_S = 192 << 10, 0.003
 
 
 class Deliveries:
@@ -63,6 +67,8 @@ class Deliveries:
 
     def sleepers(self) -> list[int]:
         """The ranks that have something new, and must be woken for it."""
+        if not self._served:
+            return []
         memory_fence()
         served, self._served = self._served, set()
         return [rank for rank in served if self._mailboxes[rank].claim_wake_up()]
@@ -82,10 +88,15 @@ class Inbound(Loop[control.ToInbound]):
         self._receivers: dict[int, Receiver] = defaultdict(Receiver)
         self._node_at: dict[Wire, int] = {}
         self._counts: dict[Wire, int] = {}
+        self._owed_at_s: dict[Wire, float] = {}  # when each acknowledgement must leave, soonest first
 
     def run(self) -> None:
         while True:
-            self._handle(self._wait(-1))
+            due_s = next(iter(self._owed_at_s.values()), None)
+            self._handle(self._wait(-1 if due_s is None else max(0.0, due_s - monotonic())))
+            now_s = monotonic()
+            for wire in [wire for wire, due_s in self._owed_at_s.items() if due_s <= now_s]:
+                self._acknowledge(wire)
             self._serve_ranks()
 
     def _serve_ranks(self) -> None:
@@ -107,14 +118,21 @@ class Inbound(Loop[control.ToInbound]):
         self._proxy.send(control.Done(ticket=order.ticket))
 
     def _read(self, wire: Wire) -> None:
-        node, before = self._node_at[wire], self._counts[wire]
+        node, size_bytes = self._node_at[wire], 0
         for packet in wire.read():
+            size_bytes += len(packet)
             for contents in self._receivers[node].accept(packet):
                 self._deliveries.deliver(node, contents)
             self._counts[wire] += 1
-        if self._counts[wire] > before:
-            self._queue(wire, NUMBER.pack(self._counts[wire]))
-            self._serve_ranks()
+        if size_bytes >= _BURST_BYTES:
+            self._owed_at_s.setdefault(wire, monotonic() + _ACKNOWLEDGE_AFTER_S)
+        elif size_bytes:
+            self._acknowledge(wire)
+
+    def _acknowledge(self, wire: Wire) -> None:
+        self._owed_at_s.pop(wire, None)
+        self._queue(wire, NUMBER.pack(self._counts[wire]))
 
     def _forget(self, wire: Wire) -> None:
         del self._node_at[wire], self._counts[wire]
+        self._owed_at_s.pop(wire, None)

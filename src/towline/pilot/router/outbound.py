@@ -14,10 +14,10 @@ from towline.pilot.router.wire import Wire
 from towline.protocol.guests import home_of
 
 _SEND_AT_BYTES = 64 << 10
-_TICK_S = 0.005
+_TICK_S = 0.02
 _UNREACHABLE_S = 1.0
 _SPREAD_AFTER_PACKETS = 32  # a trunk that is used this much gets a lane through a second gateway
-_BYTES_PER_LANE = 512 << 10  # in flight; one TCP stream carries little more than its buffer per round trip
+_BYTES_PER_LANE = 4 << 20  # in flight: a TCP stream's largest buffer. More lanes than needed would idle and go cold
 _MAX_LANES = 16
 
 

@@ -12,10 +12,14 @@ from dataclasses import dataclass, field
 
 from towline.pilot.router.packets import NUMBER
 
-_NOMINAL_LANE_BYTES_S = 200e6  # weighs a lane's load against its delay
+# A lane's TCP window lives in a gateway, out of sight. This guess at it also opens with use, and closes when idle.
+_COLD_WINDOW_BYTES, _WARM_WINDOW_BYTES, _COOLS_AFTER_S = 128 << 10, 3 << 20, 0.2
+_LEAST_DELAY_S = 0.001
 _OVERDUE_FACTOR, _OVERDUE_MARGIN_S = 2.0, 0.010
 _REMEASURE_S = 0.25
 _UNMEASURED_S = 0.1
+# When everything is slow, copies only add to the load. So they are rationed, except from a lane that has fallen silent.
+_COPY_SHARE, _MOST_COPY_BYTES, _SILENT_S = 0.05, 8 << 20, 0.25
 
 
 @dataclass(slots=True)
@@ -32,13 +36,18 @@ class Lane:
     active_at_s: float = 0.0  # its last acknowledgement, or the sending that ended an idle time
     load_bytes: int = 0
     acknowledged: int = 0
+    window_bytes: int = _COLD_WINDOW_BYTES
     flight: deque[tuple[_Packet, float]] = field(default_factory=deque)
 
     def expected_s(self) -> float:
-        return self.delay_s + self.load_bytes / _NOMINAL_LANE_BYTES_S
+        """What does not fit the window waits for further round trips. The load that fits only breaks ties."""
+        extra_trips = max(0, self.load_bytes - self.window_bytes) / self.window_bytes
+        return (self.delay_s + _LEAST_DELAY_S) * (1 + self.load_bytes / _WARM_WINDOW_BYTES + extra_trips)
 
     def carry(self, packet: _Packet, now_s: float) -> None:
         if not self.flight:
+            if now_s - self.active_at_s > _COOLS_AFTER_S:
+                self.window_bytes = _COLD_WINDOW_BYTES
             self.active_at_s = now_s
         self.flight.append((packet, now_s))
         self.load_bytes += len(packet.body)
@@ -53,6 +62,7 @@ class Sender:
         self.pending_bytes = 0
         self.progress_at_s = 0.0
         self._unassigned: list[_Packet] = []
+        self._copy_bytes: float = _MOST_COPY_BYTES
 
     def send(self, body: bytearray, now_s: float) -> None:
         """`body` begins with room for its NUMBER, and is the sender's from now on."""
@@ -62,6 +72,7 @@ class Sender:
         self.sent += 1
         self.pending += 1
         self.pending_bytes += len(body)
+        self._copy_bytes = min(self._copy_bytes + _COPY_SHARE * len(body), _MOST_COPY_BYTES)
         packet = _Packet(body)
         self._assign(packet, now_s)
         for lane in self.lanes:  # a shunned lane can only clear its name with a real packet, so it gets a copy
@@ -95,6 +106,8 @@ class Sender:
         while lane.acknowledged < count:
             packet, sent_at_s = lane.flight.popleft()
             lane.acknowledged += 1
+            if 2 * lane.load_bytes > lane.window_bytes:
+                lane.window_bytes = min(lane.window_bytes + len(packet.body), _WARM_WINDOW_BYTES)
             lane.load_bytes -= len(packet.body)
             if not packet.arrived:
                 packet.arrived = True
@@ -106,17 +119,21 @@ class Sender:
         lane.active_at_s = now_s
 
     def reroute_overdue(self, now_s: float) -> None:
-        """Call every few milliseconds while packets are pending."""
-        best_s = min((lane.delay_s for lane in self.lanes if lane.delay_s), default=_UNMEASURED_S)
-        overdue_s = _OVERDUE_FACTOR * best_s + _OVERDUE_MARGIN_S
+        """Call often while packets are pending."""
+        delays_s = sorted(lane.delay_s for lane in self.lanes if lane.delay_s) or [_UNMEASURED_S]
+        overdue_s = _OVERDUE_FACTOR * delays_s[(len(delays_s) - 1) // 3] + _OVERDUE_MARGIN_S
         late = [lane for lane in self.lanes if lane.flight and now_s - lane.flight[0][1] > overdue_s]
         timely = [lane for lane in self.lanes if lane not in late]
         for lane in late:
             age_s = now_s - lane.flight[0][1]
             lane.delay_s = max(lane.delay_s, age_s)
+            silent = now_s - lane.active_at_s > _SILENT_S
             for packet, _ in lane.flight if timely else ():
+                if self._copy_bytes <= 0 and not silent:
+                    break
                 if not packet.arrived and now_s >= packet.copy_after_s:
                     packet.copy_after_s = now_s + 2 * age_s  # if the receiver is what is slow, copies do not help
+                    self._copy_bytes = max(0, self._copy_bytes - len(packet.body))
                     min(timely, key=Lane.expected_s).carry(packet, now_s)
 
 

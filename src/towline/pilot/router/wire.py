@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from towline.net.link import TAG_BYTES, Cipher
 
 MAX_FRAME_BYTES = 384 << 10  # a packet that is not yet worth sending, and the longest record of a ring
+_WORTH_WAITING_BYTES = 64 << 10
 _LENGTH = struct.Struct("<I")
 _MAX_WIRE_BYTES = _LENGTH.size + MAX_FRAME_BYTES + TAG_BYTES
 
@@ -28,6 +29,7 @@ class Wire:
         self._unsent: memoryview | None = None  # the rest of a frame that the socket took only in part
         self._inbox = memoryview(mmap.mmap(-1, 2 * _MAX_WIRE_BYTES, mmap.MAP_PRIVATE))  # takes memory only as used
         self._start = self._end = 0
+        self._wakes_at_bytes = 1
 
     def queue(self, frame: bytes | bytearray) -> None:
         self._queued.append(frame)
@@ -80,10 +82,18 @@ class Wire:
             if not overhead <= length <= MAX_FRAME_BYTES + overhead:
                 raise ConnectionError(f"a frame of {length} bytes")
             if body_at + length > self._end:
-                return
+                return self._wake_at(body_at + length - self._end)
             self._start = body_at + length
             frame = self._inbox[body_at : self._start]
             if self._opener:
                 self._opener.open_into(frame, _opened[: length - TAG_BYTES])
                 frame = _opened[: length - TAG_BYTES]
             yield frame
+        self._wake_at(1)
+
+    def _wake_at(self, missing_bytes: int) -> None:
+        """A frame arrives in pieces of 64 KB, and waking for one costs more than reading it."""
+        wanted_bytes = missing_bytes if missing_bytes > _WORTH_WAITING_BYTES else 1
+        if wanted_bytes != self._wakes_at_bytes:
+            self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, wanted_bytes)
+            self._wakes_at_bytes = wanted_bytes
