@@ -23,6 +23,8 @@ from towline.sim.simulate import simulate, site_configs
 from towline.sim.trace import LognormalWait, load_trace
 
 TRACES = Path(__file__).parent / "traces"
+OTHERS = ["no-migration", "chained"]
+CLOSE = 0.85  # a random trace on which one run of Towline is further ahead than this is not run again
 
 
 def measure(trace, seed, policy="towline", **told):
@@ -140,20 +142,55 @@ def variants(pool, args):
         show(label, [future.result() for future in futures])
 
 
-def _against_the_others(seed):
-    runs = {policy: measure(random_trace(seed), seed, policy) for policy in ("towline", "no-migration", "chained")}
-    ours = runs.pop("towline")
-    best_s = min((run["makespan_s"] for run in runs.values() if not run["wrong"]), default=None)
-    return ours["wrong"], best_s and ours["makespan_s"] / best_s
+def _makespan_s(number, seed, policy):
+    """None if a member ended wrongly, as it does without migration when no site can hold it."""
+    outcome = simulate(random_trace(number), seed, policy)
+    return None if outcome.ended_wrongly else outcome.summary.makespan_s
+
+
+def _ratio(number, seeds, policies):
+    """Towline's mean makespan over the best of the others' for the same seeds, and the standard error of that."""
+    others_s = [[_makespan_s(number, seed, policy) for seed in seeds] for policy in policies]
+    ours_s = [_makespan_s(number, seed, "towline") for seed in seeds]
+    assert None not in ours_s, f"a member of random trace {number} ended wrongly"
+    best_s = min((each for each in others_s if None not in each), key=sum, default=None)
+    if best_s is None:
+        return None
+    differences_s = [ours - theirs for ours, theirs in zip(ours_s, best_s, strict=True)]
+    error_s = statistics.stdev(differences_s) / len(seeds) ** 0.5 if len(seeds) > 1 else 0.0
+    return sum(ours_s) / sum(best_s), error_s / statistics.mean(best_s)
+
+
+def _judge(seeds, number):
+    """One run, then more seeds for a trace that is close, then the same promise for both where Towline still loses."""
+    once = _ratio(number, [number], OTHERS)
+    is_close = once and once[0] > CLOSE
+    mean = _ratio(number, range(1, seeds + 1), OTHERS) if is_close else once
+    is_behind = is_close and mean and mean[0] > 1.005
+    same = _ratio(number, range(1, seeds + 1), ["no-migration-two-copies"]) if is_behind else None
+    return number, once, mean, same
+
+
+def _count_above(ratios):
+    return ", ".join(f"{sum(r > limit for r in ratios)} above {limit}" for limit in (1.0, 1.001, 1.005, 1.02, 1.05))
+
+
+def report_random(results):
+    judged = [each for each in results if each[1] and each[2]]
+    print(f"{len(results)} traces, of which {len(judged)} can be run without migration. Over the better such policy:")
+    for label, column in (("one seed", 1), (f"means of fresh seeds, where one gave over {CLOSE}", 2)):
+        ratios = [each[column][0] for each in judged]
+        print(f"  {label}: geometric mean {statistics.geometric_mean(ratios):.3f}, worst {max(ratios):.3f}")
+        print(f"    {_count_above(ratios)}")
+    sure = [ratio for _, _, (ratio, error), _ in judged if ratio - 1 > 3 * error]
+    print(f"  by more than three standard errors: {_count_above(sure)}")
+    for number, _, (ratio, error), same in sorted(judged, key=lambda each: each[2], reverse=True):
+        if same:
+            print(f"  trace {number}: {ratio:.3f} ± {error:.3f}; if both keep two copies {same[0]:.3f} ± {same[1]:.3f}")
 
 
 def random_traces(pool, args):
-    results = list(pool.map(_against_the_others, range(args.first, args.first + args.count)))
-    ratios = sorted(ratio for _, ratio in results if ratio)
-    print(f"{len(results)} traces, {sum(wrong for wrong, _ in results)} members ended wrongly")
-    print(f"{len(ratios)} can be run without migration. Makespan over the better such policy:")
-    print(f"  geometric mean {statistics.geometric_mean(ratios):.3f}, best {ratios[0]:.2f}, worst {ratios[-1]:.3f}")
-    print("  " + ", ".join(f"{sum(r > limit for r in ratios)} above {limit}" for limit in (1.0, 1.005, 1.02, 1.05)))
+    report_random(list(pool.map(partial(_judge, args.seeds), range(args.first, args.first + args.count))))
 
 
 def pilot_size(pool, args):

@@ -1,11 +1,15 @@
 """Who runs when there is not room for all."""
 
 import itertools
+from collections import Counter
 
-from tests.support.scheduling import Bench
+import pytest
+
+from tests.support.scheduling import Bench, only
 from tests.support.scheduling import site as config
 from tests.support.traces import HOUR_S, member, site, trace
 from towline.scheduler import events
+from towline.scheduler.instructions import CutJob, PlaceJob
 from towline.sim.simulate import simulate
 
 
@@ -79,3 +83,110 @@ def test_fifty_expiries_of_a_fifteen_second_limit_lose_no_work():
     (job,) = by_id(simulate(trace(sites, [member(1, 3, 600, state_bytes_per_rank=1e6)]))).values()
     assert len(job.interruptions) >= 50 and not any(each.redone_s for each in job.interruptions)
     assert job.ended_s < 1.4 * 600
+
+
+def full_bench(nodes, jobs, shares=None):
+    """`jobs` are (name, user, more), of one rank each, and have run for a while."""
+    bench = Bench(shares=shares, a=config(node_limit=nodes))
+    bench.tell(*(bench.running("a", f"n{index}") for index in range(nodes)))
+    for name, user, more in jobs:
+        bench.submit(name, 1, user, **more)
+        bench.tell(events.JobStarted(job=name))
+    bench.wait(30)
+    return bench
+
+
+def placed_after_end(bench, job):
+    return [each.job for each in only(PlaceJob, bench.tell(events.JobEnded(job=job), events.JobVacated(job=job)))]
+
+
+def test_priority_goes_ahead_of_another_users_older_job():
+    bench = full_bench(1, [("first", "cy", {"priority": 9})])
+    bench.submit("plain", 1, "ada")
+    bench.submit("urgent", 1, "bob", priority=1)
+    assert placed_after_end(bench, "first") == ["urgent"]
+
+
+def test_priority_wins_a_user_no_more_than_its_share():
+    bench = full_bench(4, [(f"a{index}", "ada", {"priority": 9}) for index in range(4)])
+    bench.submit("a4", 1, "ada", priority=9)
+    bench.submit("b0", 1, "bob")
+    assert placed_after_end(bench, "a0") == ["b0"]
+
+
+def test_a_user_who_always_claims_priority_does_not_keep_the_only_slot():
+    bench = full_bench(1, [("a0", "ada", {"priority": 9})])
+    bench.submit("b", 1, "bob")
+    running, hours = "a0", 0
+    while running != "b" and hours < 24:
+        hours += 1
+        bench.submit(f"a{hours}", 1, "ada", priority=9)
+        (running,) = placed_after_end(bench, running)
+        bench.tell(events.JobStarted(job=running))
+        bench.wait(HOUR_S)
+    assert 2 < hours < 9
+
+
+@pytest.mark.parametrize(("user", "priority", "makes_way"), [("ada", 1, True), ("bob", 1, True), ("bob", 0, False)])
+def test_a_running_job_of_lower_priority_is_checkpointed_out(user, priority, makes_way):
+    bench = full_bench(2, [("a0", "ada", {}), ("a1", "ada", {})])
+    bench.submit("new", 1, user, priority=priority)
+    whys = [each.why for each in only(CutJob, bench.wait(120)) if each.stay_parked]
+    assert whys == ["it had a lower priority than job new"] * makes_way
+
+
+def test_no_priority_takes_what_another_user_is_due():
+    bench = full_bench(2, [("a0", "ada", {}), ("b0", "bob", {"priority": 9})])
+    bench.submit("b1", 1, "bob", priority=9)
+    assert not any(each.stay_parked for each in only(CutJob, bench.wait(120)))
+
+
+def test_slots_are_shared_by_weight():
+    bench = Bench(shares={"ada": 3}, a=config(node_limit=8))
+    for index, user in itertools.product(range(8), ("ada", "bob")):
+        bench.submit(f"{user}{index}", 1, user)
+    placed = only(PlaceJob, bench.tell(*(bench.running("a", f"n{index}") for index in range(8))))
+    assert Counter(each.job[:3] for each in placed) == {"ada": 6, "bob": 2}
+
+
+def test_a_short_job_is_not_overtaken_for_ever_by_its_users_long_ones():
+    stream = [member(i, 4, 10 * HOUR_S, submit_s=max(i - 1, 0) * 9.9 * HOUR_S) for i in range(20)]
+    outcome = simulate(trace([site("pool", 1)], [*stream, member("short", 4, 600, submit_s=HOUR_S)]))
+    assert by_id(outcome)["short"].first_start_s < 60 * HOUR_S  # the stream lasts for 200 h
+
+
+def around_a_reservation(run_s, requested_s, submit_s=2000):
+    """Half of the slots are free until the large job's time, at about 10,000 s."""
+    members = [
+        member("first", 4, 10_000, user="cy"),
+        member("large", 8, 1000, user="bob", submit_s=1000),
+        member("small", 4, run_s, requested_s=requested_s, submit_s=submit_s),
+    ]
+    jobs = by_id(simulate(trace([site("pool", 2, wait_s=(10, 10))], members)))
+    assert jobs["large"].first_start_s < 10_100
+    return jobs["small"]
+
+
+def test_a_job_that_ends_before_the_reserved_time_backfills():
+    small = around_a_reservation(7000, 7500)
+    assert small.first_start_s < 2100 and not small.interruptions
+
+
+def test_a_job_that_would_outstay_it_borrows_the_slots_and_loses_no_work():
+    small = around_a_reservation(20_000, 20_000)
+    assert small.first_start_s < 2100 and [each.redone_s for each in small.interruptions] == [0]
+
+
+def test_a_job_does_not_start_just_to_be_moved_out():
+    small = around_a_reservation(20_000, 20_000, submit_s=10_014)
+    assert small.first_start_s > 11_000 and not small.interruptions
+
+
+def test_a_job_that_backfilled_by_time_is_left_alone_when_another_ends_early():
+    members = [
+        member("first", 4, 5000, requested_s=10_000, user="cy"),
+        member("large", 8, 1000, user="bob", submit_s=1000),
+        member("small", 4, 7000, submit_s=2000),
+    ]
+    jobs = by_id(simulate(trace([site("pool", 2)], members)))
+    assert not jobs["small"].interruptions and jobs["large"].first_start_s < 10_100

@@ -98,4 +98,4 @@ def test_chained_jobs_queue_anew_after_each_wall_limit_and_pilots_do_not():
     batch = site("a", 4, wall_s=10 * HOUR_S, wait_s=(2 * HOUR_S, 2 * HOUR_S))
     whole = trace([batch], [member(1, 8, 25 * HOUR_S)])
     hours = {policy: simulate(whole, policy=policy).summary.makespan_s / HOUR_S for policy in simulator.POLICIES}
-    assert hours == pytest.approx({"chained": 25 + 3 * 2, "no-migration": 25 + 2, "towline": 25 + 2}, abs=0.2)
+    assert hours == pytest.approx(dict.fromkeys(hours, 25 + 2) | {"chained": 25 + 3 * 2}, abs=0.2)

@@ -106,6 +106,7 @@ class Deployment(Config):
     sites: dict[str, SiteConfig]
     links: list[LinkConfig] = []
     timing: Timing = msgspec.field(default_factory=Timing)
+    shares: dict[str, Annotated[float, msgspec.Meta(ge=1e-6, le=1e6)]] = {}  # users' weights in fair share, if not 1
 
     def __post_init__(self) -> None:
         if problem := next(self._problems(), None):

@@ -34,7 +34,9 @@ class Copies:
         sources = list(job.gang.sites)
         if not job.can_store_here:
             targets = self.targets(job, sources)
-            return targets if self.is_free(job, sources, targets[:1], copies=1) else []
+            # Its second copy goes on from the first target, where restarts go first too.
+            is_free = self.is_free(job, sources, targets[:1], copies=1) and self.jammed_sites().isdisjoint(targets[:1])
+            return targets if is_free else []
         if job.spec.checkpoint_every_s is not None:
             return self.targets(job, sources)
         least_s = max(self._least_copy_interval_s.get(site, 0.0) for site in sources)

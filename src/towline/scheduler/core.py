@@ -4,7 +4,7 @@ import math
 
 from towline.protocol.base import JobId, PilotId
 from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
-from towline.scheduler import admission, experience, explain, moves, queue
+from towline.scheduler import admission, experience, explain, moves, queue, sharing
 from towline.scheduler.checkpoints import Checkpoints
 from towline.scheduler.events import Event, JobSubmitted
 from towline.scheduler.instructions import Instruction
@@ -26,17 +26,25 @@ class Scheduler:
     # The policies that the simulator compares with replace these.
     placement_type = Placement
     provisioning_type = Provisioning
+    most_copies = 2
 
     def __init__(
-        self, sites: dict[str, SiteConfig], links: list[LinkConfig], timing: Timing, pilot_prefix: str = "p"
+        self,
+        sites: dict[str, SiteConfig],
+        links: list[LinkConfig],
+        timing: Timing,
+        pilot_prefix: str = "p",
+        shares: dict[str, float] | None = None,
     ) -> None:
         self.state = State(sites, links, timing)
+        self.state.shares = shares or {}
+        self.state.copies = min(self.state.copies, self.most_copies)
         self._checkpoints = Checkpoints(self.state)
         self._ledger = Ledger(self.state, self._checkpoints)
         self.placement = self.placement_type(self.state)
         self.provisioning = self.provisioning_type(self.state, pilot_prefix)
         self._placed_s = self._provisioned_s = self._ticked_s = -math.inf
-        self._provisioning_is_stale = False
+        self._provisioning_is_stale = self._is_placing = False
 
     def tell(self, now_s: float, event: Event) -> None:
         """Takes note of an event. It is cheap: tell a whole batch, then call `decide`."""
@@ -61,6 +69,7 @@ class Scheduler:
         state = self.state
         is_tick = state.now_s >= self._ticked_s + state.tick_s
         if is_tick:
+            sharing.note_use(state, state.now_s - self._ticked_s)
             self._ticked_s = state.now_s
             queue.update_horizons(state)
             self._checkpoints.measure_load()
@@ -68,7 +77,9 @@ class Scheduler:
             moves.plan_deadlines(state)
         moves.leave_closed_sites(state)
         state.changed = False
-        self.placement.place()
+        self._is_placing = not self.placement.place()
+        if self._is_placing:
+            return
         if is_tick or len(state.jobs) <= FEW_JOBS:
             self.improve()
         for site in state.sites.values():
@@ -83,6 +94,8 @@ class Scheduler:
     @property
     def _placement_due_s(self) -> float:
         state = self.state
+        if self._is_placing:
+            return state.now_s
         if state.changed:
             gap_s = PLACEMENT_GAP_S_PER_JOB * max(len(state.jobs) - FEW_JOBS, 0)
             return min(self._placed_s + min(gap_s, state.timing.lease_s / 4), state.next_departure_s)
@@ -92,7 +105,7 @@ class Scheduler:
 
     @property
     def _provisioning_due_s(self) -> float:
-        if not self._provisioning_is_stale:
+        if self._is_placing or not self._provisioning_is_stale:
             return math.inf
         gap_s = PROVISIONING_GAP_S_PER_JOB * max(len(self.state.jobs) - FEW_JOBS, 0)
         return self._provisioned_s + min(gap_s, self.state.timing.lease_s / 2)

@@ -15,8 +15,10 @@ STORING_SLOWS_BY = 0.1  # hashing and sending an image takes cores from the rank
 LATENCY_S = 0.25  # of a store or a copy, however small
 LONGEST_INTERVAL_S = 3600.0
 STORES_PER_INTERVAL = 8  # a job is not being stored for more of its time than one part in this
-PAID_PENALTY = 0.1
-HURRIED_PAID_PENALTY = 0.01
+THRIFT = 0.1  # the share of its time that a job with time in hand may lose to save slots or money
+BUDGETED_THRIFT = 0.01  # and one without, where paid slots will run out
+HURRIED_THRIFT = 0.001  # and where they will not
+LONGEST_REFILL_S = 600.0  # a slower site has spare requests in its queue
 UNWRITABLE_WORTH = 0.5
 WORST_LUCK = 4.0  # the unluckiest member of a large ensemble loses this many half-intervals more than the average
 SLACK_AT_RISK = 0.05  # in any one loss, since several may be to come
@@ -130,17 +132,14 @@ def slowdown(job: Job, sites: dict[Site, int]) -> float:
 
 def best_interval_s(job: Job, gang: Gang) -> float:
     """Young's interval between cuts, for the measured pause and the measured rate of losses that no notice covers."""
-    surprises_s = sum(pilot.site.surprises.per_s for pilot in gang.pilots)
-    return min(
-        _youngs_interval_s(job, gang, surprises_s),
-        max(LONGEST_INTERVAL_S, STORES_PER_INTERVAL * store_s(job, gang.sites)),
-    )
+    return _interval_s(job, gang.sites, sum(pilot.site.surprises.per_s for pilot in gang.pilots))
 
 
-def _youngs_interval_s(job: Job, gang: Gang, losses_per_s: float) -> float:
-    one_store_s = store_s(job, gang.sites)
+def _interval_s(job: Job, sites: dict[Site, int], surprises_per_s: float) -> float:
+    one_store_s = store_s(job, sites)
     cost_s = (job.pause_s or GUESSED_PAUSE_S) + STORING_SLOWS_BY * one_store_s
-    return max(math.sqrt(2 * cost_s / losses_per_s), STORES_PER_INTERVAL * one_store_s)
+    youngs_s = math.sqrt(2 * cost_s / surprises_per_s)
+    return max(min(youngs_s, LONGEST_INTERVAL_S), STORES_PER_INTERVAL * one_store_s)
 
 
 def careful_interval_s(job: Job, gang: Gang, now_s: float) -> float:
@@ -153,29 +152,35 @@ def careful_interval_s(job: Job, gang: Gang, now_s: float) -> float:
         return usual_s
     surprises_s = sum(pilot.site.surprises.per_s for pilot in gang.pilots)
     worst_s = min(len(job.user.jobs) * surprises_s, surprises_s + WORST_LUCK / max(left_s, 1.0))
-    return min(usual_s, max(_youngs_interval_s(job, gang, worst_s), SLACK_AT_RISK * job.slack_s(now_s)))
+    return min(usual_s, max(_interval_s(job, gang.sites, worst_s), SLACK_AT_RISK * job.slack_s(now_s)))
 
 
 def risk(job: Job, gang: Gang) -> float:
     """The share of its time that the job can expect to lose to preemptions and crashes on this gang."""
-    one_move_s, redone_s = usual_move_s(job), best_interval_s(job, gang) / 2
-    if len(gang.sites) > 1:
-        one_move_s = move_s(job, gang.sites)
-    return sum(p.site.losses.per_s * one_move_s + p.site.surprises.per_s * redone_s for p in gang.pilots)
+    losses_per_s = sum(pilot.site.losses.per_s for pilot in gang.pilots)
+    return _risk(job, gang.sites, losses_per_s, sum(pilot.site.surprises.per_s for pilot in gang.pilots))
+
+
+def _risk(job: Job, sites: dict[Site, int], losses_per_s: float, surprises_per_s: float) -> float:
+    """After a loss the job moves, but first waits for new slots. After a surprise it also redoes work."""
+    refill_s = min(LONGEST_REFILL_S, *(site.waits.typical_s for site in job.per_node))
+    redone_s = _interval_s(job, sites, surprises_per_s) / 2
+    return losses_per_s * (move_s(job, sites) + refill_s) + surprises_per_s * redone_s
 
 
 def site_overhead(job: Job, site: Site) -> float:
     """The share of its time that the job would lose at a site, on pilots that are yet to be requested."""
     pilots = math.ceil(job.spec.ranks / job.per_node[site] / site.config.max_nodes_per_pilot)
-    one_move_s = move_s(job, {site: job.spec.ranks})
-    cutting = math.sqrt(2 * (job.pause_s or GUESSED_PAUSE_S) * pilots * site.surprises.per_s)
-    return one_move_s * (1 / site.life_s + pilots * site.losses.per_s) + cutting
+    sites = {site: job.spec.ranks}
+    moving = move_s(job, sites) / site.life_s
+    return moving + _risk(job, sites, pilots * site.losses.per_s, pilots * site.surprises.per_s)
 
 
-def paid_penalty(job: Job, now_s: float) -> float:
-    """How much time the job may lose to keep off paid slots: little if that would delay its user's work."""
-    has_slack = job.slack_s(now_s) >= PAID_PENALTY * job.left_s(now_s)
-    return PAID_PENALTY if has_slack else HURRIED_PAID_PENALTY
+def thrift(job: Job, now_s: float) -> float:
+    """The share of its time that the job may lose to keep off paid slots, or to let a pilot be released."""
+    if job.has_time_in_hand(now_s):
+        return THRIFT
+    return BUDGETED_THRIFT if any(site.config.budget_slot_hours for site in job.per_node) else HURRIED_THRIFT
 
 
 def fetch_s(job: Job, sites: dict[Site, int]) -> float:
@@ -201,5 +206,5 @@ def worth(job: Job, gang: Gang, now_s: float) -> float:
     overhead = (fetch_s(job, gang.sites) + (one_move_s if life_s < left_s else 0.0)) / stay_s
     overhead += risk(job, gang)
     paid = sum(ranks for site, ranks in gang.sites.items() if site.on_demand) / job.spec.ranks
-    value = (1 - paid * paid_penalty(job, now_s)) / (slowdown(job, gang.sites) * (1 + overhead))
+    value = (1 - paid * thrift(job, now_s)) / (slowdown(job, gang.sites) * (1 + overhead))
     return value if all(site.can_store(job.state_bytes) for site in gang.sites) else value * UNWRITABLE_WORTH

@@ -8,10 +8,12 @@ from dataclasses import dataclass, field
 from towline.scheduler import costs, queue
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Job
-from towline.scheduler.moves import is_stranded
+from towline.scheduler.moves import LEAST_GAIN, PAYBACK, is_stranded, likely_stay_s
 from towline.scheduler.sites import Site
 from towline.scheduler.spanning import is_worth_spanning, limits, must_span, splits
 from towline.scheduler.state import State
+
+ASK_PAYBACK = 2 * PAYBACK  # a pilot that the job then did not move to would stand idle
 
 
 @dataclass(slots=True)
@@ -26,11 +28,13 @@ class Need:
 def expected_wait_s(state: State, site: Site) -> float:
     if state.now_s < site.retry_at_s or site.problem or site.refusals > 1:
         return math.inf
-    return 0.0 if state.has_ripe_request(site) else max(site.waits.typical_s, site.dry_s)
+    room = site.node_limit - sum(pilot.node_count for pilot in site.running.values() if not pilot.retiring)
+    is_at_hand = state.has_ripe_request(site) and not 0 < room < site.ripe_nodes
+    return 0.0 if is_at_hand else max(site.waits.typical_s, site.dry_s)
 
 
 class Demand:
-    """Gives each job a home site. A job that waits gets the quickest, and one on paid slots a batch site as well."""
+    """Gives each job a home site. A job that waits gets the quickest, and then a safer or cheaper one as well."""
 
     def __init__(self, state: State) -> None:
         self._state = state
@@ -39,7 +43,7 @@ class Demand:
         self._sites = sorted((site for site in self.needs if site.open), key=self._waits_s.__getitem__)
         self._homeless: set[tuple[object, ...]] = set()
         self._measured: set[tuple[object, ...]] = set()
-        self._second_homes: list[Job] = []
+        self._second_homes: list[tuple[Job, Site]] = []
         self._earlier_homes: list[tuple[Job, Site]] = []  # a request keeps its place when another site is asked too
         self._overheads: dict[tuple[object, ...], float] = {}
         self._any_silent = any(site.jobs and not site.reachable for site in self.needs)
@@ -57,8 +61,8 @@ class Demand:
             if site.queued and self._room(job, site) >= job.spec.ranks:
                 self._add(job, {site: job.spec.ranks})
         self._homeless.clear()
-        for job in self._second_homes:
-            self._find_second_home(job)
+        for job, site in self._second_homes:
+            self._find_second_home(job, site)
 
     def _count_placed(self, job: Job) -> bool:
         """Returns whether the job may soon need slots elsewhere."""
@@ -66,8 +70,7 @@ class Demand:
         if gang is None or not job.counted_slots:
             return False
         self._add(job, gang.sites)
-        if len(gang.sites) > 1 or gang.main_site.on_demand:
-            self._second_homes.append(job)
+        self._second_homes.append((job, gang.main_site))
         return not job.claim and (job.leave_at_s < self._soon_s or (self._any_silent and is_stranded(self._state, job)))
 
     def _add(self, job: Job, sites: dict[Site, int]) -> None:
@@ -91,7 +94,8 @@ class Demand:
         room = {site: self._room(job, site) for site in self._sites}
         fitting = [site for site in room if room[site] >= ranks]
         home = {min(fitting, key=lambda site: self._delay_s(job, site)): ranks} if fitting else self._split(job, room)
-        job.slots_due_s = max((self._waits_s[site] for site in home), default=math.inf) if fitting else math.inf
+        has_room = all(room.get(site, 0) >= share for site, share in home.items())
+        job.slots_due_s = max((self._waits_s[site] for site in home), default=math.inf) if has_room else math.inf
         if not home:
             self._homeless.add(shape)
             for site in job.per_node:
@@ -110,7 +114,7 @@ class Demand:
         if fitting and not any(site.on_demand for site in home):
             job.asked_at.update(dict.fromkeys(home))
         elif fitting and not earlier:
-            self._second_homes.append(job)
+            self._second_homes.append((job, next(iter(home))))
 
     def _delay_s(self, job: Job, site: Site) -> float:
         unspoken_slots = site.running_slots - self.needs[site].slots
@@ -127,9 +131,10 @@ class Demand:
     def _split(self, job: Job, room: dict[Site, int]) -> dict[Site, int]:
         ranks, forced = job.spec.ranks, must_span(job)
         options = [split for split in splits(ranks, room) if is_worth_spanning(job, split, self._state.now_s)]
-        if not options and job.reserved_s is not None:  # the jobs in its way will be moved out
+        if not options and job.reserved_s is not None:  # smaller jobs in its way will end or be moved out
             most = limits(job)
-            options = splits(ranks, most) if forced else [{site: ranks} for site in most if most[site] >= ranks]
+            yielding = [site for site in most if any(other.slots < job.slots for other in site.jobs)]
+            options = splits(ranks, most) if forced else [{site: ranks} for site in yielding if most[site] >= ranks]
         run_s = min(job.left_s(self._state.now_s), *(site.life_s for site in job.per_node), 86400.0)
 
         impatience = 1 + (self._state.now_s - job.waiting_since_s) / max(run_s, 1.0)
@@ -165,22 +170,29 @@ class Demand:
                 self._add(job, {site: job.spec.ranks})
                 return
 
-    def _find_second_home(self, job: Job) -> None:
-        if job.shape in self._homeless:
-            return
+    def _find_second_home(self, job: Job, first: Site) -> None:
+        """Asks for slots where the job would run faster, or for free, for long enough to repay the move."""
+        now_s, ranks = self._state.now_s, job.spec.ranks
         here = job.gang.sites if job.gang and len(job.gang.sites) > 1 else {}
-        fitting = [
-            site
-            for site in self._sites
-            if (here or not site.on_demand) and self._room(job, site) + here.get(site, 0) >= job.spec.ranks
-        ]
+        if not here and job.shape in self._homeless:
+            return
+        fitting = [site for site in self._sites if self._room(job, site) + here.get(site, 0) >= ranks]
         if not fitting and not here:
             self._homeless.add(job.shape)
-        now_s = self._state.now_s
-        bearable = math.inf if here else costs.paid_penalty(job, now_s) / 2
-        bearable += max((self._overhead(job, site) for site in job.per_node if site.on_demand), default=0.0)
-        for site in fitting:
-            stay_s = job.left_s(now_s) - site.waits.typical_s
-            if stay_s > 8 * queue.turn_s(job) and self._overhead(job, site) < bearable:
-                self._add(job, {site: job.spec.ranks - here.get(site, 0)})
-                return
+        thrift = costs.thrift(job, now_s)
+
+        def loss(site: Site) -> float:
+            return self._overhead(job, site) + site.on_demand * thrift
+
+        def gain_s(site: Site) -> float:
+            left_then_s = job.left_s(now_s) - site.waits.typical_s
+            if left_then_s < 8 * queue.turn_s(job):
+                return 0.0
+            if here:
+                return math.inf
+            gain, stay_s = loss(first) - loss(site), min(likely_stay_s(job, now_s), left_then_s, site.life_s)
+            return gain * stay_s if gain > 1.5 * min(thrift / 2, LEAST_GAIN) else 0.0
+
+        best = max((site for site in fitting if here or site is not first), key=gain_s, default=None)
+        if best and gain_s(best) > ASK_PAYBACK * costs.usual_move_s(job):
+            self._add(job, {best: ranks - here.get(best, 0)})

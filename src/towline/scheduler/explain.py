@@ -2,7 +2,7 @@
 
 import math
 
-from towline.scheduler import costs, queue
+from towline.scheduler import costs, queue, reservations, sharing
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Job
 from towline.scheduler.sites import Pilot, Site
@@ -74,8 +74,10 @@ def why(state: State, job: Job) -> list[str]:
     ahead = _jobs_ahead(state, job)
     if ahead:
         lines.append(f"Jobs ahead of it, by fair share and priority: {len(ahead)}.")
+    if len(state.users) > 1 and not sharing.is_within_share(state, job.user):
+        lines.append(f"Its user is due {job.user.due_slots:.0f} slots and has been using as many, so others go first.")
     if job.reserved_s is not None:
-        lines.append("It holds a reservation: smaller jobs that start now are moved out as soon as it fits.")
+        lines.append(_reservation_line(state, job))
     start_s = _expected_start_s(state, job, ahead, room)
     if start_s < math.inf:
         return [*lines, f"It should start in about {duration(start_s)}."]
@@ -84,6 +86,16 @@ def why(state: State, job: Job) -> list[str]:
         "that depends on sites that are closed or refuse pilots, or on jobs that gave no --time."
     )
     return [*lines, unknown]
+
+
+def _reservation_line(state: State, job: Job) -> str:
+    reservation = reservations.reserve(state, job)
+    if reservation.at_s == math.inf:
+        return "It holds a reservation: smaller jobs that start now are moved out as soon as it fits."
+    where, when = ", ".join(site.name for site in reservation.sites), duration(reservation.at_s - state.now_s)
+    return (
+        f"It holds a reservation at {where}, due in {when}: smaller jobs that start now end by then or are moved out."
+    )
 
 
 def _why_running(state: State, job: Job) -> list[str]:
@@ -122,11 +134,13 @@ def _site_line(job: Job, site: Site, room: Room) -> str:
 def _jobs_ahead(state: State, job: Job) -> list[Job]:
     own = queue.queue_of(job.user, state.now_s)
     ahead = own[: own.index(job)] if job in own else []
-    level = job.user.slots + sum(other.slots for other in ahead)
+    level = (job.user.slots + sum(other.slots for other in ahead)) / job.user.weight
+    is_within = sharing.is_within_share(state, job.user)
     for user in state.users.values():
         slots = user.slots
         for other in queue.queue_of(user, state.now_s) if user is not job.user else ():
-            if slots >= level:
+            outranks = slots < user.due_slots and (other.spec.priority > job.spec.priority or not is_within)
+            if slots >= level * user.weight and not (outranks and sharing.is_within_share(state, user)):
                 break
             ahead.append(other)
             slots += other.slots
@@ -137,23 +151,14 @@ def _expected_start_s(state: State, job: Job, ahead: list[Job], room: Room) -> f
     """When pilots that start and jobs that end will have brought enough slots for it and those ahead of it."""
     now_s = state.now_s
     sites = [site for site in job.per_node if job.can_use(site) and (site.running or not _is_troubled(site))]
-    supply = [(0.0, room.ranks_at(site) * job.spec.cores_per_rank) for site in sites]
-    for site in sites:
-        nodes_left = site.node_limit - site.running_nodes
-        for pilot in site.queued.values():
-            nodes = min(pilot.node_count, nodes_left)
-            nodes_left -= nodes
-            wait_s = max(pilot.requested_s + site.waits.typical_s - now_s, 0.1 * site.waits.typical_s)
-            supply.append((wait_s, nodes * site.config.slots_per_node))
-    borrowed = set(queue.borrowers(state, job))
-    for other in state.placed:
-        if other.gang and any(site in other.gang.sites for site in sites):
-            supply.append((0.0 if other in borrowed else other.left_s(now_s), other.slots))
-    needed = job.slots + sum(other.slots for other in ahead)
-    for after_s, slots in sorted(supply):
-        needed -= slots
-        if needed <= 0:
-            return after_s
+    borrowed = set(reservations.borrowers(state, job))
+    coming = [
+        (0.0, room.ranks_at(site) * job.spec.cores_per_rank - site.free_slots) for site in sites
+    ]  # of no use to it
+    coming += [each for site in sites for each in reservations.supply(state, site, borrowed)]
+    after_s, _ = reservations.time_to_gather(job.slots + sum(other.slots for other in ahead), coming)
+    if after_s < math.inf:
+        return after_s
     capacity = sum(site.slot_limit for site in sites)
     work = sum(other.slots * other.left_s(now_s) for other in [*ahead, *state.placed])
     return work / capacity if capacity >= job.slots and work else math.inf

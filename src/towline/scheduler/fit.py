@@ -37,6 +37,10 @@ class Room:
                 self._extra_slots[site] = self._extra_slots.get(site, 0) + ranks * job.spec.cores_per_rank
                 self._offers.pop(site, None)
 
+    def keep_off(self, sites: list[Site]) -> None:
+        for site in sites:
+            self._offers[site] = []
+
     def displaced_by(self, gang: Gang) -> list[Job]:
         """The jobs that have to leave for this gang, the job itself aside."""
         leaving = {self._job: None}

@@ -12,6 +12,7 @@ from towline.scheduler.processors import suits
 from towline.scheduler.sites import Link, Node, Site
 
 Phase = Literal["waiting", "starting", "running", "stopping"]
+OVERESTIMATE = 3  # users ask for up to about this many times what a job takes
 
 
 class Gang:
@@ -70,12 +71,16 @@ class Cut:
 @dataclass(eq=False, slots=True)
 class User:
     name: str
+    weight: float = 1.0
+    due_slots: float = 0.0  # its part of those that are running
     jobs: dict[Job, None] = field(default_factory=dict)
     seekers: dict[Job, None] = field(default_factory=dict)  # jobs that need a gang and have no claim
     queue: list[Job] | None = None  # the seekers in order, until they change
     slots: int = 0  # held or claimed by jobs that are staying
     horizon_s: float = 0.0  # how long all its work would take on its share of the slots
     longest_s: float = 0.0  # the run time left to those of its jobs that will end last
+    is_ensemble: bool = True  # all its jobs have the same estimate
+    behind_s: float = 0.0  # a job with more than this left to run is behind most of the others
     profiles: dict[int, Profile] = field(default_factory=dict)  # by rank count: a first guess for similar jobs
 
 
@@ -94,9 +99,12 @@ class Job:
     blocked: str | None = None
     counted_slots: int = 0  # its part of `user.slots`
     reserved_s: float | None = None  # from then on, smaller jobs only borrow the slots that it needs
+    overdue_at_s: float = math.inf  # when its wait will have outlasted all the work that was ahead of it
+    safe_until_s: float = -math.inf  # it was to end by then, in time for a reservation
     asked_at: dict[Site, None] = field(default_factory=dict)  # where pilots were requested during this wait
     slots_due_s: float = 0.0  # the wait that is expected for the pilots requested on its behalf
     backfilled: bool = False  # it was started in slots that happened to be free
+    thrift_spent_s: float = 0.0  # in moves that saved slots and no time
     displaced_why: str | None = None
     false_starts: int = 0  # incarnations in a row that never ran
     retry_at_s: float = -math.inf
@@ -179,10 +187,23 @@ class Job:
         left_s = estimate_s - self.done_s(now_s)
         return max(left_s, 0.0) if left_s > -0.02 * estimate_s else math.inf
 
+    def likely_left_s(self, now_s: float) -> float:
+        """What to compare jobs by. The members of an ensemble all err alike, but unlike estimates are mere bounds."""
+        left_s = self.left_s(now_s)
+        if self.user.is_ensemble or not 0 < left_s < math.inf:
+            return left_s
+        done_s = self.done_s(now_s)
+        most_s = done_s + left_s
+        return math.sqrt(most_s * max(done_s, most_s / OVERESTIMATE)) - done_s
+
     def slack_s(self, now_s: float) -> float:
         """How much time it can lose without delaying the end of its user's work."""
-        left_s = self.left_s(now_s)
+        left_s = self.likely_left_s(now_s)
         return max(max(self.user.longest_s, self.user.horizon_s) - left_s, 0.0) if left_s < math.inf else math.inf
+
+    def has_time_in_hand(self, now_s: float) -> bool:
+        """Whether other work of its user will end later even if that has been overestimated."""
+        return self.slack_s(now_s) >= (OVERESTIMATE - 1) * self.likely_left_s(now_s)
 
     def can_use(self, site: Site) -> bool:
         lacking = self.cpu_flags and site.cpu_flags and not suits(self.cpu_flags, site.cpu_flags)

@@ -101,7 +101,7 @@ class Ledger:
         if reason := refusal(state.sites, event):
             state.instructions.append(RefuseJob(job=event.job, reason=reason))
             return
-        user = state.users.setdefault(event.user, User(event.user))
+        user = state.users.setdefault(event.user, User(event.user, state.shares.get(event.user, 1.0)))
         per_node = ranks_per_node(state.sites, event)
         job = state.jobs[event.job] = Job(
             spec=event,

@@ -2,7 +2,7 @@
 
 import math
 
-from towline.scheduler import costs, queue
+from towline.scheduler import costs, queue, reservations
 from towline.scheduler.copies import outflow_bytes_s
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Claim, Gang, Job
@@ -11,21 +11,21 @@ from towline.scheduler.sites import Pilot, Site
 from towline.scheduler.spanning import is_regretted, limits, must_span
 from towline.scheduler.state import State
 
+DEPARTURE_SHARE = 0.6  # of a site's links, for planned departures: the rest is for the unplanned
 SPARSE = 0.5  # a pilot with no more than this share in use is worth emptying
 PAYBACK = 3  # a move by choice must win back this many times its cost
 LEAST_GAIN = 0.05  # in a gang's worth, for a move by choice
-LEAST_GAIN_OFF_PAID = 0.005
 
 
 def plan_deadlines(state: State) -> None:
     """Sets when each job must leave, backwards from the last deadline at its site, so that copies never pile up."""
     deadlines_s = {job: job.gang.deadline_s for job in state.placed if job.phase == "running" and job.gang}
     free_until_s = dict.fromkeys(state.sites.values(), math.inf)
-    outflows_bytes_s = {site: outflow_bytes_s(site) for site in state.sites.values()}
+    outflows_bytes_s = {site: DEPARTURE_SHARE * outflow_bytes_s(site) for site in state.sites.values()}
     state.next_departure_s = math.inf
     for job in sorted(deadlines_s, key=deadlines_s.__getitem__, reverse=True):
         gang, deadline_s = job.gang, deadlines_s[job]
-        if deadline_s == math.inf or job.departure or not job.cuttable or gang is None:
+        if deadline_s == math.inf or (job.departure and not job.departure.optional) or not job.cuttable or gang is None:
             continue
         latest_s = job.leave_at_s = deadline_s - costs.usual_margin_s(job, gang, state.timing)
         for site in gang.sites:
@@ -119,52 +119,62 @@ def improve(state: State) -> None:
 
 
 def _improve(state: State, job: Job, gang: Gang) -> bool:
+    """A move by choice must win time back, or save slots within what the job may spend on that."""
     now_s = state.now_s
     cost_s = costs.usual_move_s(job)
     left_s = job.left_s(now_s)
     if left_s < PAYBACK * cost_s:
         return False
+    thrift = costs.thrift(job, now_s)
+    can_spend = job.thrift_spent_s + cost_s <= thrift * job.done_s(now_s) or job.has_time_in_hand(now_s)
+    is_leaving_soon = job.leave_at_s - now_s < state.timing.idle_pilot_s
     expiring = [
         pilot
-        for pilot in gang.pilots
+        for pilot in (gang.pilots if can_spend or is_leaving_soon else ())
         if pilot.deadline_s - now_s < min(left_s, _successor_lead_s(job, pilot))
         and not state.has_ripe_request(pilot.site)
     ]
-    paid = [pilot for pilot in gang.pilots if pilot.site.on_demand]
-    is_hurried = job.slack_s(now_s) < queue.turn_s(job) and left_s < 10 * queue.turn_s(job)
+    is_paid = any(site.on_demand for site in gang.sites)
     has_settled = now_s - job.placed_s > queue.turn_s(job) + state.timing.idle_pilot_s
-    sparse = [] if is_hurried or not has_settled else _sparse_pilots(gang)
-    if not (expiring or paid or sparse or len(gang.sites) > 1):
+    sparse = _sparse_pilots(gang) if can_spend and has_settled and left_s > 10 * queue.turn_s(job) else []
+    is_risky = costs.risk(job, gang) * likely_stay_s(job, now_s) > PAYBACK * cost_s
+    if not (expiring or is_paid or sparse or is_risky or len(gang.sites) > 1):
         return False
     room = Room(state, job, avoid=[*expiring, *sparse])
-    for borrower in queue.borrowers(state, job) if must_span(job) else ():
+    for borrower in reservations.borrowers(state, job) if must_span(job) else ():
         if not borrower.claim:
             room.displace(borrower)
     better = room.best()
     if better is None:
         return False
     gain = costs.worth(job, better, now_s) / costs.worth(job, gang, now_s) - 1
-    stay_s = min(left_s, better.deadline_s - now_s, 100 * queue.turn_s(job))
-    is_to_paid = any(site.on_demand for site in better.sites)
-    least_gain = LEAST_GAIN_OFF_PAID if paid and not is_to_paid else LEAST_GAIN
-    is_leaving_soon = job.leave_at_s - now_s < state.timing.idle_pilot_s
+    stay_s = min(likely_stay_s(job, now_s), better.deadline_s - now_s)
+    least_gain = LEAST_GAIN if len(gang.sites) > 1 else min(thrift / 2, LEAST_GAIN)
     longer_by_s = PAYBACK * cost_s if is_leaving_soon else max(PAYBACK * cost_s, (better.deadline_s - now_s) / 3)
-    # Neither of the next two rules may make a move that the other would undo.
-    would_return = (is_to_paid and not paid) or (1 + gain) * (1 + LEAST_GAIN) < 1
-    is_due = gain > -LEAST_GAIN if is_leaving_soon else not would_return
+    # None of the next three rules may make a move that another would undo.
+    is_to_paid = any(site.on_demand for site in better.sites)
+    would_return = (is_to_paid and not is_paid) or (1 + gain) * (1 + least_gain) < 1
+    is_due = gain > -least_gain if is_leaving_soon else not would_return
     usable_s = better.deadline_s - now_s - costs.margin_s(job, better.sites, state.timing)
     would_stay = usable_s > min(left_s, 2 * state.timing.idle_pilot_s)
     if expiring and is_due and better.deadline_s >= gang.deadline_s + longer_by_s:
         why = "a pilot with more time had started"
+        job.thrift_spent_s += cost_s * min((gang.deadline_s - now_s) / gang.main_site.life_s, 1.0)
     elif gain > least_gain and gain * stay_s > PAYBACK * cost_s and would_stay:
         why = "it could run at one site" if len(gang.sites) > len(better.sites) == 1 else "better slots were free"
-    elif sparse and gain > -0.02 and stay_s > 4 * queue.turn_s(job) and _packs_tighter(sparse, better):
+    elif sparse and gain > -least_gain / 2 and stay_s > 4 * queue.turn_s(job) and _packs_tighter(sparse, better):
         why = "its pilot was mostly idle"
+        job.thrift_spent_s += cost_s
     else:
         return False
     state.depart(job, why, optional=True)
     state.displace(job, Claim(better, room.displaced_by(better), why), "it was in slots reserved for job", True)
     return True
+
+
+def likely_stay_s(job: Job, now_s: float) -> float:
+    """The time in which a move has to pay for itself."""
+    return min(job.left_s(now_s), max(100 * queue.turn_s(job), job.done_s(now_s)))
 
 
 def give_up_slow_spans(state: State) -> None:

@@ -19,6 +19,7 @@ from towline.scheduler.state import State
 
 REQUESTS_PER_GANG = 4  # at a slow site, for each gang that is missing
 STANDING_QUEUE = 0.25  # of the node limit, at a slow site that is in full use
+LOSSES_PER_SPARE = 0.5  # of a gang's pilots within one queue wait, from which a spare pilot pays
 GOLDEN = (math.sqrt(5) - 1) / 2
 
 
@@ -53,20 +54,22 @@ class Provisioning:
     def _watch_queue(self, site: Site, refresh: bool) -> None:
         now_s = self._state.now_s
         room = site.node_limit - site.running_nodes
-        site.dry_s = 0.0
+        site.dry_s, ripe_sizes = 0.0, []
         for pilot in site.queued.values():
             if pilot.node_count > room:
                 pilot.fits_since_s = None
                 if pilot.blocked_s is None:
                     pilot.blocked_s = now_s
                 if now_s - pilot.requested_s > site.waits.typical_s:
-                    site.blocked_at_s = now_s
+                    ripe_sizes.append(pilot.node_count)
                 continue
             if pilot.fits_since_s is None:
                 pilot.fits_since_s = now_s
             if now_s - pilot.fits_since_s > self._state.timing.lease_s:
                 pilot.blocked_s = None  # it has not started, so it was the site's queue that held it after all
             site.dry_s = max(site.dry_s, now_s - max(pilot.fits_since_s, site.last_start_s))
+        if ripe_sizes:
+            site.blocked_at_s, site.ripe_nodes = now_s, min(ripe_sizes)
         if refresh:
             site.waits.update(wait_s for p in site.queued.values() if (wait_s := p.known_wait_s(now_s)) > 0)
 
@@ -76,10 +79,21 @@ class Provisioning:
     def _spare_slots(self, site: Site, need: Need) -> float:
         """A pool keeps enough idle workers to stand in for those that it loses while their replacements start."""
         if not site.on_demand:
-            return 0.0
+            return self._spare_pilot_slots(site, need)
         lost_nodes = need.slots / site.config.slots_per_node * site.losses.per_s * site.waits.typical_s
         spare_nodes = min(lost_nodes + 2 * math.sqrt(lost_nodes), 0.03 * need.slots / site.config.slots_per_node)
         return int(spare_nodes) * site.config.slots_per_node
+
+    def _spare_pilot_slots(self, site: Site, need: Need) -> float:
+        """A gang of several pilots stands still whenever one is lost. If that is often, one more is kept."""
+        pilot_nodes = site.config.max_nodes_per_pilot
+        pilots = _usual_gang_nodes(need) / pilot_nodes
+        ends_per_wait = pilots * site.losses.per_s * site.waits.typical_s
+        return (
+            pilot_nodes
+            * site.config.slots_per_node
+            * (need.backlog and pilots > 1 and ends_per_wait > LOSSES_PER_SPARE)
+        )
 
     def _idle_to_release(self, site: Site, need: Need) -> list[tuple[Pilot, str]]:
         state = self._state
@@ -146,7 +160,14 @@ class Provisioning:
 
         queue_nodes = max(short + ahead, hedge * short)
         largest = max([size, room, *(pilot.node_count for pilot in staying)])
-        missing = self._cancel_surplus(site, queued, queue_nodes, size, largest)
+        # While pilots are missing, the requests that have waited longest are the best hope of them.
+        tolerated = (math.inf if short or fillers else queue_nodes / 2) if self._is_slow(site) else 0
+        if self._is_slow(site) and not short:  # large requests cannot fill the room that a small pilot leaves
+            large_ones = [pilot for pilot in queued if pilot.node_count > size]
+            self._cancel_surplus(large_ones, queue_nodes, tolerated, size, largest)
+            queue_nodes -= min(size * sum(pilot.id in site.queued for pilot in large_ones), queue_nodes // 2)
+            queued = [pilot for pilot in queued if pilot.node_count <= size]
+        missing = self._cancel_surplus(queued, queue_nodes, tolerated, size, largest)
         if self._state.now_s < site.retry_at_s:
             return
         allowed = config.max_pilots - len(site.queued) - len(site.running) + len(leaving)
@@ -178,10 +199,9 @@ class Provisioning:
                 room -= pilot.node_count
         return room
 
-    def _cancel_surplus(self, site: Site, queued: list[Pilot], queue_nodes: int, size: int, largest: int) -> int:
+    def _cancel_surplus(self, queued: list[Pilot], queue_nodes: int, tolerated: float, size: int, largest: int) -> int:
         """Cancels the youngest first. Returns how many nodes the queue is still short of."""
         excess = sum(min(pilot.node_count, size) for pilot in queued) - queue_nodes
-        tolerated = queue_nodes / 2 if self._is_slow(site) else 0
         for pilot in reversed(queued):
             counts = min(pilot.node_count, size)
             if excess - counts >= tolerated or pilot.node_count > largest:

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections.abc import Mapping
 
 from towline.protocol.base import JobId, PilotId
 from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
@@ -25,6 +26,7 @@ class State:
             one.links[other] = Link(rtt_s, min(bytes_s, one.uplink_bytes_s, other.uplink_bytes_s))
         self.copies = min(2, sum(1 for config in sites.values() if config.stores))
 
+        self.shares: Mapping[str, float] = {}
         self.now_s = -math.inf
         self.jobs: dict[JobId, Job] = {}
         self.users: dict[str, User] = {}
@@ -38,6 +40,7 @@ class State:
         self.uncopied: dict[Job, None] = {}  # stopped, with a cut that must count before they restart
         self.instructions: list[Instruction] = []
         self.next_departure_s = math.inf
+        self.horizon_s = 0.0  # how long all work would take on all slots
         self.changed = False  # supply or demand, since the last placement pass
 
     def advance(self, now_s: float) -> None:
@@ -124,7 +127,7 @@ class State:
     def occupy(self, job: Job, gang: Gang) -> None:
         """An incarnation begins on a gang that is already held."""
         job.gang, job.phase, job.placed_s = gang, "starting", self.now_s
-        job.displaced_why, job.slots_due_s = None, 0.0
+        job.displaced_why, job.slots_due_s, job.overdue_at_s = None, 0.0, math.inf
         job.asked_at.clear()
         for site in gang.sites:
             site.jobs[job] = None
@@ -177,6 +180,7 @@ class State:
             return
         if job.departure is None:
             job.waiting_since_s = self.now_s
+        job.safe_until_s = -math.inf
         job.phase, job.departure, job.stalled = "stopping", None, False
         job.cut_due_s = job.leave_at_s = math.inf
         job.progress_s, job.speed = job.stored_s, 0.0

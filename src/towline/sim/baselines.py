@@ -18,9 +18,10 @@ from towline.scheduler.state import State
 class _OneSite(Scheduler):
     """A job stays at the site where it first runs, and is never moved by choice."""
 
+    most_copies = 1
+
     def tell(self, now_s: float, event: events.Event) -> None:
         super().tell(now_s, event)
-        self.state.copies = 1
         if isinstance(event, events.JobSubmitted) and (job := self.state.jobs.get(event.job)):
             job.per_node = {site: n for site, n in job.per_node.items() if site.node_limit * n >= event.ranks}
             if not job.per_node:
@@ -52,6 +53,9 @@ class _StayingPlacement(Placement):
     def make_room(self, job: Job) -> bool:
         return False
 
+    def trade_places(self, job: Job) -> bool:
+        return False
+
     def span_leftovers(self, jobs: list[Job]) -> None:
         pass
 
@@ -62,6 +66,12 @@ class NoMigration(_OneSite):
     placement_type = _StayingPlacement
 
 
+class DurableNoMigration(NoMigration):
+    """The same with Towline's promise, a checkpoint at two sites. It tells the price of that from the scheduler's."""
+
+    most_copies = 2
+
+
 class _OwnPilots(Placement):
     """Each job has batch jobs of its own, and queues for new ones when it has lost them."""
 
@@ -69,7 +79,7 @@ class _OwnPilots(Placement):
         super().__init__(state)
         self.owned: dict[Job, list[Pilot]] = {}
 
-    def place(self) -> None:
+    def place(self) -> bool:
         state = self._state
         for job, pilots in self.owned.items():
             if job in job.user.seekers and not job.gang and self.is_whole(job, pilots):
@@ -78,6 +88,7 @@ class _OwnPilots(Placement):
                 if len(nodes) * per_node >= job.spec.ranks:
                     parts = [(node, min(per_node, job.spec.ranks - i * per_node)) for i, node in enumerate(nodes)]
                     state.claim(job, Claim(Gang(parts), [], "its batch job started"))
+        return True
 
     def is_whole(self, job: Job, pilots: list[Pilot]) -> bool:
         return bool(pilots) and all(p.id in p.site.running and not p.retiring and not p.gangs for p in pilots)

@@ -10,15 +10,20 @@ from towline.protocol.deployment import SiteConfig, StoreConfig
 from towline.protocol.providers import LocalConfig
 from towline.protocol.timeline import JobSpan, LinkTraffic, Timeline
 from towline.scheduler import Scheduler
-from towline.sim.baselines import Chained, NoMigration
+from towline.sim.baselines import Chained, DurableNoMigration, NoMigration
 from towline.sim.model.costs import Costs
 from towline.sim.model.driver import Driver
 from towline.sim.model.members import Job
 from towline.sim.model.world import World
 from towline.sim.trace import Trace
 
-PolicyName = Literal["towline", "chained", "no-migration"]
-POLICIES: dict[PolicyName, type[Scheduler]] = {"towline": Scheduler, "chained": Chained, "no-migration": NoMigration}
+PolicyName = Literal["towline", "chained", "no-migration", "no-migration-two-copies"]
+POLICIES: dict[PolicyName, type[Scheduler]] = {
+    "towline": Scheduler,
+    "chained": Chained,
+    "no-migration": NoMigration,
+    "no-migration-two-copies": DurableNoMigration,
+}
 TRAFFIC_SAMPLES = 400  # between so many and twice as many, whatever the makespan
 
 
@@ -73,7 +78,7 @@ def simulate(
     sites: dict[str, SiteConfig] | None = None,
 ) -> Outcome:
     """`sites` replaces what the policy is told of the sites, to try a budget, say, or a wrong first guess."""
-    copies = min(2, len(trace.sites)) if policy == "towline" else 1
+    copies = min(POLICIES[policy].most_copies, len(trace.sites))
     world = World(trace, trace.seed if seed is None else seed, costs or Costs(), copies)
     links = [link.config() for link in trace.links]
     driver = Driver(world, partial(POLICIES[policy], sites or site_configs(trace), links, world.timing))

@@ -54,7 +54,7 @@ class Coordinator:
 
         With `mirrored`, the driver also calls `replicated`.
         """
-        scheduler = Scheduler(deployment.sites, deployment.links, deployment.timing, f"t{term}-")
+        scheduler = Scheduler(deployment.sites, deployment.links, deployment.timing, f"t{term}-", deployment.shares)
         self.ledger = Ledger(records)
         self.context = context = Context(deployment, term, self.ledger, scheduler, now_s, unix_s)
         context.is_mirrored = mirrored

@@ -1,0 +1,67 @@
+"""Which running jobs can make way for one that would otherwise end last."""
+
+import math
+from collections.abc import Iterable, Iterator
+
+from towline.scheduler import costs
+from towline.scheduler.jobs import Job
+from towline.scheduler.queue import can_move, is_last, turn_s
+from towline.scheduler.spanning import limits
+from towline.scheduler.state import State
+
+TAIL = 0.3  # of the time that all the work would take
+WIDER = 8  # a job gives no turn to one that is smaller by more than this factor
+MOVES_PER_LEAD = 4  # a member trades places only with one that is behind it by this many times the cost of a move
+
+
+def with_time_in_hand(state: State, job: Job) -> Iterator[Job]:
+    """Running jobs that can wait without delaying their user's last one, those with least left to run first.
+
+    In an ensemble it is plain which member will be last. Among unlike jobs, any that is long beside all the work may
+    be. Only a user who holds less than is due takes turns from others, so overstating an estimate wins no more.
+    """
+    now_s, user = state.now_s, job.user
+    left_s, is_surely_last = job.likely_left_s(now_s), is_last(job, now_s)
+    may_be_last = TAIL * state.horizon_s <= left_s < math.inf
+    if not (is_surely_last or may_be_last):
+        return
+    others = (
+        other
+        for other in (state.placed if may_be_last and user.slots < user.due_slots else user.jobs)
+        if other.speed
+        and other.spec.priority <= job.spec.priority
+        and (is_surely_last or other.spec.time_s != job.spec.time_s)
+    )
+    for other in _ahead(others, left_s - turn_s(job), now_s):
+        if other.user is not user and other.slack_s(now_s) <= 2 * turn_s(other):
+            continue
+        is_fair_swap = other.slots <= WIDER * job.slots and other.reserved_s is None
+        has_had_a_turn = min(other.likely_left_s(now_s), 2 * (now_s - other.placed_s)) > turn_s(other)
+        if is_fair_swap and has_had_a_turn and _can_overlap(job, other):
+            yield other
+
+
+def well_ahead(state: State, job: Job) -> list[Job]:
+    """If the job has run and is behind most of its ensemble, the members that are far ahead of it."""
+    now_s, left_s = state.now_s, job.likely_left_s(state.now_s)
+    if not job.progress_s or not max(job.user.behind_s, job.user.horizon_s) <= left_s < math.inf:
+        return []
+    kind = (job.slots, job.spec.time_s, job.spec.priority)
+    alike = (
+        each for each in job.user.jobs if each.speed and (each.slots, each.spec.time_s, each.spec.priority) == kind
+    )
+    ahead = _ahead(alike, left_s - MOVES_PER_LEAD * costs.usual_move_s(job), now_s)
+    return [other for other in ahead if now_s - other.placed_s > turn_s(other)]
+
+
+def _ahead(jobs: Iterable[Job], most_left_s: float, now_s: float) -> Iterator[Job]:
+    found = [(left_s, job.order, job) for job in jobs if (left_s := job.likely_left_s(now_s)) < most_left_s]
+    return (job for _, _, job in sorted(found) if can_move(job, now_s))
+
+
+def _can_overlap(job: Job, other: Job) -> bool:
+    """Two jobs that can only run one after the other end no sooner for taking turns."""
+    ours, theirs = ([site for site, most in limits(each).items() if most >= each.spec.ranks] for each in (job, other))
+    if not (ours and theirs):
+        return job.slots + other.slots <= sum(site.slot_limit for site in job.per_node)
+    return len({*ours, *theirs}) > 1 or job.slots + other.slots <= ours[0].slot_limit
