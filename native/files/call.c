@@ -17,16 +17,18 @@ void back_off(int tries) { tries < YIELDS ? (void)SYS(sched_yield) : sleep_ns(50
 
 static void acquire(struct call *call, struct lock *lock) {
     call->thread = call->thread ?: SYS(gettid);
-    for (int tries = 1; lock->wanted || !board_try_lock(lock, call->thread, tries % YIELDS == 0); tries++) back_off(tries);
+    for (int tries = 1; lock->wanted || !board_try_lock(lock, call->thread, tries % YIELDS == 0); tries++)
+        back_off(tries);
 }
 
 static void unlock(struct lock *lock) { atomic_store_explicit(&lock->owner, 0, memory_order_release); }
 
 void hold(struct call *call, struct lock *lock) {
     if (lock == call->held[0]) return;
-    /* A handler that used a file would wait for its own thread, and a fatal signal could part a change from its record. */
+    /* A handler that used a file would wait for its own thread, and death could part a change from its record. */
     if (!call->held[0] && call->may_die) shim_hold_handlers();
-    else if (!call->held[0]) SYS(rt_sigprocmask, SIG_BLOCK, &(uint64_t){-1}, &call->signal_mask, sizeof call->signal_mask);
+    else if (!call->held[0])
+        SYS(rt_sigprocmask, SIG_BLOCK, &(uint64_t){-1}, &call->signal_mask, sizeof call->signal_mask);
     acquire(call, lock);
     call->held[call->held[0] != 0] = lock;
 }
@@ -82,7 +84,7 @@ static long real_path(int at, const char *path, char *out) {
 __attribute__((noinline)) static int64_t send_with_path(struct call *call) {
     char text[2 * PATH_MAX + 2];
     long given = strnlen(call->path, PATH_MAX);
-    int about_name = call->request.kind == WRITE_OUTSIDE && call->request.detail == OUTSIDE_NAME; /* a link is not followed */
+    int about_name = call->request.kind == WRITE_OUTSIDE && call->request.detail == OUTSIDE_NAME; /* not followed */
     long length = about_name ? -1 : real_path(call->path_at, call->path, text);
     if (length < 0) {
         long end = given;
@@ -108,7 +110,7 @@ long run(struct call *call, long (*handler)(struct call *)) {
         if (result == ASK) call->answer = call->path ? send_with_path(call) : send_to_proxy(&call->request, 0, 0);
         shim_leave();
         if (result == WAIT && interruptions != shim_interruptions()) return -EINTR;
-        if (result == WAIT) sleep_ns(wait_ns = wait_ns < LONGEST_WAIT_NS ? 2 * wait_ns : wait_ns);
+        if (result == WAIT) call->waits++, sleep_ns(wait_ns = wait_ns < LONGEST_WAIT_NS ? 2 * wait_ns : wait_ns);
         else if (result != ASK && result != AGAIN) return result;
     }
 }

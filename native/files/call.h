@@ -1,8 +1,8 @@
 /* One system call of the program, on its way through this library.
  *
- * Each call looks its file up on the board by inode, but for the streaks of data.c. So fork, vfork,
- * exec, dup and a restore need no care. A handler makes one attempt, during which the thread is not parked, and returns
- * the call's result or one of the verdicts below. Locks are released after each attempt. */
+ * Outside streak.c a process keeps no state about its descriptors: each call looks its file up on the board by inode.
+ * So fork, vfork, exec, dup and a restore need no care. A handler makes one attempt, during which the thread is not
+ * parked, and returns the call's result or one of the verdicts below. Locks are released after each attempt. */
 #ifndef TOWLINE_CALL_H
 #define TOWLINE_CALL_H
 #include "board.h"
@@ -27,7 +27,7 @@ enum {
 
 /* Mirrored in pilot/files/requests.py. */
 enum { RING, DRAIN, TOKEN, RECALL, FETCH, PRESERVE, LOCK, CLOSED, EXECUTE, WRITE_OUTSIDE, UNSEEN, UNSUPPORTED,
-       MAP, KILLED, READ_OUTSIDE };
+       MAP, KILLED, READ_OUTSIDE, STUCK };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS };
 enum { LOCK_EXCLUSIVE = 1, LOCK_WHOLE_FILE = 2 };
 enum { SHARED_MAPPING, SPECIAL_FILE, NAMING_NAMELESS, TOO_MANY_FILES };
@@ -47,9 +47,9 @@ struct call {
     struct entry *wrote; /* the file that the call wrote to, other than by appending, and up to where */
     int64_t end;
     uint64_t signal_mask, closed_id; /* closed_id: the call has finished this file, and only the proxy is waited for */
-    long result;                     /* of a call that has been made */
+    long result;                     /* of a call that has been made; or the number of a wait for a lock */
     int may_die; /* it only extends a file, which the proxy can make sense of if the process dies half way */
-    int ring, raced, thread;
+    int ring, raced, thread, waits;
 };
 
 extern struct board *board;
@@ -78,11 +78,13 @@ uint64_t hash_name(uint64_t seed, const char *name);
 void note_status(struct entry *entry, const struct stat *status);
 
 /* data.c */
-void forget_descriptors(void), note_own_pid(void);
 long change_by_path(struct call *call, int kind, int at, const char *path, int flags, int64_t size);
-long on_read(struct call *), run_write(struct call *), on_resize(struct call *), on_touch(struct call *);
+long on_read(struct call *), on_resize(struct call *), on_touch(struct call *);
 long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *), on_close(struct call *);
 long on_sync(struct call *), report_closed(struct call *);
+/* streak.c */
+void forget_descriptors(void), note_own_pid(void);
+long run_write(struct call *call);
 /* names.c */
 long on_open(struct call *), on_make(struct call *), on_link(struct call *), on_unlink(struct call *);
 long on_rename(struct call *), on_execute(struct call *), on_opened(struct call *);

@@ -1,35 +1,8 @@
 /* Calls that read or change a file's content, size, mode or times. */
-#include "call.h"
+#include "data.h"
 #include <linux/falloc.h>
 #include <sys/mman.h>
-#include <sys/uio.h>
-#include <time.h>
 #include <unistd.h>
-
-static int64_t end_of(int64_t from, uint64_t bytes) {
-    return bytes > (uint64_t)(INT64_MAX - from) ? INT64_MAX : from + (int64_t)bytes;
-}
-
-static int is_vectored(long number) {
-    return number != SYS_read && number != SYS_write && number != SYS_pread64 && number != SYS_pwrite64;
-}
-
-static uint64_t bytes_of(struct call *call) {
-    if (!is_vectored(call->number)) return call->arg[2];
-    uint64_t bytes = 0;
-    for (int i = 0; i < (int)call->arg[2] && i < IOV_MAX; i++) bytes += ((struct iovec *)call->arg[1])[i].iov_len;
-    return bytes;
-}
-
-static int is_positioned(struct call *call) {
-    long number = call->number;
-    if (number == SYS_read || number == SYS_write || number == SYS_readv || number == SYS_writev) return 0;
-    return call->arg[3] >= 0;
-}
-
-static int64_t offset_of(struct call *call) {
-    return is_positioned(call) ? call->arg[3] : SYS(lseek, call->arg[0], 0, SEEK_CUR);
-}
 
 static long make_present(struct call *call, struct entry *entry, int64_t from, int64_t to) {
     if (entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
@@ -83,62 +56,6 @@ static int is_as_noted(struct entry *entry, const struct stat *status) {
     return now.size == entry->size && (entry->unstamped || now.mtime_ns == entry->mtime_ns);
 }
 
-static int is_needed_by_cut(struct entry *entry, int64_t cut, int64_t from, int64_t to) {
-    return cut && from < to && !(entry->safe_cut == cut && from >= entry->safe_from && to <= entry->safe_to);
-}
-
-static void record_write(struct call *call, struct entry *entry, int kind, int64_t from, int64_t to) {
-    struct record what = {kind, .a = from, .b = to};
-    if (to <= board->small_bytes && !is_vectored(call->number)) what.second_bytes = to - from;
-    record(call, entry, what, "", what.second_bytes ? (char *)call->arg[1] : "");
-}
-
-/* A streak is a thread's run of writes to one descriptor, each where the last one ended. Looking at the file before
- * and after each would cost more than a small write does, so a streak trusts the board, and takes times from the clock.
- * The kernel is still asked for the offset, which any process that shares the descriptor may have moved. */
-enum { STREAKS = 8 };
-struct streak {
-    struct entry *entry;
-    uint64_t id, generation;
-    int64_t end;
-    int fd, thread;
-};
-static __thread __attribute__((tls_model("initial-exec"))) struct streak streaks[STREAKS];
-static _Atomic uint64_t generation;
-static long process; /* a child of vfork shares this memory but not the descriptors, so it may begin no streak */
-
-void forget_descriptors(void) { generation++; }
-
-void note_own_pid(void) {
-    process = SYS(getpid);
-    forget_descriptors();
-}
-
-/* PASS: the write needs the whole treatment. */
-static long continue_streak(struct call *call, struct streak *streak) {
-    struct streak known = *streak; /* a signal handler may change it until the lock is held */
-    if (known.fd != (int)call->arg[0] || known.generation != generation) return PASS;
-    long result = prepare_change(call);
-    if (result) return result;
-    struct entry *entry = known.entry;
-    int64_t from = known.end;
-    call->thread = known.thread, call->may_die = from >= entry->size;
-    hold(call, &entry->lock);
-    if (memcmp(&known, streak, sizeof known) || known.id != entry->id ||
-        entry->flags & FOREIGN || entry->lock.torn || board->unwatched || from != offset_of(call) ||
-        is_needed_by_cut(entry, board->cut, from, end_of(from, bytes_of(call))))
-        return streak->generation = 0, AGAIN;
-    entry->unstamped = 1;
-    if ((result = perform(call)) <= 0) return result;
-    struct timespec now;
-    clock_gettime(CLOCK_REALTIME_COARSE, &now); /* as the kernel does, so that no later file is older */
-    int64_t now_ns = now.tv_sec * 1000000000L + now.tv_nsec, latest_ns = board->latest_ns;
-    entry->mtime_ns = now_ns > latest_ns ? now_ns : latest_ns;
-    if ((streak->end += result) > entry->size) entry->size = streak->end;
-    record_write(call, entry, WROTE, from, streak->end);
-    return result;
-}
-
 /* Makes the call, which changes the file at (at, path, flags), and logs it. `status` may predate the file's lock.
  * For a write the range is the call's own. Else `size` is the size that the file gets, or with WROTE at least gets. */
 static long change(struct call *call, struct entry *entry, struct stat *status, int kind, int at, const char *path,
@@ -174,7 +91,7 @@ static long change(struct call *call, struct entry *entry, struct stat *status, 
     return result;
 }
 
-__attribute__((noinline)) static long change_by_fd(struct call *call, int kind, int64_t size) {
+__attribute__((noinline)) long change_by_fd(struct call *call, int kind, int64_t size) {
     struct stat status;
     int fd = call->arg[0];
     struct entry *entry = entry_of_fd(fd, &status);
@@ -205,21 +122,6 @@ long change_by_path(struct call *call, int kind, int at, const char *path, int f
     if (!S_ISREG(status.st_mode) || kind == TOUCHED) return PASS;
     return consent_for_path(call, (struct request){WRITE_OUTSIDE}, at, path) ?: PASS;
 }
-
-static long on_write(struct call *call) {
-    struct streak *streak = &streaks[(unsigned)call->arg[0] % STREAKS];
-    long result = call->number == SYS_pwritev2 ? PASS : continue_streak(call, streak);
-    if (result != PASS) return result;
-    uint64_t before = generation;
-    result = change_by_fd(call, WROTE, -1);
-    struct entry *entry = call->wrote; /* its lock is still held, and signals blocked */
-    if (result > 0 && entry && !board->unwatched && SYS(getpid) == process)
-        *streak = (struct streak){entry, entry->id, before, call->end, call->arg[0], call->thread};
-    return result;
-}
-
-/* In one frame, since each return after a system call is mispredicted. */
-__attribute__((flatten)) long run_write(struct call *call) { return run(call, on_write); }
 
 long on_resize(struct call *call) {
     long *a = call->arg;

@@ -3,12 +3,25 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+enum { WAITS_PER_REPORT = 25 };
+
 /* 0 if no other node has a conflicting lock, and none can take one before this attempt ends. */
 static long free_elsewhere(struct call *call, struct entry *entry, struct request request) {
     if (board->alone) return 0;
     hold(call, &entry->lock);
     long verdict = entry->flags & UNLOCKED ? 0 : consent(call, request, entry->lock_turn);
     entry->lock_uses += !verdict;
+    return verdict;
+}
+
+/* The kernel sees no waiter here, so one that has waited long tells the proxy now and then. Each wait has a number. */
+static long check_for_deadlock(struct call *call, struct request request) {
+    static _Atomic int64_t numbers;
+    if (call->waits < WAITS_PER_REPORT) return 0;
+    call->result = call->result ?: ++numbers;
+    request.kind = STUCK, request.detail |= call->result << 1;
+    long verdict = consent(call, request, board->epoch);
+    if (!verdict) call->waits = call->answer = 0;
     return verdict;
 }
 
@@ -36,7 +49,9 @@ long on_lock(struct call *call) {
     int64_t from = base + asked.l_start + (asked.l_len < 0 ? asked.l_len : 0), to = INT64_MAX;
     if (asked.l_len && __builtin_add_overflow(from, asked.l_len < 0 ? -asked.l_len : asked.l_len, &to)) to = INT64_MAX;
     if (from < 0) return -EINVAL;
-    long result = free_elsewhere(call, entry, (struct request){LOCK, entry->id, from, to, asked.l_type == F_WRLCK});
+    struct request request = {LOCK, entry->id, from, to, asked.l_type == F_WRLCK};
+    long result = command == F_SETLKW ? check_for_deadlock(call, request) : 0;
+    if (!result) result = free_elsewhere(call, entry, request);
     if (command == F_GETLK || command == F_OFD_GETLK) {
         if (result != -EAGAIN) return result ?: perform(call);
         lock->l_type = F_WRLCK, lock->l_pid = -1;

@@ -38,7 +38,8 @@ __attribute__((noinline)) static long locate(struct call *call, int at, const ch
 }
 
 static long outside(struct call *call, struct place *place) {
-    return consent_for_path(call, (struct request){WRITE_OUTSIDE, .detail = OUTSIDE_NAME}, place->at, place->path) ?: PASS;
+    struct request request = {WRITE_OUTSIDE, .detail = OUTSIDE_NAME};
+    return consent_for_path(call, request, place->at, place->path) ?: PASS;
 }
 
 static uint64_t fresh_id(void) { return hash_name(board->next_id++, "") >> 1; }

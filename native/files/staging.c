@@ -18,7 +18,8 @@ static long fill(long fd, struct staged *file, const char *data) {
     struct stat status;
     long result = SYS(write, fd, data, file->bytes);
     if (result != (long)file->bytes) return result < 0 ? result : -ENOSPC;
-    if ((result = SYS(utimensat, fd, 0, ((struct timespec[]){time, time}), 0) ?: SYS(fstat, fd, &status))) return result;
+    result = SYS(utimensat, fd, 0, ((struct timespec[]){time, time}), 0) ?: SYS(fstat, fd, &status);
+    if (result) return result;
     file->device = status.st_dev, file->inode = status.st_ino;
     file->mtime_ns = status.st_mtim.tv_sec * 1000000000L + status.st_mtim.tv_nsec;
     return status.st_mode == file->mode ? 0 : SYS(fchmod, fd, file->mode & 07777);
@@ -27,7 +28,8 @@ static long fill(long fd, struct staged *file, const char *data) {
 /* `data` is their contents, one after another. Both functions return minus an errno if they fail. */
 int stage_files(int directory, struct staged *files, long count, const char *data) {
     for (struct staged *file = files; file < files + count; data += file++->bytes) {
-        long fd = SYS(openat, directory, name_of(file, (char[32]){0}), O_WRONLY | O_CREAT | O_CLOEXEC, file->mode & 0777);
+        char name[32];
+        long fd = SYS(openat, directory, name_of(file, name), O_WRONLY | O_CREAT | O_CLOEXEC, file->mode & 0777);
         long error = fd < 0 ? fd : fill(fd, file, data);
         SYS(close, fd);
         if (error) return error;

@@ -1,15 +1,11 @@
 """Processes on different nodes see one directory."""
 
 import asyncio
-import errno
 import mmap
 import os
 import random
-from pathlib import Path
 
 import pytest
-
-from tests.files.nodes import Puppet
 
 BIG = random.Random(1).randbytes(20 << 20)  # more than a node fetches unasked
 
@@ -167,46 +163,6 @@ async def test_a_private_log_makes_no_message_wait_yet_is_seen_at_once(job):
     assert await b("Path('log').read_text()") == "early\n" * 3 + "later\n" * 50 + "last\n"
 
 
-@pytest.mark.parametrize(
-    "lock",
-    ["fcntl.lockf(fd, fcntl.LOCK_EX)", "fcntl.flock(fd, fcntl.LOCK_EX)", "fcntl.fcntl(fd, fcntl.F_OFD_SETLKW, ofd)"],
-)
-async def test_a_counter_under_a_lock_loses_no_step(job, lock):
-    (job.inputs / "counter").write_text("0")
-    nodes = [*await job.start(3), await job.process(1)]
-    count = f"""
-ofd = struct.pack('hhqqi4x', fcntl.F_WRLCK, 0, 0, 0, 0)
-for _ in range(25):
-    fd = os.open('counter', os.O_RDWR)
-    {lock}
-    value = int(os.read(fd, 99))
-    time.sleep(0.001)
-    os.pwrite(fd, b'%d' % (value + 1), 0)
-    os.close(fd)
-"""
-    await asyncio.gather(*(node(count) for node in nodes))
-    assert await nodes[0]("Path('counter').read_text()") == "100"
-
-
-async def test_locks_conflict_by_range_and_kind_and_end_with_their_process(job):
-    (job.inputs / "f").write_text("")
-    a, b = await job.start(2)
-    for node in (a, b):
-        await node("fd = os.open('f', os.O_RDWR)")
-    await a("fcntl.lockf(fd, fcntl.LOCK_EX, 10, 0), fcntl.lockf(fd, fcntl.LOCK_SH, 10, 20)")
-    await b(
-        "fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB, 10, 10), fcntl.lockf(fd, fcntl.LOCK_SH | fcntl.LOCK_NB, 5, 20)"
-    )
-    assert (await b.attempt("fcntl.lockf(fd, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 9)")).errno == errno.EAGAIN
-    held = (
-        "struct.unpack('hhqqi4x', fcntl.fcntl(fd, fcntl.F_GETLK, struct.pack('hhqqi4x', fcntl.F_WRLCK, 0, 0, 1, 0)))[0]"
-    )
-    assert await b(f"{held} != fcntl.F_UNLCK")
-    await a.kill()
-    assert await b(f"{held} == fcntl.F_UNLCK")
-    await b("fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)")
-
-
 async def test_an_unlinked_file_lives_while_it_is_open_anywhere_and_then_frees_its_space(job):
     a, b = await job.start(2)
     await a("Path('f').write_text('kept')")
@@ -253,16 +209,6 @@ def some(position):
     assert sorted(names) == sorted(f"file{i}" for i in range(300))
     assert names == await a("os.listdir()") == await b("os.listdir()")
     assert await b("all(entry.inode() == entry.stat().st_ino for entry in os.scandir())")
-
-
-async def test_those_who_wait_for_a_lock_do_not_keep_its_holder_from_going_on(job):
-    (job.inputs / "f").write_text("")
-    holder, *waiters = [*await job.start(2, delay_s=0.02), *[await job.process(1) for _ in range(5)]]
-    await holder("fd = os.open('f', os.O_RDWR); fcntl.flock(fd, fcntl.LOCK_EX)")
-    waiting = asyncio.gather(*(node("fcntl.flock(os.open('f', os.O_RDONLY), fcntl.LOCK_SH)") for node in waiters))
-    await asyncio.sleep(0.3)
-    await holder("os.mkdir('d'), fcntl.lockf(fd, fcntl.LOCK_EX), os.close(fd)")
-    await waiting
 
 
 async def test_a_reader_that_follows_another_nodes_writes_never_sees_a_placeholder(job):
@@ -313,49 +259,6 @@ async def test_a_mapping_shows_what_another_node_writes_later(job, restored):
         assert (mapped[550000] if restored else seen) == step
 
 
-@pytest.mark.parametrize("node", [0, 1], ids=["same_node", "other_node"])
-async def test_a_signal_ends_the_wait_for_a_lock(job, node):
-    await job.start(2)
-    holder, waiter = await job.process(0), await job.process(node)
-    await holder("held = open('f', 'w'); fcntl.lockf(held, fcntl.LOCK_EX)")
-    await waiter("import signal; signal.signal(signal.SIGALRM, lambda *_: 1 / 0); signal.setitimer(0, 0.3, 0.3)")
-    error = await waiter.attempt("try: fcntl.lockf(open('f', 'w'), fcntl.LOCK_EX)\nfinally: signal.setitimer(0, 0)")
-    assert isinstance(error, ZeroDivisionError)
-
-
-@pytest.mark.parametrize(
-    "between",
-    [
-        "os.lseek(fd, 3, 0)",
-        "os.dup2(os.open('g', os.O_CREAT | os.O_WRONLY), fd), os.lseek(fd, 40, 0)",
-        "os.close(fd), os.lseek(os.open('g', os.O_CREAT | os.O_WRONLY), 40, 0)",
-        "os.ftruncate(fd, 7)",
-        "os.pwrite(fd, b'far', 99), fcntl.fcntl(fd, fcntl.F_SETFL, os.O_APPEND)",
-        "os.waitpid(os.fork() or os._exit(not os.write(fd, b'child')), 0)",
-        "subprocess.run(['echo', 'child'], stdout=fd)",
-        "os.rename('f', 'g'), os.chmod('g', 0o600)",
-    ],
-)
-async def test_a_run_of_writes_follows_whatever_happens_to_its_descriptor(job, tmp_path, between):
-    run = "[os.write(fd, b'%4d' % number) for number in range(10)]"
-    script = f"fd = os.open('f', os.O_CREAT | os.O_WRONLY); {run}; {between}; {run}"
-    look = "{name: Path(name).read_bytes() for name in os.listdir()}"
-    (tmp_path / "plain").mkdir()
-    job.puppets.append(plain := await Puppet.start(tmp_path / "plain"))
-    await plain(script)
-    expected = await plain(look)
-    a, b = await job.start(2)
-    await a(script)
-    assert await b(look) == expected == {path.name: path.read_bytes() for path in (await job.fetch()).iterdir()}
-
-
-async def test_signal_handlers_that_write_lose_nothing_in_a_run_of_writes(job):
-    a, b = await job.start(2)
-    signals = int(await a.shell(f"cc {Path(__file__).parent}/programs/interrupted.c -o $TMPDIR/run; $TMPDIR/run"))
-    written = await b("Path('f').read_bytes()")
-    assert (written.count(b"s"), written.count(b"w"), len(written)) == (signals, 50_000, signals + 50_000)
-
-
 async def test_a_file_is_never_seen_before_one_that_was_written_first(job):
     """The log's lines travel as one change, ahead of the files that they tell of."""
     a, b = await job.start(2)
@@ -363,13 +266,3 @@ async def test_a_file_is_never_seen_before_one_that_was_written_first(job):
     follow = "n = 0\nwhile n < 3000:\n if n := len(Path('log').read_bytes()): assert Path(f'{n}').read_text() == 'data'"
     write = "for n in range(1, 3001): Path(f'{n}').write_text('data'), os.write(log, b'.')"
     await asyncio.gather(b(follow), a(write))
-
-
-async def test_a_run_of_writes_gives_its_file_one_time_everywhere_and_in_order(job):
-    a, b = await job.start(2)
-    await a("fd = os.open('f', os.O_CREAT | os.O_WRONLY); os.write(fd, b'x'); time.sleep(0.02)")
-    await a("Path('before').write_text('x'), os.write(fd, b'x'), Path('after').write_text('x')")
-    look = "[os.stat(name).st_mtime_ns for name in ('before', 'f', 'after')]"
-    times = await a(look)
-    await a("os.chmod('f', 0o600)")
-    assert sorted(times) == times == await b(look) == await a(look)

@@ -1,13 +1,18 @@
 """Programs that do without the C library change nothing in silence, on new kernels and on old ones."""
 
+import asyncio
 import errno
+import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
 
+from tests.support.rig import Rig
 from towline.pilot.files import filters
+from towline.pilot.files.unobserved import reads_by_itself
 from towline.pilot.parts import CannotCut
+from towline.protocol.orders import Exited, Started
 
 new_kernel = pytest.mark.skipif(not filters.can_notify(), reason="needs Linux 5.8")
 both_links = pytest.mark.parametrize("link", ["static", "dynamic"])
@@ -104,3 +109,38 @@ async def test_a_program_without_the_shim_reads_the_right_bytes(job, raw, kernel
     await b("Path('far').write_text('B' * 99999)")
     assert await a.shell("env -i /bin/cat far") == "B" * 99999
     await job.cut()
+
+
+@new_kernel
+async def test_a_restored_process_is_guarded_too(tmp_path, raw, outside):
+    script = f"until [ -e {tmp_path}/gate ]; do sleep 0.05; done; {raw}/static c {outside}/new; true"
+    async with Rig(tmp_path / "rig") as rig:
+        nodes, spec = await rig.add_nodes("a"), await rig.spec(1, "sh", "-c", script)
+        await (run := rig.launch(spec, nodes)).report(Started)
+        checkpoint = await run.cut()
+        await run.stop()
+        (tmp_path / "gate").touch()
+        assert f"{outside}/new" in (await rig.launch(spec, nodes, checkpoint).report(Exited)).failure
+
+
+async def test_a_process_that_cannot_be_guarded_does_not_run(job):
+    await job.start(1)
+    for each in job.header(0).filters:
+        each.length = 0
+    ended = await asyncio.to_thread(subprocess.run, "true", env=job.environment(0), capture_output=True, text=True)
+    assert ended.returncode == 126 and "does not allow a seccomp filter" in ended.stderr
+
+
+async def test_nor_does_one_whose_c_library_cannot_be_patched(job):
+    (a,) = await job.start(1)
+    if await a("ctypes.CDLL(None).prctl(65, 1, 0, 0, 0)"):  # PR_SET_MDWE, as systemd's MemoryDenyWriteExecute
+        pytest.skip("needs Linux 6.3")
+    ended = await a("subprocess.run('true', capture_output=True, text=True)")
+    assert ended.returncode == 126 and "patch its C library" in ended.stderr
+
+
+@pytest.mark.skipif(not shutil.which("etcdctl"), reason="needs a Go program: Debian's etcd-client")
+async def test_a_go_program_that_changes_nothing_runs(job, kernel):
+    assert reads_by_itself(shutil.which("etcdctl").encode()) and not reads_by_itself(b"/bin/sh")
+    (a,) = await job.start(1)
+    assert "version" in await a.shell("etcdctl version")

@@ -86,9 +86,18 @@ class ReadOutside(_Change):
     fingerprint: bytes
 
 
+class Stuck(_Change):
+    """A process on the sender still waits for an fcntl lock on this file. A lock is (file, start, end, exclusive)."""
+
+    process: int
+    wait: int  # tells this wait from the process's others
+    wanted: tuple[int, int, int, bool]
+    held: list[tuple[int, int, int, bool]]
+
+
 NameChange = Created | Linked | Removed | Renamed
 ContentChange = Wrote | Resized | Touched
-Change = NameChange | ContentChange | Claimed | Recalled | Released | Dropped | Marked | Semaphore | ReadOutside
+Change = NameChange | ContentChange | Claimed | Recalled | Released | Dropped | Marked | Semaphore | ReadOutside | Stuck
 
 encode_changes = msgspec.msgpack.Encoder().encode
 decode_changes = msgspec.msgpack.Decoder(list[Change]).decode

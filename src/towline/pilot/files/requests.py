@@ -20,6 +20,7 @@ from towline.pilot.files.board import MAPPED, MAX_FILES, OUTSIDE, WRITABLE, Toke
 from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
 from towline.pilot.files.cut import Cuts
+from towline.pilot.files.deadlocks import Deadlocks
 from towline.pilot.files.errors import Unseen, readable
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.guard import Guard
@@ -44,7 +45,7 @@ _OUTSIDE_NAME, _OUTSIDE_PERHAPS = 1, 2
 Kind = enum.IntEnum(
     "Kind",
     "RING DRAIN TOKEN RECALL FETCH PRESERVE LOCK CLOSED EXECUTE WRITE_OUTSIDE UNSEEN UNSUPPORTED"
-    " MAP KILLED READ_OUTSIDE",
+    " MAP KILLED READ_OUTSIDE STUCK",
     start=0,
 )
 _UNSUPPORTED = (
@@ -71,6 +72,7 @@ class Requests:
     markers: Markers
     outside: Outside
     inputs: OutsideInputs
+    deadlocks: Deadlocks
     tasks: Tasks
 
     def __post_init__(self) -> None:
@@ -121,7 +123,7 @@ class Requests:
                 self._socket.sendto(_ANSWER.pack(answer), waiting[0])
 
     async def _decide(self, request: bytes) -> int:
-        kind, file_id, start, end, detail, _ = _REQUEST.unpack_from(request)
+        kind, file_id, start, end, detail, thread = _REQUEST.unpack_from(request)
         real_path, _, given_path = request[_REQUEST.size :].partition(b"\0")
         if kind == Kind.DRAIN:
             await self.exchange.wait_for_room()
@@ -141,6 +143,11 @@ class Requests:
                 exclusive, whole_file = bool(detail & _LOCK_EXCLUSIVE), bool(detail & _LOCK_WHOLE_FILE)
                 turn = await self.locks.may_lock(file_id, start, end, exclusive=exclusive, whole_file=whole_file)
                 return -errno.EAGAIN if turn is None else turn
+            case Kind.STUCK:
+                hopeless = self.deadlocks.report(
+                    thread, detail >> 1, (file_id, start, end, bool(detail & _LOCK_EXCLUSIVE))
+                )
+                return -errno.EDEADLK if hopeless else int(self._header.epoch)
             case Kind.CLOSED:
                 await self.markers.on_closed(file_id, rank=detail)
                 return int(self._header.epoch)

@@ -23,11 +23,13 @@ from towline.pilot.files.changes import (
     Renamed,
     Resized,
     Semaphore,
+    Stuck,
     Wrote,
 )
 from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
 from towline.pilot.files.cut import Cuts
+from towline.pilot.files.deadlocks import Deadlocks
 from towline.pilot.files.errors import CannotFollow, Unseen
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.hub import Grant, Note, Probe, Probed, Revoke
@@ -74,6 +76,7 @@ class Workspace:
         exchange = self._exchange = Exchange(context, replica, tasks)
         self._token = TokenHolder(replica, exchange, tasks)
         self._locks = Locks(replica, exchange, tasks)
+        self._deadlocks = Deadlocks(replica, exchange)
         self._claims = Claims(replica, exchange)
         self._content = Content(context, replica, tasks)
         self._inputs = OutsideInputs(context, exchange)
@@ -93,6 +96,7 @@ class Workspace:
             self._markers,
             self._outside,
             self._inputs,
+            self._deadlocks,
             tasks,
         )
         exchange.on_note, exchange.on_change, exchange.after_batch = self._on_note, self._on_change, self._after_batch
@@ -227,6 +231,8 @@ class Workspace:
             self._outside.on_semaphore(change.path, origin)
         elif isinstance(change, ReadOutside):
             self._inputs.compare(change)
+        elif isinstance(change, Stuck):
+            self._deadlocks.on_stuck(change, origin)
         elif isinstance(change, Claimed | Recalled | Released):
             await self._claims.on_change(change, origin)
 

@@ -1,0 +1,45 @@
+/* The range of a read or a write, for data.c and streak.c. */
+#ifndef TOWLINE_DATA_H
+#define TOWLINE_DATA_H
+#include "call.h"
+#include <sys/uio.h>
+#include <unistd.h>
+
+long change_by_fd(struct call *call, int kind, int64_t size);
+
+static inline int64_t end_of(int64_t from, uint64_t bytes) {
+    return bytes > (uint64_t)(INT64_MAX - from) ? INT64_MAX : from + (int64_t)bytes;
+}
+
+static inline int is_vectored(long number) {
+    return number != SYS_read && number != SYS_write && number != SYS_pread64 && number != SYS_pwrite64;
+}
+
+static inline uint64_t bytes_of(struct call *call) {
+    if (!is_vectored(call->number)) return call->arg[2];
+    uint64_t bytes = 0;
+    for (int i = 0; i < (int)call->arg[2] && i < IOV_MAX; i++) bytes += ((struct iovec *)call->arg[1])[i].iov_len;
+    return bytes;
+}
+
+static inline int is_positioned(struct call *call) {
+    long number = call->number;
+    if (number == SYS_read || number == SYS_write || number == SYS_readv || number == SYS_writev) return 0;
+    return call->arg[3] >= 0;
+}
+
+static inline int64_t offset_of(struct call *call) {
+    return is_positioned(call) ? call->arg[3] : SYS(lseek, call->arg[0], 0, SEEK_CUR);
+}
+
+static inline int is_needed_by_cut(struct entry *entry, int64_t cut, int64_t from, int64_t to) {
+    return cut && from < to && !(entry->safe_cut == cut && from >= entry->safe_from && to <= entry->safe_to);
+}
+
+static inline void record_write(struct call *call, struct entry *entry, int kind, int64_t from, int64_t to) {
+    struct record what = {kind, .a = from, .b = to};
+    if (to <= board->small_bytes && !is_vectored(call->number)) what.second_bytes = to - from;
+    record(call, entry, what, "", what.second_bytes ? (char *)call->arg[1] : "");
+}
+
+#endif

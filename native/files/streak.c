@@ -1,0 +1,63 @@
+/* A streak is a thread's run of writes to one descriptor, each where the last one ended. Looking at the file before
+ * and after each would cost more than a small write does, so a streak trusts the board, and takes times from the clock.
+ * The kernel is still asked for the offset, which any process that shares the descriptor may have moved. */
+#include "data.h"
+#include <time.h>
+
+enum { STREAKS = 8 };
+struct streak {
+    struct entry *entry;
+    uint64_t id, generation;
+    int64_t end;
+    int fd, thread;
+};
+static __thread __attribute__((tls_model("initial-exec"))) struct streak streaks[STREAKS];
+static _Atomic uint64_t generation;
+static long process; /* a child of vfork shares this memory but not the descriptors, so it may begin no streak */
+
+void forget_descriptors(void) { generation++; }
+
+void note_own_pid(void) {
+    process = SYS(getpid);
+    forget_descriptors();
+}
+
+/* PASS: the write needs the whole treatment. */
+static long continue_streak(struct call *call, struct streak *streak) {
+    struct streak known = *streak; /* a signal handler may change it until the lock is held */
+    if (known.fd != (int)call->arg[0] || known.generation != generation) return PASS;
+    long result = prepare_change(call);
+    if (result) return result;
+    struct entry *entry = known.entry;
+    int64_t from = known.end;
+    call->thread = known.thread, call->may_die = from >= entry->size;
+    hold(call, &entry->lock);
+    if (memcmp(&known, streak, sizeof known) || known.id != entry->id ||
+        entry->flags & FOREIGN || entry->lock.torn || board->unwatched || from != offset_of(call) ||
+        is_needed_by_cut(entry, board->cut, from, end_of(from, bytes_of(call))))
+        return streak->generation = 0, AGAIN;
+    entry->unstamped = 1;
+    if ((result = perform(call)) <= 0) return result;
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME_COARSE, &now); /* as the kernel does, so that no later file is older */
+    int64_t now_ns = now.tv_sec * 1000000000L + now.tv_nsec, latest_ns = board->latest_ns;
+    entry->mtime_ns = now_ns > latest_ns ? now_ns : latest_ns;
+    if ((streak->end += result) > entry->size) entry->size = streak->end;
+    record_write(call, entry, WROTE, from, streak->end);
+    return result;
+}
+
+static long on_write(struct call *call) {
+    struct streak *streak = &streaks[(unsigned)call->arg[0] % STREAKS];
+    long result = call->number == SYS_pwritev2 ? PASS : continue_streak(call, streak);
+    if (result != PASS) return result;
+    uint64_t before = generation;
+    result = change_by_fd(call, WROTE, -1);
+    struct entry *entry = call->wrote; /* its lock is still held, and signals blocked */
+    if (result > 0 && entry && !board->unwatched && SYS(getpid) == process)
+        *streak = (struct streak){entry, entry->id, before, call->end, call->arg[0], call->thread};
+    return result;
+}
+
+/* In one frame, since each return after a system call is mispredicted. */
+__attribute__((flatten)) long run_write(struct call *call) { return run(call, on_write); }
