@@ -7,12 +7,15 @@ import itertools
 import logging
 from typing import Protocol
 
+import msgspec
+
 from towline.host.clock import now_s
 from towline.net.channel import Channel
 from towline.net.network import STAGGER_S, Network
 from towline.net.race import first_success
 from towline.protocol.base import Endpoint, Incarnation, Message, Refusal
-from towline.protocol.pilot import RELEASED, Join, NodeLease, NodeOrders, Release, RenewNodeLease
+from towline.protocol.deployment import Deployment
+from towline.protocol.pilot import RELEASED, Join, NodeLease, NodeOrders, Redeploy, Release, RenewNodeLease
 
 log = logging.getLogger(__name__)
 
@@ -34,8 +37,6 @@ class Uplink:
     def __init__(self, network: Network, node: Node) -> None:
         self._network, self._node = network, node
         self._timing = network.deployment.timing
-        site = network.identity.site
-        self._agents = [Endpoint(site, agent.address) for agent in network.deployment.sites[site].agents]
         self._channels: list[Channel] = []  # the joined one, and any whose Join is under way
         self._renew_now = asyncio.Event()
         self._heard_s = now_s()
@@ -53,7 +54,9 @@ class Uplink:
         retry_s = _FIRST_RETRY_S
         while now_s() - self._heard_s < self._timing.orphan_s:
             try:
-                attempts = [functools.partial(self._join, agent) for agent in self._agents]
+                site = self._network.identity.site
+                agents = self._network.deployment.sites[site].agents
+                attempts = [functools.partial(self._join, Endpoint(site, agent.address)) for agent in agents]
                 channel = await first_success(attempts, STAGGER_S, Channel.close)
                 retry_s = _FIRST_RETRY_S
                 await self._renew(channel)
@@ -67,7 +70,7 @@ class Uplink:
 
     async def _join(self, agent: Endpoint) -> Channel:
         link = await self._network.dial(agent, role="agent", timeout_s=self._network.silence_s)
-        channel = Channel(link, NodeOrders | Release, lambda _, message: self._node.obey(message))
+        channel = Channel(link, NodeOrders | Redeploy | Release, self._hear)
         self._channels.append(channel)
         channel.closed.add_done_callback(lambda _: self._lose(channel))
         try:
@@ -78,6 +81,18 @@ class Uplink:
                 raise ConnectionError(str(error)) from None
             raise
         return channel
+
+    def _hear(self, _: Channel, message: NodeOrders | Redeploy | Release) -> None:
+        if not isinstance(message, Redeploy):
+            self._node.obey(message)
+        elif message.deployment != msgspec.json.encode(self._network.deployment):
+            try:
+                deployment = msgspec.json.decode(message.deployment, type=Deployment)
+            except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+                log.warning("the deployment has changed in a way that this version cannot follow: %s", error)
+            else:
+                log.info("the deployment has changed")
+                self._network.deployment = self._network.home.deployment = deployment
 
     def _lose(self, channel: Channel) -> None:
         self._channels.remove(channel)

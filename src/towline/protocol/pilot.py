@@ -1,8 +1,8 @@
 """The one connection between a proxy and the acting agent of its site.
 
 The proxy dials the site's agents in turn and calls Join; one that stands by refuses. From then on the proxy calls
-RenewNodeLease, and sends NodeReports and Warned. The agent sends NodeOrders and Release. When the connection breaks or
-a renewal goes unanswered, the proxy joins again with its whole state, so nothing sent here needs an acknowledgement.
+RenewNodeLease, and sends NodeReports and Warned. The agent sends Redeploy, NodeOrders and Release. When the connection
+breaks or a renewal goes unanswered, the proxy joins again with its whole state, so nothing needs an acknowledgement.
 
 A proxy knows nothing of queues. It takes SIGTERM to mean that it will be killed after the site's `kill_after_term_s`,
 and SIGUSR1 as a notice of the site's `notice_s`. It tells the agent, and works on until it is released or killed.
@@ -56,6 +56,12 @@ class NodeOrders(Message):
     """Launch and Stop go to every node of the incarnation; TakeCut and Unpark to its lead, `nodes[0]`."""
 
     orders: list[Order]
+
+
+class Redeploy(Message):
+    """Sent at each Join. A pilot lives for hours, in which sites and store servers may be added or moved."""
+
+    deployment: bytes  # as JSON, so that a setting which an older proxy does not know breaks no connection
 
 
 class Release(Message):

@@ -6,6 +6,8 @@ import logging
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import assert_never
 
+import msgspec
+
 from towline.host.clock import now_s
 from towline.net import lifeline
 from towline.net.channel import Channel
@@ -13,7 +15,7 @@ from towline.net.leader import find_leader
 from towline.net.link import Link
 from towline.net.network import Network
 from towline.protocol.base import Refusal
-from towline.protocol.pilot import NodeLease
+from towline.protocol.pilot import Join, NodeLease, Redeploy
 from towline.protocol.providers import ProviderSettings
 from towline.protocol.site import RenewLease, SiteHello, SiteLease, SiteNews, SiteOrders, Welcome
 from towline.site import events as ev
@@ -72,7 +74,9 @@ class ActingAgent:
     async def serve_proxy(self, link: Link) -> None:
         number = next(self._links)
 
-        def receive(_: Channel, message: ev.ProxyMessage) -> NodeLease | None:
+        def receive(channel: Channel, message: ev.ProxyMessage) -> NodeLease | None:
+            if isinstance(message, Join):
+                channel.send(Redeploy(deployment=msgspec.json.encode(self._network.deployment)))
             answer = self._handle(ev.FromProxy(number, message))
             if isinstance(answer, Refusal):
                 raise answer

@@ -15,7 +15,7 @@ from blake3 import blake3
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks, for_each
 from towline.net.network import Network
-from towline.protocol.base import Digest
+from towline.protocol.base import Digest, Endpoint
 from towline.protocol.store import Claim
 from towline.store.api import Data, StoreError
 from towline.store.remote import Quiet, Server
@@ -34,20 +34,36 @@ class Fleet:
     def __init__(self, network: Network) -> None:
         self.network = network
         self.background = Tasks()
-        here = network.identity.site
+        self._known: dict[str, list[Server]] = {}
+        self._lay_out()
+
+    @property
+    def _servers(self) -> dict[str, list[Server]]:
+        if self._deployment is not self.network.deployment:  # a proxy's follows its agent's
+            self._lay_out()
+        return self._known
+
+    def _lay_out(self) -> None:
+        self._deployment = deployment = self.network.deployment
+        here = self.network.identity.site
         self._rtt_ms = {here: 0.0} | {
-            other: link.rtt_ms for link in network.deployment.links if here in link.between for other in link.between
+            other: link.rtt_ms for link in deployment.links if here in link.between for other in link.between
             if other != here
         }  # fmt: skip
-        longest_ms = max((link.rtt_ms for link in network.deployment.links), default=0.0)
-        self._servers = {
+        longest_ms = max((link.rtt_ms for link in deployment.links), default=0.0)
+        old = {(server.endpoint, server.index): server for servers in self._known.values() for server in servers}
+        self._known = {
             name: [
-                Server(network, name, index, self._rtt_ms.get(name, longest_ms) / 1e3, self.background)
-                for index in range(len(site.stores))
+                old.get((Endpoint(name, store.address), index))
+                or Server(self.network, name, index, self._rtt_ms.get(name, longest_ms) / 1e3, self.background)
+                for index, store in enumerate(site.stores)
             ]
-            for name, site in network.deployment.sites.items()
+            for name, site in deployment.sites.items()
             if site.stores
         }
+        for server in old.values():
+            if server not in self._known.get(server.site, ()):
+                server.close()
 
     async def close(self) -> None:
         await self.background.close()
@@ -59,7 +75,7 @@ class Fleet:
         """For a long-lived process: finds silent servers before a request has to, and keeps a connection to each."""
 
         async def watch(server: Server) -> None:
-            while True:
+            while server in self._servers.get(server.site, ()):
                 await asyncio.sleep(self.network.silence_s / 2)
                 await server.probe()
 

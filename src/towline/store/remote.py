@@ -38,7 +38,7 @@ class Server:
     def __init__(self, network: Network, site: str, index: int, rtt_s: float, background: Tasks) -> None:
         self.site, self.index = site, index
         self._network, self._background = network, background
-        self._endpoint = Endpoint(site, network.deployment.sites[site].stores[index].address)
+        self.endpoint = Endpoint(site, network.deployment.sites[site].stores[index].address)
         self._idle: list[tuple[Wire, float]] = []
         self._probe_at_s: float | None = None
         self._timed_out = False
@@ -105,7 +105,7 @@ class Server:
         if self._idle:
             wire = self._idle.pop()[0]
         else:
-            link = await self._network.dial(self._endpoint, role="store", timeout_s=self._network.silence_s)
+            link = await self._network.dial(self.endpoint, role="store", timeout_s=self._network.silence_s)
             wire = Wire(link, MAX_LEADER_HEADER_BYTES)
         try:
             answer = await wire.call(request, chunks)
