@@ -4,7 +4,6 @@ import functools
 from dataclasses import dataclass
 from pathlib import Path
 
-from elftools.common.exceptions import ELFError
 from elftools.elf.elffile import ELFFile
 
 ELF_MAGIC = b"\x7fELF"
@@ -35,8 +34,8 @@ def read_linkage(path: Path) -> Linkage:
 
 @functools.lru_cache(maxsize=4096)
 def _read(path: Path, version: tuple[int, int, int]) -> Linkage:
-    try:
-        with path.open("rb") as file:
+    with path.open("rb") as file:
+        try:
             elf = ELFFile(file)
             loaders = [segment.get_interp_name() for segment in elf.iter_segments("PT_INTERP")]  # type: ignore[attr-defined]
             tags = [tag for segment in elf.iter_segments("PT_DYNAMIC") for tag in segment.iter_tags()]  # type: ignore[attr-defined]
@@ -46,5 +45,5 @@ def _read(path: Path, version: tuple[int, int, int]) -> Linkage:
                 needed=tuple(tag.needed for tag in tags if tag["d_tag"] == "DT_NEEDED"),
                 rpath=tuple(entry for tag in tags if tag["d_tag"] == "DT_RPATH" for entry in tag.rpath.split(":")),
             )
-    except ELFError as error:
-        raise ValueError(str(error)) from None
+        except Exception as error:  # pyelftools meets wild offsets with errors of every kind
+            raise ValueError(str(error)) from None

@@ -140,7 +140,7 @@ class _Tls:
             while data and self._incoming.pending and (more := self._tls.read(_MAX_TRUSTED_FLIGHT_BYTES)):
                 data += more
             return msgspec.msgpack.decode(data, type=shape)
-        except (ssl.SSLError, msgspec.DecodeError, UnicodeError) as error:
+        except (ssl.SSLError, msgspec.DecodeError, UnicodeError, RecursionError) as error:
             raise ConnectionError(f"the handshake failed: {error}") from None
 
     async def _flush(self) -> None:

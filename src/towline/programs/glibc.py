@@ -8,6 +8,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from towline.programs.elf import GLIBC
+from towline.protocol.base import Refusal
 
 LOCALE_DIR = Path("/usr/lib/locale")
 _LOCALE_VARIABLE = re.compile(r"LANG|LC_[A-Z]+")
@@ -51,9 +52,12 @@ def locale_files(name: str, directory: Path) -> dict[str, Path | bytes]:
 
 def _from_archive(archive: bytes, name: str) -> dict[str, bytes]:
     """LOCPATH reads only directories, and no tool takes a locale out of the archive. Its layout is in locarchive.h."""
-    table, size = struct.unpack_from("<8xI4xI", archive)
-    for _, name_at, record_at in struct.iter_unpack("<3I", archive[table : table + 12 * size]):
-        if record_at and archive.startswith(os.fsencode(name) + b"\0", name_at):
-            places = struct.iter_unpack("<2I", archive[record_at + 4 : record_at + 4 + 8 * len(_CATEGORIES)])
-            return {part: archive[at : at + n] for part, (at, n) in zip(_CATEGORIES, places, strict=True) if part}
+    try:
+        table, size = struct.unpack_from("<8xI4xI", archive)
+        for _, name_at, record_at in struct.iter_unpack("<3I", archive[table : table + 12 * size]):
+            if record_at and archive.startswith(os.fsencode(name) + b"\0", name_at):
+                places = [struct.unpack_from("<2I", archive, record_at + 4 + 8 * n) for n in range(len(_CATEGORIES))]
+                return {part: archive[at : at + n] for part, (at, n) in zip(_CATEGORIES, places, strict=True) if part}
+    except struct.error:
+        raise Refusal("this machine's locale-archive is damaged; set LANG=C.UTF-8, or rebuild it") from None
     return {}

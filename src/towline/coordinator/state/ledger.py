@@ -92,5 +92,5 @@ def read_meta(records: Mapping[str, bytes | None]) -> Meta:
 def decode_record(key: str, value: bytes, decoder: msgspec.msgpack.Decoder[T]) -> T:
     try:
         return decoder.decode(value)
-    except (msgspec.DecodeError, UnicodeError) as error:
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise Refusal(f"the control store's record {key} is damaged: {error}") from None

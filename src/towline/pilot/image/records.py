@@ -158,5 +158,5 @@ def decode(payload: bytes, kind: type[_Stored]) -> _Stored:
                 f"the checkpoint's process images have version {version}, and this Towline reads {IMAGE_VERSION}"
             )
         return msgspec.msgpack.decode(payload, type=kind)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise CannotRestore(f"the checkpoint holds no valid process image: {error}") from error

@@ -84,7 +84,7 @@ class PbsProvider:
         _check_but_for_gone_jobs(done)
         try:
             return self.parse(done.stdout)
-        except msgspec.DecodeError as error:
+        except (msgspec.DecodeError, RecursionError) as error:
             # qstat does not escape all that a job's environment may hold, and one such job spoils the whole reply.
             if len(ids) > 1:
                 return await self._describe(ids[: len(ids) // 2]) + await self._describe(ids[len(ids) // 2 :])

@@ -57,10 +57,13 @@ def _encode_head(position: Position) -> bytes:
 
 
 def _decode_head(value: bytes) -> Position:
-    version, position = msgspec.json.decode(value, type=tuple[int, msgspec.Raw])
-    if version != ETCD_LAYOUT_VERSION:
-        raise Refusal(f"the control store has version {version}; this Towline reads {ETCD_LAYOUT_VERSION}")
-    return msgspec.json.decode(position, type=Position)
+    try:
+        version, position = msgspec.json.decode(value, type=tuple[int, msgspec.Raw])
+        if version != ETCD_LAYOUT_VERSION:
+            raise Refusal(f"the control store has version {version}; this Towline reads {ETCD_LAYOUT_VERSION}")
+        return msgspec.json.decode(position, type=Position)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise EtcdError(f"the control store's head is damaged: {error}") from None
 
 
 def _if_head_is(position: Position | None) -> Any:

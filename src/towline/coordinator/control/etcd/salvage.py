@@ -121,7 +121,7 @@ class ReplicaDisk:
         newest, whole = Salvage(), True
         try:
             newest = await asyncio.to_thread(self._load)
-        except (OSError, msgspec.DecodeError, UnicodeError) as error:
+        except (OSError, msgspec.DecodeError, UnicodeError, RecursionError) as error:
             log.error("cannot read %s: %s", self._salvage, error)
             whole = False
         if self._unread.exists():
