@@ -10,7 +10,7 @@ import pytest
 
 from tests.store.steps import CUT
 from towline.store.api import MAX_CHUNK_BYTES, digest_of
-from towline.store.pool import borrow, is_final
+from towline.store.pool import borrow, finish, finished_digest
 from towline.store.server.blobs import DiskBlobs
 
 
@@ -29,9 +29,12 @@ def test_a_buffer_is_lent_again_only_when_its_last_view_has_gone():
     assert bytes(borrow(size)[:3]) == b"aaa"
 
 
-def test_only_what_cannot_change_is_kept_without_a_copy():
-    assert is_final(b"x") and is_final(borrow(1 << 20).toreadonly())
-    assert not any(map(is_final, [borrow(1 << 20), memoryview(bytearray(9)).toreadonly(), memoryview(b"xy")[1:]]))
+def test_only_a_whole_finished_buffer_has_a_known_digest():
+    view = finish(filled(data := os.urandom(1 << 20)))
+    assert finished_digest(view) == digest_of(data) and view.readonly
+    assert finished_digest(view[1:]) is None
+    del view
+    assert finished_digest(borrow(1 << 20)) is None
 
 
 @pytest.mark.parametrize("direct", [True, False])
@@ -55,7 +58,7 @@ async def test_chunks_return_to_the_pool_without_a_garbage_collection(site):
     gc.disable()
     try:
         for number in range(8):
-            view = filled(os.urandom(MAX_CHUNK_BYTES)).toreadonly()
+            view = finish(filled(os.urandom(MAX_CHUNK_BYTES)))
             loans[number] = view.obj
             await writer.put(view)
         del view

@@ -9,7 +9,8 @@ import mmap
 import weakref
 from collections import deque
 
-from towline.store.api import Data
+from towline.protocol.base import Digest
+from towline.store.api import digest_of
 
 LEAST_POOLED_BYTES = 128 << 10  # malloc keeps smaller blocks by itself
 _MAX_IDLE_BYTES = {1 << bits: 16 << 20 for bits in range(17, 21)} | {2 << 20: 128 << 20, 4 << 20: 384 << 20}
@@ -31,9 +32,14 @@ def borrow(size_bytes: int) -> memoryview:
     return memoryview(loan).cast("B")[:size_bytes]
 
 
-def is_final(data: Data) -> bool:
-    """Whether it can be kept without a copy. A borrower promises to write no more by handing on a read-only view."""
-    view = memoryview(data)
-    if isinstance(view.obj, bytes):
-        return len(view.obj) == view.nbytes  # a slice would keep the whole alive
-    return view.readonly and isinstance(view.obj, ctypes.Array)
+def finish(view: memoryview) -> memoryview:
+    """Hashes what `borrow` gave, while it is still in the processor's cache. The borrower writes to it no more."""
+    if isinstance(view.obj, ctypes.Array):
+        vars(view.obj)["finished"] = len(view), digest_of(view)
+    return view.toreadonly()
+
+
+def finished_digest(view: memoryview) -> Digest | None:
+    """That of a view from `finish`, which can be kept without a copy."""
+    size_bytes, digest = getattr(view.obj, "finished", (-1, None))
+    return digest if size_bytes == len(view) else None

@@ -11,7 +11,7 @@ from towline.protocol.store import Claim, Hold, Put
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
 from towline.store.fleet import Fleet
 from towline.store.manifest import save_manifest
-from towline.store.pool import borrow, is_final
+from towline.store.pool import borrow, finished_digest
 from towline.store.remote import Server
 from towline.store.wire import MAX_CHUNKS, Chunks
 
@@ -23,8 +23,8 @@ _REMEMBERED_DIGESTS = 1 << 16
 
 def _copy_and_hash(data: memoryview) -> tuple[Digest, Data]:
     """In slices, because copying holds the interpreter's lock and hashing lets go of it."""
-    if is_final(data):
-        return digest_of(data), data
+    if isinstance(data.obj, bytes) and len(data.obj) == len(data):
+        return digest_of(data.obj), data.obj
     copy, hasher = borrow(len(data)), blake3()
     for at in range(0, len(data), _SLICE_BYTES):
         copy[at : at + _SLICE_BYTES] = data[at : at + _SLICE_BYTES]
@@ -47,8 +47,10 @@ class SiteWriter:
         view = memoryview(data).cast("B")
         if len(view) > MAX_CHUNK_BYTES:
             raise StoreError(f"a chunk of {len(view):,} bytes is over the limit of {MAX_CHUNK_BYTES:,}", "invalid")
-        large = len(view) >= _HASHED_IN_THREAD_BYTES
-        digest, copy = await asyncio.to_thread(_copy_and_hash, view) if large else _copy_and_hash(view)
+        copy: Data = view
+        if not (digest := finished_digest(view)):
+            large = len(view) >= _HASHED_IN_THREAD_BYTES
+            digest, copy = await asyncio.to_thread(_copy_and_hash, view) if large else _copy_and_hash(view)
         async with self._room:  # holds the caller back while every message is under way
             self._raise_failure()
         if digest not in self._recent:

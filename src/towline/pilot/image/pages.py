@@ -13,7 +13,7 @@ from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.packing import pack
 from towline.pilot.image.puppet import Call, Puppet
 from towline.store.api import Data
-from towline.store.pool import borrow
+from towline.store.pool import borrow, finish
 
 
 def copy_out(puppet: Puppet, space: AddressSpace, batches: Sequence[Batch], buffer: Buffer) -> None:
@@ -38,12 +38,11 @@ def read_chunks(batches: Sequence[Batch], buffer: Buffer, offset: int) -> list[t
     for batch in batches:
         if os.preadv(buffer.fd, [chunk := borrow(batch.size_bytes)], offset) != batch.size_bytes:
             raise OSError(errno.EIO, "an image's buffer is cut short")
-        chunk = chunk.toreadonly()  # so that the store takes it as it is
         offset += batch.size_bytes
         pages = np.frombuffer(chunk, np.uint64).reshape(-1, PAGE_BYTES // 8)
         # One word of each page settles it for nearly all dense data.
         if batch.keep_zeros or pages[:, 99].all() or (kept := pages.max(axis=1) > 0).all():
-            chunks.append((pack(chunk), batch.runs))
+            chunks.append((finish(chunk) if (packed := pack(chunk)) is chunk else packed, batch.runs))
         elif kept.any():
             chunks.append((pack(pages[kept].tobytes()), _kept_runs(batch.runs, kept.tobytes())))
     return chunks
