@@ -9,14 +9,31 @@ the storm trace has pilots that run on for 20 minutes after it.
 | The queue lists the pilot as ended | Ends the pilot, but proves nothing. |
 | The proxy's connection closes | A proxy closes it itself after a missed renewal, and so does a firewall that drops idle state. |
 | A last message from a watcher process on the node | The queue's SIGKILL takes the watcher too. |
-| A connection to the proxy's own port is refused (chosen) | The node's kernel is up and says that the listener is gone. Ranks die with their proxy. |
+| A connection to the proxy's own port is refused | The first design. A firewall that rejects gives the same `ECONNREFUSED`. Believing only a port that had been seen to accept left a rule added later, and the job would then run split for up to a lease. |
+| A refusal, with a control: another port of that node answers | Nothing of ours outlives the kill to answer, and rules are often per port. |
+| A secret that the kernel holds back until the socket closes | `TCP_CORK` lets go after 200 ms, and a closed window opens at the reader's will. Not built. |
+| A FIN on a connection that the proxy never closes | Firewalls reset; they do not send FIN. But a relay that ends TCP does, when it restarts. |
+| The same, with each segment signed by the kernels (chosen) | `TCP_MD5SIG` needs no privilege, and can be set on an open connection, with a key from its handshake. The agent's kernel drops any FIN or reset that the node's did not make. |
 
-A firewall that rejects gives the same `ECONNREFUSED`. So the agent probes each port once when its proxy joins, and believes a
-refusal only from a port that it has seen accept. A rule added between the two probes would still fool it; the epoch in every
-message and the fresh directory are the defence left then.
+Details that the proof needs:
 
-**Result** (real processes in the lab, `benchmarks/agent.py`, a busy 32-core machine, two runs each): from an unwarned kill to
-running again took 0.28 and 0.32 s. When the node vanishes, so that the lease must be waited out, it took 18.9 s.
+- A proxy that lets go on purpose sends a byte first, and one that is shutting down keeps the descriptor until it exits.
+- An empty read is not a FIN: it also follows an error that the event loop has taken. The agent asks for the state `CLOSE_WAIT`.
+- The proxy answers only a byte that was sent after the signing began. Otherwise an unsigned FIN could already be in the queue.
+- Revoking a credential shuts sockets down, which would have looked like a death. Lifelines are exempt.
+
+It fails towards waiting: through NAT or a relay the signatures never match, no lifeline is tied, and a kill costs a lease. What is lost against
+the probe is a proof for a proxy that died while no agent was tied to it. The test uses real `nft` rules of both kinds.
+
+**Result** (real processes in the lab, `benchmarks/agent.py`, busy machines, two runs each): from an unwarned kill to running again took
+0.28 and 0.32 s with the probe, and 0.37 s twice with the lifeline, on another day. When the node vanishes, so that the lease must be waited out, it took 18.9 s.
+
+# A launch that nobody takes
+
+Orders are repeated until a report shows their effect, so a launch that was dropped every time left its job `starting` for ever. A limit
+on the whole start cannot work, since a restore of 131 GB may take as long as it likes. What can be timed is the acknowledgement, and a
+proxy already lists its incarnations in each renewal. The agent knows which node is deaf, so it gives that pilot up first; otherwise the job
+would be placed there again. The coordinator's later limit covers an agent that never passes the launch on, as when its disk hangs.
 
 # Which agent acts
 

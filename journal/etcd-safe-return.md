@@ -12,7 +12,35 @@ lagging member, and 10 of 10 acknowledged writes were lost. Raft assumes that a 
 | Cold start by restarting the most advanced member with one other | Needs the last log entry of each, so parsing etcd's log; and it breaks if the crash came in the middle of a change of members. |
 | **Never reuse a member; rejoin always, or found a new cluster from the newest records** | Chosen. One path in, whatever the disk holds, and so it is exercised at every restart. |
 
-The price: after two replicas have stopped, all three must be present. A cold start takes about 2 s, and a rejoin about 1 s.
+A cold start takes about 2 s, and a rejoin about 1 s.
+
+## Two of three
+
+At first any second stop needed all three. The case that hurts is one site down for days, and then a plain restart at another.
+
+**It cannot be done in general.** Let A and B be present, with C absent. A write may have been acknowledged by B and C while A lagged, and B may
+have come back with an older disk. A and B then hold exactly what they would hold had the write never been made. It does not help that A has run
+throughout, or led: it may have been cut off while the others elected. Only the disk that is in doubt could testify.
+
+**It can if C was no member.** Every write then needed both A and B. So the two remove a replica that stays away, and record that in the log.
+The record is cleared, with a barrier, before anyone else is promoted. But an older disk may still say "pair", so one claim is believed only if:
+
+| The claim | Why one bad disk cannot have made it |
+|---|---|
+| Comes from a member that ran in this very process | Its disk was not swapped. |
+| Is on both disks | One of them is true, and that one has every write. |
+| Meets an empty or unreadable partner | That is the bad disk. |
+
+A true claim can also go stale: its holder agrees to a cold start, dies before it joins, and the other two go on. So agreeing erases the claim
+from the disk first.
+
+Two rules were considered and left out:
+
+- **One of the pair starts with the third.** The other of the pair keeps a true-looking claim, and later founds a second cluster with a wiped partner.
+- **Believing the newer of two disks that disagree.** A follower's commit index lags, so an honest disk can look older.
+
+Removal has a cost: a replica that was only cut off can no longer step in at once if another dies. So a silent one is given `patience_s`, and
+one whose port refuses 1 s. That guess decides only when, never whether, a write is safe.
 
 ## What it took
 

@@ -29,3 +29,27 @@ busy machine, and timers due meanwhile were late by as much.
 
 The stepped clock is harsher than a real one, since Python and C code in one process then disagree for good. gRPC computes a deadline
 with `time.time` and checks it in C, so in a soak every call from one coordinator to its etcd member failed after a step.
+
+## A clock step and a power loss without privilege
+
+The first `clock_step` replaced Python's `time.time`, and the first `coordinator_crash` was a SIGKILL. Neither could find what it is for: etcd or a
+rank that trusts the wall clock, and a missing `fsync`.
+
+| For the clock | Verdict |
+|---|---|
+| A time namespace | Has no offset for the wall clock. |
+| A preloaded library | Go does not call libc, and a rank's environment is the product's to set. |
+| New code in each process's vDSO, through `/proc/PID/mem` (chosen) | Reaches C, Go and Python alike, and costs nothing until a step. A running thread may be inside the five bytes that change, so such a process is stopped for the write. |
+
+| For the power loss | Verdict |
+|---|---|
+| A loop device or `dm-flakey` | Needs root. |
+| FUSE | Puts a file system of ours under every commit, and so into every timing. |
+| Zeroing the pages that `cachestat` calls dirty | A dirty page of a log also holds synced bytes, so it would destroy what a real disk keeps. |
+| A seccomp listener on `fsync`, which copies files for the last half second (chosen) | Exact for that window: the kernel might have written everything back just before it. |
+
+Names follow a journalling file system, where any sync commits earlier renames, so a missing sync of a directory is not caught. Only coordinators
+have the listener, since a store syncs too often. Stores meet a real power loss in the tests on separate machines.
+
+The other kinds of a trace were checked against their definitions. `disk_full` limited a coordinator but not its etcd, and now limits both.
+`site_cut_off` leaves a client that is already connected through that site, as if it sat there.

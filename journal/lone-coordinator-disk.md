@@ -16,10 +16,35 @@ after a crash in term 3 starts term 4, which is exactly what the agents expect. 
 I first argued that best effort was enough even for an acknowledgement, since two sites' stores have answered a moment before it. A
 review showed the gap: a mirror that is merely slow is passed over, and the start-up quorum then need not include the one that took
 the commit. So an acknowledgement now waits until two sites have it, outside the commit loop. That would have made one store server
-a single point of failure for submissions, so each site has two mirrors: a write needs either, and a start needs both. For other
-commits, what remains takes two faults, and the stores' and agents' own memory then halts the coordinator.
+a single point of failure for submissions, so each site has two mirrors: a write needs either, and a start needs both. 
 
-The price is at start-up: it cannot tell that its disk is current until the mirrors of all sites but one have answered, so it waits for them.
+## Everything that a user has seen
+
+That left every other commit. I had counted a lagging mirror and a lost disk as two unlikely faults. But `towline init` puts the coordinator
+and its site's store on one disk, so a cut link and one dead disk took back checkpoints, ends and cancels, and then needed an operator.
+
+With two sites and one cut off, whatever is committed has one copy. So no rule both moves jobs and loses nothing.
+
+| Option | Verdict |
+|---|---|
+| Every commit waits for two sites | A cut stops all leases. |
+| Write to any two of four mirrors, start from three | Sound only if the home site's mirrors fail apart from the coordinator. |
+| Promises wait, out of sight; the rest may be lost, and is recovered from (chosen) | A checkpoint, an output and a submission need the other site's store anyway. The price falls on `cancel`, which takes effect but cannot be confirmed, and on status after a restart during a cut. |
+
+What made it harder than it looked:
+
+- **The highest revision is not the best mirror.** A lost tail of 50 commits can come back on a mirror that was down, and outrank a shorter
+  line that holds an acknowledged job. The old code had this hole. Ranking by term fails too, as two starts that cannot see each other pick one
+  number. So a term is *proven* only when all witnesses have answered and one holds its number, and only proven commits rank.
+- **A lost commit may hold a leased epoch.** The old records then name its predecessor, whose ranks may be alive and paused behind the cut.
+  Withholding all leases for one lease would pause every job at each restart. An incarnation whose lease has never lapsed cannot have a
+  successor, so those are renewed at once, and the rest when all agents have reported.
+- **Recovery must not be automatic after a restore from backup,** which looks the same. Leases carry the newest promise that users were told of,
+  and an agent that knows a later one forces the halt.
+- **Nor in an unproven term.** It skips the stores' fences, and would have collected the other site's data on the word of an empty disk.
+- **Epochs are not enough evidence.** The simulation lost a commit that had only stopped a job, and the job read `running` for ever. Agents now
+  tell which revision they last obeyed.
+- **Accepting a loss halted again** if an agent had seen a higher epoch of a job that was kept. No test had lost an epoch.
 
 Accepting a loss first needed a flag that told the stores to let an older coordinator in. Skipping a million terms, epochs and job
 ids and a billion revisions does the same with no flag: every fence already admits a higher number.
