@@ -3,7 +3,8 @@
 #define TOWLINE_SYSCALL_H
 #include <sys/syscall.h>
 
-/* In the sixth argument, which they do not use, it lets these calls past the filters of pilot/files/filters.py. */
+/* Lets a call past the filters of pilot/files/filters.py: in its unused sixth argument, or if it has six, in the upper
+ * half of a descriptor, which the kernel ignores. */
 #define SHIM_MARK 0x546f776c696e65
 static inline int is_filtered(long n) {
     return n <= SYS_open || (n >= SYS_pread64 && n <= SYS_writev) || n == SYS_truncate ||
@@ -11,7 +12,12 @@ static inline int is_filtered(long n) {
            (n >= SYS_unlinkat && n <= SYS_symlinkat) || n == SYS_preadv || n == SYS_pwritev || n == SYS_renameat2;
 }
 
+static inline long marked_fd(long fd) { return (SHIM_MARK & -1UL << 32) | (unsigned)fd; }
+
 static inline long raw_syscall(long number, long a, long b, long c, long d, long e, long f) {
+    if (number == SYS_mmap) e = marked_fd(e);
+    if (number == SYS_sendfile || number == SYS_splice || (number >= SYS_copy_file_range && number <= SYS_pwritev2))
+        a = marked_fd(a);
     register long r10 __asm__("r10") = d, r8 __asm__("r8") = e, r9 __asm__("r9") = is_filtered(number) ? SHIM_MARK : f;
     /* The mark must not linger for a call of the program's own. */
     __asm__ volatile("syscall; xor %%r9d, %%r9d" : "+a"(number), "+r"(r9) : "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8)

@@ -87,8 +87,9 @@ async def test_an_input_from_outside_must_be_the_same_everywhere(job, tmp_path, 
     assert not job.failures
     forcing.write_bytes(bytes(size_bytes - 1) + b"x")  # as a site with a stale copy has it
     await c(look)
-    assert f"{forcing}, which the program reads, differs" in job.failures.pop()
+    assert f"{forcing}, which the program reads, differs" in job.failures[0]
     (a,) = await job.start(1, await job.cut(), env={"TOWLINE_WRITABLE": str(tmp_path)})
+    job.failures.clear()
     await a(look)
 
 

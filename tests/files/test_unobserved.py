@@ -95,11 +95,22 @@ async def test_ordinary_writes_do_not_hide_a_raw_one(job, raw, kernel):
 
 
 @new_kernel
-async def test_a_raw_read_gets_the_right_bytes(job, raw):
+@pytest.mark.parametrize(("call", "status"), [("r", ord("A")), ("p", ord("A")), ("f", errno.ENOSYS)])
+async def test_a_raw_read_gets_the_right_bytes_or_an_error(job, raw, call, status):
     a, b = await job.start(2)
     await b("Path('far').write_text('A' * 99999)")
-    assert await a.shell(f"{raw}/dynamic r far || echo $?") == "65\n"
+    assert await a.shell(f"{raw}/dynamic {call} far || echo $?") == f"{status}\n"
     await job.cut()
+
+
+async def test_on_an_old_kernel_a_raw_read_of_a_placeholder_is_found_out(job, raw, monkeypatch):
+    monkeypatch.setattr(filters, "can_notify", lambda: False)
+    a, b = await job.start(2)
+    await b("Path('far').write_text('A' * 99999)")
+    await a.shell(f"{raw}/dynamic r far")
+    with pytest.raises(CannotCut, match="far was read"):
+        await job.cut()
+    assert "raw system calls" in job.failures.pop()
 
 
 async def test_a_program_without_the_shim_reads_the_right_bytes(job, raw, kernel):

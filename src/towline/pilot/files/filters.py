@@ -6,6 +6,7 @@ such a call kills its process if it could change a file, and reading and writing
 
 import enum
 import errno
+import mmap
 import os
 import re
 import struct
@@ -19,10 +20,12 @@ _NUMBER_AT, _ARCHITECTURE_AT, _ARGUMENTS_AT = 0, 4, 16
 _X86_64, _FIRST_X32_CALL = 0xC000003E, 0x40000000
 # SPEC_ALLOW: or kernels before 5.16 would turn on a mitigation that slows all computing.
 _ALL_THREADS, _SPEC_ALLOW, _NEW_LISTENER, _THREAD_ERRORS = 1, 4, 8, 16
-_LOADER_READ_BYTES = 832  # of each library's head; the proxy brings libraries unasked
+# The loader reads each library's head, and then the table of segments if it is longer. Libraries are brought unasked.
+_LOADER_READ_BYTES, _SEGMENTS_AT, _SEGMENTS_BYTES = 832, 64, (784, 840)
 _TUXCALL, _IO_SETUP, _IO_URING_SETUP, _OPENAT2 = 184, 206, 425, 437
+_OPTIONAL_TRANSFERS = (40, 275, 326, 327, 328)  # sendfile, splice, copy_file_range, preadv2 and pwritev2
 
-WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+_WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 
 _Step = tuple[int, int, int, int]
 
@@ -31,10 +34,10 @@ class Call(enum.IntEnum):
     READ, WRITE, OPEN, PREAD, PWRITE, READV, WRITEV, TRUNCATE = 0, 1, 2, 17, 18, 19, 20, 76
     RENAME, MKDIR, RMDIR, CREAT, LINK, UNLINK, SYMLINK, MKNOD = 82, 83, 84, 85, 86, 87, 88, 133
     OPENAT, MKDIRAT, MKNODAT, UNLINKAT, RENAMEAT, LINKAT, SYMLINKAT = 257, 258, 259, 263, 264, 265, 266
-    PREADV, PWRITEV, RENAMEAT2 = 295, 296, 316
+    MMAP, PREADV, PWRITEV, RENAMEAT2 = 9, 295, 296, 316
 
 
-READS = {Call.READ, Call.PREAD, Call.READV, Call.PREADV}
+READS = {Call.READ, Call.PREAD, Call.READV, Call.PREADV, Call.MMAP}
 WRITES = {Call.WRITE, Call.PWRITE, Call.WRITEV, Call.PWRITEV}
 
 
@@ -59,6 +62,10 @@ def _end(action: int) -> _Step:
     return _RETURN, 0, 0, action
 
 
+def _unless_fd_marked(index: int, action: int) -> list[_Step]:
+    return [_argument(index, 1), (_IF_EQUAL, 0, 1, _MARK >> 32), _end(_ALLOW), _end(action)]
+
+
 def _program(calls: set[Call], action: int) -> bytes:
     """It looks at the number first, so that the kernel can remember that all other calls are allowed."""
     unless_marked = [
@@ -66,12 +73,25 @@ def _program(calls: set[Call], action: int) -> bytes:
         *(_end(_ALLOW), _end(action)),
     ]
     first = {
-        Call.OPEN: [_argument(1), (_IF_ANY_BIT, 1, 0, WRITING), _end(_ALLOW)],
-        Call.OPENAT: [_argument(2), (_IF_ANY_BIT, 1, 0, WRITING), _end(_ALLOW)],
+        Call.OPEN: [_argument(1), (_IF_ANY_BIT, 1, 0, _WRITING), _end(_ALLOW)],
+        Call.OPENAT: [_argument(2), (_IF_ANY_BIT, 1, 0, _WRITING), _end(_ALLOW)],
         Call.READ: [_argument(2), (_IF_EQUAL, 0, 1, _LOADER_READ_BYTES), _end(_ALLOW)],
+        Call.PREAD: [
+            *(_argument(3), (_IF_EQUAL, 0, 4, _SEGMENTS_AT), _argument(2)),
+            *((_IF_EQUAL, 1, 0, _SEGMENTS_BYTES[0]), (_IF_EQUAL, 0, 1, _SEGMENTS_BYTES[1]), _end(_ALLOW)),
+        ],
     }
     cases: dict[int, list[_Step]] = {call: [*first.get(call, []), *unless_marked] for call in sorted(calls)}
     cases |= {number: [_end(_ERROR | errno.ENOSYS)] for number in (_IO_SETUP, _IO_URING_SETUP, _OPENAT2)}
+    cases |= {number: _unless_fd_marked(0, _ERROR | errno.ENOSYS) for number in _OPTIONAL_TRANSFERS}
+    if Call.MMAP in calls:  # private mappings pass: the loader makes them, and could not bear EINTR
+        harmless = [
+            _argument(3),
+            (_IF_ANY_BIT, 1, 0, mmap.MAP_ANONYMOUS),
+            (_IF_ANY_BIT, 1, 0, mmap.MAP_SHARED),
+            _end(_ALLOW),
+        ]
+        cases[Call.MMAP] = [*harmless, *_unless_fd_marked(4, action)]
     cases[_TUXCALL] = [_end(_ERROR | _GUARDED)]
     steps = [(_LOAD, 0, 0, _ARCHITECTURE_AT), (_IF_EQUAL, 1, 0, _X86_64), _end(_KILL)]
     steps += [(_LOAD, 0, 0, _NUMBER_AT), (_IF_AT_LEAST, 0, 1, _FIRST_X32_CALL), _end(_KILL)]

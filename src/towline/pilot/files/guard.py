@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import errno
 import fcntl
+import mmap
 import os
 import select
 import stat
@@ -42,9 +43,10 @@ _MAKES: dict[Call, _Path] = {
 
 class Guard:
     def __init__(
-        self, replica: Replica, outside: Outside, bring_whole: Callable[[bytes], Awaitable[None]], tasks: Tasks
+        self, replica: Replica, outside: Outside, bring: Callable[[int, bool], Awaitable[None]], tasks: Tasks
     ) -> None:
-        self._replica, self._outside, self._bring_whole, self._tasks = replica, outside, bring_whole, tasks
+        self._replica, self._outside, self._tasks = replica, outside, tasks
+        self._bring = bring  # a file by its id, and whether to keep it current
         self._listeners: set[int] = set()  # one for each process that was started or restored, with its children
 
     def watch(self, listener: int) -> None:
@@ -88,12 +90,7 @@ class Guard:
     async def _judge(self, thread: int, call: Call, arguments: Sequence[int]) -> int:
         """An error for the call, or 0 to let it go on."""
         if call in READS or call in WRITES:
-            path = b"/proc/%d/fd/%d" % (thread, c_int(arguments[0]).value)
-            if call in READS:
-                with contextlib.suppress(PermissionError):
-                    await self._bring_whole(path)
-            elif (file_id := self._job_file(path)) is not None:
-                raise Unseen(self._replica.model.path(file_id), "changed")
+            await self._judge_transfer(thread, call, arguments)
             return 0
         for path, certain in _changed_paths(thread, call, arguments):
             # What such calls do to names in the job's directory is found by `audit.py`, unless they undo it in time.
@@ -101,11 +98,19 @@ class Guard:
                 return error
         return 0
 
-    def _job_file(self, path: bytes) -> int | None:
-        with contextlib.suppress(PermissionError):
-            self._replica.drain()
-            return self._replica.id_of(os.stat(path))
-        return None
+    async def _judge_transfer(self, thread: int, call: Call, arguments: Sequence[int]) -> None:
+        """A descriptor of a file outside can write only if that is allowed."""
+        maps = call is Call.MMAP
+        try:
+            status = os.stat(f"/proc/{thread}/fd/{c_int(arguments[4 if maps else 0]).value}")
+        except PermissionError:
+            return
+        if (file_id := self._replica.id_of(status)) is None:
+            return
+        self._replica.drain()
+        if call in WRITES or (maps and arguments[2] & mmap.PROT_WRITE):
+            raise Unseen(self._replica.model.path(file_id), "changed")
+        await self._bring(file_id, maps)
 
 
 def _changed_paths(thread: int, call: Call, arguments: Sequence[int]) -> Iterator[tuple[bytes, bool]]:

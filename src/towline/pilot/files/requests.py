@@ -76,7 +76,7 @@ class Requests:
     tasks: Tasks
 
     def __post_init__(self) -> None:
-        self._guard = Guard(self.replica, self.outside, self.bring_whole, self.tasks)
+        self._guard = Guard(self.replica, self.outside, self._bring, self.tasks)
         self._header = self.replica.board.header
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._under_way: dict[bytes, asyncio.Task[int]] = {}  # at most one for each thread of the job
@@ -161,7 +161,7 @@ class Requests:
             case Kind.READ_OUTSIDE:
                 return await self._read_outside(real_path, given_path)
             case Kind.MAP:
-                await self.keep_current(file_id)
+                await self._keep_current(file_id)
             case Kind.KILLED:
                 self.outside.refuse_killed()
                 return -errno.ECHILD
@@ -193,14 +193,19 @@ class Requests:
                 entry.safe_from, entry.safe_to = self.cuts.safe_range(file_id, start)
         return cut
 
-    async def bring_whole(self, path: bytes) -> None:
+    async def bring_whole(self, path: bytes, *, keep_current: bool = False) -> None:
         """For a reader that does not ask. Does nothing for a file that is not the job's."""
         with contextlib.suppress(FileNotFoundError, NotADirectoryError):
             if (file_id := self.replica.id_of(os.stat(path))) is not None:
-                await self.claims.recall(file_id)
-                await self.content.bring(file_id)
+                await self._bring(file_id, keep_current)
 
-    async def keep_current(self, file_id: int) -> None:
+    async def _bring(self, file_id: int, keep_current: bool) -> None:
+        if keep_current:
+            await self._keep_current(file_id)
+        await self.claims.recall(file_id)
+        await self.content.bring(file_id)
+
+    async def _keep_current(self, file_id: int) -> None:
         """For a file that is mapped, and so is read without any call."""
         if self._header.alone or self.replica.entry(file_id).flags & MAPPED:
             return

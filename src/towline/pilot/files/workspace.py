@@ -1,7 +1,6 @@
 """The working directory as a part of an incarnation on one node. docs/files.md says how it works."""
 
 import asyncio
-import contextlib
 import logging
 import os
 from collections.abc import Mapping, Sequence
@@ -147,14 +146,8 @@ class Workspace:
     async def materialize(self, path: Path) -> None:
         """Brings a file to this node and keeps it current, for a reader that does not ask, such as a mapping."""
         programs = (self.cwd / program.executable for program in self._context.launch.spec.programs)
-        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
-            if (
-                path not in programs
-                and not is_library(bytes(path))
-                and (file_id := self._replica.id_of(path.stat())) is not None
-            ):
-                await self._requests.keep_current(file_id)
-        await self._requests.bring_whole(bytes(path))
+        is_code = path in programs or is_library(bytes(path))  # which needs no round trip to stay current
+        await self._requests.bring_whole(bytes(path), keep_current=not is_code)
 
     def locate(self, device: int, inode: int) -> Path | None:
         """A path that one of the job's files has now, though the name by which it was opened may be gone."""
