@@ -27,11 +27,11 @@ OTHERS = ["no-migration", "chained"]
 CLOSE = 0.85  # a random trace on which one run of Towline is further ahead than this is not run again
 
 
-def measure(trace, seed, policy="towline", **told):
-    """`told` changes what the policy is told of every batch site."""
+def measure(trace, seed, policy="towline", described_by=None, **told):
+    """The policy is told of the sites as `described_by` another trace, and `told` changes that for every batch site."""
     sites = {
         name: msgspec.structs.replace(config, **told) if config.kind == "batch" else config
-        for name, config in site_configs(trace).items()
+        for name, config in site_configs(described_by or trace).items()
     }
     began_s = time.process_time()
     outcome = simulate(trace, seed, policy, sites=sites)
@@ -44,9 +44,25 @@ def measure(trace, seed, policy="towline", **told):
         "wrong": len(outcome.ended_wrongly),
         "cpu_s": time.process_time() - began_s,
         "waits_s": waits_s,
+        "shut_out_s": {user: _longest_shut_out_s(outcome.members, user) for user in waits_s},
         "lost_at_limits_s": max(sum(each.redone_s + each.on_pilots_s for each in own) for own in at_limits),
         "decisions_s": sorted(outcome.decision_times_s),
     }
+
+
+def _longest_shut_out_s(members, user):
+    """The longest time for which the user had a job waiting and none running."""
+    own = [job for job in members if job.member.user == user and job.ended_s is not None]
+    changes = [each for job in own for each in ((job.member.submit_s, 1, 0), (job.ended_s, -1, 0))]
+    changes += [each for job in own for run in job.spans for each in ((run.start_s, 0, 1), (run.end_s, 0, -1))]
+    jobs = running = longest_s = 0
+    since_s = None
+    for at_s, more_jobs, more_running in sorted(changes):
+        jobs, running = jobs + more_jobs, running + more_running
+        if since_s is not None:
+            longest_s = max(longest_s, at_s - since_s)
+        since_s = (at_s if since_s is None else since_s) if jobs and not running else None
+    return longest_s
 
 
 def _is_at_wall_limit(interruption):
@@ -89,7 +105,8 @@ def traces(pool, args):
         for user, waits_s in users if args.waits else ():
             median_h, longest_h = statistics.median(waits_s) / HOUR_S, max(waits_s) / HOUR_S
             print(
-                f"  {user}: {len(waits_s)} members first start after {median_h:.2f} h (median), {longest_h:.2f} h (max)"
+                f"  {user}: {len(waits_s)} members start after {median_h:.2f} h (median), {longest_h:.2f} h (max); "
+                f"none ran for at most {runs[0]['shut_out_s'][user] / HOUR_S:.2f} h"
             )
 
 
@@ -129,7 +146,9 @@ def ensemble_variants():
 
     changes = (fewer_nodes, more_nodes, riskier, slow_links, long_tails, few_requests)
     cases = {change.__name__.replace("_", " "): (variant(change), {}) for change in changes}
-    return cases | {"no first guesses": (base, {"queue_wait_s": None, "preemptions_per_pilot_hour": None})}
+    cases["no first guesses"] = (base, {"queue_wait_s": None, "preemptions_per_pilot_hour": None})
+    cases["sites that would grant twice their node limit"] = (variant(more_nodes), {"described_by": base})
+    return cases
 
 
 def variants(pool, args):

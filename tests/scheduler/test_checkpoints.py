@@ -107,3 +107,29 @@ def test_a_tiny_cut_that_took_long_says_nothing_of_bandwidth(size_bytes):
     bench.wait(4000)
     bench.tell(events.CutStored(job="1", cut=1, sites=["a"], size_bytes=size_bytes, store_s=5))
     assert bench.scheduler.state.sites["a"].node_bytes_s == 2e9
+
+
+def test_a_move_by_choice_that_has_not_begun_does_not_hide_a_wall_limit():
+    bench = Bench(a=site())
+    bench.tell(bench.running("a", "x", ends_in_s=1000))
+    bench.submit("1", 1)
+    bench.tell(events.JobStarted(job="1"))
+    job = bench.scheduler.state.jobs["1"]
+    job.no_cut_before_s = bench.now_s + 900
+    bench.scheduler.state.depart(job, "better slots were free", optional=True)
+    assert ["wall limit" in each.why for each in only(CutJob, bench.wait(950))] == [True]
+
+
+def test_restarts_do_not_starve_behind_the_cuts_of_a_site_whose_storage_is_down():
+    sites = [
+        traces.site("down", 12),
+        traces.site("hit", 1, preemption={"notice_s": 120, "bursts": [{"at_s": 4000, "pilots": 1}]}),
+        traces.site("far", 1, slots=1),
+    ]
+    rates = {("down", "hit"): 4e9, ("down", "far"): 1e7, ("hit", "far"): 1e8}
+    links = [{"between": pair, "rtt_ms": 10, "bytes_s": bytes_s} for pair, bytes_s in rates.items()]
+    members = [member(i, 4, 4 * HOUR_S, state_bytes_per_rank=2e9) for i in range(13)]
+    fault = {"kind": "storage_full", "site": "down", "at_s": 2000, "duration_s": 10_000}
+    outcome = simulate(trace(sites, members, links=links, faults=[fault]))
+    gaps_s = [each.gap_s for job in outcome.members for each in job.interruptions if "notice" in each.cause]
+    assert gaps_s and max(gaps_s) < 2000

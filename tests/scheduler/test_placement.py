@@ -174,3 +174,13 @@ def test_a_new_leader_keeps_running_jobs_and_stops_those_whose_pilots_are_gone()
         news.append(events.JobFound(job=job, shares=[events.Share(pilot, 0, [0, 1])], started=True))
     orders = bench.tell(*news)
     assert [order.job for order in only(StopJob, orders)] == ["2"] and not only(PlaceJob, orders)
+
+
+def test_a_flood_of_room_is_given_out_in_short_passes_with_no_time_passing():
+    bench = Bench(a=site(node_limit=100))
+    for job in range(100):
+        bench.scheduler.tell(bench.now_s, events.JobSubmitted(job=str(job), user="ada", ranks=1))
+        bench.scheduler.tell(bench.now_s, bench.running("a", f"n{job}"))
+    first = only(PlaceJob, bench.scheduler.decide(bench.now_s + 5))
+    assert len(first) == 10 and bench.scheduler.wake_at_s == bench.now_s + 5
+    assert len(only(PlaceJob, bench.wait(5))) == 90

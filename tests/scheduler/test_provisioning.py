@@ -142,3 +142,27 @@ def test_an_idle_fragment_makes_way_for_a_whole_request_that_has_waited_its_turn
     parts = [{"site": "a", "nodes": 4, "end_s": hours * HOUR_S} for hours in (6, 11)]
     outcome = simulate(trace([batch], [member(1, 32, 16 * HOUR_S)], initial_pilots=parts))
     assert outcome.summary.makespan_s < 16.1 * HOUR_S
+
+
+def test_requests_that_have_waited_are_kept_while_any_pilot_is_missing():
+    bench = Bench(a=site(node_limit=100, wall_limit_s=10**6, queue_wait_s=7200))
+    requests = only(RequestPilot, [order for job in range(10) for order in bench.submit(str(job), 1)])
+    bench.wait(3600)
+    assert not only(ReleasePilot, bench.grant(requests[:9]) + bench.wait(60))
+    assert len(only(ReleasePilot, bench.grant(requests[9:10]) + bench.wait(60))) > 20
+
+
+@pytest.mark.parametrize(("budget_slot_hours", "moves"), [(None, 0), (10**6, 1)])
+def test_a_job_that_ends_last_makes_a_costly_move_off_a_steady_pool_only_to_spare_its_budget(budget_slot_hours, moves):
+    sites = [traces.site("pool", 1), traces.site("batch", 1, wall_s=48 * HOUR_S, wait_s=(600, 600))]
+    whole = trace(sites, [member(1, 4, 12 * HOUR_S, state_bytes_per_rank=1e9)])
+    configs = site_configs(whole)
+    configs["pool"].budget_slot_hours = budget_slot_hours
+    (job,) = simulate(whole, sites=configs).members
+    assert len(job.interruptions) == moves
+
+
+@pytest.mark.parametrize(("time_s", "wall_s"), [(None, 86400), (60, 3600), (3000, 7500), (50_000, 86400)])
+def test_no_more_wall_time_is_asked_for_than_the_work_could_want(time_s, wall_s):
+    bench = Bench(a=site(node_limit=4, wall_limit_s=86400))
+    assert [each.wall_s for each in bench.submit("1", 1, time_s=time_s)] == [wall_s]

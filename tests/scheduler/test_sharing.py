@@ -190,3 +190,15 @@ def test_a_job_that_backfilled_by_time_is_left_alone_when_another_ends_early():
     ]
     jobs = by_id(simulate(trace([site("pool", 2)], members)))
     assert not jobs["small"].interruptions and jobs["large"].first_start_s < 10_100
+
+
+def test_members_that_can_only_run_one_at_a_time_take_no_turns():
+    outcome = simulate(trace([site("pool", 3)], [member(i, 8, 10 * HOUR_S) for i in range(3)]))
+    assert not any(job.interruptions for job in outcome.members)
+
+
+def test_members_share_the_bad_luck_of_a_risky_site():
+    risky = site("risky", 2, preemption={"per_pilot_hour": 3, "notice_s": 60})
+    outcome = simulate(trace([site("safe", 2), risky], [member(i, 4, 20 * HOUR_S) for i in range(4)]))
+    ends_s = sorted(job.ended_s - 20 * HOUR_S for job in outcome.members)
+    assert ends_s[0] > ends_s[-1] / 2  # a member that stayed at the safe site would lose next to nothing

@@ -12,6 +12,7 @@ from towline.scheduler.sites import WORST_SLOWNESS, Link, Site
 from towline.scheduler.state import State
 
 LINK_SHARE = 0.35  # of a site's links, for periodic copies
+RELAYS_QUEUED = 2
 SHORT_S = 1.0  # a backlog this short holds nothing up
 
 
@@ -34,9 +35,9 @@ class Copies:
         sources = list(job.gang.sites)
         if not job.can_store_here:
             targets = self.targets(job, sources)
-            # Its second copy goes on from the first target, where restarts go first too.
-            is_free = self.is_free(job, sources, targets[:1], copies=1) and self.jammed_sites().isdisjoint(targets[:1])
-            return targets if is_free else []
+            return (
+                targets if self.is_free(job, sources, targets[:1], copies=1) and self._can_relay(job, targets) else []
+            )
         if job.spec.checkpoint_every_s is not None:
             return self.targets(job, sources)
         least_s = max(self._least_copy_interval_s.get(site, 0.0) for site in sources)
@@ -49,6 +50,13 @@ class Copies:
             return targets
         line[job] = None
         return []
+
+    def _can_relay(self, job: Job, targets: list[Site]) -> bool:
+        """The second copy goes on from the first target. Restarts go first there too, and no long queue may form."""
+        if len(targets) < 2:
+            return True
+        queued_bytes = targets[0].links[targets[1]].copying_bytes
+        return targets[0] not in self.jammed_sites() and queued_bytes <= RELAYS_QUEUED * job.state_bytes
 
     def jammed_sites(self) -> set[Site]:
         """Where stopped jobs queue for a link."""

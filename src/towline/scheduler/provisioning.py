@@ -20,6 +20,8 @@ from towline.scheduler.state import State
 REQUESTS_PER_GANG = 4  # at a slow site, for each gang that is missing
 STANDING_QUEUE = 0.25  # of the node limit, at a slow site that is in full use
 LOSSES_PER_SPARE = 0.5  # of a gang's pilots within one queue wait, from which a spare pilot pays
+WALL_MARGIN = 2  # times the estimates
+SHORTEST_WALL_S = 3600
 GOLDEN = (math.sqrt(5) - 1) / 2
 
 
@@ -81,8 +83,9 @@ class Provisioning:
         if not site.on_demand:
             return self._spare_pilot_slots(site, need)
         lost_nodes = need.slots / site.config.slots_per_node * site.losses.per_s * site.waits.typical_s
-        spare_nodes = min(lost_nodes + 2 * math.sqrt(lost_nodes), 0.03 * need.slots / site.config.slots_per_node)
-        return int(spare_nodes) * site.config.slots_per_node
+        # Without a spare, the rest of the gang idles instead.
+        worth_nodes = max(0.03 * need.slots / site.config.slots_per_node, lost_nodes * _usual_gang_nodes(need))
+        return int(min(lost_nodes + 2 * math.sqrt(lost_nodes), worth_nodes)) * site.config.slots_per_node
 
     def _spare_pilot_slots(self, site: Site, need: Need) -> float:
         """A gang of several pilots stands still whenever one is lost. If that is often, one more is kept."""
@@ -186,9 +189,10 @@ class Provisioning:
         # A long way short, large pilots fill the site sooner: fewer of the requests have to come up.
         large = max(size, min(config.max_nodes_per_pilot, short // hedge) // gang_nodes * gang_nodes)
         sizes = self._sizes(site, large if hedge > 1 else size, size, missing, max(wanted, short))
+        wall_s = self._wall_s(site) if allowed > 0 and (fillers or missing > 0) else None
         for nodes in itertools.islice(itertools.chain(fillers, sizes), max(allowed, 0)):
             if unasked > 0:
-                unasked -= self.request(site, int(min(nodes, unasked))).node_count
+                unasked -= self.request(site, int(min(nodes, unasked)), self._staggered(site, wall_s)).node_count
 
     def _cancel_beyond(self, site: Site, room: int) -> int:
         """Keeps the oldest requests that fit in `room` together. Returns how much of it they leave."""
@@ -250,13 +254,31 @@ class Provisioning:
             missing -= min(nodes, counts_at_most)
             yield nodes
 
-    def request(self, site: Site, nodes: int) -> Pilot:
+    def _wall_s(self, site: Site) -> float | None:
+        """A queue starts a short request sooner, so no more is asked for than all the work could want."""
+        limit_s = site.config.wall_limit_s
+        if limit_s is None:
+            return None
+        longest_s = work_slot_s = 0.0
+        for job in self._state.jobs.values():
+            if job.spec.time_s is None or job.left_s(self._state.now_s) == math.inf:
+                return limit_s
+            longest_s, work_slot_s = max(longest_s, job.spec.time_s), work_slot_s + job.spec.time_s * job.slots
+            if WALL_MARGIN * longest_s >= limit_s:
+                return limit_s
+        needed_s = WALL_MARGIN * (longest_s + work_slot_s / site.slot_limit)
+        return min(limit_s, max(math.ceil(needed_s), SHORTEST_WALL_S))
+
+    def _staggered(self, site: Site, wall_s: float | None) -> float | None:
+        """Pilots that start together then end over as long as their copies take."""
+        if wall_s is None:
+            return None
+        copy_all_s = sum(job.state_bytes for job in itertools.islice(site.jobs, 1)) * len(site.jobs)
+        spread_s = min(copy_all_s / outflow_bytes_s(site), 0.05 * wall_s)
+        return wall_s - math.floor(spread_s * (site.requests_made * GOLDEN % 1))
+
+    def request(self, site: Site, nodes: int, wall_s: float | None) -> Pilot:
         state = self._state
-        wall_s = site.config.wall_limit_s
-        if wall_s is not None:  # pilots that start together then end over as long as their copies take
-            copy_all_s = sum(job.state_bytes for job in itertools.islice(site.jobs, 1)) * len(site.jobs)
-            spread_s = min(copy_all_s / outflow_bytes_s(site), 0.05 * wall_s)
-            wall_s -= math.floor(spread_s * (site.requests_made * GOLDEN % 1))
         pilot = Pilot(next(name for name in self._names if name not in state.pilots), site, nodes, state.now_s)
         state.pilots[pilot.id] = site.queued[pilot.id] = pilot
         site.requests_made += 1

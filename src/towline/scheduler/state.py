@@ -141,7 +141,7 @@ class State:
         self.refile(job)
 
     def displace(self, job: Job, claim: Claim, why: str, optional: bool) -> None:
-        claim.earned = True
+        claim.earned = bool(claim.displaced)
         self.claim(job, claim)
         for other in claim.displaced:
             other.displaced_why, other.reserved_s = f"{why} {job.id}", None

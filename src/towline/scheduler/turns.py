@@ -61,6 +61,8 @@ def _ahead(jobs: Iterable[Job], most_left_s: float, now_s: float) -> Iterator[Jo
 
 def _can_overlap(job: Job, other: Job) -> bool:
     """Two jobs that can only run one after the other end no sooner for taking turns."""
+    if job.slots + other.slots <= job.user.slots:
+        return True  # so much runs now, be it across sites
     ours, theirs = ([site for site, most in limits(each).items() if most >= each.spec.ranks] for each in (job, other))
     if not (ours and theirs):
         return job.slots + other.slots <= sum(site.slot_limit for site in job.per_node)

@@ -7,7 +7,7 @@ Neither can run a member that no single site holds.
 import math
 
 from towline.scheduler import Scheduler, costs, events
-from towline.scheduler.instructions import Instruction, RefuseJob, RequestPilot
+from towline.scheduler.instructions import Instruction, RefuseJob
 from towline.scheduler.jobs import Claim, Gang, Job
 from towline.scheduler.placement import Placement
 from towline.scheduler.provisioning import Provisioning
@@ -156,10 +156,7 @@ class _Resubmitting(Provisioning):
             partial[site] += missing
         while missing:
             nodes = min(missing, config.max_nodes_per_pilot)
-            pilots.append(self.request(site, nodes))
-            order = state.instructions[-1]
-            assert isinstance(order, RequestPilot)
-            order.wall_s = config.wall_limit_s
+            pilots.append(self.request(site, nodes, config.wall_limit_s))
             missing -= nodes
 
 
