@@ -16,7 +16,7 @@ after a crash in term 3 starts term 4, which is exactly what the agents expect. 
 I first argued that best effort was enough even for an acknowledgement, since two sites' stores have answered a moment before it. A
 review showed the gap: a mirror that is merely slow is passed over, and the start-up quorum then need not include the one that took
 the commit. So an acknowledgement now waits until two sites have it, outside the commit loop. That would have made one store server
-a single point of failure for submissions, so each site has two mirrors: a write needs either, and a start needs both. 
+a single point of failure for submissions, so each site has two mirrors: a write needs either, and a start needs both.
 
 ## Everything that a user has seen
 

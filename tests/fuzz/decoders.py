@@ -29,11 +29,11 @@ from towline.host.home import Home
 from towline.net import credentials, handshake, revocation
 from towline.net.channel import Channel
 from towline.net.link import TAG_BYTES, Cipher, Link
-from towline.pilot.fabric import spawn_request
-from towline.pilot.files import snapshot, unobserved
+from towline.pilot.fabric import in_flight, spawn_request
+from towline.pilot.files import board, snapshot, unobserved
 from towline.pilot.image import packing
 from towline.pilot.image import records as images
-from towline.pilot.router import packets, wire
+from towline.pilot.router import node_file, packets, wire
 from towline.pilot.uplink import Uplink
 from towline.programs import glibc
 from towline.protocol import api, pilot, providers, site
@@ -351,3 +351,49 @@ def elf_programs():
 def locale_archive():
     example = struct.pack("<8xI4xI3I", 20, 1, 0, 32, 36) + b"de\0\0" + bytes(4 + 8 * 13)
     return Decoder(lambda data: glibc._from_archive(data, "de"), Refusal, [example])
+
+
+@decoder
+def shared_rings():
+    """A rank's stray write may put anything there. Reading must end, and stay inside the ring."""
+
+    def read(data):
+        memory = memoryview(bytearray(data[:1024].ljust(1024, b"\0")))
+        found = list(node_file.Ring(memory, memoryview(bytearray(256)).cast("Q"), 7).records(consume=True))
+        assert len(found) <= 16 and all(len(body) <= 1024 for _, body in found)
+        if len(found) < 3:
+            raise LookupError
+
+    ring = node_file.Ring(memory := memoryview(bytearray(1024)), memoryview(bytearray(256)).cast("Q"), 7)
+    for size in (1, 20, 3):
+        ring.write(1, memoryview(bytes(size)))
+    return Decoder(read, LookupError, [bytes(memory[:160])])
+
+
+@decoder
+def file_log():
+    log = board.Board(FILE.with_name("board"), Path("/work"), 1, alone=True)
+
+    def read(data):
+        log._memory[board._LOG_AT : board._LOG_AT + len(data)] = data
+        log.header.log_tail, log.header.log_head = 0, len(data)
+        assert sum(len(record[-2] + record[-1]) for record in log.take_records()) <= len(data)
+
+    return Decoder(read, struct.error, [2 * (board._RECORD.pack(1, 2, 1, 9, 0, 4, 0, 3) + b"abc")])
+
+
+@decoder
+def messages_in_flight():
+    loop, mailboxes = asyncio.new_event_loop(), {0: SimpleNamespace()}
+    file = SimpleNamespace(mailboxes=mailboxes, add_guest=lambda guest: None)
+    receivers = [in_flight._Receiver(rank=0, phase=node_file.Phase.IN_MPI, chunks=[], spawned=1)]
+
+    async def same(data):
+        return data
+
+    def read(data):
+        reader = SimpleNamespace(get_manifest=same, get=lambda _: same(b""))
+        loop.run_until_complete(in_flight.restore([data], reader, FILE.parent, file))
+
+    example = encode(in_flight._Manifest(version=in_flight.VERSION, receivers=receivers))
+    return Decoder(read, (ValueError, msgspec.DecodeError, RecursionError), [example])
