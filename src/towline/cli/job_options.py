@@ -37,7 +37,7 @@ _OPTIONS = [
     click.option(
         "--site", "sites", metavar="NAME", multiple=True, shell_complete=site_names, help="Run only here. Repeatable."
     ),
-    click.option("--priority", type=int, metavar="N", help="Among your own jobs, higher goes first."),
+    click.option("--priority", type=int, metavar="N", help="Higher goes first, within your fair share."),
     click.option("--retries", type=int, metavar="N", help="Times to try again if the program fails. Default: 0."),
     click.option("--stdin", metavar="FILE", help="Standard input for rank 0."),
     click.option("--before", metavar="COMMAND", help="A shell command, run once before the ranks start."),
