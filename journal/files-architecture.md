@@ -59,8 +59,7 @@ opens every input for writing if it may.
 | Placeholders, fetched 128 at a time | 7.8 |
 | Content of files up to 16 KiB travels in the log | 3.9; 2.8 to 3.4 on a quiet one |
 
-What is left is that every node creates every file. Of 70 us for a remote file, 33 are `open` and 7 `write`, and both nodes of
-the benchmark share one file system's journal. Across sites the limit is 1 KiB, since the hub sends a copy for each node.
+Across sites the limit is 1 KiB, since the hub sends a copy for each node. `files-speed.md` goes on from here.
 
 ## Small writes
 
@@ -75,5 +74,5 @@ A 4 KiB write costs 3.5 us, and twice that here. Added cost, each measured alone
 | Two `gettid`, for the locks | 0.1 to 0.5 |
 
 Reading the time makes the kernel stamp the next write finely, which dirties the inode again. Without it the best case would be
-about 1.5 times native, still a miss, and the exact time is what finds a raw write that a later ordinary one would hide. So it
-stays. At 1 MiB a write the cost is lost in the noise.
+about 1.5 times native, still a miss, and the exact time is what finds a raw write that a later ordinary one would hide. That held
+until the kernel was made to stop raw writes: see `files-speed.md`.

@@ -33,4 +33,4 @@ ranks' memory. Timing only the files' `settle` had misled us: the backlog was go
 | With | 19.5 (18.1-22.5), 20.8 (19.0-22.6) | 23.6 (20.5-26.5), 22.3 (21.3-23.2) |
 
 The work is moved, not saved: a cut starts later by the backlog and a round trip to the farthest node. Changes made after the
-request still fall in the pause. A cut that waits for a lull or a restart marker skips the step, as it must not miss its moment.
+request still fall in the pause. A cut that waits for a restart marker skips the step, as it must not miss its moment.

@@ -1,0 +1,43 @@
+# When a program's own restart set is whole: declared, then checked
+
+`--checkpoint files` without a marker inferred the end of a set from lulls in the program's writes: 357 lines of heuristics. They
+gave no torn set in 261 checkpoints, but three kinds of program could defeat them, since writes alone do not show whether a rest
+is the end of a set or its middle. The inference is gone. Its last version is at the `baseline` tag, in `pilot/restart_files.py`
+and `pilot/restart_sets.py`.
+
+A single marker is not enough in its place. MITgcm and NEMO end a set on one file for each rank, with no barrier after it.
+
+| Option | Verdict |
+|---|---|
+| A command that judges the directory | General, but content cannot show that a file overwritten in place is finished, and every user writes a script. Not built. |
+| A glob and the number of files in a set | Unsound: a rank that is two sets ahead stands in for one that has written none. |
+| The same, with a placeholder for the step in the name | Sound, but braces already stand for parameters, and names that are reused need a second rule. |
+| **Markers counted for each rank** | Equal counts show that all are at one set, whatever the names. |
+
+Counting is only the trigger. The verdict is taken with all ranks parked, and also asks that no rank has harmed the files of its
+last share since. That needs no list of restart files: they are whatever the rank closed on the way to its marker.
+
+## What the single marker had got wrong
+
+- `echo 1 > done` closes a descriptor before it writes, so the marker counted while it was empty. A closing now counts only if a
+  read lease shows that no writer is left.
+- gfortran opens files for writing in order to read them, so reading a marker at the start counted as writing it. The file must
+  now have changed.
+- If parking failed, the held writer ran on after 5 s and the capture was still taken.
+
+## Wrong guess
+
+*Each node can decide by itself that its share was the last.* Two nodes then both did, and parked twice at once. The hub's order
+now picks one.
+
+## Tried on MITgcm
+
+The baroclinic gyre, four ranks on one or two nodes, rolling pickups every 40 of 1,500 steps, and a script that picks the newest.
+Real processes, stopped and restarted four times (from steps 40, 80, 120 and 200): all 207 `.data` files other than pickups equal
+those of an uninterrupted run under `mpiexec`.
+
+## What stays the user's word
+
+With one marker, the other ranks must not begin the next set before they hear from its writer. Comparing their changes with the
+marker's place in the hub's order was worked out and dropped: such a program can also overwrite its set before the marker is
+written, which nothing can see, so the check would only narrow a race that `mpiexec` has too. Markers for each rank close it.
