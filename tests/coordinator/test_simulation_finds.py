@@ -3,11 +3,13 @@
 import signal
 
 from tests.support.scene import Scene
+from towline.pilot.cutter import Cutter
 from towline.protocol.orders import Broken
 from towline.sim.deterministic import parts
 from towline.sim.deterministic.replicas import ControlStore
 from towline.sim.deterministic.world import TIMING
 from towline.store.api import StoreError
+from towline.store.server.forwarding import Forwarder
 
 
 def test_a_slow_cut_with_nothing_new_to_put_does_not_stop_the_scheduler(monkeypatch):
@@ -78,3 +80,19 @@ def test_output_is_not_made_again_because_its_site_is_the_last_to_come_back_from
     scene.faults.strike("storage_down", "a", 100), scene.faults.strike("storage_down", "b", 104)
     scene.settle()
     assert scene.record(job).epoch == 1
+
+
+def test_a_cut_names_the_site_at_which_an_earlier_one_left_a_chunk_that_it_needs(monkeypatch):
+    """Seed 3015907: it did not, and that site collected the only copy."""
+    monkeypatch.setattr(parts, "STEPS_PER_BLOCK", 1000)
+    monkeypatch.setattr(Forwarder, "add", lambda *_: None)
+
+    def store(cutter, capture, cut, copy_to=(), heirs=(), real=Cutter.store):
+        return real(cutter, capture, cut, ["c"] if cut == 1 else copy_to, heirs)  # as when its own site is full
+
+    monkeypatch.setattr(Cutter, "store", store)
+    scene = Scene(compute="b")
+    job = scene.submit(steps=40, checkpoint_every_s=30)
+    scene.copy_s = 1e6  # so that no cut counts
+    scene.until(lambda: scene.record(job).ending)
+    assert scene.record(job).ending.sources == ["b", "c"]

@@ -47,7 +47,7 @@ class Cutter:
         self._turn = asyncio.Lock()
         self._phase: Phase = "before"
         self._whole_owed = False
-        self._written_at: set[str] = set()
+        self._written_at: set[str] = set()  # by the cuts that the next may build on
 
     def start_afresh(self) -> None:
         """The next capture builds on no earlier cut."""
@@ -89,7 +89,8 @@ class Cutter:
         park = gang.Park(attempt=attempt, final=final, whole=self._whole_owed)
         async with asyncio.timeout(None if final else self._timing.patience_s):
             standings = await self._gang.ask_all(park, gang.Standing)
-            self._whole_owed &= not park.whole
+            if park.whole:
+                self._whole_owed, self._written_at = False, set()
             if self._gang.launch.spec.restart_marker and not (final or any(node.at_marker for node in standings)):
                 raise CannotCut("the program has gone on since it wrote its restart marker")
             parts: dict[str, Part] = {FILES: self._gang.own.files, FABRIC: self._gang.own.fabric}
@@ -133,7 +134,9 @@ class Cutter:
         manifests = [snapshot.files, *snapshot.output, *itertools.chain(*snapshot.parts.values())]
         root = await writer.put_manifest(msgspec.msgpack.encode(snapshot), manifests=manifests)
         await writer.sync()
-        return Stored(root=root, sites=sites), sum(node.size_bytes for node in nodes)
+        if len(self._written_at) > len(sites):  # so that later cuts do not depend on a site that they no longer use
+            self.start_afresh()
+        return Stored(root=root, sites=sorted(self._written_at)), sum(node.size_bytes for node in nodes)
 
     async def end(self) -> None:
         await self._gang.ask_all(gang.EndCut(attempt=self._attempt))

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from towline.coordinator.state.ledger import read_meta
-from towline.coordinator.state.records import Copies, Job
+from towline.coordinator.state.records import Candidate, Copies, Ending, Job
 from towline.protocol.base import Digest, JobId
 from towline.protocol.jobs import JobSpec
 from towline.sim.deterministic.breach import require
@@ -111,12 +111,16 @@ class Commits:
                 require(self._stores.was_destroyed(root), f"job {job.id} let one of its newest two checkpoints go")
 
     def _judge_candidates(self, job: Job) -> None:
-        stores, roots = self._stores, [candidate.root for candidate in job.candidates]
-        for root in roots:
-            judge_cut(stores.contents[root], self.history.specs[job.id], f"a cut of job {job.id}")
-        for root in [*roots, *([job.ending.root] if job.ending and job.ending.root else [])]:
-            intact = not stores.missing(root) or stores.was_damaged(root)
-            require(intact or self._lost_a_manifest(job), f"job {job.id} had a cut collected")
+        stores = self._stores
+        for candidate in job.candidates:
+            judge_cut(stores.contents[candidate.root], self.history.specs[job.id], f"a cut of job {job.id}")
+        counted = {chunk for root in self.history.counted[job.id] for chunk in stores.contents[root].chunks}
+        cuts: list[Candidate | Ending] = [*job.candidates, *([job.ending] if job.ending else [])]
+        for cut in cuts:
+            if cut.root and not (stores.was_damaged(cut.root) or self._lost_a_manifest(job)):
+                require(not stores.missing(cut.root), f"job {job.id} had a cut collected")
+                strays = set(stores.missing(cut.root, cut.sources)) - counted
+                require(not strays, f"a cut of job {job.id} needs chunks from other sites than {cut.sources}")
 
     def _judge_new_epoch(self, job: Job) -> None:
         assert job.run
