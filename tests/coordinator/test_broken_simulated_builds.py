@@ -98,6 +98,7 @@ def nodes_of(scene, job):
 
 def a_wide_job_restarts():
     scene, job = running()
+    scene.transit_s = 1.5
     for count in (4, 6, 8):
         scene.until_checkpoints(job, count)
         scene.kill_pilots()

@@ -54,6 +54,7 @@ class Scene(World):
         _close_open_scenes()
         super().__init__(seed, deployment=deployment)
         _open_scenes.append(self)
+        self.transit_s = 0.3
         self.copy_s, self.stores_watch, self.mirrored, self.may_lose_disk = 0.2, False, mirrored, mirrored
 
     def submit(self, ranks=2, steps=60, **wish):
@@ -108,3 +109,4 @@ class Scene(World):
     def destroy(self, root):
         for server in self.servers_with(root):
             self.stores.destroy(server, [root])
+            server.stop(0.001)  # it keeps what was just written in memory too

@@ -182,7 +182,9 @@ class Tenant:
         receiver = self.gang.tenants[self.gang.node_of[to]]
         receiver.arriving += 1
         self._outboxes[to].append(value)
-        self._kernel.nature.after(0.0 if receiver is self else self._kernel.random.uniform(0, 0.3), self._carry, to)
+        self._kernel.nature.after(
+            0.0 if receiver is self else self._kernel.random.uniform(0, self.world.transit_s), self._carry, to
+        )
 
     def _carry(self, to: int) -> None:
         """The routers deliver in order and once, for as long as both ends live."""

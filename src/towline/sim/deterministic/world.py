@@ -89,6 +89,7 @@ class World:
         self.kernel = kernel = Kernel(seed, simulated, trace)
         self.deployment = deployment = deployment or draw_deployment(kernel.random)
         self.copy_s = kernel.random.choice([0.2, 1.0, 4.0])
+        self.transit_s = kernel.random.choice([0.3, 0.3, 1.5])  # the most that a message between nodes takes
         self.marking_rates = [3.0, 3.0, 0.2]  # a second; each collection draws one
         self.stores_watch = kernel.chance(0.1)  # as in `Fleet.watch`, which would be most of a run's work
         self.mirrored = len(deployment.coordinators) == 1 and kernel.chance(0.5)
