@@ -29,6 +29,21 @@ print("ready", flush=True)
 while not os.path.exists("go"): time.sleep(0.005)
 print(digest() == before)
 """
+CHANGING = """
+import hashlib, os, time
+def wait_for(name):
+    while not os.path.exists(name): time.sleep(0.005)
+state = bytearray(os.urandom(40 << 20))
+print("ready", flush=True)
+wait_for("change")
+state[::4096] = os.urandom(len(state) // 4096)
+more = os.urandom(int(open("growth").read()) * int(os.environ["TOWLINE_RANK"]) << 20)
+def digest(): return [hashlib.sha1(memory).digest() for memory in (state, more)]
+before = digest()
+print("changed", flush=True)
+wait_for("go")
+print(digest() == before)
+"""
 COUNTER = "import time\nfor n in range(10**6): print(n, flush=True); time.sleep(0.002)"
 
 
@@ -69,6 +84,25 @@ async def test_ranks_stay_parked_until_stored_when_memory_is_short(job, monkeypa
     assert job.printed[0] == printed
     await frozen.store(job.store)
     await job.until_printed(f"{printed.count(10) + 5}\n")
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "one rank grows", "memory runs short"])
+async def test_buffers_that_were_allocated_ahead_hold_the_memory_of_the_cut(job, monkeypatch, meanwhile):
+    await job.start(sys.executable, "-c", CHANGING, ranks=2)
+    for rank in range(2):
+        await job.until_printed("ready", rank)
+    await job.processes.prepare_buffers(60)
+    await job.cut()
+    await job.processes.prepare_buffers(60)
+    (job.work / "growth").write_text("40" if meanwhile == "one rank grows" else "0")
+    (job.work / "change").touch()
+    for rank in range(2):
+        await job.until_printed("changed", rank)
+    if meanwhile == "memory runs short":
+        monkeypatch.setattr(buffers, "spare_bytes", lambda: MB)
+    await job.restore(await job.cut())
+    job.go_on()
+    assert [await job.output(rank) for rank in range(2)] == ["ready\nchanged\nTrue\n"] * 2
 
 
 async def test_a_cut_may_be_given_up_at_any_moment(job):

@@ -9,7 +9,7 @@ import pytest
 
 from towline.net.link import Link
 from towline.protocol.identity import Identity
-from towline.protocol.store import Claim, Hold, Request
+from towline.protocol.store import Claim, Hold, Offer, Request
 from towline.store.api import MAX_CHUNK_BYTES, StoreError, digest_of
 from towline.store.manifest import load_manifest, save_manifest
 from towline.store.wire import MAX_HEADER_BYTES, WIRE_VERSION, Wire, decode
@@ -88,3 +88,12 @@ async def test_chunks_of_any_sizes_arrive_whole():
             call = asyncio.create_task(caller.call("echo", chunks))
             await server.reply(None, list((await server.read_chunks(await server.next_request(10))).values()), 1e9)
             assert (await call)[1] == {digest_of(chunk): chunk for chunk in chunks}
+
+
+def test_a_mutated_offer_is_read_within_its_limits_or_refused():
+    rng = random.Random(1)
+    good = msgspec.msgpack.encode(Offer(sizes={"ab" * 32: MAX_CHUNK_BYTES, "cd" * 32: 1}, hold=Hold("1", 1, 1)))
+    for _ in range(20_000):
+        with contextlib.suppress(StoreError):
+            sizes = decode(mutated(rng, good), Offer).sizes
+            assert all(len(digest) == 64 and 0 <= size <= MAX_CHUNK_BYTES for digest, size in sizes.items())

@@ -32,6 +32,15 @@ def borrow(size_bytes: int) -> memoryview:
     return memoryview(loan).cast("B")[:size_bytes]
 
 
+def idle_bytes() -> int:
+    return sum(size_bytes * len(idle) for size_bytes, idle in _idle.items())
+
+
+def release_idle() -> None:
+    for idle in _idle.values():
+        idle.clear()
+
+
 def finish(view: memoryview) -> memoryview:
     """Hashes what `borrow` gave, while it is still in the processor's cache. The borrower writes to it no more."""
     if isinstance(view.obj, ctypes.Array):

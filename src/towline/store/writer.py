@@ -15,7 +15,7 @@ from towline.store.pool import borrow, finished_digest
 from towline.store.remote import Server
 from towline.store.wire import MAX_CHUNKS, Chunks
 
-_MESSAGES_IN_FLIGHT = 16
+_MESSAGES_IN_FLIGHT = 32  # each waits for several flushes of a disk
 _HASHED_IN_THREAD_BYTES = 128 << 10
 _SLICE_BYTES = 512 << 10
 _REMEMBERED_DIGESTS = 1 << 16

@@ -15,10 +15,12 @@ from pathlib import Path
 
 from towline.host.clock import now_s
 from towline.pilot.memory import family, own_bytes
+from towline.store import pool
 
 _MEMORY_POLL_S = 0.25
 _AT_HAND_GROWTH = 1.05
-_LEAST_PREPARED_BYTES = _ALLOCATION_BYTES = 16 << 20
+_POOL_NEEDS_SPARE_BYTES = 1 << 30
+_NEGLIGIBLE_BYTES = _ALLOCATION_BYTES = 16 << 20
 
 
 class Buffer:
@@ -51,7 +53,7 @@ class Buffers:
     async def prepare(self, first_pids: Iterable[int], within_s: float) -> None:
         """For a cut that is about to come, while these processes and their descendants still run."""
         sizes = {pid: own_bytes(pid) for first in first_pids for pid in family(first)}
-        if sum(sizes.values()) >= _LEAST_PREPARED_BYTES:
+        if sum(sizes.values()) >= _NEGLIGIBLE_BYTES:
             self.keep(buffers := self.take(sizes))
             loop, until_s = asyncio.get_running_loop(), now_s() + within_s
             await asyncio.gather(
@@ -84,12 +86,17 @@ class Buffers:
     async def _watch_memory(self) -> None:
         while True:
             await asyncio.sleep(_MEMORY_POLL_S)
-            if self._kept and spare_bytes() < sum(buffer.used_bytes for buffer in self._kept.values()) // 2:
+            kept_bytes = sum(buffer.used_bytes for buffer in self._kept.values())
+            if self._kept and spare_bytes() < kept_bytes // 2:
                 self._drop()
+            if pool.idle_bytes() > _NEGLIGIBLE_BYTES and spare_bytes() < _POOL_NEEDS_SPARE_BYTES:
+                self._threads.submit(pool.release_idle)
 
     def close(self) -> None:
-        self._watching.cancel()
-        self._drop()
+        if not self._watching.cancelling():  # the threads are gone by a second call
+            self._watching.cancel()
+            self._drop()
+            self._threads.submit(pool.release_idle)
 
 
 def spare_bytes() -> int:
