@@ -1,3 +1,4 @@
+import msgspec
 import pytest
 
 from tests.support import traces
@@ -133,3 +134,11 @@ def test_restarts_do_not_starve_behind_the_cuts_of_a_site_whose_storage_is_down(
     outcome = simulate(trace(sites, members, links=links, faults=[fault]))
     gaps_s = [each.gap_s for job in outcome.members for each in job.interruptions if "notice" in each.cause]
     assert gaps_s and max(gaps_s) < 2000
+
+
+def test_a_site_that_only_stores_takes_copies_although_no_agent_speaks_for_it():
+    vault = msgspec.structs.replace(site(), provider=None)
+    bench = Bench(a=site(), vault=vault)
+    bench.tell(events.SiteChanged(site="vault", reachable=False))
+    running_job(bench, checkpoint_every_s=60)
+    assert only(CutJob, bench.wait(61))[0].copy_to == ["a", "vault"]

@@ -12,7 +12,7 @@ from towline.scheduler.copies import Copies
 from towline.scheduler.estimates import blend
 from towline.scheduler.instructions import CutJob, UnparkJob
 from towline.scheduler.jobs import Cut, Job
-from towline.scheduler.rescue import Writers, in_rescue_order
+from towline.scheduler.rescue import Writers, in_rescue_order, is_storage_tight, would_spoil_a_rescue
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 
@@ -111,13 +111,15 @@ class Checkpoints:
             is_next = writers.are_below(2, job) and all(
                 state.now_s >= self._written_at_s[site] for site in job.gang.sites
             )
-            if not (is_next or writers.are_below(1, job)):
+            if not (is_next or writers.are_below(1, job)) or would_spoil_a_rescue(state, job):
                 continue
             targets = self.copies.targets(job, list(job.gang.sites))
             link_is_free = self.copies.is_free(job, list(job.gang.sites), targets)
             if job.departure.optional and not link_is_free and job.gang.main_site in self.copies.jammed_sites():
                 continue
-            self._cut(job, [] if job.can_store_here and not link_is_free else targets, job.departure.why)
+            # A copy that runs beside the write takes as much of the storage again.
+            copies_later = job.can_store_here and (not link_is_free or is_storage_tight(state, job))
+            self._cut(job, [] if copies_later else targets, job.departure.why)
             writers.add(job)
 
     def _cut(self, job: Job, copy_to: list[Site], why: str) -> None:
@@ -148,7 +150,7 @@ class Checkpoints:
             job.store_s = blend(job.store_s, event.store_s)
             node_bytes = event.size_bytes * max(ranks for _, ranks in job.gang.parts) / job.spec.ranks
             if event.store_s > 8 * costs.LATENCY_S and node_bytes >= TELLING_BYTES and len(job.gang.sites) == 1:
-                job.gang.main_site.note_node_rate(node_bytes / (event.store_s - costs.LATENCY_S))
+                job.gang.main_site.note_node_rate(node_bytes / (event.store_s - costs.LATENCY_S), cut.parked)
         else:  # it was written over a link, which is free again
             state.end_copy(cut)
             self.copies.begin(job, cut, cut.copy_to)

@@ -94,8 +94,7 @@ class Demand:
         room = {site: self._room(job, site) for site in self._sites}
         fitting = [site for site in room if room[site] >= ranks]
         home = {min(fitting, key=lambda site: self._delay_s(job, site)): ranks} if fitting else self._split(job, room)
-        has_room = all(room.get(site, 0) >= share for site, share in home.items())
-        job.slots_due_s = max((self._waits_s[site] for site in home), default=math.inf) if has_room else math.inf
+        job.slots_due_s = max((self._waits_s[site] for site in home), default=math.inf) if fitting else math.inf
         if not home:
             self._homeless.add(shape)
             for site in job.per_node:

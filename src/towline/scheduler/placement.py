@@ -111,7 +111,7 @@ class Placement:
     def _needs_others_slots(self, job: Job) -> bool:
         """Not if new pilots will serve it about as soon."""
         waited_s, soon_s = self._state.now_s - job.waiting_since_s, self._state.timing.idle_pilot_s
-        is_provided_for = max(job.slots_due_s, waited_s / 2) < soon_s
+        is_provided_for = max(job.slots_due_s, waited_s / 2) < soon_s and not must_span(job)
         return self._may_displace(job) and not is_provided_for
 
     def _reserve(self, job: Job) -> None:

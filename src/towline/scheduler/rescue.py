@@ -31,11 +31,30 @@ class Writers:
         for site, ranks in job.gang.sites.items():
             is_small = SMALL_CUTS_AT_ONCE * job.state_bytes < site.storage_bytes_s
             share = costs.write_bytes_s(job, site, ranks) / site.storage_bytes_s
+            if job.cutting and not job.cutting.parked and 0 < site.periodic_node_bytes_s < site.node_bytes_s:
+                share *= site.periodic_node_bytes_s / site.node_bytes_s
             self._shares[site] += 1 / SMALL_CUTS_AT_ONCE if is_small else share
 
     def are_below(self, share: float, job: Job) -> bool:
         """At each of the job's sites."""
         return job.gang is not None and all(self._shares[site] < share - 1e-3 for site in job.gang.sites)
+
+
+def is_storage_tight(state: State, job: Job) -> bool:
+    """Whether the jobs that are leaving its site need over half of the storage to be saved by this one's deadline."""
+    assert job.gang
+    site = job.gang.main_site
+    leaving_bytes = sum(other.bytes_at(site) for other in state.departing if other in site.jobs)
+    return 2 * leaving_bytes / site.storage_bytes_s > job.gang.deadline_s - state.now_s
+
+
+def would_spoil_a_rescue(state: State, job: Job) -> bool:
+    """Whether its cut might miss its deadline, and by sharing the storage make those under way miss theirs."""
+    assert job.gang
+    site = job.gang.main_site
+    rescues = [each for each in state.cutting if each in site.jobs and each.phase == "running" and each.departure]
+    takes_s = sum(each.bytes_at(site) for each in [*rescues, job]) / site.storage_bytes_s
+    return bool(rescues) and state.now_s + takes_s > job.gang.deadline_s > state.now_s
 
 
 def in_rescue_order(state: State, jobs: list[Job]) -> list[Job]:

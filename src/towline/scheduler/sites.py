@@ -69,6 +69,7 @@ class Site:
         self.life_s = config.wall_limit_s or math.inf
         self.node_bytes_s = config.node_bytes_s or GUESSED_BYTES_S
         self.node_rate_is_measured = False
+        self.periodic_node_bytes_s = 0.0  # the best recent rate while ranks ran on, which leave the writing few cores
         self.storage_bytes_s = config.storage_bytes_s or GUESSED_BYTES_S
         self.uplink_bytes_s = config.uplink_bytes_s or math.inf
         self.cpu_flags = frozenset(config.cpu_flags)
@@ -116,14 +117,17 @@ class Site:
         """Whether jobs may be placed and pilots requested here."""
         return self.reachable and not self.drained and not self.over_budget
 
-    def note_node_rate(self, bytes_s: float) -> None:
+    def note_node_rate(self, bytes_s: float, parked: bool = True) -> None:
         """Goes by the best recent rate: a worse one shows only that the storage was busy."""
         remembered = NODE_RATE_DECAY * self.node_bytes_s if self.node_rate_is_measured else 0.0
         self.node_bytes_s = min(max(bytes_s, remembered), self.config.node_bytes_s or math.inf)
         self.node_rate_is_measured = True
+        if not parked:
+            self.periodic_node_bytes_s = max(bytes_s, NODE_RATE_DECAY * self.periodic_node_bytes_s)
 
     def can_store(self, size_bytes: float) -> bool:
-        return self.reachable and self.writable and self.spare_bytes >= size_bytes
+        is_heard = self.reachable or (not self.config.agents and self.config.provider is None)  # only agents say hello
+        return is_heard and self.writable and self.spare_bytes >= size_bytes
 
 
 @dataclass(eq=False, slots=True)

@@ -15,26 +15,22 @@ MOVES_PER_LEAD = 4  # a member trades places only with one that is behind it by 
 
 
 def with_time_in_hand(state: State, job: Job) -> Iterator[Job]:
-    """Running jobs that can wait without delaying their user's last one, those with least left to run first.
+    """The user's running jobs that can wait without delaying its last one, those with least left to run first.
 
-    In an ensemble it is plain which member will be last. Among unlike jobs, any that is long beside all the work may
-    be. Only a user who holds less than is due takes turns from others, so overstating an estimate wins no more.
+    In an ensemble it is plain which will be last. Among unlike jobs, any that is long beside all the work may be.
     """
-    now_s, user = state.now_s, job.user
+    now_s = state.now_s
     left_s, is_surely_last = job.likely_left_s(now_s), is_last(job, now_s)
-    may_be_last = TAIL * state.horizon_s <= left_s < math.inf
-    if not (is_surely_last or may_be_last):
+    if not (is_surely_last or TAIL * state.horizon_s <= left_s < math.inf):
         return
     others = (
         other
-        for other in (state.placed if may_be_last and user.slots < user.due_slots else user.jobs)
+        for other in job.user.jobs
         if other.speed
         and other.spec.priority <= job.spec.priority
         and (is_surely_last or other.spec.time_s != job.spec.time_s)
     )
     for other in _ahead(others, left_s - turn_s(job), now_s):
-        if other.user is not user and other.slack_s(now_s) <= 2 * turn_s(other):
-            continue
         is_fair_swap = other.slots <= WIDER * job.slots and other.reserved_s is None
         has_had_a_turn = min(other.likely_left_s(now_s), 2 * (now_s - other.placed_s)) > turn_s(other)
         if is_fair_swap and has_had_a_turn and _can_overlap(job, other):

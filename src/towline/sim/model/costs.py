@@ -10,9 +10,13 @@ class Costs:
     launch_s: float = 0.3  # of any job, besides reading its checkpoint
     launch_s_per_node_rank: float = 0.025
     pause_s: float = 0.1  # of any cut, besides freezing memory
-    freeze_bytes_s: float = 8e9  # on each node, unless the ranks stay parked
-    write_bytes_s: float = 0.55e9  # the most that one proxy stores, whatever its node's network could carry
-    read_bytes_s: float = 0.5e9  # and restores
+    freeze_bytes_s: float = 30e9  # on each node, unless the ranks stay parked
+    rank_freeze_bytes_s: float = 2.5e9  # and for each rank
+    write_bytes_s: float = 0.8e9  # the most that one proxy stores, whatever its node's network could carry
+    busy_write_bytes_s: float = 0.4e9  # while the ranks run on
+    read_bytes_s: float = 1.3e9  # and restores, from its own site
+    far_read_bytes_s: float = 0.5e9  # and from another
+    copy_share: float = 0.97  # of the bytes that a copy takes from a link, those that are the checkpoint's
     store_s: float = 0.2  # of any cut, besides its bytes
     commit_s: float = 0.35  # of any copy, besides its bytes
     stop_s: float = 0.2

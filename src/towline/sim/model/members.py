@@ -20,6 +20,8 @@ class Cut:
     written_bytes: float = 0.0
     whole_at: list[str] = field(default_factory=list)
     flows: list[Flow] = field(default_factory=list)
+    early: tuple[str, float, Flow] | None = None  # a copy that began with the write: where to, and its size
+    sent_bytes: dict[str, float] = field(default_factory=dict)  # what that brought to each site
     copy_to: list[str] = field(default_factory=list)
     believed_progress_s: float = 0.0
 

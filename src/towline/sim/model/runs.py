@@ -62,7 +62,8 @@ class Runs:
             source = name if name in holders else max(holders, key=lambda site: world.wan[site, name].bytes_s)
             pipes = [world.storage[source], *(world.route(source, name) if source != name else [])]
             size_bytes = ranks * job.member.state_bytes_per_rank
-            most_bytes_s = self._node_limit_bytes_s(run, name, self._costs.read_bytes_s)
+            read_bytes_s = self._costs.read_bytes_s if source == name else self._costs.far_read_bytes_s
+            most_bytes_s = self._node_limit_bytes_s(run, name, read_bytes_s)
             self._move_bytes(run, pipes, size_bytes, most_bytes_s, partial(self._restored, job, run))
         if not run.flows:
             self._restored(job, run)
@@ -194,8 +195,9 @@ class Runs:
         for site, ranks in run.sites.items():
             parts[homes[site]] = parts.get(homes[site], 0.0) + ranks / job.member.ranks
         cut = run.cutting = Cut(job.cuts_taken, run.progress_s, self._clock.now_s, parts, copy_to=order.copy_to)
-        node_bytes = max(len(share.ranks) for share in run.shares) * job.member.state_bytes_per_rank
-        pause_s = self._costs.pause_s + (0.0 if run.parked else node_bytes / self._costs.freeze_bytes_s)
+        fullest = max(len(share.ranks) for share in run.shares)
+        rank_bytes_s = min(self._costs.rank_freeze_bytes_s, self._costs.freeze_bytes_s / fullest)
+        pause_s = self._costs.pause_s + (0.0 if run.parked else job.member.state_bytes_per_rank / rank_bytes_s)
         self._clock.after(pause_s, self._store, job, run, cut, homes, pause_s)
 
     def _store(self, job: Job, run: Run, cut: Cut, homes: dict[str, str], pause_s: float) -> None:
@@ -207,18 +209,21 @@ class Runs:
         def then() -> None:
             self._clock.after(self._costs.store_s, self._stored, job, run, cut, pause_s)
 
+        write_bytes_s = self._costs.write_bytes_s if run.parked else self._costs.busy_write_bytes_s
         for site, home in homes.items():
             pipes = [*(self._world.route(site, home) if home != site else []), self._world.storage[home]]
             size_bytes = job.bytes_missing_at(home) * run.sites[site] / job.member.ranks
             cut.written_bytes += size_bytes
-            self._move_bytes(
-                run, pipes, size_bytes, self._node_limit_bytes_s(run, site, self._costs.write_bytes_s), then
-            )
+            most_bytes_s = self._node_limit_bytes_s(run, site, write_bytes_s)
+            self._move_bytes(run, pipes, size_bytes, most_bytes_s, then)
+            if len(homes) == 1:
+                self._stores.begin_early(job, cut, most_bytes_s)
 
     def _stored(self, job: Job, run: Run, cut: Cut, pause_s: float) -> None:
         if run.over:
             return
         run.cutting = None
+        self._stores.end_early(cut)
         if not all(self._world.writable(site) for site in cut.parts):
             self.unpark(job, run)
             self._report(job, run, events.CutFailed(job=job.id))
@@ -245,6 +250,8 @@ class Runs:
         for flow in run.flows:
             self._world.flows.remove(flow)
         run.flows = []
+        if run.cutting:
+            self._stores.end_early(run.cutting)
         if run.started_s is not None and not job.exited:
             job.reached_s = run.progress_s
             job.interruptions.append(Interruption(cause, run.last_step_s, 0.0, self._clock.now_s - run.last_step_s))

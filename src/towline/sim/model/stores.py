@@ -17,6 +17,21 @@ class Stores:
         self._believed_progress_s = believed_progress_s
         self._repairing = False
 
+    def begin_early(self, job: Job, cut: Cut, most_bytes_s: float) -> None:
+        """A cut that is to be copied starts on its way while it is written, and no faster."""
+        (source,) = cut.parts
+        target = next((site for site in cut.copy_to[: self._world.copies] if site != source), None)
+        if target and self._can_receive(cut, target):
+            size_bytes = job.bytes_missing_at(target)
+            flow = self.transfer(source, target, size_bytes, lambda: None)
+            flow.most_bytes_s, cut.early = most_bytes_s, (target, flow.left_bytes, flow)
+
+    def end_early(self, cut: Cut) -> None:
+        if cut.early:
+            (target, size_bytes, flow), cut.early = cut.early, None
+            self._world.flows.remove(flow)
+            cut.sent_bytes[target] = (size_bytes - max(flow.left_bytes, 0.0)) * self._world.costs.copy_share
+
     def keep(self, job: Job, cut: Cut) -> None:
         """The coordinator has heard that the cut is stored."""
         job.held = cut
@@ -45,13 +60,14 @@ class Stores:
             for source, part in cut.parts.items():
                 if source != target:
                     done = partial(self._part_copied, job, cut, targets)
-                    cut.flows.append(self.transfer(source, target, job.state_bytes * share * part, done))
+                    size_bytes = max(job.state_bytes * share * part - cut.sent_bytes.pop(target, 0.0), 0.0)
+                    cut.flows.append(self.transfer(source, target, size_bytes, done))
         self._part_copied(job, cut, targets)
 
     def transfer(self, source: str, target: str, size_bytes: float, on_done: Callable[[], None]) -> Flow:
         world = self._world
         pipes = [world.storage[source], *world.route(source, target), world.storage[target]]
-        return world.flows.add(Flow(dict.fromkeys(pipes, 1.0), size_bytes, on_done=on_done))
+        return world.flows.add(Flow(dict.fromkeys(pipes, 1.0), size_bytes / world.costs.copy_share, on_done=on_done))
 
     def _can_receive(self, cut: Cut, site: str) -> bool:
         world = self._world
