@@ -46,8 +46,14 @@ endpoint, each with its full time limit.
 
 The study's fastest relay (5 GB/s) used two blocking threads and two pipes for each connection. At full scale a gateway has
 thousands of mostly idle connections, and an ordinary account may hold only 64 pipes of 1 MiB (`pipe-user-pages-soft`); beyond
-that the kernel hands out 8 KiB ones. So a few epoll threads borrow a pipe only while bytes are on their way. The figures are
-in `docs/performance/gateway.md`.
+that the kernel hands out 8 KiB ones. So a few epoll threads serve all connections. The figures are in
+`docs/performance/gateway.md`.
+
+At first a direction borrowed a pipe while bytes were on their way, and each thread kept four spare. That still ran out: a
+connection under back-pressure keeps its pipe, and a tiny pipe that got into the spares stayed there. I noticed only because
+the same 4 MB halo run cost the gateways 0.9 cores at one time and 1.5 at another, with an exchange of 19 or 30 ms; 26
+gateways of one account then held 202 pipes, against an allowance of 192 MB. (That is the evidence; I did not catch a tiny pipe in use.) Now a thread has one pipe of 512 KB, and copies
+out what a socket will not take. The gateways then took 0.7 to 0.9 cores in every run.
 
 ## Silence is counted in ticks
 

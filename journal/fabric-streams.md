@@ -33,7 +33,23 @@ neither refused nor delayed safely. Turning it off costs 0.03 µs of a 0.26 µs 
 benchmark (5.29 against 5.15 ms a step).
 
 Strict credits break programs that send very many small messages before they receive any. Those are illegal and work under
-MPICH, so a rank that is stuck for a second grants more, up to 1 GB. No scheme can be both bounded and safe for all of them.
+MPICH, so a rank that is stuck grants more. No scheme can be both bounded and safe for all of them.
+
+The first rule was 8 MB for each second spent in one blocking call, up to 1 GB. Past that the program hung. Reading it again
+showed three more hangs, at only 32 MB: a receiver that polls with `MPI_Iprobe` was never "in one call"; any other traffic
+reset the clock; and a blocking send behind many `MPI_Isend`s moved up by one message a second.
+
+| Option | Why not |
+|---|---|
+| Buffer without limit, as MPICH does | Loses the bound for the common legal case, a fast producer and a slow consumer. |
+| Fail at a limit | A legal program that floods a waiting rank looks the same, and would be killed with memory to spare. |
+| Detect the deadlock across the job | A rank that polls cannot be told from one that works. |
+| Double the grant each second | A legal flood at a rank that waits for 15 s takes all memory. |
+| **Grant 8, 16, 24 MB and so on while a held-back sender's backlog does not shrink** | Chosen. 1 GB takes 16 s, and memory is never used sooner than under MPICH. |
+
+The test is per sender, on the lowest backlog seen: that can fall only finitely often, so no pattern of other traffic puts the
+grant off for ever. A receiver that is matching other messages waits eight times as long, for the sake of a master that
+drains its workers one after another.
 
 ## PMI without a server
 
