@@ -111,18 +111,23 @@ def _steps_between(result, from_at, to_at):
     return steps_ms
 
 
+def _heal(lab):
+    lab.heal()
+    while not all(daemon.listens for daemon in lab.state().daemons):
+        time.sleep(0.1)
+
+
 def _strike(bench, process, kind, **fields):
     """Returns the steps before the fault, those from 2 s after it, and the longest since it."""
     _once_warm(process)
+    _heal(bench.lab)
     time.sleep(2)
     struck_at = time.time()
     bench.lab.fault(kind, **fields)
     result = result_of(process)
-    bench.lab.heal()
+    _heal(bench.lab)
     with Client(bench.lab.home) as client:
         assert len(client.status("last").incarnations) == 1, "the job was restarted"
-    while not all(daemon.listens for daemon in bench.lab.state().daemons):
-        time.sleep(0.1)
     before = _steps_between(result, 0, struck_at)
     return before, _steps_between(result, struck_at + 2, float("inf")), max(result["steps_ms"][len(before) :])
 
@@ -139,25 +144,27 @@ def gateway(args):
                 yield kind, "towline", {"step_after_2_s_over_before": ratio, "worst_step_ms": worst_ms}
 
 
-def _silent_fault(title, bench, args, kind, choices):
+def _worst_logged_step(bench, kind, **fields):
     """A step that writes a file needs the job's channels too, and not only its lanes."""
     options = "--checkpoint-every", "1h", "--site", "kestrel", "--site", "marlin"
-    for fields in choices * args.repeats:
-        process = bench.start_towline("logged", 90, 40, 130_000, options=options)
-        yield title, "towline", {"worst_step_ms": _strike(bench, process, kind, **fields)[2]}
+    process = bench.start_towline("logged", 130, 40, 130_000, options=options)
+    return {"worst_step_ms": _strike(bench, process, kind, **fields)[2]}
 
 
 def vanish(args):
-    """Each of a site's two gateways loses its host, under halo steps that write a file. Default time-outs."""
+    """The gateway that carries all of a job loses its host, under halo steps that write a file. Default time-outs."""
     with in_the_lab(2, 1, 2, timing=Timing()) as bench:
-        victims = [{"daemon": f"gateway-kestrel-{index}"} for index in range(2)]
-        yield from _silent_fault("a gateway's host vanishes", bench, args, "lose_host", victims)
+        for _ in range(args.repeats):
+            bench.lab.fault("kill", daemon="gateway-kestrel-1")  # until the job has made its connections
+            figures = _worst_logged_step(bench, "lose_host", daemon="gateway-kestrel-0")
+            yield "a gateway's host vanishes", "towline", figures
 
 
 def detour(args):
     """The link between the job's two sites is cut under the same steps, and a third site is linked to both."""
     with in_the_lab(2, 1, 2, idle_sites=1, timing=Timing()) as bench:
-        yield from _silent_fault("the link is cut", bench, args, "link_cut", [{"source": "kestrel", "to": "marlin"}])
+        for _ in range(args.repeats):
+            yield "the link is cut", "towline", _worst_logged_step(bench, "link_cut", source="kestrel", to="marlin")
 
 
 def _p99(steps_ms):
