@@ -54,8 +54,9 @@ With the real daemons:
 | A lone coordinator stopped an incarnation and then lost that commit with its disk. The job read `running` for ever, with no ranks. | Coordinator | 7 of 21,000 |
 | At the end of a long outage of all storage, one site answered a second before the one with a job's output, and the job was run again. The model had answered all probes at one instant. | Coordinator | A staged test |
 | Cuts went to a third site while the job's own was full. A later one named their chunks but not that site, which collected the only copy. A cut now reports every site that it builds on, and the next stores everything. | Proxy | 1 of 18,000; 1 of 200 once the checker asked where a cut's chunks lie |
+| Two readers met the same damaged small chunk. The later one dropped it after a whole copy had taken its place. | Store | 2 of 100,000 |
 
-None gave a wrong result, since a cut with a missing chunk never counts. The stand-ins erred too: one read the memory of a dead rank, and one counted a restart set that the real
+None gave a wrong result, since a cut with a missing chunk never counts and the other site keeps its copy. The stand-ins erred too: one read the memory of a dead rank, and one counted a restart set that the real
 files would have refused. Both now keep to the contract of the real part.
 
 Random seeds are poor at some broken builds. Forty did not catch a store that serves an old epoch, a cut of a failed rank, or blobs

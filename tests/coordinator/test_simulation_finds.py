@@ -8,8 +8,10 @@ from towline.protocol.orders import Broken
 from towline.sim.deterministic import parts
 from towline.sim.deterministic.replicas import ControlStore
 from towline.sim.deterministic.world import TIMING
-from towline.store.api import StoreError
+from towline.store.api import StoreError, digest_of
+from towline.store.server.blobs import DiskBlobs
 from towline.store.server.forwarding import Forwarder
+from towline.store.server.shelf import Shelf
 
 
 def test_a_slow_cut_with_nothing_new_to_put_does_not_stop_the_scheduler(monkeypatch):
@@ -96,3 +98,16 @@ def test_a_cut_names_the_site_at_which_an_earlier_one_left_a_chunk_that_it_needs
     scene.copy_s = 1e6  # so that no cut counts
     scene.until(lambda: scene.record(job).ending)
     assert scene.record(job).ending.sources == ["b", "c"]
+
+
+async def test_a_late_reader_of_a_damaged_chunk_does_not_drop_the_copy_that_has_replaced_it(tmp_path):
+    """Seed 62615: a small chunk's row was deleted by its digest alone."""
+    shelf, digest = Shelf(tmp_path, DiskBlobs(tmp_path / "chunks"), None), digest_of(b"small")
+    await shelf.write({digest: b"small"}, None)
+    await shelf.index.change(lambda db: db.execute("UPDATE chunks SET data = x'00'").rowcount)
+    seen_by_the_late_reader = shelf._rows([digest])
+    assert await shelf.read([digest]) == {}
+    await shelf.write({digest: b"small"}, None)
+    await shelf._drop_damaged(seen_by_the_late_reader)
+    assert await shelf.read([digest]) == {digest: b"small"}
+    await shelf.close()

@@ -262,10 +262,13 @@ class Shelf:
         names = [row.blob for row in rows if row.blob]
         await for_each(names, lambda name: self._off_loop(self._blobs.delete, name), 4)
 
-    async def _delete(self, rows: Sequence[_Row]) -> int:
+    async def _delete(self, rows: Sequence[_Row], *, unread: bool = False) -> int:
+        """`unread`: the rows were listed without their data."""
+
         def delete(db: sqlite3.Connection) -> int:
-            sql = "DELETE FROM chunks WHERE digest = ? AND blob IS ?"
-            return sum(row.size for row in rows if db.execute(sql, (row.digest, row.blob)).rowcount)
+            # A whole copy may have replaced a damaged one since that was read.
+            sql = "DELETE FROM chunks WHERE digest = ? AND blob IS ? AND (? OR data IS ?)"
+            return sum(row.size for row in rows if db.execute(sql, (row.digest, row.blob, unread, row.data)).rowcount)
 
         digests = [row.digest for row in rows]
         self._dying.update(digests)
@@ -306,7 +309,7 @@ class Shelf:
             after = rows[-1][0]
             if garbage := [_Row(*row) for row in rows if row[0] not in held and row[0] not in collection.keep]:
                 log.debug("collecting what no root or hold needs", extra={"digests": [row.digest for row in garbage]})
-                freed_bytes += await self._delete(garbage)
+                freed_bytes += await self._delete(garbage, unread=True)
         if self.collection is collection:
             ended = [astuple(hold) for hold in known if has_ended(hold)]
             self.collection = None
