@@ -197,6 +197,12 @@ int await_batch(struct entry *entry) {
     return tries;
 }
 
+long mend_if_torn(struct call *call, struct entry *entry, int64_t size) {
+    if (size <= entry->size) return 0;
+    hold(call, &entry->lock);
+    return entry->lock.torn ? need(call, (struct request){UNSEEN, entry->id}) : 0;
+}
+
 void note_status(struct entry *entry, const struct stat *status) {
     entry->size = status->st_size, entry->unstamped = 0;
     entry->mtime_ns = status->st_mtim.tv_sec * 1000000000L + status->st_mtim.tv_nsec;

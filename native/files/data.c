@@ -22,7 +22,8 @@ long on_read(struct call *call) {
     await_batch(entry);
     if (call->raced) hold(call, &entry->lock), version = entry->version;
     int64_t from = entry->flags & STALE ? offset_of(call) : 0;
-    long result = make_present(call, entry, from, end_of(from, bytes_of(call))) ?: perform(call);
+    long result = mend_if_torn(call, entry, status.st_size);
+    if (!result) result = make_present(call, entry, from, end_of(from, bytes_of(call))) ?: perform(call);
     if (result <= 0 || version == entry->version) return result;
     if (!is_positioned(call)) SYS(lseek, call->arg[0], -result, SEEK_CUR);
     call->raced = 1;
@@ -62,6 +63,7 @@ static long change(struct call *call, struct entry *entry, struct stat *status, 
                    int flags, int64_t size) {
     hold(call, &entry->lock);
     if (entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
+    if (S_ISREG(status->st_mode) && entry->lock.torn) return need(call, (struct request){UNSEEN, entry->id});
     if (S_ISREG(status->st_mode) && !is_as_noted(entry, status) && !SYS(newfstatat, at, path, status, flags) &&
         !is_as_noted(entry, status))
         return need(call, (struct request){UNSEEN, entry->id});

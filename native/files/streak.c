@@ -32,7 +32,7 @@ static long continue_streak(struct call *call, struct streak *streak) {
     int64_t from = known.end;
     call->thread = known.thread, call->may_die = from >= entry->size;
     hold(call, &entry->lock);
-    if (memcmp(&known, streak, sizeof known) || known.id != entry->id ||
+    if (memcmp(&known, streak, sizeof known) || known.generation != generation || known.id != entry->id ||
         entry->flags & FOREIGN || entry->lock.torn || board->unwatched || from != offset_of(call) ||
         is_needed_by_cut(entry, board->cut, from, end_of(from, bytes_of(call))))
         return streak->generation = 0, AGAIN;
@@ -42,8 +42,8 @@ static long continue_streak(struct call *call, struct streak *streak) {
     clock_gettime(CLOCK_REALTIME_COARSE, &now); /* as the kernel does, so that no later file is older */
     int64_t now_ns = now.tv_sec * 1000000000L + now.tv_nsec, latest_ns = board->latest_ns;
     entry->mtime_ns = now_ns > latest_ns ? now_ns : latest_ns;
-    if ((streak->end += result) > entry->size) entry->size = streak->end;
-    record_write(call, entry, WROTE, from, streak->end);
+    record_write(call, entry, WROTE, from, streak->end += result);
+    if (streak->end > entry->size) entry->size = streak->end;
     return result;
 }
 

@@ -60,6 +60,9 @@ long on_stat(struct call *call) {
     if (!entry) return 0;
     if (entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
     if (await_batch(entry)) return AGAIN;
+    if (S_ISREG(extended ? more->stx_mode : status->st_mode) &&
+        (result = mend_if_torn(call, entry, extended ? more->stx_size : status->st_size)))
+        return result;
     struct timespec time = {entry->mtime_ns / 1000000000, entry->mtime_ns % 1000000000};
     if (extended) {
         if (S_ISREG(more->stx_mode))

@@ -48,3 +48,14 @@ async def test_a_run_of_writes_gives_its_file_one_time_everywhere_and_in_order(j
     times = await a(look)
     await a("os.chmod('f', 0o600)")
     assert sorted(times) == times == await b(look) == await a(look)
+
+
+async def test_a_signal_that_ends_a_run_of_writes_leaves_one_file_everywhere(job):
+    """No mask keeps a fatal signal from coming between such a write and its record."""
+    a, b = await job.start(2)
+    await a.shell(
+        "for i in $(seq 30); do timeout 0.0$((i + 20)) dd if=/dev/urandom of=f$i bs=3 status=none || true; done"
+    )
+    look = "{name: Path(name).read_bytes() for name in os.listdir()}"
+    seen = await a(look)
+    assert await b(look) == seen == {path.name: path.read_bytes() for path in (await job.fetch()).iterdir()}

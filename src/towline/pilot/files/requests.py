@@ -167,6 +167,7 @@ class Requests:
                 return -errno.ECHILD
             case Kind.UNSEEN if file_id:
                 await check_file(self.replica, file_id)
+                await self.exchange.settle()  # what it has mended is in no count that messages wait for
             case Kind.UNSEEN:
                 raise Unseen(given_path, "created")
             case Kind.UNSUPPORTED:
