@@ -21,6 +21,7 @@ from towline.store.api import Data, StoreError
 from towline.store.remote import Quiet, Server
 
 _RETRY_EVERY_S = 0.25
+_MAX_PROMPT_DIGESTS = 256  # to give up wrongly on more would cost longer in copies than the wait
 
 T = TypeVar("T")
 
@@ -162,7 +163,7 @@ class Fleet:
         """Asks the servers together, until each chunk is found. Gives holders and sizes, and the failures."""
         found: dict[Digest, tuple[Server, int]] = {}
         errors: list[StoreError] = []
-        request = Claim(digests=list(digests))
+        request, patient = Claim(digests=list(digests)), patient or len(digests) > _MAX_PROMPT_DIGESTS
         waiting, enough = len(servers), asyncio.Event()
 
         async def ask(server: Server) -> None:

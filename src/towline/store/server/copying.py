@@ -137,15 +137,20 @@ class Puller:
         """Who has each chunk. Suspect servers are asked only for what nobody else has."""
         others = [site for site in self._fleet.search_order(sources) if site != self._site]
         sites = [[s for s in self._fleet.servers(site) if s not in failed] for site in (*others, self._site)]
-        suspects = [server for servers in sites for server in servers if server.is_suspect()]
         held: dict[Server, dict[Digest, int]] = defaultdict(dict)
-        errors = list(failed.values())
-        for servers in (*([s for s in servers if s not in suspects] for servers in sites), suspects):
-            found, silent = await self._fleet.locate(digests, servers, patient=servers is suspects)
-            errors += silent
+        errors, answered = list(failed.values()), list[Server]()
+
+        async def ask(servers: list[Server], *, patient: bool) -> list[Digest]:
+            found, silent = await self._fleet.locate(digests, servers, patient=patient)
+            errors.extend(silent)
+            answered.extend(server for server in servers if not server.is_suspect())
             for digest, (server, size) in found.items():
                 held[server][digest] = size
-            digests = [digest for digest in digests if digest not in found]
+            return [digest for digest in digests if digest not in found]
+
+        for servers in sites:
+            digests = await ask([server for server in servers if not server.is_suspect()], patient=False)
+        digests = await ask([server for servers in sites for server in servers if server not in answered], patient=True)
         if digests:
             raise not_found(digests[0], errors)
         groups = [(server, group) for server, sizes in held.items() for group in fit_messages(sizes)]
