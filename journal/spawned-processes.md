@@ -40,3 +40,16 @@ unblocks the parking signal the first time that it enters Towline's code, and li
 The guess was that those refused cuts made mpi4py's `test_io` take 269 s against 7. Wrong: with no cut refused it is as slow across sites, and on
 one node it takes 7.3 s, restarts included. It makes tens of thousands of 20-byte collective reads, and `strace` shows six rounds of messages
 for each.
+
+# Restarting a test suite often enough
+
+One job for each of mpi4py's modules had restarted most of them never, since they end within a second. Three ways were used instead, with 3 ranks
+placed anew at each restart on two or three nodes at two sites. Each test's result was compared with stock MPICH's.
+
+| Way | Restarts | Differences |
+|---|---|---|
+| The whole suite as one job, restarted about every 2 s | 355; no cut was refused | None in 2,127 tests. It ran for 730 s against 125, on a busy machine |
+| Each module but `test_io`, repeated until at least three cuts had fallen among its tests | 3 to 18 each | None. `test_errhandler` cannot be repeated, under stock MPICH either, so it had none |
+| 16 modules that start programs or load libraries, without `testJoin`, in the lab, on the submitter's own Python and loader | 3: kill, notice, expiry | None in 360 tests |
+
+The first needs 33 GB, because that rig's stores never collect.
