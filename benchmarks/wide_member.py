@@ -4,7 +4,7 @@ It prints `kill` when the second run has a checkpoint. Both results must be equa
 """
 
 import argparse
-import subprocess
+import shutil
 import tempfile
 import time
 from pathlib import Path
@@ -12,7 +12,6 @@ from pathlib import Path
 from tests.support.scenario import files_of, stock_run
 from towline.client import Client, Job, Line
 
-SOURCE = Path(__file__).parents[1] / "examples" / "ocean" / "ocean.f90"
 REPORT_EVERY = 50
 
 
@@ -34,6 +33,7 @@ def run(client, job, directory, disturbed):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("home", type=Path)
+    parser.add_argument("ocean", type=Path, help="examples/ocean/ocean.f90, compiled")
     parser.add_argument("--ranks", type=int, default=512)
     parser.add_argument("--steps", type=int, default=600)
     parser.add_argument("--ny", type=int, default=2048, help="rows of 16,384 cells, shared among the ranks")
@@ -42,7 +42,7 @@ def main():
     command = ["./ocean", "nx=16384", f"ny={options.ny}", f"steps={options.steps}", f"report_every={REPORT_EVERY}"]
     with tempfile.TemporaryDirectory() as scratch, Client(options.home) as client:
         (inputs := Path(scratch, "inputs")).mkdir()
-        subprocess.run(["mpifort.mpich", "-O2", SOURCE, "-o", inputs / "ocean"], cwd=scratch, check=True)
+        shutil.copy(options.ocean, inputs / "ocean")
         job = Job(
             command=[*command, "pace_ms=40"],
             ranks=options.ranks,

@@ -91,7 +91,9 @@ def test_the_checker_catches(flaw, tmp_path, monkeypatch):
     def is_caught():
         return any(breach.promise == promise and words in breach.text for breach in verdicts())
 
-    with staged(tmp_path / "run", [], coordinators=1, agents=1, gateways=1, stores=1) as stage:
+    # A lone coordinator shows nothing that a second site's store has not recorded, which would hide that flaw.
+    coordinators = 3 if play is fill_all_storage_but_its_own else 1
+    with staged(tmp_path / "run", [], coordinators=coordinators, agents=1, gateways=1, stores=1) as stage:
         stage.users.submit("job", shape)
         play(stage)
         assert wait_for(is_caught, 90.0, 0.5), f"the checker found only {verdicts()}"
