@@ -14,6 +14,8 @@ struct node_page {
     _Alignas(64) _Atomic int64_t lease_until_ns; /* on CLOCK_BOOTTIME; the proxy writes it */
 };
 
+#define JOB_DIR_FD 800 /* every process holds the job's directory so */
+
 #pragma GCC visibility push(default)
 
 /* False in a process that was not started by a proxy: the libraries then only pass calls through. */

@@ -5,8 +5,10 @@ $(OUT)/libtowline-fabric.so: $(wildcard fabric/*.c fabric/*.h) files/stamp.h $(O
 		-L$(OUT) -ltowline-image -Wl,-rpath,'$$ORIGIN' -ldl -lpthread
 
 # It must name libmpi.so.12 as a dependency, which is not installed at build time: an empty library stands in.
-$(OUT)/abi/libmpich.so.12: fabric/abi/libmpich.c
+# Having a RUNPATH keeps a program's RPATH from supplying another libmpi.so.12.
+$(OUT)/abi/libmpich.so.12: fabric/abi/libmpich.c fabric/rules.mk
 	mkdir -p $(@D)
 	$(CC) $(SHARED) -Wl,-soname,libmpi.so.12 -o $@.empty -x c /dev/null
-	$(CC) $(CFLAGS) $(SHARED) -Wl,-soname,libmpich.so.12 -o $@ $< -Wl,--no-as-needed $@.empty
+	$(CC) $(CFLAGS) $(SHARED) -Wl,-soname,libmpich.so.12 -o $@ $< -Wl,--no-as-needed $@.empty \
+		-Wl,--enable-new-dtags,-rpath,'$$ORIGIN'
 	rm $@.empty

@@ -15,7 +15,7 @@
 #include <sys/stat.h>
 
 /* The job's directory is open as this descriptor in every process, which gives it one path on every node. */
-#define ROOT_FD 800
+#define ROOT_FD JOB_DIR_FD
 #define ROOT_PATH "/dev/fd/800"
 
 enum {

@@ -53,6 +53,14 @@ EXPORT int posix_spawnp(pid_t *pid, const char *name, const posix_spawn_file_act
     return spawn(NEXT_AT(posix_spawnp, "GLIBC_2.15"), pid, name, actions, attributes, argv, env);
 }
 
+/* libc would make this call itself, and close the run directory too. Python's subprocess asks for it from 3.13. */
+EXPORT int posix_spawn_file_actions_addclosefrom_np(posix_spawn_file_actions_t *actions, int fd) {
+    for (int error; shim_active() && fd >= 0 && fd <= RUN_DIR_FD; fd++)
+        if (fd != JOB_DIR_FD && fd != RUN_DIR_FD && (error = posix_spawn_file_actions_addclose(actions, fd)))
+            return error;
+    return fd == sysconf(_SC_OPEN_MAX) ? 0 : NEXT(posix_spawn_file_actions_addclosefrom_np)(actions, fd);
+}
+
 static pid_t start_shell(const char *command, const posix_spawn_file_actions_t *actions, const sigset_t *mask) {
     pid_t pid;
     posix_spawnattr_t attributes = {0};

@@ -95,6 +95,14 @@ SURVIVORS = {
         "child = subprocess.Popen(['/bin/sh', '-c', 'read x; echo $LD_PRELOAD'], stdin=-1, stdout=-1, env={})",
         "assert b'libtowline-image' in child.communicate()[0]",
     ),
+    "a child that was spawned with all descriptors closed": (
+        """
+        import ctypes; libc, actions, pid = ctypes.CDLL(None), ctypes.create_string_buffer(80), ctypes.c_int()
+        spare = os.dup2(1, 77); libc.posix_spawn_file_actions_addclosefrom_np(actions, 3)
+        words = (ctypes.c_char_p * 4)(b'sh', b'-c', b'until [ -e go ]; do sleep 0.1; done; [ ! -e /dev/fd/77 ]')
+        assert libc.posix_spawn(ctypes.byref(pid), b'/bin/sh', actions, None, words, None) == 0""",
+        "open('go', 'w'); assert os.waitpid(pid.value, 0)[1] == 0",
+    ),
     "socket pairs": (
         """
         a, b = socket.socketpair(); a.send(b'1' * 100000); b.send(b'2'); b.shutdown(socket.SHUT_WR)

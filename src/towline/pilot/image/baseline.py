@@ -7,7 +7,7 @@ and the best-known others on processors that cannot fault.
 
 from collections.abc import Collection, Mapping
 
-from towline.host.cpu import cpu_flags
+from towline.host.cpu import can_mask_cpuid, cpu_flags
 
 # The bit of each feature, by word: leaf 1 ECX; leaf 7 EBX, ECX and EDX; leaf 7.1 EAX; leaf 0x80000001 ECX.
 CPUID_WORDS: tuple[dict[str, int], ...] = (
@@ -29,7 +29,7 @@ _GLIBC_NAMES = {"abm": "LZCNT"} | {
         *("fma4", "avx512f", "avx512cd", "avx512bw", "avx512dq", "avx512vl", "avx512er", "avx512pf"),
     )
 }
-# numpy's groups and the features of each; numpy passes over a name that it does not know.
+# numpy's groups and the features of each; some releases warn of a name that they do not know, so it is a last resort.
 _NUMPY_GROUPS = (
     ("X86_V3 AVX AVX2 FMA3 F16C", {"avx", "avx2", "fma", "f16c", "bmi1", "bmi2"}),
     ("X86_V4 AVX512F AVX512CD AVX512_SKX", {"avx512f", "avx512cd", "avx512bw", "avx512dq", "avx512vl"}),
@@ -41,7 +41,7 @@ _OPENBLAS_CORES = (("avx512vl", "SkylakeX"), ("avx2", "Haswell"), ("avx", "Sandy
 
 
 def pin_to(baseline: Collection[str], user_env: Mapping[str, str]) -> dict[str, str]:
-    """The same on every node of a job. An empty baseline stands for this node's own features."""
+    """An empty baseline stands for this node's own features."""
     # A lazy binding saves registers in as much room as the first processor needed.
     env = {"LD_BIND_NOW": "1"}
     if not baseline:
@@ -55,7 +55,8 @@ def pin_to(baseline: Collection[str], user_env: Mapping[str, str]) -> dict[str, 
         "OPENSSL_ia32cap": f"~{masks[0] << 32:#x}:~{masks[1] | masks[2] << 32:#x}",
         "OPENBLAS_CORETYPE": next((core for flag, core in _OPENBLAS_CORES if flag in baseline), "Prescott"),
     }
-    lacking = next((n for n, (_, flags) in enumerate(_NUMPY_GROUPS) if flags & absent), len(_NUMPY_GROUPS))
+    shown = set() if can_mask_cpuid() else absent.intersection(cpu_flags())
+    lacking = next((n for n, (_, flags) in enumerate(_NUMPY_GROUPS) if flags & shown), len(_NUMPY_GROUPS))
     pins["NPY_DISABLE_CPU_FEATURES"] = " ".join(names for names, _ in _NUMPY_GROUPS[lacking:])
     return env | {name: value for name, value in pins.items() if name not in user_env}
 
