@@ -62,8 +62,23 @@ synthetic field with 30% land shrinks to 0.71.
 Unchanged pages are found by hash, so they cost the copy and the hash but no transfer. Soft-dirty bits would save those too, but our
 kernel is built without them, and our target program dirties everything anyway.
 
-## The store's buffers
+## Shortening the pause, and what follows it
 
-`bytearray(n)` clears its memory while holding the interpreter's lock: 0.74 s a GB when the pages are fresh, against 0.1 for the cipher
-and 0.16 for the hash, which both let go of it. Messages are now received into unfilled buffers, and images hand over `bytes` that the
-writer need not copy. Neither change was timed end to end by itself.
+16 cores of a busy machine; [store-throughput.md](store-throughput.md) has the store's side.
+
+| Change | Pause |
+|---|---|
+| Before: the first cut takes the buffers' page faults while parked (4 ranks of 512 MB) | 0.46 and 0.54 s |
+| The proxy allocates them before it parks the ranks | 0.20 and 0.26 s |
+| A rank copies while the next is being described | 0.15 s; 0.21 to 0.25 s for 16 ranks of 256 MB |
+
+`fallocate` was chosen over writing zeros because it changes no contents: an allocation that is cut short may overlap the copy.
+
+After the pause, storing costs the node 1.3 to 1.6 core-seconds a GB, so about 6 for 16 ranks of 256 MB. With spare cores the ranks lose
+only memory bandwidth to it: 8 such ranks on 16 cores lost -0.04 to 0.30 s in all. With 14 ranks on 16 cores, which the store server
+shared too, they lost 1.2 to 1.4 s, since a step waits for whichever rank was interrupted. Spread perfectly over 16 cores, 6 core-seconds
+would still be 0.37 s on top of the pause. So on a node with no spare core the target needs half the cost per byte, and two thirds of
+that cost is the four passes over the data: read, hash, seal and send. Mapping the buffer to save the read was slower.
+
+Two attempts to time 16 ranks with the server on other cores gave -1.7 to 1.6 s: those cores were overloaded, storing took 10 to 17 s, and
+the ranks' pace drifted by more than the figure sought.

@@ -16,12 +16,16 @@ The first is `pacing.py` with `_SPREAD_TURNS = 1`, and `wire.py` with a large `_
 average rate was enough. It filled the link's whole 50 ms queue. The likely cause, which was not traced: a stream that has been
 idle is in slow start, falls behind, and then overlaps the next turn at twice the rate.
 
-The second still adds about 14 ms at p99, so it misses 1.2 times idle. The two changes were not timed apart. Worth trying next:
-starting each message slowly, and backing off on measured delay.
+The second still added about 14 ms at p99. What removed it was having fewer streams. Each server ran 16, so at 1 Gbit/s each
+stream waited most of a second for its turn, which is long enough for TCP to fall back into slow start. A server now runs its share of
+what fills the link, and half as many again. In one run on a busy machine p99 was then 22.4 ms against 20.9 idle, at the same 1.18 times the
+floor. The explanation was not traced, and the hints changed in the same step.
 
-At 10 Gbit/s both take twice the floor, because one writing process reaches only about 500 MB/s. On a busy machine about half of
-its CPU was system time, with some 200,000 page faults a GiB, from the fresh buffer into which each chunk is copied. Raising
-malloc's thresholds changed little. A pool of buffers is the next thing to try.
+The last tenth of the link is only of use to a job that spans it. The coordinator knows of those, and tells the stores with each probe,
+so other copies take 97%. Backing off on measured delay would need no such word, but a busy server's own event loop adds 5 to 10 ms to
+any round trip that it measures, which is more than the queue to be detected. That was not built.
+
+[store-throughput.md](store-throughput.md) has the profile of faster links.
 
 ## Threads, not a Channel
 

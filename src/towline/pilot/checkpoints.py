@@ -74,7 +74,9 @@ class Checkpoints:
 
     async def _take(self, order: TakeCut) -> None:
         try:
-            capture = await self._cutter.capture(stay_parked=order.stay_parked, patience_s=self._patience_s)
+            capture = await self._cutter.capture(
+                stay_parked=order.stay_parked, patience_s=self._patience_s, copy_to=order.copy_to
+            )
             await self._store(capture, order)
         except CannotCut as error:
             return self._refuse(order, error)

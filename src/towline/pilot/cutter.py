@@ -59,7 +59,9 @@ class Cutter:
             self._phase = phase
             await self._gang.ask_all(gang.Begin(phase=phase))
 
-    async def capture(self, *, stay_parked: bool = False, final: bool = False, patience_s: float = 0.0) -> Capture:
+    async def capture(
+        self, *, stay_parked: bool = False, final: bool = False, patience_s: float = 0.0, copy_to: Sequence[str] = ()
+    ) -> Capture:
         """Tries again for `patience_s`, then raises CannotCut with the ranks running. Follow it with `end`."""
         give_up_s = now_s() + patience_s
         if final and not await self._store.all_answer(sorted(self._written_at)):  # no later cut could make up for it
@@ -68,7 +70,7 @@ class Cutter:
             started_s = now_s()
             try:
                 async with self._turn, self._ended_on_refusal():
-                    return await self._capture(stay_parked, final)
+                    return await self._capture(stay_parked, final, copy_to)
             except CannotCut as error:
                 if error.lasting or now_s() >= give_up_s:
                     raise
@@ -77,13 +79,13 @@ class Cutter:
             await asyncio.sleep(max(now_s() - started_s, backoff_s))
         raise AssertionError
 
-    async def _capture(self, stay_parked: bool, final: bool) -> Capture:
+    async def _capture(self, stay_parked: bool, final: bool, copy_to: Sequence[str]) -> Capture:
         if self._gang.launch.spec.checkpoint == "files" and self._phase != "ranks" and not final:
             raise CannotCut(f"the `{self._phase}` step is running")
         if self._gang.launch.spec.checkpoint != "files" and not final:  # a marker does not wait
             allocate_s = 0.0 if stay_parked else min(_MOST_ALLOCATING_S, self._timing.patience_s / 4)
             async with asyncio.timeout(self._timing.patience_s):  # or the parked ranks would wait for the backlog
-                await self._gang.ask_all(gang.CatchUp(allocate_s=allocate_s))
+                await self._gang.ask_all(gang.CatchUp(allocate_s=allocate_s, copy_to=list(copy_to)))
         self._attempt += 1
         attempt, started_s = self._attempt, now_s()
         park = gang.Park(attempt=attempt, final=final, whole=self._whole_owed)

@@ -148,7 +148,9 @@ class Member:
                 return msgspec.convert(traffic | {"resident_bytes": self._crew.resident_bytes()}, gang.Usage)
             case gang.Search(text=text):
                 return await self._output.contains(text)
-            case gang.CatchUp(allocate_s=allocate_s):
+            case gang.CatchUp(allocate_s=allocate_s, copy_to=copy_to):
+                if copy_to:
+                    self._cuts.expect(self._crew.resident_bytes(), copy_to)
                 if allocate_s:
                     await self._crew.processes.prepare_buffers(allocate_s)
                 return await self.files.flush()

@@ -79,6 +79,7 @@ class CatchUp(Message):
     """-> None, once every node has applied what this one has so far done to the files. The ranks run meanwhile."""
 
     allocate_s: float = 0.0  # how long it may first spend on the buffers that their memory is about to be copied to
+    copy_to: list[str] = []  # as the Store will give it
 
 
 class Park(Message):

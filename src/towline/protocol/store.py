@@ -102,6 +102,13 @@ class Offer(Message):
     hold: Hold
 
 
+class WarmUp(Message):
+    """-> None, at once. A large copy is coming: `source` passes this on to `targets`, which connect to it meanwhile."""
+
+    source: str
+    targets: Sites
+
+
 class Reserve(Message):
     """Between a site's servers. -> float: the seconds until it is the caller's turn on the link to `site`."""
 
@@ -176,6 +183,6 @@ class GetUsage(Message):
 
 
 Request = (
-    Claim | Put | Get | GetThrough | Pull | Offer | Reserve | Mark
+    Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | Mark
     | MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep | GetUsage | MirrorRequest
 )  # fmt: skip

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 
 from towline.net.network import Network
 from towline.protocol.base import Digest
-from towline.protocol.store import GetThrough, Hold
+from towline.protocol.store import GetThrough, Hold, WarmUp
 from towline.store.api import Data, Reader, StoreError, Writer
 from towline.store.fleet import Fleet
 from towline.store.manifest import load_manifest
@@ -61,6 +61,11 @@ class StoreClient:
         A writer needs no closing. Once a call has raised StoreError, every later one does.
         """
         return SiteWriter(self._fleet, site, hold, copy_to)
+
+    def warm_up(self, site: str, copy_to: Sequence[str]) -> None:
+        """Says that `writer(site, ..., copy_to)` will soon write much."""
+        request = WarmUp(source=site, targets=list(copy_to[: self._fleet.network.deployment.copies]))
+        self._fleet.background.start(self._fleet.ranked(site, "")[0].hint(request))
 
     def reader(self, sites: Sequence[str] = ()) -> Reader:
         """`sites` are tried first, after the caller's own; then every other site."""

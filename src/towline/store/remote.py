@@ -64,6 +64,11 @@ class Server:
         with contextlib.suppress(StoreError):
             await self.get([])
 
+    async def hint(self, request: Message) -> None:
+        """For a request that only saves time."""
+        with contextlib.suppress(StoreError):
+            await self.call(request)
+
     async def promptly(self, call: Awaitable[T]) -> T:
         """However long `call` takes, so long as the server shows that it lives."""
         task = asyncio.ensure_future(call)

@@ -4,15 +4,17 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 
+from towline.host.clock import now_s
 from towline.host.tasks import for_each
 from towline.protocol.base import Digest
 from towline.protocol.store import Hold
 from towline.store.api import Data, StoreError
 from towline.store.fleet import Fleet, not_found
-from towline.store.remote import Server
+from towline.store.remote import IDLE_S, Server
 from towline.store.server.shelf import Shelf
 from towline.store.wire import Chunks, fit_messages
 
@@ -26,7 +28,7 @@ log = logging.getLogger(__name__)
 
 class _Lane:
     def __init__(self, streams: int) -> None:
-        self.at_once = streams + _WRITES_AT_ONCE
+        self.stream_count, self.at_once = streams, streams + _WRITES_AT_ONCE
         self.streams = asyncio.Semaphore(streams)
         self.room = asyncio.Semaphore(self.at_once)  # a stream goes on to its next message while the disk writes
 
@@ -38,6 +40,7 @@ class _Inflow:
         self.large, self.small = _Lane(streams), _Lane(_SMALL_STREAMS)
         self.offered: deque[tuple[_Group, Hold]] = deque(maxlen=_MAX_OFFERED_MESSAGES)
         self.fetchers = 0
+        self.warm_until_s = -math.inf
 
 
 class Puller:
@@ -82,6 +85,15 @@ class Puller:
         """The reader does not wait for the disk, and a full store still serves reads."""
         with bringing, contextlib.suppress(StoreError):
             await self._shelf.write(chunks, None)
+
+    def warm_up(self, site: str) -> None:
+        """A connection through two gateways takes eight round trips. Probes that overlap each leave one behind."""
+        inflow = self._inflows[site]
+        if now_s() > inflow.warm_until_s and not inflow.fetchers:
+            inflow.warm_until_s = now_s() + IDLE_S / 2
+            for source in (sources := self._fleet.responsive(site)):
+                for _ in range(math.ceil(1.5 * inflow.large.stream_count / len(sources))):
+                    self._fleet.background.start(source.probe())
 
     async def take_offer(self, source: Server, sizes: dict[Digest, int], hold: Hold) -> None:
         """Returns once the fetches are in line. One that fails, or finds no place, is dropped: it only saves time."""

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from towline.host.tasks import batches, for_each
 from towline.protocol.base import Digest
-from towline.protocol.store import MAX_DIGESTS, Hold, Offer
+from towline.protocol.store import MAX_DIGESTS, Hold, Offer, WarmUp
 from towline.store.api import Data, StoreError
 from towline.store.fleet import Fleet
 from towline.store.remote import Server
@@ -39,6 +39,10 @@ class Forwarder:
             if not self._sending:
                 self._sending = True
                 self._fleet.background.start(self._send_waiting())
+
+    def warm_up(self, request: WarmUp) -> None:
+        for server in self._fleet.responsive(self._to):
+            self._fleet.background.start(server.hint(request))
 
     async def _send_waiting(self) -> None:
         try:

@@ -31,6 +31,7 @@ from towline.protocol.store import (
     Reserve,
     Sweep,
     Usage,
+    WarmUp,
 )
 from towline.store.api import Data, StoreError
 from towline.store.fleet import Fleet
@@ -51,6 +52,7 @@ _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((Get, GetThrough, GetUsage), _READERS),
     ((Put, Claim), _WRITERS),
     ((Claim, Offer, Pull, Reserve, Mark), {"store"}),
+    ((WarmUp,), {"proxy", "store"}),
     ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, Sweep), {"coordinator"}),
     ((ReadMirror, UpdateMirror, RefillMirror), {"coordinator"}),
 ]
@@ -143,6 +145,13 @@ class Requests:
                 return None
             case Offer():
                 await self._puller.take_offer(self._server_of(peer), request.sizes, request.hold)
+                return None
+            case WarmUp():
+                for site in request.targets:
+                    if request.source == self._site and site in self._forwarders:
+                        self._forwarders[site].warm_up(request)
+                    elif request.source in self._forwarders and site == self._site:
+                        self._puller.warm_up(request.source)
                 return None
             case Reserve():
                 return self._pacer.reserve(request.site, request.size_bytes)
