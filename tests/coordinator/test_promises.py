@@ -461,3 +461,35 @@ def test_a_launch_that_no_node_acknowledges_is_made_again_and_uses_no_retry(monk
     scene.settle()
     assert "its launch was not acknowledged at" in scene.story(job)
     assert (scene.record(job).outcome, scene.record(job).retries_used) == ("completed", 0)
+
+
+def test_one_wipe_that_destroys_a_stuck_cut_and_the_fresh_one_after_it_restarts_no_job(monkeypatch):
+    scene = Scene()
+    job = scene.submit(steps=400, checkpoint_every_s=3)
+    scene.until_checkpoints(job, 1)
+
+    async def stuck(*_):
+        raise StoreError("the link is slow")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Roots, "make_durable", stuck)
+        scene.until(lambda: any(candidate.whole for candidate in scene.record(job).candidates))
+        for candidate in scene.record(job).candidates:
+            scene.destroy(candidate.root)
+    scene.settle()
+    assert "a cut was destroyed" in scene.story(job) and scene.record(job).epoch == 1
+
+
+def test_a_job_restarts_if_the_cuts_that_it_takes_after_a_loss_are_lost_too(monkeypatch):
+    scene = Scene()
+    job = scene.submit(steps=400, checkpoint_every_s=3)
+
+    async def make_durable(roots, root, sources, real=Roots.make_durable):
+        state = scene.stores.contents[root].state
+        if state.instants and state.instants[0][0] == 1:
+            raise StoreError("it names a chunk that is nowhere", "lost")
+        return await real(roots, root, sources)
+
+    monkeypatch.setattr(Roots, "make_durable", make_durable)
+    scene.until(lambda: scene.record(job).checkpoints, limit_s=120)
+    assert scene.record(job).epoch == 2 and "wrote everything again was destroyed" in scene.story(job)

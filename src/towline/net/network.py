@@ -45,10 +45,7 @@ class Network:
     async def dial(
         self, endpoint: Endpoint, via: int | None = None, *, role: Role | None = None, timeout_s: float = DIAL_LIMIT_S
     ) -> Link:
-        """One attempt, which raises OSError. `via` picks the gateway to try first at each end; by default they rotate.
-
-        ConnectionRefusedError comes only from a direct dial, and so shows that nothing listens there.
-        """
+        """One attempt, which raises OSError. `via` picks the first gateway at each end; by default they rotate."""
         via = next(self._turns) if via is None else via
         turnstile = self._turnstiles.setdefault(endpoint, asyncio.Semaphore(_DIALS_AT_ONCE))
         try:

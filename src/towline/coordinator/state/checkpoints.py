@@ -142,8 +142,7 @@ class Checkpoints:
             elif copying.lost:
                 self._drop(job, candidate)
                 context.narrate(job, "lost", f"a cut was destroyed before it could count: {copying.lost}")
-                if candidate.whole:
-                    self._runs.stop(job, "even a cut that wrote everything again was destroyed")
+                self._judge_loss(job, candidate)
             elif not progress.overdue and copying.stuck_for_s(context.now_s) > context.timing.patience_s:
                 progress.overdue = True
                 self._give_verdict(progress, events.CutFailed(job=job.id, cut=candidate.cut))
@@ -151,6 +150,13 @@ class Checkpoints:
             if candidate.whole and candidate in job.candidates and self._custody.is_stranded(copying):
                 self._give_up_on_later(job, candidate)
                 return
+
+    def _judge_loss(self, job: Job, lost: Candidate) -> None:
+        """One wipe may destroy several cuts, so only a cut that began after it shows that writing again is no help."""
+        if (run := job.run) and not run.first_cut_after_loss:
+            run.first_cut_after_loss = run.asked_cut + 1
+        elif run and lost.whole and lost.cut >= run.first_cut_after_loss:
+            self._runs.stop(job, "even a cut that wrote everything again was destroyed")
 
     def _give_up_on_later(self, job: Job, stranded: Candidate) -> None:
         """They may name what it names. It stays, in case its server comes back before the next epoch."""
@@ -174,7 +180,7 @@ class Checkpoints:
         job.strikes = job.excuses = 0
         run.counted_at = [*run.counted_at[1 - MAX_HISTORY :], context.unix_s]
         if candidate.cut >= run.troubled_cut:
-            run.troubled_cut = 0
+            run.troubled_cut = run.first_cut_after_loss = 0
         if run.phase != "starting":
             run.resume = None  # a cut shows that the restore is over
         self._runs.credit(job, candidate.taken_at)

@@ -45,6 +45,7 @@ class Run(Record, omit_defaults=True):
     stay_parked: bool = False
     whole: bool = False
     troubled_cut: int = 0  # the newest that was stuck or lost; until one as new counts, cuts write everything again
+    first_cut_after_loss: int = 0  # the first that was asked for once one was known to be lost
     unpark_cut: int = 0  # an Unpark to repeat until a later cut is answered
     stored_cut: int = 0
     stored_root: Digest | None = None  # later cuts may name its chunks without writing them again

@@ -11,10 +11,11 @@ from dataclasses import dataclass, field
 from towline.coordinator.state.agents import Agents, Fences
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Custody
+from towline.coordinator.state.dispatch import Dispatch
 from towline.coordinator.state.records import Job, Pilot, Run
-from towline.protocol.base import Endpoint, Incarnation, JobId
+from towline.protocol.base import Incarnation, JobId
 from towline.protocol.jobs import IncarnationStatus
-from towline.protocol.orders import Assignment, Launch, Profile, Stop, TakeCut, Unpark
+from towline.protocol.orders import Assignment, Profile, Stop
 from towline.protocol.timeline import RunSpan
 from towline.scheduler import events
 from towline.scheduler.instructions import PlaceJob
@@ -47,10 +48,10 @@ class Runs:
     def __init__(self, context: Context, agents: Agents, custody: Custody) -> None:
         self._context = context
         self._agents = agents
-        self._custody = custody
         self.active: dict[JobId, Active] = {}
         self._at_site: dict[str, dict[JobId, Active]] = {}
         self._on_pilot: dict[str, dict[JobId, Active]] = {}
+        self._dispatch = Dispatch(context, custody, self._on_pilot)
 
     def inherit(self, job: Job, run: Run) -> None:
         context = self._context
@@ -176,7 +177,7 @@ class Runs:
             self._watch(active)
         if context.now_s >= active.ordered_s + context.repeat_s:
             active.ordered_s = context.now_s
-            self._send_orders(active)
+            self._dispatch.send(job, active.run)
         if active.run.is_live or any(context.now_s <= until_s for until_s in active.fences.values()):
             return False
         self._retire(active)
@@ -216,51 +217,6 @@ class Runs:
             active.fences.update({key: until_s for key, until_s in fences.items() if until_s >= self._context.now_s})
         self._context.tell(events.JobStopping(job=active.job.id))
         self.send_soon(active.job)
-
-    def _send_orders(self, active: Active) -> None:
-        context, run = self._context, active.run
-        incarnation, lead_site = run.incarnation, run.nodes[0].endpoint.site
-        if not run.is_live:
-            for site in active.sites:
-                context.order(site, Stop(incarnation=incarnation))
-            return
-        if run.phase == "starting":
-            launch = self._launch(active.job, run)
-            for site in active.sites:
-                context.order(site, launch)
-        if run.unpark_cut:
-            context.order(lead_site, Unpark(incarnation=incarnation, cut=run.unpark_cut))
-        if run.asked_cut > run.answered_cut:
-            cut = TakeCut(incarnation=incarnation, cut=run.asked_cut, copy_to=run.copy_to, whole=run.whole)
-            cut.stay_parked = run.stay_parked
-            cut.heirs = self._likely_heirs(run) if run.stay_parked else []
-            context.order(lead_site, cut)
-
-    def _likely_heirs(self, run: Run) -> list[Endpoint]:
-        """Idle nodes that could take the job in its present shape. A wrong guess costs only reads within a site."""
-        widest = max(len(node.ranks) for node in run.nodes)
-        idle = [
-            node.endpoint
-            for pilot in self._context.ledger.pilots.values()
-            if pilot.site in run.copy_to and pilot.news.state == "running" and pilot.news.id not in self._on_pilot
-            if not (pilot.released or pilot.news.warned)
-            for node in pilot.news.nodes
-            if node.slots >= widest
-        ]
-        return idle[: len(run.nodes)] if len(idle) >= len(run.nodes) else []
-
-    def _launch(self, job: Job, run: Run) -> Launch:
-        spec = self._context.ledger.specs[job.id]
-        return Launch(
-            incarnation=run.incarnation,
-            user=job.user,
-            spec=spec,
-            nodes=run.nodes,
-            input_sites=self._custody.stored(spec.inputs).sites,
-            resume=self._custody.stored(run.resume) if run.resume else None,
-            cpu_flags=job.cpu_flags,
-            repeats=sum(each.resumed_from == job.incarnations[-1].resumed_from for each in job.incarnations[:-1]),
-        )
 
     def _activate(self, job: Job, run: Run) -> Active:
         active = self.active[job.id] = Active(job, run, list(run.sites), list(run.sites), self._context.now_s)
