@@ -80,7 +80,8 @@ def why(state: State, job: Job) -> list[str]:
         lines.append(_reservation_line(state, job))
     start_s = _expected_start_s(state, job, ahead, room)
     if start_s < math.inf:
-        return [*lines, f"It should start in about {duration(start_s)}."]
+        sooner = ", or sooner if it can backfill or others end before their --time" if ahead or state.placed else ""
+        return [*lines, f"It should start in about {duration(start_s)}{sooner}."]
     unknown = (
         "When it will start is not known: "
         "that depends on sites that are closed or refuse pilots, or on jobs that gave no --time."
