@@ -6,7 +6,7 @@ from towline.scheduler import costs, queue, reservations
 from towline.scheduler.copies import outflow_bytes_s
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Claim, Gang, Job
-from towline.scheduler.placement import busy_sites
+from towline.scheduler.placement import MOVES_AT_ONCE, busy_sites
 from towline.scheduler.sites import Pilot, Site
 from towline.scheduler.spanning import is_regretted, limits, must_span
 from towline.scheduler.state import State
@@ -102,7 +102,7 @@ def improve(state: State) -> None:
     """Offers the slots that no waiting job could use to running jobs."""
     now_s = state.now_s
     most_free = max(site.free_slots for site in state.sites.values())
-    busy = busy_sites(state)
+    busy = busy_sites(state, MOVES_AT_ONCE)
     tried = set()
     candidates = [job for job in state.placed if job.gang and (job.slots <= most_free or len(job.gang.sites) > 1)]
     for job in sorted(candidates, key=lambda job: (job.leave_at_s, -job.left_s(now_s))):
@@ -113,7 +113,7 @@ def improve(state: State) -> None:
         kind = (job.shape, *gang.sites) if len(gang.sites) == 1 and not _sparse_pilots(gang) else job
         if kind not in tried and now_s - job.placed_s > PAYBACK * costs.usual_move_s(job):
             if _improve(state, job, gang):
-                busy = busy_sites(state)
+                busy = busy_sites(state, MOVES_AT_ONCE)
             else:
                 tried.add(kind)
 

@@ -19,16 +19,17 @@ from towline.scheduler.state import State
 CLAIMS_PER_PASS = 10  # the coordinator answers nobody during a pass
 RESERVATIONS = 3
 WIDE = 4  # times the mean size of the running jobs
-MOVES_AT_ONCE = 3  # by choice, from one site
+MOVES_AT_ONCE = 1  # by choice, from one site: a second would only queue for the same link
+MOVES_AT_ONCE_BY_RIGHT = 3  # for fair share and priority
 
 
-def busy_sites(state: State) -> set[Site]:
+def busy_sites(state: State, most: float) -> set[Site]:
     """Sites that have enough jobs on their way out."""
     leaving: dict[Site, int] = {}
     for job in [*state.departing, *(job for job in state.uncopied if job.held)]:
         for site in job.gang.sites if job.gang else job.held.sites if job.held else ():
             leaving[site] = leaving.get(site, 0) + 1
-    return {site for site, count in leaving.items() if count >= MOVES_AT_ONCE}
+    return {site for site, count in leaving.items() if count >= most}
 
 
 class Placement:
@@ -56,9 +57,7 @@ class Placement:
             elif any(head.slots >= job.slots and sharing.goes_before(state, head, job) for head in heads):
                 continue  # a reservation holds only against smaller jobs
             elif self._is_ready(job) and not self._take_free(job) and self._needs_others_slots(job):
-                self._displace(
-                    job, reservations.borrowers(state, job), "it was in slots reserved for job", at_once=True
-                )
+                self._displace(job, reservations.borrowers(state, job), "it was in slots reserved for job", math.inf)
         self._reserved = {job: None for job in reserved if job.reserved_s is not None and not job.claim}
 
         lines = [deque(queue.queue_of(user, state.now_s)) for user in users if user.seekers]
@@ -145,7 +144,7 @@ class Placement:
             return False
         least_worth = costs.worth(job, free, now_s) * (1 + costs.usual_move_s(job) / max(job.left_s(now_s), 1.0))
         safer = (other for other in ahead if other.gang and costs.worth(job, other.gang, now_s) > least_worth)
-        return self._displace(job, safer, "it had time in hand, and gave its safer slots to job")
+        return self._displace(job, safer, "it had time in hand, and gave its safer slots to job", MOVES_AT_ONCE)
 
     def _barred_sites(self, job: Job, gang: Gang) -> list[Site]:
         """Those that are reserved for a larger job, if this one would be in its way."""
@@ -159,22 +158,24 @@ class Placement:
         state = self._state
         if state.now_s - job.waiting_since_s < 2 * costs.usual_move_s(job) or not self._may_displace(job):
             return False  # pilots may be on their way
-        if self._displace(job, turns.with_time_in_hand(state, job), "it had time in hand, and gave its turn to job"):
+        why = "it had time in hand, and gave its turn to job"
+        if self._displace(job, turns.with_time_in_hand(state, job), why, MOVES_AT_ONCE):
             assert job.claim
             job.claim.earned = False  # a turn must not put off another job's reservation
             return True
         if not self._needs_others_slots(job):
             return False
         outranked = sharing.outranked(state, job) if job.spec.priority > self._least_priority else ()
-        return self._displace(job, outranked, "it had a lower priority than job") or self._displace(
-            job, sharing.over_their_share(state, job), "its user held more than a fair share, and it made way for job"
-        )
+        if self._displace(job, outranked, "it had a lower priority than job", MOVES_AT_ONCE_BY_RIGHT):
+            return True
+        why = "its user held more than a fair share, and it made way for job"
+        return self._displace(job, sharing.over_their_share(state, job), why, MOVES_AT_ONCE_BY_RIGHT)
 
-    def _displace(self, job: Job, candidates: Iterable[Job], why: str, at_once: bool = False) -> bool:
+    def _displace(self, job: Job, candidates: Iterable[Job], why: str, at_once: float) -> bool:
         """Moves out as few of the candidates as will make room, or none if all of them would not."""
         state = self._state
         room = Room(state, job)
-        busy = set() if at_once else busy_sites(state)
+        busy = busy_sites(state, at_once)
         spans = must_span(job)
         gang = None
         for other in candidates:
@@ -188,7 +189,7 @@ class Placement:
         if gang is None:
             return False
         displaced = room.displaced_by(gang)
-        state.displace(job, Claim(gang, displaced, "other jobs made way"), why, optional=not at_once)
+        state.displace(job, Claim(gang, displaced, "other jobs made way"), why, optional=at_once < math.inf)
         return True
 
     def span_leftovers(self, jobs: list[Job]) -> None:
