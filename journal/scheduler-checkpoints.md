@@ -54,3 +54,28 @@ Members that were behind swapped pilots with members that were ahead and at a sa
 | Without | 32.19 h | 31.96 h | 31.77 h |
 
 Each trade costs the late member another move, and gathers all late members at one site, where one outage hits them all.
+
+## From 32.7 h towards 32
+
+Twelve seeds each, with a standard error of 0.02 to 0.05 h. Printing, every 200 s, why each stopped member was not running found more than any parameter did.
+
+| Change | Makespan |
+|---|---|
+| Before | 32.7 h |
+| Three fixes together: restarts go before relayed cuts, a move by choice no longer hides a wall limit, and requests are kept while pilots are missing | 32.3 h |
+| A member that is behind and has to move anyway trades places | 32.25 h |
+| Newly measured costs: restores at 1.3 GB/s a node, parked writes at 0.8, periodic ones at 0.4, and the copy beside the write | 32.22 h |
+| One move by choice at a time from a site, not three | 32.13 h |
+
+- While the pool's storage was down, its cuts were written to Marlin and relayed to Kestrel. That link was then never free, a restart's copy waits for a free
+  link, and members stood still for the whole 40 minutes. They were the last to end in most seeds.
+- A member that was told to move by choice waited for a free link, and was left out of the plan for wall limits meanwhile. Some were killed.
+- This may be why trading places had seemed useless: the outage decided the makespan whatever came before. The trade is now made only when the late member has
+  stopped anyway, so it pays no move. It matters more where sites differ more (random trace 10137: 1.10 to 1.05 of no migration).
+
+No gain, or a loss: 25%, 45% or 55% of the links for periodic copies; 40% or 70% of the storage for periodic cuts (70% cost 0.2 h, as moves queue behind them);
+longer intervals for members that are ahead (0.2 h worse again); turns of 6, 10 or 25 moves; a stricter payback for moves.
+
+Faster checkpoints were expected to be worth 0.5 h. Proxies that write and restore at 1.5 GB/s gave 0.1, because at this scale the sites' storage and links
+are the limit. What remains over 30 h: about 1.1 h in the queues at the start, which the draws allow to be no less than about 1.06; 0.2 h of outages in the trace;
+0.4 h of moves and redone work for the average member; and 0.4 h from the average member to the unluckiest, mostly unwarned kills ten minutes after a cut.

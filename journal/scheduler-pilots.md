@@ -9,6 +9,12 @@ Kestrel's waits are uniform from 1 to 9 hours. Asked for exactly the 140 pilots 
 missing gang. A real centre may mind, or lower our priority, which no trace models; `max_queued_pilots` is there for that, and a limit of
 150 costs 0.25 h.
 
+Surplus requests were at first cancelled as pilots started, youngest first. That thinned the queue just when the last gangs needed it, and Kestrel was full after
+3 to 3.5 h where 2.4 were possible. They are now kept until nothing is missing. The requests that are left are large, so the standing queue is half made of small
+ones: a job otherwise waited for a "ready" request that could not fit the 8 nodes that were free (32.37 h against 32.29).
+
+Wall times are cut to twice what all the work could want, since real queues start short requests sooner. Traces do not reward that, and on 189 random ones it changed no makespan.
+
 ## Pilot size
 
 One scheduler, with `max_nodes_per_pilot` capped (`python -m benchmarks.scheduling pilot-size --seeds 2`), so the losing designs need no
@@ -57,7 +63,7 @@ Spare requests for a few jobs at a slow site are weighed in [scheduler-never-wor
 Not the share of a core, which stays near 1%: passes are spaced in proportion to the number of jobs. It is the longest pass. At 3,000
 running members one takes up to 0.8 s, mostly in `demand.py`, which gives every job a home anew each time. The coordinator answers nothing
 meanwhile, so a 100 ms p99 for status goes first; at a hundred times the size a pass would near the 20 s lease. The remedy is to plan by
-groups of alike jobs. Before either, the links: they would have to grow tenfold too, as they do in the benchmark.
+groups of alike jobs. (At the real size the longest pass was another: 300 claims at once took the leader 260 to 530 ms. A pass now stops after ten.) Before either, the links: they would have to grow tenfold too, as they do in the benchmark.
 
 ## The lab and the simulator
 
