@@ -30,6 +30,7 @@ BLOCKS(Win_fence) BLOCKS(Win_wait) BLOCKS(Win_free) BLOCKS(File_open) BLOCKS(Fil
 COUNTED(File_read_all) COUNTED(File_write_all) COUNTED(File_read_at_all) COUNTED(File_write_at_all)
 COUNTED(File_read_ordered) COUNTED(File_write_ordered) BLOCKS(File_set_view) BLOCKS(File_set_size) BLOCKS(File_sync)
 BLOCKS(Comm_spawn) BLOCKS(Comm_spawn_multiple) BLOCKS(Comm_accept) BLOCKS(Comm_connect) BLOCKS(Comm_disconnect)
+BLOCKS(Intercomm_merge) BLOCKS(Session_finalize)
 
 /* MPICH numbers the nodes of each MPI_COMM_WORLD from 0, and so takes spawned processes to share their parents'. */
 #define SPLITS_BY_HARDWARE(name) \
@@ -69,7 +70,9 @@ static bool running;
 #define ENDS(name) \
     EXPORT int name(ARGS(long)) { \
         if (running) running = false, meet(); \
-        return NEXT(name)(ARGS()); \
+        in_blocking_call = true; \
+        int result = NEXT(name)(ARGS()); \
+        return in_blocking_call = false, result; \
     }
 STARTS(MPI_Init) STARTS(PMPI_Init) STARTS(MPI_Init_thread) STARTS(PMPI_Init_thread)
 ENDS(MPI_Finalize) ENDS(PMPI_Finalize)
