@@ -10,6 +10,7 @@ from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Timing
 from towline.sim.deterministic import parts, ranks
+from towline.sim.deterministic.crew import Crew
 from towline.sim.deterministic.world import TIMING
 from towline.site.leases import Leases
 from towline.store.api import StoreError
@@ -344,7 +345,7 @@ def test_a_restore_that_keeps_failing_on_healthy_pilots_fails_the_job(monkeypatc
         crew._context.break_off("no room for its memory", "restore")
         await asyncio.Event().wait()
 
-    monkeypatch.setattr(parts.Crew, "load", fail_to_restore)
+    monkeypatch.setattr(Crew, "load", fail_to_restore)
     scene.kill_pilots()
     scene.until(lambda: scene.record(job).outcome)
     status = scene.status(job)

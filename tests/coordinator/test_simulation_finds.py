@@ -1,5 +1,6 @@
 """Bugs that a seed found. A change to the code moves every seed, so each is staged here by hand."""
 
+import asyncio
 import signal
 
 from tests.support.scene import Scene
@@ -36,7 +37,7 @@ def test_a_lead_does_not_blame_a_restore_for_data_that_another_node_cannot_reach
     async def start(files, saved, real=parts.Workspace.start):
         if files._context.node and files._context.launch.incarnation.epoch == 1:
             scene.kernel.nature.after(0.0, scene.faults.strike, "coordinator_freeze", "a", 2 * TIMING.patience_s)
-            await parts.pause(files._tenant.node.host, 1.0)
+            await asyncio.sleep(1.0)
             raise StoreError("no copy is in reach")
         await real(files, saved)
 

@@ -20,7 +20,9 @@ from towline.host import cpu, disk
 from towline.net import lifeline
 from towline.pilot import cores, crew, directories, fabric, files, output, page
 from towline.sim.deterministic import disks, links, parts, ranks
+from towline.sim.deterministic.crew import Crew
 from towline.sim.deterministic.kernel import Kernel
+from towline.sim.deterministic.wire import Wire
 from towline.store import wire
 from towline.store.server import index
 
@@ -57,7 +59,7 @@ _STAND_INS: list[tuple[object, object]] = [
     # The network
     (lifeline.hold, links.hold_lifeline),
     (lifeline.watch, links.watch_lifeline),
-    (wire.Wire, links.Wire),
+    (wire.Wire, Wire),
     # The disks
     (tempfile, SimpleNamespace(mkdtemp=lambda prefix, dir: dir)),
     (directories.remove_tree, _nothing),
@@ -66,7 +68,7 @@ _STAND_INS: list[tuple[object, object]] = [
     # The ranks, and the parts of a proxy that touch them
     (cores.CoreClaim, lambda *_: SimpleNamespace(cores=[], release=_nothing)),
     (page.NodePage, ranks.Page),
-    (crew.Crew, parts.Crew),
+    (crew.Crew, Crew),
     (fabric.Fabric, parts.Fabric),
     (files.Workspace, parts.Workspace),
     (files.merge, parts.merge),
