@@ -12,6 +12,7 @@
 enum { SLOTS = 1 << 20, MAX_FILES = 750000, LOG_BYTES = 8 << 20, BLOCK_BYTES = 1 << 16, MAX_NODES = 1 << 14 };
 enum { FILTERS = 2, FILTER_STEPS = 254 };
 enum { NO_TOKEN, SHARED_TOKEN, EXCLUSIVE_TOKEN };
+enum { USED = 1, USED_SHARED_MAPPING = 2 }; /* such a mapping can be made writable, which only the file's time shows */
 enum { BELL_OFF, BELL_IF_URGENT, BELL_ALWAYS };
 enum {
     STALE = 1,   /* some of its content is not on this node */
@@ -37,7 +38,7 @@ struct entry {
     _Atomic uint64_t flags;
     _Atomic int64_t version;              /* the proxy renews it before it applies another node's change */
     _Atomic uint64_t present;             /* of a STALE file: blocks that are here, as first << 32 | end */
-    _Atomic uint64_t used;                /* through this library, so its access time proves nothing */
+    _Atomic uint64_t used;                /* through this library, so its access time proves nothing; USED_* */
     int64_t size, mtime_ns;               /* after the last change that was seen */
     int64_t safe_cut, safe_from, safe_to; /* a range that the cut `safe_cut` does not need */
     int64_t lock_turn, lock_uses;         /* the stamp under which this node may take the file locks it has asked for */

@@ -6,6 +6,7 @@
 #include <time.h>
 
 enum { RING_ABOVE_BYTES = 32 << 10, WAIT_ABOVE_BYTES = 1 << 20, YIELDS = 200, LONGEST_WAIT_NS = 20000000 };
+enum { SHORTEST_NAP_NS = 50000 };
 
 #define PROXY_PATH ROOT_PATH "/.socket"
 
@@ -13,11 +14,15 @@ struct board *board;
 
 static void sleep_ns(long duration_ns) { SYS(nanosleep, &((struct timespec){0, duration_ns})); }
 
-void back_off(int tries) { tries < YIELDS ? (void)SYS(sched_yield) : sleep_ns(50000); }
+/* A nap is about a tenth of the wait so far, so that many waiters leave the proxy its core. */
+void back_off(int tries) {
+    long doublings = (tries - YIELDS) / 8;
+    tries < YIELDS ? (void)SYS(sched_yield) : sleep_ns(SHORTEST_NAP_NS << (doublings < 6 ? doublings : 6));
+}
 
 static void acquire(struct call *call, struct lock *lock) {
     call->thread = call->thread ?: SYS(gettid);
-    for (int tries = 1; lock->wanted || !board_try_lock(lock, call->thread, tries % YIELDS == 0); tries++)
+    for (int tries = 1; lock->wanted || !board_try_lock(lock, call->thread, tries >= YIELDS); tries++)
         back_off(tries);
 }
 
@@ -186,7 +191,7 @@ int is_writable_outside(const struct stat *status) {
 struct entry *entry_of_fd(int fd, struct stat *status) {
     if (SYS(fstat, fd, status)) status->st_mode = 0;
     struct entry *entry = S_ISREG(status->st_mode) ? entry_of(status) : 0;
-    if (entry && !entry->used) entry->used = 1;
+    if (entry && !entry->used) entry->used |= USED;
     return entry;
 }
 

@@ -44,12 +44,12 @@ struct call {
     int path_at;      /* the request also names this path, if there is one; "" stands for the descriptor itself */
     const char *path;
     struct lock *held[2];
-    struct entry *wrote; /* the file that the call wrote to, other than by appending, and up to where */
+    struct entry *wrote; /* the file that the call wrote to, and up to where */
     int64_t end;
     uint64_t signal_mask, closed_id; /* closed_id: the call has finished this file, and only the proxy is waited for */
     long result;                     /* of a call that has been made; or the number of a wait for a lock */
     int may_die; /* it only extends a file, which the proxy can make sense of if the process dies half way */
-    int ring, raced, thread, waits;
+    int ring, raced, thread, waits, appended;
 };
 
 extern struct board *board;

@@ -38,6 +38,15 @@ long on_seek(struct call *call) {
     return make_present(call, entry, (int)call->arg[2] == SEEK_END ? -1 : 0, INT64_MAX) ?: perform(call);
 }
 
+/* Gives the disk the time that a streak has shown. */
+static void stamp_disk(struct entry *entry, int at, const char *path, int flags) {
+    struct timespec times[] = {{0, UTIME_OMIT}, {entry->mtime_ns / 1000000000, entry->mtime_ns % 1000000000}};
+    struct stat status;
+    if (entry->unstamped && !entry->lock.torn && !SYS(utimensat, at, *path ? path : 0, times, *path ? flags : 0) &&
+        !SYS(newfstatat, at, path, &status, flags) && status.st_size == entry->size)
+        note_status(entry, &status);
+}
+
 long on_map(struct call *call) {
     struct stat status;
     struct entry *entry = entry_of_fd(call->arg[4], &status);
@@ -48,6 +57,10 @@ long on_map(struct call *call) {
     if (writes) return need(call, (struct request){UNSUPPORTED, entry->id, .detail = SHARED_MAPPING});
     if (!board->alone && !(entry->flags & MAPPED)) return need(call, (struct request){MAP, entry->id});
     hold(call, &entry->lock);
+    if (call->arg[3] & MAP_SHARED) {
+        entry->used |= USED_SHARED_MAPPING;
+        stamp_disk(entry, call->arg[4], "", AT_EMPTY_PATH);
+    }
     return make_present(call, entry, call->arg[5], INT64_MAX) ?: perform(call);
 }
 
@@ -76,11 +89,8 @@ static long change(struct call *call, struct entry *entry, struct stat *status, 
         long verdict = consent(call, (struct request){PRESERVE, entry->id, from, to}, cut);
         if (verdict) return verdict;
     }
-    entry->used = 1;
-    if (kind == TOUCHED && entry->unstamped) { /* or a new mode would bring a new time */
-        struct timespec times[] = {{0, UTIME_OMIT}, {entry->mtime_ns / 1000000000, entry->mtime_ns % 1000000000}};
-        SYS(utimensat, at, *path ? path : 0, times, *path ? flags : 0);
-    }
+    entry->used |= USED;
+    if (kind == TOUCHED) stamp_disk(entry, at, path, flags); /* or a new mode would bring a new time */
     long result = perform(call);
     if (result < 0) return result;
     *path ? SYS(newfstatat, at, path, status, flags) : SYS(fstat, at, status);
@@ -89,7 +99,7 @@ static long change(struct call *call, struct entry *entry, struct stat *status, 
     if (size >= 0 || kind == TOUCHED) record(call, entry, (struct record){kind, .a = from, .b = from}, "", "");
     else if (result) record_write(call, entry, kind, from, call->end = from + result);
     if (result) board->latest_ns = entry->mtime_ns;
-    if (kind == WROTE) call->wrote = entry;
+    call->wrote = entry, call->appended = kind == APPENDED;
     return result;
 }
 

@@ -1,6 +1,6 @@
-/* A streak is a thread's run of writes to one descriptor, each where the last one ended. Looking at the file before
- * and after each would cost more than a small write does, so a streak trusts the board, and takes times from the clock.
- * The kernel is still asked for the offset, which any process that shares the descriptor may have moved. */
+/* A streak is a thread's run of writes to one descriptor, each appending or going on where the last one ended. Looking
+ * at the file before and after each would cost more than a small write does, so a streak trusts the board, and takes
+ * times from the clock. The kernel is still asked for the offset, which any sharer of the descriptor may have moved. */
 #include "data.h"
 #include <time.h>
 
@@ -10,6 +10,7 @@ struct streak {
     uint64_t id, generation;
     int64_t end;
     int fd, thread;
+    long appends;
 };
 static __thread __attribute__((tls_model("initial-exec"))) struct streak streaks[STREAKS];
 static _Atomic uint64_t generation;
@@ -29,11 +30,12 @@ static long continue_streak(struct call *call, struct streak *streak) {
     long result = prepare_change(call);
     if (result) return result;
     struct entry *entry = known.entry;
-    int64_t from = known.end;
-    call->thread = known.thread, call->may_die = from >= entry->size;
+    call->thread = known.thread, call->may_die = known.appends || known.end >= entry->size;
     hold(call, &entry->lock);
+    int64_t from = known.appends ? entry->size : known.end;
     if (memcmp(&known, streak, sizeof known) || known.generation != generation || known.id != entry->id ||
-        entry->flags & FOREIGN || entry->lock.torn || board->unwatched || from != offset_of(call) ||
+        entry->flags & FOREIGN || entry->lock.torn || board->unwatched || entry->used & USED_SHARED_MAPPING ||
+        (known.appends ? !board->alone && !(entry->flags & SOLE) : from != offset_of(call)) ||
         is_needed_by_cut(entry, board->cut, from, end_of(from, bytes_of(call))))
         return streak->generation = 0, AGAIN;
     entry->unstamped = 1;
@@ -42,7 +44,7 @@ static long continue_streak(struct call *call, struct streak *streak) {
     clock_gettime(CLOCK_REALTIME_COARSE, &now); /* as the kernel does, so that no later file is older */
     int64_t now_ns = now.tv_sec * 1000000000L + now.tv_nsec, latest_ns = board->latest_ns;
     entry->mtime_ns = now_ns > latest_ns ? now_ns : latest_ns;
-    record_write(call, entry, WROTE, from, streak->end += result);
+    record_write(call, entry, known.appends ? APPENDED : WROTE, from, streak->end = from + result);
     if (streak->end > entry->size) entry->size = streak->end;
     return result;
 }
@@ -54,8 +56,8 @@ static long on_write(struct call *call) {
     uint64_t before = generation;
     result = change_by_fd(call, WROTE, -1);
     struct entry *entry = call->wrote; /* its lock is still held, and signals blocked */
-    if (result > 0 && entry && !board->unwatched && SYS(getpid) == process)
-        *streak = (struct streak){entry, entry->id, before, call->end, call->arg[0], call->thread};
+    if (result > 0 && entry && !board->unwatched && call->number != SYS_pwritev2 && SYS(getpid) == process)
+        *streak = (struct streak){entry, entry->id, before, call->end, call->arg[0], call->thread, call->appended};
     return result;
 }
 

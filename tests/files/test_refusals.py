@@ -106,7 +106,9 @@ async def test_a_mapping_that_is_made_writable_later_is_found_out(job):
     (a,) = await job.start(1)
     await a(
         "libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p\n"
-        "at = ctypes.c_void_p(libc.mmap(None, 7, 1, 1, os.open('f', os.O_RDWR), ctypes.c_long(0)))\n"
+        "fd = os.open('f', os.O_RDWR); os.write(fd, b'a'), os.write(fd, b'b')\n"
+        "at = ctypes.c_void_p(libc.mmap(None, 7, 1, 1, fd, ctypes.c_long(0)))\n"
+        "os.write(fd, b'c'), os.write(fd, b'd'), time.sleep(0.02)\n"
         "libc.mprotect(at, 7, 3); ctypes.memset(at, 0, 7)"
     )
     with pytest.raises(CannotCut, match="f was changed"):

@@ -1,5 +1,6 @@
 """A run of writes takes a short cut (native/files/streak.c), which nothing may be able to tell."""
 
+import os
 from pathlib import Path
 
 import pytest
@@ -20,9 +21,10 @@ from tests.files.nodes import Puppet
         "os.rename('f', 'g'), os.chmod('g', 0o600)",
     ],
 )
-async def test_a_run_of_writes_follows_whatever_happens_to_its_descriptor(job, tmp_path, between):
-    run = "[os.write(fd, b'%4d' % number) for number in range(10)]"
-    script = f"fd = os.open('f', os.O_CREAT | os.O_WRONLY); {run}; {between}; {run}"
+@pytest.mark.parametrize("mode", [0, os.O_APPEND], ids=["in_place", "appending"])
+async def test_a_run_of_writes_follows_whatever_happens_to_its_descriptor(job, tmp_path, between, mode):
+    run = "[os.write(fd, b'%4d' % number) + (time.sleep(0.002) or 0) for number in range(10)]"
+    script = f"fd = os.open('f', os.O_CREAT | os.O_WRONLY | {mode}); {run}; {between}; {run}"
     look = "{name: Path(name).read_bytes() for name in os.listdir()}"
     (tmp_path / "plain").mkdir()
     job.puppets.append(plain := await Puppet.start(tmp_path / "plain"))
