@@ -4,7 +4,7 @@ import math
 
 from towline.protocol.base import JobId, PilotId
 from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
-from towline.scheduler import admission, experience, explain, moves, queue, sharing
+from towline.scheduler import admission, experience, explain, launching, moves, queue, sharing
 from towline.scheduler.checkpoints import Checkpoints
 from towline.scheduler.events import Event, JobSubmitted
 from towline.scheduler.instructions import Instruction
@@ -58,7 +58,7 @@ class Scheduler:
         if state.now_s >= self._placement_due_s:
             self._place()
         self._checkpoints.plan()
-        self.placement.launch()
+        launching.launch(state)
         if state.now_s >= self._provisioning_due_s:
             self._provisioned_s, self._provisioning_is_stale = state.now_s, False
             self.provisioning.provision()

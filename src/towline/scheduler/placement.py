@@ -8,9 +8,8 @@ import math
 from collections import deque
 from collections.abc import Iterable
 
-from towline.scheduler import costs, neighbours, queue, reservations, sharing, turns
+from towline.scheduler import costs, queue, reservations, sharing, turns
 from towline.scheduler.fit import Room
-from towline.scheduler.instructions import PlaceJob
 from towline.scheduler.jobs import Claim, Gang, Job, User
 from towline.scheduler.sites import Site
 from towline.scheduler.spanning import must_span
@@ -18,7 +17,6 @@ from towline.scheduler.state import State
 
 CLAIMS_PER_PASS = 10  # the coordinator answers nobody during a pass
 RESERVATIONS = 3
-WIDE = 4  # times the mean size of the running jobs
 MOVES_AT_ONCE = 1  # by choice, from one site: a second would only queue for the same link
 MOVES_AT_ONCE_BY_RIGHT = 3  # for fair share and priority
 
@@ -125,12 +123,12 @@ class Placement:
             return False
         room = Room(self._state, job)
         gang = room.best()
-        if gang is None and job.cuttable:
-            self._no_room.add(job.shape)
         while gang and (barred := self._barred_sites(job, gang)):
             room.keep_off(barred)
             gang = room.best()
         if gang is None:
+            if job.cuttable:
+                self._no_room.add(job.shape)
             return False
         self._state.claim(job, Claim(gang, [], "no site can hold it" if len(gang.sites) > 1 else "slots were free"))
         return True
@@ -210,40 +208,3 @@ class Placement:
                 state.claim(job, Claim(gang, [], "no one site had room, and spanning costs less than waiting"))
             else:
                 tried.add(kind)
-
-    def launch(self) -> None:
-        """Turns each claim whose slots are clear and whose checkpoint counts into an incarnation."""
-        state = self._state
-        in_rescue = state.sites_in_rescue() if state.claiming else set()
-        for job in list(state.claiming):
-            claim = job.claim
-            assert claim
-            if not all(site.open for site in claim.gang.sites) or any(p.retiring for p in claim.gang.pilots):
-                state.drop_claim(job)
-            elif not in_rescue.isdisjoint(claim.gang.sites) and job.state_bytes > claim.gang.main_site.storage_bytes_s:
-                continue  # its restore would take the bandwidth that saves them
-            elif not (job.gang or claim.displaced or job.copying) and not self._awaits_copy(job):
-                self._launch(job, claim)
-
-    def _awaits_copy(self, job: Job) -> bool:
-        if job.held is None:
-            return False
-        storages = sum(site.can_store(job.state_bytes) for site in self._state.sites.values())
-        return storages >= self._state.copies and all(site.reachable for site in job.held.sites)
-
-    def _is_wide(self, job: Job) -> bool:
-        """Such a job keeps its reservation, or it would wait for its slots all over again after each lost pilot."""
-        placed = self._state.placed
-        return must_span(job) or job.slots * len(placed) > WIDE * sum(other.slots for other in placed)
-
-    def _launch(self, job: Job, claim: Claim) -> None:
-        state = self._state
-        job.claim = job.held = None
-        job.progress_s = job.saved_s
-        if job.reserved_s is not None and not self._is_wide(job):
-            job.reserved_s = None
-        job.backfilled = not claim.earned
-        job.cpu_flags_fixed = True
-        state.occupy(job, claim.gang)
-        shares = neighbours.shares(claim.gang, job.spec.ranks, job.profile.pairs if job.profile else [])
-        state.instructions.append(PlaceJob(job=job.id, shares=shares, cpu_flags=sorted(job.cpu_flags), why=claim.why))

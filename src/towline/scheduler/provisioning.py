@@ -8,10 +8,8 @@ A queue that proves not to enforce that limit is asked for no more than fits und
 
 import itertools
 import math
-from collections.abc import Iterator
 
-from towline.scheduler import costs
-from towline.scheduler.copies import outflow_bytes_s
+from towline.scheduler import costs, sizing
 from towline.scheduler.demand import Demand, Need
 from towline.scheduler.instructions import RequestPilot
 from towline.scheduler.sites import DAY_S, Pilot, Site
@@ -19,10 +17,6 @@ from towline.scheduler.state import State
 
 REQUESTS_PER_GANG = 4  # at a slow site, for each gang that is missing
 STANDING_QUEUE = 0.25  # of the node limit, at a slow site that is in full use
-LOSSES_PER_SPARE = 0.5  # of a gang's pilots within one queue wait, from which a spare pilot pays
-WALL_MARGIN = 2  # times the estimates
-SHORTEST_WALL_S = 3600
-GOLDEN = (math.sqrt(5) - 1) / 2
 
 
 class Provisioning:
@@ -41,7 +35,7 @@ class Provisioning:
         for site, need in Demand(state).needs.items():
             if not site.reachable:
                 continue
-            site.wanted_slots = min(need.slots + self._spare_slots(site, need), site.slot_limit) if site.open else 0
+            site.wanted_slots = min(need.slots + sizing.spare_slots(site, need), site.slot_limit) if site.open else 0
             idle = self._idle_to_release(site, need)
             self._adjust_queue(site, need, [pilot for pilot, _ in idle])
             # After the cancellations, or a request that is no longer wanted would start in the room this makes.
@@ -74,29 +68,6 @@ class Provisioning:
             site.blocked_at_s, site.ripe_nodes = now_s, min(ripe_sizes)
         if refresh:
             site.waits.update(wait_s for p in site.queued.values() if (wait_s := p.known_wait_s(now_s)) > 0)
-
-    def _is_slow(self, site: Site) -> bool:
-        return not site.on_demand and site.waits.typical_s > self._state.timing.idle_pilot_s
-
-    def _spare_slots(self, site: Site, need: Need) -> float:
-        """A pool keeps enough idle workers to stand in for those that it loses while their replacements start."""
-        if not site.on_demand:
-            return self._spare_pilot_slots(site, need)
-        lost_nodes = need.slots / site.config.slots_per_node * site.losses.per_s * site.waits.typical_s
-        # Without a spare, the rest of the gang idles instead.
-        worth_nodes = max(0.03 * need.slots / site.config.slots_per_node, lost_nodes * _usual_gang_nodes(need))
-        return int(min(lost_nodes + 2 * math.sqrt(lost_nodes), worth_nodes)) * site.config.slots_per_node
-
-    def _spare_pilot_slots(self, site: Site, need: Need) -> float:
-        """A gang of several pilots stands still whenever one is lost. If that is often, one more is kept."""
-        pilot_nodes = site.config.max_nodes_per_pilot
-        pilots = _usual_gang_nodes(need) / pilot_nodes
-        ends_per_wait = pilots * site.losses.per_s * site.waits.typical_s
-        return (
-            pilot_nodes
-            * site.config.slots_per_node
-            * (need.backlog and pilots > 1 and ends_per_wait > LOSSES_PER_SPARE)
-        )
 
     def _idle_to_release(self, site: Site, need: Need) -> list[tuple[Pilot, str]]:
         state = self._state
@@ -145,12 +116,12 @@ class Provisioning:
         wanted = math.ceil(site.wanted_slots / config.slots_per_node - 1e-6)
         short = min(max(wanted - held, math.ceil(need.missing_slots / config.slots_per_node), 0), room)
         ahead = self._nodes_ahead(site, need, staying, wanted) if site.open else 0
-        hedge = REQUESTS_PER_GANG if self._is_slow(site) else 1
+        hedge = REQUESTS_PER_GANG if sizing.is_slow(self._state, site) else 1
         unasked = math.inf
         if self._state.now_s - site.overshot_at_s < DAY_S:  # not for ever: late news of an end looks the same
             hedge, ahead, unasked = 1, min(ahead, room - short), self._cancel_beyond(site, room)
-        gang_nodes = min(_usual_gang_nodes(need), config.max_nodes_per_pilot)
-        size = self._size(site, gang_nodes, max(wanted, short), ahead)
+        gang_nodes = min(sizing.usual_gang_nodes(need), config.max_nodes_per_pilot)
+        size = sizing.usual_size(self._state, site, gang_nodes, max(wanted, short), ahead)
         queued = sorted(site.queued.values(), key=lambda pilot: (pilot.requested_s, pilot.node_count))
 
         # What is left under the node limit may be too small for the usual size, and is asked for separately.
@@ -164,8 +135,10 @@ class Provisioning:
         queue_nodes = max(short + ahead, hedge * short)
         largest = max([size, room, *(pilot.node_count for pilot in staying)])
         # While pilots are missing, the requests that have waited longest are the best hope of them.
-        tolerated = (math.inf if short or fillers else queue_nodes / 2) if self._is_slow(site) else 0
-        if self._is_slow(site) and not short:  # large requests cannot fill the room that a small pilot leaves
+        tolerated = (math.inf if short or fillers else queue_nodes / 2) if sizing.is_slow(self._state, site) else 0
+        if (
+            sizing.is_slow(self._state, site) and not short
+        ):  # large requests cannot fill the room that a small pilot leaves
             large_ones = [pilot for pilot in queued if pilot.node_count > size]
             self._cancel_surplus(large_ones, queue_nodes, tolerated, size, largest)
             queue_nodes -= min(size * sum(pilot.id in site.queued for pilot in large_ones), queue_nodes // 2)
@@ -188,11 +161,11 @@ class Provisioning:
             allowed = min(allowed, 1 - len(site.queued))
         # A long way short, large pilots fill the site sooner: fewer of the requests have to come up.
         large = max(size, min(config.max_nodes_per_pilot, short // hedge) // gang_nodes * gang_nodes)
-        sizes = self._sizes(site, large if hedge > 1 else size, size, missing, max(wanted, short))
-        wall_s = self._wall_s(site) if allowed > 0 and (fillers or missing > 0) else None
+        sizes = sizing.tiles(self._state, site, large if hedge > 1 else size, size, missing, max(wanted, short))
+        wall_s = sizing.wall_time_s(self._state, site) if allowed > 0 and (fillers or missing > 0) else None
         for nodes in itertools.islice(itertools.chain(fillers, sizes), max(allowed, 0)):
             if unasked > 0:
-                unasked -= self.request(site, int(min(nodes, unasked)), self._staggered(site, wall_s)).node_count
+                unasked -= self.request(site, int(min(nodes, unasked)), sizing.staggered(site, wall_s)).node_count
 
     def _cancel_beyond(self, site: Site, room: int) -> int:
         """Keeps the oldest requests that fit in `room` together. Returns how much of it they leave."""
@@ -232,50 +205,11 @@ class Provisioning:
         nodes: float = math.ceil(expiring_slots / site.config.slots_per_node)
         if lead_s > site.life_s:  # pilots end faster than they come, so several generations must queue at once
             nodes = wanted * max(1.0, (site.waits.typical_s + lead_s) / 2 / site.life_s)
-        if self._is_slow(site):
+        if sizing.is_slow(self._state, site):
             nodes += wanted * site.losses.per_s * lead_s
             if is_full:
                 nodes = max(2 * nodes, STANDING_QUEUE * site.node_limit)
         return round(nodes)
-
-    def _size(self, site: Site, gang_nodes: int, wanted: int, ahead: int) -> int:
-        """The size of the usual gang, or a multiple if the site takes too few requests for that."""
-        generations = 1 if site.life_s == math.inf else 3
-        gangs = math.ceil(max(generations * wanted, wanted + ahead) / site.config.max_pilots / gang_nodes)
-        if self._is_slow(site) and site.config.max_queued_pilots:
-            gangs = max(gangs, math.ceil(ahead / site.config.max_queued_pilots / gang_nodes))
-        return max(1, min(gang_nodes * gangs, site.config.max_nodes_per_pilot, wanted))
-
-    def _sizes(self, site: Site, size: int, counts_at_most: int, missing: int, wanted: int) -> Iterator[int]:
-        """At a slow site any of the requests may be the ones to start, so their sizes tile the whole of `wanted`."""
-        tiles = [size] * (wanted // size) + [wanted % size] * bool(wanted % size) or [size]
-        while missing > 0:
-            nodes = tiles[site.requests_made % len(tiles)] if self._is_slow(site) else min(size, missing)
-            missing -= min(nodes, counts_at_most)
-            yield nodes
-
-    def _wall_s(self, site: Site) -> float | None:
-        """A queue starts a short request sooner, so no more is asked for than all the work could want."""
-        limit_s = site.config.wall_limit_s
-        if limit_s is None:
-            return None
-        longest_s = work_slot_s = 0.0
-        for job in self._state.jobs.values():
-            if job.spec.time_s is None or job.left_s(self._state.now_s) == math.inf:
-                return limit_s
-            longest_s, work_slot_s = max(longest_s, job.spec.time_s), work_slot_s + job.spec.time_s * job.slots
-            if WALL_MARGIN * longest_s >= limit_s:
-                return limit_s
-        needed_s = WALL_MARGIN * (longest_s + work_slot_s / site.slot_limit)
-        return min(limit_s, max(math.ceil(needed_s), SHORTEST_WALL_S))
-
-    def _staggered(self, site: Site, wall_s: float | None) -> float | None:
-        """Pilots that start together then end over as long as their copies take."""
-        if wall_s is None:
-            return None
-        copy_all_s = sum(job.state_bytes for job in itertools.islice(site.jobs, 1)) * len(site.jobs)
-        spread_s = min(copy_all_s / outflow_bytes_s(site), 0.05 * wall_s)
-        return wall_s - math.floor(spread_s * (site.requests_made * GOLDEN % 1))
 
     def request(self, site: Site, nodes: int, wall_s: float | None) -> Pilot:
         state = self._state
@@ -284,13 +218,3 @@ class Provisioning:
         site.requests_made += 1
         state.instructions.append(RequestPilot(site=site.name, pilot=pilot.id, nodes=nodes, wall_s=wall_s))
         return pilot
-
-
-def _usual_gang_nodes(need: Need) -> int:
-    """The gang size that the middle slot belongs to."""
-    half = need.gang_nodes.total() / 2
-    for nodes, slots in sorted(need.gang_nodes.items()):
-        half -= slots
-        if half < 0:
-            return max(nodes, 1)
-    return 1

@@ -1,0 +1,91 @@
+"""How large and how long a request should be, and how much a site should hold spare."""
+
+import itertools
+import math
+from collections.abc import Iterator
+
+from towline.scheduler.copies import outflow_bytes_s
+from towline.scheduler.demand import Need
+from towline.scheduler.sites import Site
+from towline.scheduler.state import State
+
+LOSSES_PER_SPARE = 0.5  # of a gang's pilots within one queue wait, from which a spare pilot pays
+WALL_MARGIN = 2  # times the estimates
+SHORTEST_WALL_S = 3600
+GOLDEN = (math.sqrt(5) - 1) / 2
+
+
+def is_slow(state: State, site: Site) -> bool:
+    return not site.on_demand and site.waits.typical_s > state.timing.idle_pilot_s
+
+
+def spare_slots(site: Site, need: Need) -> float:
+    """A pool keeps enough idle workers to stand in for those that it loses while their replacements start."""
+    if not site.on_demand:
+        return _spare_pilot_slots(site, need)
+    lost_nodes = need.slots / site.config.slots_per_node * site.losses.per_s * site.waits.typical_s
+    # Without a spare, the rest of the gang idles instead.
+    worth_nodes = max(0.03 * need.slots / site.config.slots_per_node, lost_nodes * usual_gang_nodes(need))
+    return int(min(lost_nodes + 2 * math.sqrt(lost_nodes), worth_nodes)) * site.config.slots_per_node
+
+
+def _spare_pilot_slots(site: Site, need: Need) -> float:
+    """A gang of several pilots stands still whenever one is lost. If that is often, one more is kept."""
+    pilot_nodes = site.config.max_nodes_per_pilot
+    pilots = usual_gang_nodes(need) / pilot_nodes
+    ends_per_wait = pilots * site.losses.per_s * site.waits.typical_s
+    is_worth_it = need.backlog and pilots > 1 and ends_per_wait > LOSSES_PER_SPARE
+    return pilot_nodes * site.config.slots_per_node if is_worth_it else 0
+
+
+def usual_size(state: State, site: Site, gang_nodes: int, wanted: int, ahead: int) -> int:
+    """The size of the usual gang, or a multiple if the site takes too few requests for that."""
+    generations = 1 if site.life_s == math.inf else 3
+    gangs = math.ceil(max(generations * wanted, wanted + ahead) / site.config.max_pilots / gang_nodes)
+    if is_slow(state, site) and site.config.max_queued_pilots:
+        gangs = max(gangs, math.ceil(ahead / site.config.max_queued_pilots / gang_nodes))
+    return max(1, min(gang_nodes * gangs, site.config.max_nodes_per_pilot, wanted))
+
+
+def tiles(state: State, site: Site, size: int, counts_at_most: int, missing: int, wanted: int) -> Iterator[int]:
+    """At a slow site any of the requests may be the ones to start, so their sizes tile the whole of `wanted`."""
+    sizes = [size] * (wanted // size) + [wanted % size] * bool(wanted % size) or [size]
+    while missing > 0:
+        nodes = sizes[site.requests_made % len(sizes)] if is_slow(state, site) else min(size, missing)
+        missing -= min(nodes, counts_at_most)
+        yield nodes
+
+
+def wall_time_s(state: State, site: Site) -> float | None:
+    """A queue starts a short request sooner, so no more is asked for than all the work could want."""
+    limit_s = site.config.wall_limit_s
+    if limit_s is None:
+        return None
+    longest_s = work_slot_s = 0.0
+    for job in state.jobs.values():
+        if job.spec.time_s is None or job.left_s(state.now_s) == math.inf:
+            return limit_s
+        longest_s, work_slot_s = max(longest_s, job.spec.time_s), work_slot_s + job.spec.time_s * job.slots
+        if WALL_MARGIN * longest_s >= limit_s:
+            return limit_s
+    needed_s = WALL_MARGIN * (longest_s + work_slot_s / site.slot_limit)
+    return min(limit_s, max(math.ceil(needed_s), SHORTEST_WALL_S))
+
+
+def staggered(site: Site, wall_s: float | None) -> float | None:
+    """Pilots that start together then end over as long as their copies take."""
+    if wall_s is None:
+        return None
+    copy_all_s = sum(job.state_bytes for job in itertools.islice(site.jobs, 1)) * len(site.jobs)
+    spread_s = min(copy_all_s / outflow_bytes_s(site), 0.05 * wall_s)
+    return wall_s - math.floor(spread_s * (site.requests_made * GOLDEN % 1))
+
+
+def usual_gang_nodes(need: Need) -> int:
+    """The gang size that the middle slot belongs to."""
+    half = need.gang_nodes.total() / 2
+    for nodes, slots in sorted(need.gang_nodes.items()):
+        half -= slots
+        if half < 0:
+            return max(nodes, 1)
+    return 1
