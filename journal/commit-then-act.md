@@ -41,5 +41,23 @@ in TLS handshakes: each copy under way has its own connection, and 300 checkpoin
 site, and one that lasts over 0.5 s gives its turn up. One run with four turns gave 58 ms, but three with eight, at a load average of up
 to 71, gave 103 to 1,021 ms. So the machine's noise is larger than the effect, and the gain is not shown.
 
-On an idle machine the same code met the target in all three runs, so what remained was the load of other work. It still misses during
-the eight seconds in which 300 gangs launch at once; that has not been profiled.
+On an idle machine the same code met the target in all three runs, so what remained was the load of other work. It still missed during
+the eight seconds in which 300 gangs launch at once.
+
+## Status while 300 gangs launch
+
+I guessed at the garbage collector, and at fifty watchers being woken by every batch. Raising the collector's thresholds left p99 at 205 ms. A
+sampling profile misled too: it showed the leader half idle, and busy mostly with statuses. The log of slow batches had the answer, which was one
+seal of 256 ms. Pilots that arrive over seconds hide how bad that can be, so the benchmark gained a phase in which all slots come free at once.
+That gave one seal of 465 ms and a p99 of 437 ms. Profiled alone, 90% of the seal was the scheduler listing free nodes for each of 300 gangs.
+
+| Option | Verdict |
+|---|---|
+| Make that listing faster | The pass still grows with the burst. |
+| Seal in a thread, and answer from the bulletin meanwhile | Every agent's message would have to queue for the state, and the simulation cannot replay a thread. Not built. |
+| A pass places at most ten gangs, and the next is due at once (chosen) | 30 seals of 3 to 30 ms in place of one of 527. p99 fell to 37 to 59 ms in both phases (stub ranks). |
+
+## What outlives a leader
+
+The scheduler's queue waits, loss rates and bandwidths are one opaque record, written every three leases while there are pilots. No promise rests
+on it, so a damaged one is logged and dropped.
