@@ -48,31 +48,31 @@ class Guard:
         self._replica, self._outside, self._tasks = replica, outside, tasks
         self._bring = bring  # a file by its id, and whether to keep it current
         self._listeners: set[int] = set()  # one for each process that was started or restored, with its children
+        # A listener polls as failed if a signal comes at the wrong moment, and uvloop would then never poll it again.
+        self._poll = select.epoll()
 
     def watch(self, listener: int) -> None:
         self._listeners.add(listener)
-        asyncio.get_running_loop().add_reader(listener, self._receive, listener)
+        self._poll.register(listener, select.EPOLLIN)
+        asyncio.get_running_loop().add_reader(self._poll.fileno(), self._receive)
 
     def close(self) -> None:
-        for listener in list(self._listeners):
-            self._drop(listener)
+        asyncio.get_running_loop().remove_reader(self._poll.fileno())
+        self._poll.close()
+        while self._listeners:
+            os.close(self._listeners.pop())
 
-    def _drop(self, listener: int) -> None:
-        self._listeners.remove(listener)
-        asyncio.get_running_loop().remove_reader(listener)
-        os.close(listener)
-
-    def _receive(self, listener: int) -> None:
-        (poll := select.poll()).register(listener, select.POLLIN)  # the ioctl would block, whatever the flags
-        events = sum(event for _, event in poll.poll(0))
-        if events & select.POLLIN:
-            with contextlib.suppress(FileNotFoundError):  # a signal has broken the call off
-                notice, thread, _, number, _, _, *arguments = _NOTICE.unpack(
-                    fcntl.ioctl(listener, _RECEIVE, bytes(_NOTICE.size))
-                )
-                self._tasks.start(self._answer(listener, notice, thread, Call(number), arguments))
-        elif events & select.POLLHUP:
-            self._drop(listener)
+    def _receive(self) -> None:
+        for listener, events in self._poll.poll(0):
+            if events & select.EPOLLIN:  # or the ioctl would block, whatever the flags
+                with contextlib.suppress(FileNotFoundError, InterruptedError):  # by a signal there, or here
+                    received = fcntl.ioctl(listener, _RECEIVE, bytes(_NOTICE.size))
+                    notice, thread, _, number, _, _, *arguments = _NOTICE.unpack(received)
+                    self._tasks.start(self._answer(listener, notice, thread, Call(number), arguments))
+            elif events & select.EPOLLHUP:
+                self._poll.unregister(listener)
+                self._listeners.remove(listener)
+                os.close(listener)
 
     async def _answer(self, listener: int, notice: int, thread: int, call: Call, arguments: Sequence[int]) -> None:
         error = errno.EIO
@@ -84,8 +84,7 @@ class Guard:
             error = 0
         finally:
             if listener in self._listeners:
-                with contextlib.suppress(FileNotFoundError):
-                    fcntl.ioctl(listener, _RESPOND, _RESPONSE.pack(notice, 0, -error, 0 if error else _GO_ON))
+                _respond(listener, _RESPONSE.pack(notice, 0, -error, 0 if error else _GO_ON))
 
     async def _judge(self, thread: int, call: Call, arguments: Sequence[int]) -> int:
         """An error for the call, or 0 to let it go on."""
@@ -111,6 +110,15 @@ class Guard:
         if call in WRITES or (maps and arguments[2] & mmap.PROT_WRITE):
             raise Unseen(self._replica.model.path(file_id), "changed")
         await self._bring(file_id, maps)
+
+
+def _respond(listener: int, response: bytes) -> None:
+    """Python does not repeat an ioctl that a signal has broken off, and the process would wait for ever."""
+    with contextlib.suppress(FileNotFoundError):  # it waits no more
+        while True:
+            with contextlib.suppress(InterruptedError):
+                fcntl.ioctl(listener, _RESPOND, response)
+                return
 
 
 def _changed_paths(thread: int, call: Call, arguments: Sequence[int]) -> Iterator[tuple[bytes, bool]]:
