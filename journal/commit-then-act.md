@@ -49,7 +49,7 @@ the eight seconds in which 300 gangs launch at once.
 I guessed at the garbage collector, and at fifty watchers being woken by every batch. Raising the collector's thresholds left p99 at 205 ms. A
 sampling profile misled too: it showed the leader half idle, and busy mostly with statuses. The log of slow batches had the answer, which was one
 seal of 256 ms. Pilots that arrive over seconds hide how bad that can be, so the benchmark gained a phase in which all slots come free at once.
-That gave one seal of 465 ms and a p99 of 437 ms. Profiled alone, 90% of the seal was the scheduler listing free nodes for each of 300 gangs.
+That gave one seal of 465 ms and a p99 of 437 ms. Profiled alone, 90% of the seal was placement, most of it listing free nodes for each of 300 gangs.
 
 | Option | Verdict |
 |---|---|
