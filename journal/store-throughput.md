@@ -75,5 +75,7 @@ with one of the second.
 A shorter timeout would break calls that are slow for good reasons, such as a copy. Sending each write to two servers would double the
 bytes. Instead a call that has heard nothing for 0.5 s probes the server, then probes again on a new connection, and gives up only if
 both go unanswered and it has another choice. The same submissions take 3.5 to 5.0 s and up to 3.5 s, of which 1.8 s is their usual time.
-Searches for over 256 chunks stay patient, since a wrong verdict there would copy gigabytes again. A server that was given up on counts as out
+At first cuts were as impatient. On 2-core machines whose proxies were starved for 2 s at a time, that failed two cuts with no fault at all:
+the caller blamed the server for its own absence, and closed its idle connections as well. Now the wait counts only time in which the caller
+ran, cuts wait as long as before, and an upload goes back to a quiet server before it fails. Searches for over 256 chunks stay patient, since a wrong verdict there would copy gigabytes again. A server that was given up on counts as out
 of reach, never as having answered, so it cannot make data seem lost.

@@ -1,11 +1,14 @@
 """A host that vanishes sends no reset. The lease is so long here that a call which waited for it would never end."""
 
 import asyncio
+import time
 
 import pytest
 
-from tests.store.steps import SIZES, assert_readable, failure, write
+from tests.store.steps import CUT, SIZES, assert_readable, failure, write
 from tests.support.stores import Stores
+from towline.protocol.store import Hold
+from towline.store.fleet import Fleet
 
 LEASE_S, LIMIT_S = 600, 90
 
@@ -19,8 +22,8 @@ async def test_a_silent_server_is_passed_over_long_before_its_calls_time_out(tmp
         stores.pause("a", silent)
         await assert_readable(stores.client("a"), chunks)
         stores.pause("b", silent)
-        root, chunks = await write(client, "a", sizes=SIZES[2:])
-        await asyncio.gather(*(admin.make_durable(root, site, ["a"]) for site in "ab"))
+        root, chunks = await write(client, "a", Hold.of_upload("inputs"), SIZES[2:])
+        await asyncio.gather(*(admin.make_durable(root, site, ["a"], urgent=True) for site in "ab"))
         await assert_readable(stores.client("b"), chunks)
 
 
@@ -30,7 +33,7 @@ async def test_a_silent_site_is_passed_over_if_another_would_do(tmp_path):
         root, _ = await write(client, "a")
         stores.pause("b", 0)
         assert (await client.answering_first("bca"))[0] != "b"
-        assert (await failure(admin.make_durable(root, "b", ["a"]))).code == "unreachable"
+        assert (await failure(admin.make_durable(root, "b", ["a"], urgent=True))).code == "unreachable"
         stores.pause("b", 0, paused=False)
         while not await client.all_answer("b"):
             await asyncio.sleep(0.05)
@@ -47,3 +50,26 @@ async def test_the_only_copy_is_waited_for(tmp_path):
         for index in (0, 1):
             stores.pause("a", index, paused=False)
         await reading
+
+
+@pytest.mark.parametrize("hold", [CUT, Hold.of_upload("inputs")], ids=["cut", "upload"])
+async def test_a_write_outlasts_one_server_that_stalls_while_the_other_is_dead(tmp_path, hold):
+    async with Stores(tmp_path, "a", lease_s=LEASE_S) as stores, asyncio.timeout(LIMIT_S):
+        stores.pause("a", 0)
+        stores.kill("a", 1)
+        writing = asyncio.create_task(write(stores.client("a"), "a", hold))
+        assert not (await asyncio.wait([writing], timeout=4))[0]
+        stores.pause("a", 0, paused=False)
+        await assert_readable(stores.client("a"), (await writing)[1])
+
+
+async def test_a_caller_that_did_not_run_does_not_blame_the_server(tmp_path):
+    async with Stores(tmp_path, "a", servers=1, lease_s=LEASE_S) as stores, asyncio.timeout(LIMIT_S):
+        [server] = stores.closing(Fleet(stores.network("proxy", "a"))).servers("a")
+        stores.pause("a", 0)
+        asking = asyncio.create_task(server.promptly(server.get([])))
+        await asyncio.sleep(0.6)
+        time.sleep(3)
+        await asyncio.sleep(0.1)
+        assert not asking.done()
+        asking.cancel()

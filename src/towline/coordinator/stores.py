@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Protocol, TypeVar
@@ -38,7 +39,7 @@ class StoreErrands:
         admin = self._admin
         match instruction:
             case do.MakeDurable(ticket, root, site, sources, urgent):
-                make_durable = admin.make_durable if urgent else self._make_durable
+                make_durable = functools.partial(admin.make_durable, urgent=True) if urgent else self._make_durable
                 task = self._copies[ticket] = self._start(
                     lambda: make_durable(root, site, sources),
                     lambda state, result: state.copied(ticket, result if isinstance(result, StoreError) else None),

@@ -60,26 +60,27 @@ class StoreAdmin:
             revision=self._revision(),
         )
 
-    async def _ask_any(self, site: str, key: str, request: Message, reply: Any, *, last_resort: bool = True) -> Any:
-        """`last_resort`: no other site could stand in for this one."""
-        *firsts, last = self._fleet.ranked(site, key)
-        for server in firsts:
+    async def _ask_any(self, site: str, key: str, request: Message, reply: Any, prompt_tries: int = 0) -> Any:
+        """The first `prompt_tries` servers are given up on as soon as they are quiet."""
+        servers = self._fleet.ranked(site, key)
+        for tried, server in enumerate(servers, 1):
             try:
-                return await server.promptly(server.call(request, reply))
+                asking = server.call(request, reply)
+                return await (server.promptly(asking) if tried <= prompt_tries else asking)
             except StoreError as error:
-                if error.code != "unreachable" or not server.is_suspect():
+                if tried == len(servers) or error.code != "unreachable" or not server.is_suspect():
                     raise
-        asking = last.call(request, reply)
-        return await (asking if last_resort else last.promptly(asking))
 
-    async def make_durable(self, root: Digest, site: str, sources: Sequence[str]) -> int:
+    async def make_durable(self, root: Digest, site: str, sources: Sequence[str], *, urgent: bool = False) -> int:
         """Returns, with their size in bytes, once all that `root` reaches is hash-checked and fsynced at `site`.
 
         It is also the repair. From before the call, every collection at `site` must be told to keep `root`.
+        `urgent`: a person waits, so it soon fails at a silent site for which another could stand in.
         """
         request = MakeDurable(leader=self._leader(), root=root, sources=list(sources))
         last_resort = site in sources or len(self._fleet.search_order()) <= self._fleet.network.deployment.copies
-        return int(await self._ask_any(site, root, request, int, last_resort=last_resort))
+        prompt_tries = len(self._fleet.servers(site)) - last_resort if urgent else 0
+        return int(await self._ask_any(site, root, request, int, prompt_tries))
 
     async def is_whole(self, root: Digest, site: str) -> bool:
         return bool(await self._ask_any(site, root, CheckRoot(leader=self._leader(), root=root), bool))

@@ -21,7 +21,7 @@ from towline.store.api import Data, StoreError
 from towline.store.remote import Quiet, Server
 
 _RETRY_EVERY_S = 0.25
-_MAX_PROMPT_DIGESTS = 256  # to give up wrongly on more would cost longer in copies than the wait
+MAX_PROMPT_DIGESTS = 256  # to give up wrongly on more would cost longer in copies than the wait
 
 T = TypeVar("T")
 
@@ -120,11 +120,15 @@ class Fleet:
         digests: Iterable[Digest],
         place: Callable[[Server, list[Digest]], Awaitable[object]],
         failed: Mapping[Server, StoreError] = {},
+        *,
+        patient: bool = True,
     ) -> None:
         """Places each chunk on the first of its servers that works and has room.
 
         It makes no cycle of references, which would keep `place`'s chunks out of the pool until a garbage collection.
         """
+        if len(failed) == len(self.servers(site)) and not patient:  # those that were only quiet get their full time
+            failed, patient = {server: error for server, error in failed.items() if not isinstance(error, Quiet)}, True
         if len(failed) == len(self.servers(site)):
             raise worst(list(failed.values()))
         shares: dict[Server, list[Digest]] = defaultdict(list)
@@ -134,11 +138,11 @@ class Fleet:
         async def place_share(server: Server) -> None:
             try:
                 placing = place(server, shares[server])
-                await (server.promptly(placing) if len(failed) + 1 < len(self.servers(site)) else placing)
+                await (placing if patient or len(self.servers(site)) == 1 else server.promptly(placing))
             except StoreError as error:
                 if error.code not in ("unreachable", "full"):
                     raise
-                await self.spread(site, shares[server], place, {**failed, server: error})
+                await self.spread(site, shares[server], place, {**failed, server: error}, patient=patient)
 
         await for_each(shares, place_share, len(shares))
 
@@ -163,7 +167,7 @@ class Fleet:
         """Asks the servers together, until each chunk is found. Gives holders and sizes, and the failures."""
         found: dict[Digest, tuple[Server, int]] = {}
         errors: list[StoreError] = []
-        request, patient = Claim(digests=list(digests)), patient or len(digests) > _MAX_PROMPT_DIGESTS
+        request, patient = Claim(digests=list(digests)), patient or len(digests) > MAX_PROMPT_DIGESTS
         waiting, enough = len(servers), asyncio.Event()
 
         async def ask(server: Server) -> None:

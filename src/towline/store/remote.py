@@ -1,8 +1,8 @@
 """One store server, as its callers see it.
 
 A server that has failed is `suspect` until it answers again. A host that vanishes sends no reset, and a call to it
-fails only after half a lease. So a caller who has another choice calls `promptly`, and gives up as soon as the server
-leaves a probe unanswered. That may be wrong on a swamped host, and then costs a spare copy or a longer way round.
+fails only after half a lease. So a small errand that has another choice calls `promptly`, and turns to that choice as
+soon as the server leaves two probes unanswered. That may be wrong on a swamped host, so cuts never do it.
 """
 
 import asyncio
@@ -22,6 +22,7 @@ from towline.store.wire import MAX_LEADER_HEADER_BYTES, Chunks, Header, Wire, de
 IDLE_S = 60.0  # how long a connection is kept for reuse
 DOUBT_S = 0.5  # without any answer, after which a server is probed
 _ANSWER_S, _DIAL_ROUND_TRIPS = 1.0, 16  # what the second probe gets
+_STEP_S = 0.05
 _MAX_IDLE_CONNECTIONS = 48
 _PROBE_EVERY_S = 1.0
 
@@ -60,9 +61,9 @@ class Server:
         """Suspect, and slow to fail, so that it is not even worth trying."""
         return self.is_suspect() and self._timed_out
 
-    async def probe(self) -> None:
+    async def probe(self, *, fresh: bool = False) -> None:
         with contextlib.suppress(StoreError):
-            await self.get([])
+            await self._ask(Get(digests=[]), fresh=fresh)
 
     async def hint(self, request: Message) -> None:
         """For a request that only saves time."""
@@ -88,26 +89,30 @@ class Server:
             task.cancel()
 
     async def _check_life(self) -> None:
-        """The second probe takes a new connection, since the idle ones may lead through a gateway that has gone."""
+        """The second probe takes a new connection, since the idle ones may lead through a gateway that has gone.
+
+        The wait is counted in short steps, so that time in which this process did not run is not held against it.
+        """
         began_s, probes = now_s(), [self._background.start(self.probe())]
-        await asyncio.wait(probes, timeout=DOUBT_S)
-        if self._heard_at_s < began_s:
-            self.close()
-            probes = [probe for probe in probes if not probe.done()] + [self._background.start(self.probe())]
-            await asyncio.wait(probes, timeout=self._answer_s, return_when=asyncio.FIRST_COMPLETED)
+        for step in range(math.ceil((DOUBT_S + self._answer_s) / _STEP_S)):
+            if step == round(DOUBT_S / _STEP_S):
+                probes.append(self._background.start(self.probe(fresh=True)))
+            await asyncio.sleep(_STEP_S)
+            if self._heard_at_s >= began_s:
+                return
         # A probe that is still under way clears this, whichever way it ends.
-        self._quiet = self._heard_at_s < began_s and not all(probe.done() for probe in probes)
-        if self._heard_at_s < began_s and not self._quiet:
-            await asyncio.sleep(DOUBT_S)  # it refuses connections, so the call will soon fail by itself
+        self._quiet = not all(probe.done() for probe in probes)
 
     def close(self) -> None:
         while self._idle:
             self._idle.pop()[0].close()
 
-    async def _exchange(self, request: Message, chunks: Sequence[Data]) -> tuple[Header, Chunks]:
+    async def _exchange(
+        self, request: Message, chunks: Sequence[Data], *, fresh: bool = False
+    ) -> tuple[Header, Chunks]:
         while self._idle and now_s() - self._idle[0][1] > IDLE_S:
             self._idle.pop(0)[0].close()
-        if self._idle:
+        if self._idle and not fresh:
             wire = self._idle.pop()[0]
         else:
             link = await self._network.dial(self.endpoint, role="store", timeout_s=self._network.silence_s)
@@ -123,11 +128,13 @@ class Server:
             wire.close()
         return answer
 
-    async def _ask(self, request: Message, chunks: Sequence[Data] = ()) -> tuple[Header, Chunks]:
-        reusing = bool(self._idle)
+    async def _ask(
+        self, request: Message, chunks: Sequence[Data] = (), *, fresh: bool = False
+    ) -> tuple[Header, Chunks]:
+        reusing = bool(self._idle) and not fresh
         try:
             try:
-                header, found = await self._exchange(request, chunks)
+                header, found = await self._exchange(request, chunks, fresh=fresh)
             except OSError as error:
                 self.close()
                 if isinstance(error, TimeoutError) and (not reusing or self.site == self._network.identity.site):

@@ -101,9 +101,10 @@ class SiteWriter:
                 if await server.call(put, list[Digest], [chunks[digest] for digest in missing]) != missing:
                     raise StoreError(f"{server} received other data than was sent")
 
+        is_cut = self._hold.epoch > 0
         try:
             async with self._room:
                 if not self._failure:
-                    await self._fleet.patiently(lambda: self._fleet.spread(self._site, chunks, place))
+                    await self._fleet.patiently(lambda: self._fleet.spread(self._site, chunks, place, patient=is_cut))
         except StoreError as error:
             self._failure = self._failure or error

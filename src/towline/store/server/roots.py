@@ -9,7 +9,7 @@ from towline.protocol.base import Digest
 from towline.protocol.jobs import Stored
 from towline.protocol.store import MAX_DIGESTS, Mark, Marked, Pull
 from towline.store.api import Data, StoreError
-from towline.store.fleet import Fleet
+from towline.store.fleet import MAX_PROMPT_DIGESTS, Fleet
 from towline.store.manifest import load_manifest
 from towline.store.remote import Server
 
@@ -72,11 +72,14 @@ class Roots:
         async def pull(server: Server, share: list[Digest]) -> None:
             await server.call(Pull(digests=share, sources=sources))
 
+        async def spread(share: Sequence[Digest]) -> None:
+            await self._fleet.spread(self._site, share, pull, patient=len(digests) > MAX_PROMPT_DIGESTS)
+
         for _ in range(_MAX_COPY_ROUNDS):
             sizes = await self._sizes_here(digests)
             if not (missing := [digest for digest in digests if digest not in sizes]):
                 return sum(sizes.values())
-            await for_each(batches(missing, MAX_DIGESTS), lambda share: self._fleet.spread(self._site, share, pull), 2)
+            await for_each(batches(missing, MAX_DIGESTS), spread, 2)
         raise StoreError(f"the store at {self._site} keeps losing what is copied to it")
 
     async def make_durable(self, root: Digest, sources: list[str]) -> int:
