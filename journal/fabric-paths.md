@@ -31,7 +31,7 @@ and one thread had to encrypt a step's halos before it could decrypt the other s
 
 ## Between sites
 
-Each lane acknowledges by count, and a packet goes to the lane with the least delay plus load. A lane that falls behind has
+Each lane acknowledges by count, and a packet goes to the lane that should deliver it soonest. A lane that falls behind has
 its packets copied to others; the receiver drops duplicates anyway. A shunned lane is tried with copies of real packets,
 because a throttled gateway answers an empty probe as fast as a healthy one.
 
@@ -49,26 +49,4 @@ I first had every socket changed, which was a mistake. Inside a site Reno added 
 40.4), for a reason that I did not find. Switching a rank's socket back to BBR gave a stall of 240 ms in 3 runs of 10. Only
 sockets that lead to another site are changed now.
 
-## The miss: halos during a checkpoint's copy
-
-The step's p99 was 1.09, 1.27, 1.30 and 1.52 times that without, in four runs, three of them on a contended host. The copy is
-paced at 90% of the link and has connections of its own, so the link's queue should be short; but it shares the gateways' threads,
-the emulated link's processes and the machine with the halos. With about a hundred steps in the window, the p99 is nearly the
-worst step. This has not been profiled, and no second design has been tried. A lower pace is the first thing to try.
-
-## The miss: 4 MB halos
-
-The target is half of stock's time, 17.5 ms. With four ranks a node, 16 MB leaves each node at each step, and would have to
-pass in 7.5 ms. Each half of a router moves about 1 GB/s. Its profile is flat (`perf`, loaded machine):
-
-| Share of a router's time | Outbound | Inbound |
-|---|---|---|
-| Kernel: TCP, the virtual devices, waking | 51% | 54% |
-| Interpreter | 27% | 22% |
-| AES-GCM | 12% | 12% |
-| Copies to and from rings | 10% | 13% |
-
-Stock gives every pair its own core and connection, and has no gateway or cipher. Tried after the first design: the second
-process above, which is kept, and `SO_RCVLOWAT` to wake the receiver once per frame, which cost more than it saved (1.23 and
-1.14 cores per GB/s, against 1.18 and 1.11 without). What would work is a router pair for every one or two ranks, at the price
-of lanes between all of them; that is not built.
+Large halos, throughput and halos beside a checkpoint's copy are in [fabric-bandwidth.md](fabric-bandwidth.md).

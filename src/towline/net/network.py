@@ -66,11 +66,12 @@ class Network:
         return link
 
     async def call(self, address: str) -> Callee:
-        return await handshake.call(await sockets.connect(address, self.home.path), self.credential)
+        sock = await sockets.connect(address, self.home.path, bursts=self.identity.role == "gateway")
+        return await handshake.call(sock, self.credential)
 
     async def call_gateway(self, address: str) -> Callee:
         """The connection ends within two seconds if that host vanishes."""
-        vigil.watch(address, sock := await sockets.connect(address, self.home.path))
+        vigil.watch(address, sock := await sockets.connect(address, self.home.path, bursts=True))
         return await handshake.call(sock, self.credential)
 
     async def open(self, address: str, request: Request) -> Link:

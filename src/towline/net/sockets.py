@@ -23,7 +23,7 @@ def join_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
-async def connect(address: str, base: Path) -> socket.socket:
+async def connect(address: str, base: Path, *, bursts: bool = False) -> socket.socket:
     """A relative Unix path starts at `base`."""
     loop = asyncio.get_running_loop()
     if address.startswith(UNIX):
@@ -33,6 +33,8 @@ async def connect(address: str, base: Path) -> socket.socket:
     host, port = split_address(address)
     family, _, _, _, target = (await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM))[0]
     with _guarded(family) as sock:
+        if bursts:
+            favour_bursts(sock)
         await loop.sock_connect(sock, target)
         tune(sock)
         return sock
@@ -83,7 +85,11 @@ def tune(sock: socket.socket) -> None:
 
 
 def favour_bursts(sock: socket.socket) -> None:
-    """For links between sites. BBR paces each burst of halos at its old estimate, and all but stops every 10 s."""
+    """For links between sites. BBR paces each burst of halos at its old estimate, and all but stops every 10 s.
+
+    Call it before connecting if you can: a socket that has once run BBR stays paced, which spreads any burst over a
+    quarter of a round trip.
+    """
     with contextlib.suppress(OSError):
         if sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):
             for name in (b"reno", b"cubic"):  # the last that this account may choose wins

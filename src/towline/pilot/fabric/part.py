@@ -94,6 +94,10 @@ class Fabric:
             planes=planes,
         )
         self._mailboxes = self._file.mailboxes
+        # Each plane that sends has lanes to dial, and gains nothing without a core for each of its halves.
+        sending_planes = max(1, min(planes, len(os.sched_getaffinity(0)) // 2))
+        for index, rank in enumerate(self._local):
+            self._mailboxes[rank].plane = index % sending_planes
         (context.run_dir / environment.TOPOLOGY_NAME).write_text(environment.TOPOLOGY)
         if context.launch.spec.before or context.launch.spec.after:
             (alone := context.run_dir / "alone").mkdir()

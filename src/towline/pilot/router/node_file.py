@@ -253,10 +253,7 @@ class NodeFile:
         with open(os.open(run_dir / NAME, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
             file.write(header.ljust(8 * _MAILBOX_OF, b"\0") + table)
             file.truncate(first_at + len(local) * mailbox_bytes)
-        created = cls(run_dir)
-        for rank, index in index_of.items():
-            created.mailboxes[rank].plane = index % planes
-        return created
+        return cls(run_dir)
 
     def set_router_sleeps(self, plane: int, sleeps: bool) -> None:
         self._words[_ROUTER_SLEEPS + plane] = sleeps

@@ -16,7 +16,8 @@ from towline.protocol.guests import home_of
 _SEND_AT_BYTES = 64 << 10
 _TICK_S = 0.02
 _UNREACHABLE_S = 1.0
-_SPREAD_AFTER_PACKETS = 32  # a trunk that is used this much gets a lane through a second gateway
+_SPREAD_AFTER_PACKETS = 32  # a trunk that is used this much gets a lane through a second gateway...
+_SPREAD_FULLY_BYTES = 2 << 20  # ...and one with this much in flight through all, so that it can shun a slow one
 _BYTES_PER_LANE = 4 << 20  # in flight: a TCP stream's largest buffer. More lanes than needed would idle and go cold
 _MAX_LANES = 16
 
@@ -79,6 +80,8 @@ class Outbound(Loop[control.ToOutbound]):
         self._flush()
         self._busy.add(node)
         spread = min(2, self._gateways) if sender.sent > _SPREAD_AFTER_PACKETS else 1
+        if sender.pending_bytes > _SPREAD_FULLY_BYTES:
+            spread = self._gateways
         self._widen(node, max(spread, sender.pending_bytes // _BYTES_PER_LANE))
 
     def _widen(self, node: int, lanes: int) -> None:

@@ -14,7 +14,7 @@ from towline.pilot.router.packets import NUMBER
 
 # A lane's TCP window lives in a gateway, out of sight. This guess at it also opens with use, and closes when idle.
 _COLD_WINDOW_BYTES, _WARM_WINDOW_BYTES, _COOLS_AFTER_S = 128 << 10, 3 << 20, 0.2
-_LEAST_DELAY_S = 0.001
+_LEAST_DELAY_S, _TIE_BYTES = 0.001, 12 << 20
 _OVERDUE_FACTOR, _OVERDUE_MARGIN_S = 2.0, 0.010
 _REMEASURE_S = 0.25
 _UNMEASURED_S = 0.1
@@ -42,7 +42,7 @@ class Lane:
     def expected_s(self) -> float:
         """What does not fit the window waits for further round trips. The load that fits only breaks ties."""
         extra_trips = max(0, self.load_bytes - self.window_bytes) / self.window_bytes
-        return (self.delay_s + _LEAST_DELAY_S) * (1 + self.load_bytes / _WARM_WINDOW_BYTES + extra_trips)
+        return (self.delay_s + _LEAST_DELAY_S) * (1 + self.load_bytes / _TIE_BYTES + extra_trips)
 
     def carry(self, packet: _Packet, now_s: float) -> None:
         if not self.flight:
