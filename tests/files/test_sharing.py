@@ -7,6 +7,8 @@ import random
 
 import pytest
 
+from towline.pilot.files import requests
+
 BIG = random.Random(1).randbytes(20 << 20)  # more than a node fetches unasked
 
 
@@ -173,6 +175,13 @@ async def test_an_unlinked_file_lives_while_it_is_open_anywhere_and_then_frees_i
     async with asyncio.timeout(30):
         while any(os.listdir(space.cwd.with_name("unlinked")) for space in job.spaces):
             await asyncio.sleep(0.1)
+
+
+async def test_a_long_wait_for_another_node_is_logged(job, monkeypatch, caplog):
+    monkeypatch.setattr(requests, "_WARN_AFTER_S", 0.05)
+    a, _ = await job.start(2, delay_s=0.1)
+    await a("os.mkdir('d')")
+    assert "waited 0 s for TOKEN" in caplog.text
 
 
 async def test_nothing_changes_without_a_lease(job):

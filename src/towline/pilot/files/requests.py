@@ -8,11 +8,14 @@ import asyncio
 import contextlib
 import enum
 import errno
+import logging
 import os
 import socket
 import struct
 from dataclasses import dataclass
 from pathlib import Path
+
+import msgspec
 
 from towline.host.tasks import Tasks
 from towline.pilot.files.audit import check_file
@@ -33,10 +36,12 @@ from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.unobserved import reads_by_itself
 from towline.pilot.parts import NodeContext
 
+log = logging.getLogger(__name__)
+
 _REQUEST = struct.Struct("qQqqqq")
 _ANSWER = struct.Struct("q")
 _MAX_REQUEST_BYTES = 16 << 10
-_LONGEST_WAIT_S = 0.02
+_LONGEST_WAIT_S, _WARN_AFTER_S = 0.02, 30.0
 _MOST_TO_REMEMBER = MAX_FILES // 2
 _ASK_AGAIN = 0
 _LOCK_EXCLUSIVE, _LOCK_WHOLE_FILE = 1, 2
@@ -108,11 +113,19 @@ class Requests:
             return self.exchange.ring()
         if request not in self._under_way:
             self._under_way[request] = task = self.tasks.start(self._decide(request))
-            task.add_done_callback(lambda _: self._finish(request))
+            slow = asyncio.get_running_loop().call_later(_WARN_AFTER_S, self._warn, request)
+            task.add_done_callback(lambda _: self._finish(request, slow))
         timer = asyncio.get_running_loop().call_later(_LONGEST_WAIT_S, self._answer, request, _ASK_AGAIN)
         self._waiting[request] = sender, timer
 
-    def _finish(self, request: bytes) -> None:
+    def _warn(self, request: bytes) -> None:
+        kind, file_id, *_ = _REQUEST.unpack_from(request)
+        about = readable(self.replica.model.path(file_id)) if file_id in self.replica.model.inodes else "no one file"
+        facts = msgspec.structs.asdict(self.context.launch.incarnation)
+        log.warning("a process has waited %.0f s for %s, about %s", _WARN_AFTER_S, Kind(kind).name, about, extra=facts)
+
+    def _finish(self, request: bytes, slow: asyncio.TimerHandle) -> None:
+        slow.cancel()
         task = self._under_way.pop(request)
         self._answer(request, -errno.EIO if task.cancelled() or task.exception() else task.result())
 
