@@ -136,6 +136,7 @@ def lose_each_daemon(directory, spanning, kinds=("kill", "lose_host"), rounds=1)
                 lab.fault(kind, daemon=victim)
             elif kind == "lose_host":
                 lab.fault("coordinator_crash")
+                began_s = now_s()  # the call first notes for a while what is not synced
             else:
                 lab.fault(kind, daemon=_leader(lab))
             users.submit(name := f"probe{next(numbers)}", probe)
