@@ -23,9 +23,16 @@ The five promises, with their edges, and what the manual adds. "Checker" means `
 | The queue's signals never reach the program; live output repeats no line | Checker |
 | Any node may return with an empty or older disk; a cold start loses nothing; clock steps change nothing | Checker, under those faults |
 | No single point of failure; the loss of a daemon restarts no job; failover takes under 5 s | The `lasting` and `failover` campaigns |
-| Data is fsynced | Not here: the lab has one page cache. See `docs/performance/machines.md`. |
-| With every copy destroyed, the job falls back and says so; one site never poses as two; garbage goes | Not here: the simulation |
-| Refusals, limits, credentials, bounded memory | Not here: each part's tests |
+| Locks exclude across nodes and restarts; racing creations and renames have one winner; appends are atomic; ranges of one file are right, and seen through a third rank | `sharer.c`, which notes a wrong sight where no restart erases it |
+| MPI-IO, windows, a pending collective, a second thread, a child and spawned processes survive a cut; pids, inodes, the monotonic clock, stdin, an unlinked file and `$TMPDIR` go on rightly | `sharer.c` |
+| An array is acknowledged whole; a failing job gets all its retries | Checker |
+| What is fetched from a running, failed or cancelled job is part of a true run | Checker: logs are prefixes of stock `mpiexec`'s |
+| Data is fsynced; leases hold between unrelated clocks; a revoked person stays out; a removed job leaves nothing | Checker, on separate machines |
+| With every copy destroyed, the job falls back and says so; one site never poses as two | Not here: the simulation |
+| Refusals, limits, users' privacy from each other, `rerun`, bounded memory, sites that really differ in glibc or processor | Not here: each part's tests |
+
+The list was made twice, the second time again from the design and the manual alone. The rows from "Locks" to "fsynced" are what the
+second had and the first checker did not judge.
 
 ## Telling incarnations apart without an epoch
 
@@ -45,6 +52,20 @@ gangs would merge, and one rank would appear twice.
 A frozen rank may thaw between a receive's return and its note, and that is no delivery. So a gang counts as live until the
 *beginning* of its last receive that returned.
 
+## On separate machines
+
+The lab's machines share one clock and one page cache, which are just what leases and durability must not lean on. Three things had to
+change to judge a record from thirteen machines.
+
+| Problem | Options | Chosen |
+|---|---|---|
+| Each machine's notes are on its own boot clock | Align the clocks with time namespaces; or measure the offsets | Measure, by the quickest of many round trips to the users' machine: within 2 ms. Aligning them would hide a lease that is compared across machines. |
+| A site's chunks are on two hosts, and must be read just when they count | An auditor on each host that is itself a client; or one auditor that asks each host for a hash | One auditor. A client on a cut-off host would see nothing count. |
+| Faults come from outside, on another clock | Import their list; or record what was felt | Every machine times the silences of all others. |
+
+To see that it has teeth, the stores' `fsync` of chunk files was taken out, and all hosts lost power once. The auditor then found 67 jobs whose
+inputs, checkpoint or output had counted and were not whole. With the `fsync` it has found none.
+
 ## Broken builds
 
 Six edits, each caught within a minute. A seventh, restoring what was in flight twice, was dropped: MPICH aborts on a repeated
@@ -58,14 +79,19 @@ the newest message instead of the oldest breaks promise 3 and nothing else.
 | One store server that stayed down stopped a job's checkpoints for good. It alone held part of a cut, and every later cut named those chunks without sending them. | The 11th store kill of the failover campaign | Fixed: the next cut is whole. It is a test. |
 | The same for final output. The first fix missed a site that had confirmed its copy and then lost a server. | `lasting` | Fixed. It is a test. |
 | A job at a site that stayed cut off waited for idle slots, which younger jobs always took first. | `lasting` | Fixed: it queues by its age. |
-| One agent with a full disk launched nothing, yet jobs were still placed at its site, and they held slots at the others. Every user stood still. | `lasting`, in 4 of 6 labs | Fixed: it launches anyway. Nothing yet times out a launch that no node acknowledges. |
+| One agent with a full disk launched nothing, yet jobs were still placed at its site, and they held slots at the others. Every user stood still. | `lasting`, in 4 of 6 labs | Fixed: it launches anyway. A launch that no node acknowledges now times out. |
 | `slow_producer \| towline run` gave rank 0 an empty stdin, and exited 0 | A caveat in the manual | Fixed |
 | A variable that only an imported module reads stayed behind, and the program took its default | A caveat | Fixed |
 | `run` deleted the only copy of the results if writing them back failed, and overwrote a file that the user had edited meanwhile | Trying a caveat's edges | Fixed |
-| `--checkpoint files` without a marker could mix the files of two steps | A caveat | Reworked: six programs that rest mid-set gave no mixed set in 261 checkpoints. It stays a guess, with the limits in `docs/proxy.md`. |
+| `--checkpoint files` without a marker could mix the files of two steps | A caveat | Reworked: six programs that rest mid-set gave no mixed set in 261 checkpoints. It was still a guess, so a marker is now required. |
 | A lone coordinator could acknowledge a job that no mirror had | A caveat | Fixed |
 | An EC2 worker's user data held the site's credential | A caveat | Fixed |
-| A rank uses the `libm` of the site where it starts, so last bits can depend on first placement | A caveat | Open, and stated in `docs/unchanged.md` |
+| A rank uses the `libm` of the site where it starts, so last bits can depend on first placement | A caveat | Fixed: a job brings its glibc, commands and Python |
+| A read-only mapping went stale when another node wrote; a raw read could get zeros; inputs outside the directory could differ by site; a named semaphore excluded nobody on another node; a lock wait ignored signals and deadlocks | Caveats | Fixed, or the job fails with the cause |
+| An obstacle to checkpoints that first came hours in failed the job; a variable that looked like a secret silently stayed behind | Caveats | Fixed |
+| A restored 512-rank job stood still at its last step, and was restarted after 90 s, again and again. Ranks that waited for other nodes' file changes napped for 50 µs each, and 82 of them on 2 cores starved the proxy that had to apply the changes. | The wide member, tried first on machines far too small for it | Fixed: the naps grow. The first guess, polling in `MPI_Finalize`, was a real fault too but not this one; `strace` on a live stall told them apart. |
+| On the same machines, a cut failed after two minutes with "it does not answer", although no host was down. A proxy that had been off the processor blamed the store server. | The same | Fixed: cuts wait in full. It is a test. |
+| A rank's `sleep 0.04` never ended, and most cuts then timed out. A signal had made the seccomp listener poll as failed, and the event loop never polled it again. | `sharer.c` under `random`, once in 1,260 faults, 15 s after the last | Fixed. The cause was found by reading: 4 labs of 8 minutes that did little but start children between cuts did not bring it back. |
 
 The wrong guess: that breaches would come from many overlapping faults. About 5,700 of those found none, because each is healed
 within 16 s, and healing hides whatever merely waits for it. The first real hole showed where a single fault was left alone. The
@@ -88,13 +114,21 @@ Each test that was changed after it failed was read again here, and tried on a c
 | The pin test waited 240 s instead of 130 | Weaker. Now 120, which showed that one slow collection put off the next for too long. |
 | Fifty expiries got 6,000 s more | Weaker, and needless. Undone. |
 | Lab faults: the job is held until the last fault | Stricter. |
-| Lab faults: a wiped site may cost one restart | Looser in that one case, which nothing promised. |
+| Lab faults: a wiped site may cost one restart | No longer justified, since a later cut now writes everything again: 20 wipes of a running job's site restarted it 0 times. Strict again, and the one case that still restarted a job, a wipe that took two cuts, is fixed. |
 | Cuts in `MPI_Init`: gates instead of sleeps | As strict. |
 | "Reads with no lease": a directed test instead of 400 seeds | As strict, and no longer luck. |
 | An agent with a full disk launches | The old test demanded the hang. The order of write and launch is still checked. |
 | Files: the test's relay hangs up; messages never overtake files | As strict. |
 | File formats: a gate after the program | Weaker on a slow machine, where the cuts may find the program ended. The gates are now inside the programs. |
 | Restart sets: both ranks start at the same step | As strict. Its second cause was a real bug, and is fixed. |
+| Unordered file operations: link counts are compared for regular files only | A new test, so nothing was loosened. It passes over hard links to a symbolic link, which the output turns into separate links with the same target, as `docs/files.md` says. |
+| The checker no longer fetches a job that its user is removing | As strict: the job was fetched and judged before its removal began. |
+| Restart sets: markers replace lulls | Weaker at first, since three cuts could return one capture. It now needs three different steps. |
+| Simulation: real proxies and stores replace the models | As strict, but for the day-long job, whose lease was stretched: it spans 150 leases, not thousands. |
+| Simulation: destroying a copy restarts its server; slower messages; either true text for a full store | As strict, or harsher. |
+| Leases: a lifeline replaces probes; mirrors: the term is proven before a site is killed | As strict. The firewall test is stricter. |
+| A changed input too large to travel; an obstacle that stays | Stricter; the same. |
+| Silent store servers: promptness is asked of uploads, no longer of cuts | Narrower, and rightly: promptness in cuts was the bug above. |
 
 The checker made mistakes of its own, and their mending went to someone else for review in turn.
 
@@ -105,4 +139,6 @@ The checker made mistakes of its own, and their mending went to someone else for
 | It took the release of an idle pilot for a fault, and so once missed a broken build. | Counting only real faults. |
 | The small storm came before the first checkpoint, so nothing could be restored. | Checkpoints every 5 s. The full storm keeps the default. |
 | The failover campaign outlasted its pilots, and counted the planned move as a restart. | A longer wall limit. |
-| It took a restored gang that was cut again within 0.2 s for a partial one, twice in one storm. The 9 silent ranks were alive in its own census, but had not yet made a note. | Excusing a restored rank if a whole gang later resumes from it. The same record was judged again. The review notes that half a gang whose next cut reused the others' old images would pass this rule, and meet only those on messages and output. |
+| It took a restored gang that was cut again within 0.2 s for a partial one, twice in one storm. The 9 silent ranks were alive in its own census, but had not yet made a note. | Excusing a restored rank if a whole gang later resumes from it. The same record was judged again. The review notes that half a gang whose next cut reused the others' old images would pass this rule, and meet only those on messages and output. It was then narrowed: the gang must also be gone in 2 s, or the census must show enough ranks that no note names. |
+| It called a job of one rank split, when that thawed after its lease and got four messages from itself. Those never leave MPICH, and the rank stopped at its next write. | Giving those jobs two ranks. The rule is unchanged. |
+| The build that counts one copy was no longer caught: a lone coordinator now withholds what no second site has recorded. | Staging it under three coordinators. |
