@@ -6,7 +6,7 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
-enum { FIRST_HIDDEN_FD = 900, MAX_HOOKS = 8 };
+enum { FIRST_HIDDEN_FD = 900, MAX_HOOKS = 8, FIRST_NAP_NS = 2000000, LONGEST_NAP_NS = 128000000 };
 struct report report;
 TLS volatile int no_cut_depth, cut_deferred, can_be_parked;
 volatile int restores;
@@ -18,8 +18,12 @@ int shim_active(void) { return page != 0; }
 int shim_rank(void) { return report.rank; }
 const char *shim_run_dir(void) { return RUN_DIR; }
 
+/* The naps grow, since hundreds of waiting processes could otherwise take the core from the proxy that they wait for. */
 void shim_await_lease(void) {
-    while (page && host_ns(CLOCK_BOOTTIME) >= page->lease_until_ns) SYS(nanosleep, &((struct timespec){0, 2000000}));
+    for (long nap_ns = FIRST_NAP_NS; page && host_ns(CLOCK_BOOTTIME) >= page->lease_until_ns;) {
+        SYS(nanosleep, &((struct timespec){0, nap_ns}));
+        if (nap_ns < LONGEST_NAP_NS) nap_ns *= 2;
+    }
 }
 
 /* libc starts threads of its own with every signal blocked, for asynchronous I/O and name lookups. The first thing that
