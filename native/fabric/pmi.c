@@ -32,6 +32,11 @@ void die(const char *cause) {
 
 static const char *variable(const char *name, const char *otherwise) { return getenv(name) ?: otherwise; }
 
+static const char *after(const char *request, const char *label) {
+    const char *found = strstr(request, label);
+    return found ? found + strlen(label) : "";
+}
+
 /* The processes of one MPI_COMM_WORLD have consecutive ids. */
 static int first_of_world(void) { return own_id() - atoi(variable("PMI_RANK", "0")); }
 
@@ -54,7 +59,7 @@ static void answer_name_request(const char *verb, const char *request) {
     char path[512], port[MAX_LINE_BYTES / 2] = "";
     const char *scratch = getenv("TOWLINE_SCRATCH"), *given = strstr(request, " port=");
     uint64_t hash = 14695981039346656037UL; /* FNV-1a */
-    for (const char *at = strstr(request, " service="); *at && *at != '\n' && at != given; at++)
+    for (const char *at = strstr(request, " service=") ?: ""; *at && *at != '\n' && at != given; at++)
         hash = (hash ^ *at) * 1099511628211UL;
     snprintf(path, sizeof path, "%s/.mpi-name-%016lx", scratch ? scratch : ".", hash);
     if (given) snprintf(port, sizeof port, "%.*s", (int)strcspn(given + 6, "\n"), given + 6);
@@ -86,7 +91,7 @@ static void answer_spawn(const char *request, size_t length) {
 }
 
 static void answer_request(const char *request) {
-    if (IS("cmd=get ")) answer_get(strstr(request, " key=") + 5);
+    if (IS("cmd=get ")) answer_get(after(request, " key="));
     else if (IS("cmd=init ")) ANSWER("cmd=response_to_init rc=0 pmi_version=1 pmi_subversion=1\n");
     else if (IS("cmd=get_maxes")) ANSWER("cmd=maxes rc=0 kvsname_max=256 keylen_max=64 vallen_max=1024\n");
     else if (IS("cmd=get_appnum")) ANSWER("cmd=appnum rc=0 appnum=%s\n", getenv("TOWLINE_APPNUM"));
@@ -99,7 +104,7 @@ static void answer_request(const char *request) {
     else if (IS("cmd=unpublish_name")) answer_name_request("unpublish", request);
     else if (IS("cmd=lookup_name")) answer_name_request("lookup", request);
     else if (IS("cmd=abort")) {
-        int code = atoi(strstr(request, "exitcode=") + 9);
+        int code = atoi(after(request, "exitcode="));
         shim_enter(); /* an image taken now would forget the abort */
         tell_proxy(" abort ", code);
         SYS(exit_group, code);

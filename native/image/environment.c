@@ -9,7 +9,11 @@ void set_up_pins(const char *list) {
     if (!list || strlen(whole) + strlen(list) >= sizeof whole) return;
     char *rest = strcpy(split, list);
     pins[0] = strcat(whole, list);
-    for (int i = 1; i < MAX_PINS - 1; i++) pins[i] = strsep(&rest, ";");
+    for (int count = 1, at; rest && count < MAX_PINS - 1;) {
+        char *pin = strsep(&rest, ";");
+        for (at = 0; at < count && strncmp(pins[at], pin, strcspn(pin, "=") + 1);) at++;
+        if (at == count) pins[count++] = pin; /* there is room to lengthen each variable only once */
+    }
 }
 
 static int is_search_path(const char *entry) {

@@ -33,6 +33,15 @@ EXPORT ssize_t readlink(const char *path, char *target, size_t size) {
 
 static struct iovec word(const char *text) { return (struct iovec){(void *)(text ?: ""), strlen(text ?: "") + 1}; }
 
+/* Its words end, they fit the tables of shim_execute, and one follows the empty one. */
+static int is_whole(const char *answer, long bytes) {
+    long words = 0, empty_at = bytes;
+    if (bytes < 1 || bytes > ANSWER_BYTES || answer[bytes - 1]) return 0;
+    for (long at = 0; at < bytes; at += strlen(answer + at) + 1, words++)
+        if (!answer[at] && at < empty_at) empty_at = at;
+    return words <= MOST_WORDS && empty_at < bytes - 1;
+}
+
 /* Sends the file's real path, the path as given, argv[0] and the library path. -ENOENT: the job brings nothing. */
 static long ask(const char *path, const char *name, const char *libraries, char *answer) {
     struct sockaddr_un proxy = {AF_UNIX, RUN_DIR "/software.sock"};
@@ -47,7 +56,7 @@ static long ask(const char *path, const char *name, const char *libraries, char 
         struct iovec words[] = {word(answer), word(path), word(name), word(libraries)};
         while ((result = SYS(writev, fd, words, 4)) == -EINTR) continue;
         while (result >= 0 && (result = SYS(recvfrom, fd, answer, ANSWER_BYTES, MSG_TRUNC)) == -EINTR) result = 0;
-        if (result >= 0 && (result > ANSWER_BYTES || !result)) result = -E2BIG;
+        if (result >= 0 && !is_whole(answer, result)) result = -E2BIG;
     }
     SYS(close, fd);
     return result;

@@ -35,6 +35,8 @@ class Report:
             self.address: int = struct.unpack("q", puppet.receive(8))[0]
             *numbers, self._hidden = layout.REPORT.unpack(puppet.read(self.address, layout.REPORT.size))
             self.rank, self.resume, self.brk, self.vdso, self.registers, self.pending, self._channel, count = numbers
+            if not 0 <= count <= layout.MAX_EXCLUDED:
+                raise CannotCut("a process has overwritten the memory of Towline's library. Check it for stray writes")
             ranges = puppet.read(self.address + layout.REPORT.size, count * layout.RANGE.size)
         self.excluded: list[Run] = sorted(run for run in layout.RANGE.iter_unpack(ranges) if run[0])
 

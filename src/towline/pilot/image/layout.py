@@ -25,6 +25,7 @@ VDSO_CALLS = ("clock_gettime", "gettimeofday", "time", "getcpu", "clock_getres",
 
 REPORT = struct.Struct("32x8q8192s")  # struct report, up to its table of excluded ranges
 RANGE = struct.Struct("2q")
+MAX_EXCLUDED = 2048
 HANDOVER = struct.Struct(f"{len(VDSO_CALLS) + 2}q")
 
 

@@ -1,0 +1,30 @@
+/* The input is the proxy's answer to an exec. */
+#include "harness.h"
+typeof(readlink) shim_readlink;
+#define readlink shim_readlink
+#include "image/software.c"
+
+static const char *reply;
+static size_t reply_bytes;
+
+void *find_hidden(struct hidden_function *function) { abort(); }
+const char *variable(char *const *env, const char *prefix) { return "lib"; }
+int shim_active(void) { return 1; }
+void shim_enter(void) {}
+void shim_leave(void) {}
+
+static size_t total_bytes(char **list) { return *list ? strlen(*list) + total_bytes(list + 1) : 0; }
+
+static long pretend(long number, long a, long b, long c, long d, long e, long f) {
+    if (number == SYS_execve) assert(strlen((char *)a) + total_bytes((char **)b) + total_bytes((char **)c) < reply_bytes + 20);
+    if (number != SYS_recvfrom) return 0;
+    memset((char *)b, '#', c); /* as an uninitialised stack may be */
+    memcpy((char *)b, reply, reply_bytes < c ? reply_bytes : c);
+    return reply_bytes;
+}
+
+int LLVMFuzzerTestOneInput(const char *data, size_t size) {
+    reply = data, reply_bytes = size;
+    shim_execute("./a", (char *[]){"a", "b", 0}, (char *[]){"A=1", "B=2", "A=3", 0});
+    return 0;
+}

@@ -1,0 +1,47 @@
+"""The C that parses input inside a rank, under the address and undefined-behaviour sanitizers.
+
+For a coverage-guided run, build a harness with `clang -fsanitize=fuzzer,address,undefined` and without driver.c.
+"""
+
+import random
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tests.fuzz.test_decoders import mutated
+
+HERE = Path(__file__).parent
+EXAMPLES = {
+    "pmi": [
+        b"cmd=get kvsname=a key=-allgather-1-2\n",
+        b"cmd=get kvsname=a key=PMI_process_mapping\n",
+        b"cmd=publish_name service=a port=b\n",
+        b"cmd=lookup_name service=a\n",
+        b"cmd=abort exitcode=3\n",
+        b"mcmd=spawn\nnprocs=2\nendcmd\n",
+    ],
+    "pins": [
+        b"A=1;LD_PRELOAD=ours;LD_LIBRARY_PATH=lib\0A=2\0LD_PRELOAD=theirs\0LD_LIBRARY_PATH=",
+        b"LD_PRELOAD=a;LD_PRELOAD=b;LD_PRELOAD=c\0LD_PRELOAD=" + b"x" * 3000,
+        b"A=1;" * 40,
+    ],
+    "software": [
+        b"A=\0C=3\0\0ld.so\0ld.so\0--argv0\0a\0./a\0",
+        b"\0./a\0" + b"word\0" * 40,
+        b"A=1\0" * 2 + b"\0a\0a\0",
+    ],
+}
+
+
+@pytest.mark.parametrize("name", EXAMPLES)
+def test_damaged_input_never_leads_out_of_bounds(tmp_path, name):
+    sources, luck = [HERE / "native" / f"{each}.c" for each in (name, "driver")], random.Random(name)
+    options = ["-g", "-D_GNU_SOURCE", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
+    subprocess.run(["cc", *options, f"-I{HERE.parents[1]}/native", *sources, "-o", tmp_path / name], check=True)
+    inputs = EXAMPLES[name] + [mutated(luck, luck.choice(EXAMPLES[name])) for _ in range(5000)]
+    stream = b"".join(len(data).to_bytes(4, "little") + data for data in inputs)
+    command = [tmp_path / name]
+    run = subprocess.run(command, input=stream, capture_output=True, env={"ASAN_OPTIONS": "detect_leaks=0"}, timeout=60)
+    assert run.returncode == 0, run.stderr.decode(errors="replace")
+    assert int(run.stdout) == len(inputs)
