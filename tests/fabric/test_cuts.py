@@ -93,4 +93,4 @@ async def test_an_unknown_format_is_refused(tmp_path):
     store = MemoryStore()
     manifest = await store.put_manifest(msgspec.msgpack.encode({"version": in_flight.VERSION + 1}))
     with pytest.raises(ValueError, match=f"format {in_flight.VERSION + 1}"):
-        await in_flight.restore([manifest], store, tmp_path, None)
+        await in_flight.read([manifest], store, [0])

@@ -2,16 +2,22 @@
 
 import contextlib
 import shutil
+import subprocess
 import sys
+from dataclasses import replace
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.fabric.test_through_proxies import restart_three_times
+from tests.support.mesh import Mesh, spec_of
 from tests.support.rig import Rig
+from towline.pilot.fabric import Fabric
 from towline.pilot.fabric.spawn_request import MAX_REQUEST_BYTES, CannotSpawn, Command, parse
+from towline.protocol.guests import GUESTS_PER_RANK
 from towline.protocol.orders import Exited, Started
 
 PRELUDE = """
@@ -76,6 +82,8 @@ print(os.path.basename(os.getcwd()))"""
         ("MPI.COMM_SELF.Spawn('no-such-program')", 127, "no-such-program: not found"),
         ("MPI.COMM_SELF.Spawn('true')", 1, "never called MPI_Init"),
         ("spawn('', 257)", 1, "at most 256 spawned processes at once"),
+        ("MPI.COMM_SELF.Spawn('true', ['a\\nb'])", 1, "cannot pass on a line break"),
+        ("MPI.COMM_SELF.Spawn('true', ['x' * 60000] * 20)", 1, "longer than 1 MiB"),
     ],
 )
 async def test_a_bad_end_fails_the_job_with_its_cause(tmp_path, call, status, text):
@@ -96,6 +104,83 @@ print(many.remote_size)
         spec = await rig.spec(1, sys.executable, "-c", script)
         exited = await rig.launch(spec, await rig.add_nodes("a")).report(Exited)
         assert await rig.printed(exited) == "256\n" + "0 of 256\n" * 256
+
+
+async def test_a_step_cannot_spawn(tmp_path):
+    (inputs := tmp_path / "inputs").mkdir()
+    (inputs / "step.py").write_text(f"{PRELUDE}spawn('')")
+    async with Rig(tmp_path) as rig:
+        spec = await rig.spec(1, "true", inputs=inputs, before=f"{sys.executable} step.py")
+        exited = await rig.launch(spec, await rig.add_nodes("a")).report(Exited)
+    assert "only the job's ranks may spawn processes" in exited.failure
+
+
+async def test_no_number_is_used_twice_in_a_job(tmp_path):
+    async with Mesh(tmp_path, spec_of(2, "true"), [("a", [0, 1])]) as mesh:
+        fabric, used = mesh.fabrics[0], set()
+        for _ in range(GUESTS_PER_RANK // 8):
+            for guest in fabric.add_guests(0, 8):
+                used.add(guest)
+                fabric.remove_guest(guest)
+        with pytest.raises(CannotSpawn, match="at most 8,192") as refusal:
+            fabric.add_guests(0, 1)
+        assert not refusal.value.may_pass
+        assert len(used | set(fabric.add_guests(1, 1))) == GUESTS_PER_RANK + 1
+
+
+def test_one_process_tells_apart_as_many_guests_as_it_may_meet_and_then_says_so(tmp_path):
+    (source := tmp_path / "meet.c").write_text(r"""#include "fabric/guests.c"
+#include <assert.h>
+#include <stdio.h>
+#include <stdlib.h>
+struct node *node = &(struct node){.ranks = 3};
+void die(const char *cause) { printf("%d: %s", guests_met, cause), exit(1); }
+void messages_meet(int peer) {}
+void shim_exclude(void *start, size_t length) {}
+void *map_run_file(const char *name, int number, size_t *size) { return 0; }
+int main(void) {
+    for (int n = 0; n < 20000; n++) {
+        int id = FIRST_GUEST + n % 64 * GUESTS_PER_RANK + n / 64;
+        assert(peer_of(id) == 3 + n && peer_of(id) == 3 + n && id_of(3 + n) == id && peer_of(FIRST_GUEST) == 3);
+    }
+}""")
+    subprocess.run(["cc", f"-I{Path(__file__).parents[2]}/native", source, "-o", tmp_path / "meet"], check=True)
+    run = subprocess.run([tmp_path / "meet"], capture_output=True, text=True)
+    assert run.stdout.startswith("16384: one process may be connected to at most 16,384")
+
+
+async def test_mailboxes_never_outgrow_a_small_dev_shm(tmp_path, monkeypatch):
+    def leave(free_bytes):
+        monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=free_bytes))
+
+    async def restored(free_bytes):
+        leave(free_bytes)
+        (run_dir := tmp_path / str(free_bytes)).mkdir()
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback((other := Fabric(replace(mesh.contexts[0], run_dir=run_dir))).close)
+            await other.start([saved])
+            return other.guests(), sum(file.stat().st_size for file in run_dir.glob("mailbox.*"))
+
+    async def same(payload, _=()):
+        return payload
+
+    leave(64 << 20)
+    store = SimpleNamespace(put_manifest=same, get_manifest=same)
+    async with Mesh(tmp_path, spec_of(1, "true"), [("a", [0])], store) as mesh:
+        fabric = mesh.fabrics[0]
+        first, *others = fabric.add_guests(0, 10)
+        for count, may_pass in (1, True), (11, False):
+            with pytest.raises(CannotSpawn, match="/dev/shm has room for the messages of only 10") as refusal:
+                fabric.add_guests(0, count)
+            assert refusal.value.may_pass == may_pass
+        fabric.remove_guest(first)
+        others += fabric.add_guests(0, 1)
+        saved = await (await fabric.freeze()).store(store)
+        guests, size_bytes = await restored(56 << 20)
+        assert guests == others
+        assert size_bytes < 10 * (13 << 20)
+        with pytest.raises(RuntimeError, match="/dev/shm has room"):
+            await restored(512 << 10)
 
 
 async def test_a_pool_of_mpi4py_futures_works_through_restarts(tmp_path, stop):

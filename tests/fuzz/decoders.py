@@ -31,8 +31,12 @@ from towline.net.channel import Channel
 from towline.net.link import TAG_BYTES, Cipher, Link
 from towline.pilot.fabric import in_flight, spawn_request
 from towline.pilot.files import board, snapshot, unobserved
-from towline.pilot.image import packing
+from towline.pilot.files import requests as file_requests
+from towline.pilot.files.errors import Unseen
+from towline.pilot.image import capture, layout, packing
 from towline.pilot.image import records as images
+from towline.pilot.image.puppet import Puppet
+from towline.pilot.parts import CannotCut
 from towline.pilot.router import node_file, packets, wire
 from towline.pilot.uplink import Uplink
 from towline.programs import glibc
@@ -383,17 +387,60 @@ def file_log():
 
 
 @decoder
+def rank_reports():
+    """The input is the report's numbers and its table of ranges. The bitmap between them has no structure."""
+
+    def read(data):
+        near, far = socket.socketpair()
+        with near, far:
+            far.sendall(bytes(8 + 32) + data[:64] + b"\x0f" * 8192 + data[64:]), far.shutdown(socket.SHUT_WR)
+            report = capture.Report(Puppet(near, 1))
+            assert len(report.excluded) * layout.RANGE.size <= len(data) - 64
+            assert 1 << 20 not in report or report._channel == 1 << 20
+
+    return Decoder(read, (ConnectionError, CannotCut), [struct.pack("12q", *range(7), 2, 1 << 30, 4096, 0, 0)])
+
+
+class _Obliging(int):
+    """Stands for every part that a file request is passed on to."""
+
+    __getattr__ = __call__ = __enter__ = __aenter__ = lambda self, *_, **__: self
+    __exit__ = lambda *_: None  # noqa: E731
+    __aexit__ = lambda *_: asyncio.sleep(0)  # noqa: E731
+    __contains__ = lambda _, file_id: file_id < 100  # noqa: E731
+    __iter__ = lambda self: iter((self, self))  # noqa: E731
+
+    def __await__(self):
+        return self
+        yield
+
+
+@decoder
+def file_request():
+    """Whatever is raised here gives the process EIO."""
+    loop, part = asyncio.new_event_loop(), _Obliging()
+    server = file_requests.Requests.__new__(file_requests.Requests)
+    vars(server).update(dict.fromkeys([*server.__dataclass_fields__, "_header"], part), prepare_to_execute=part)
+    part.path = lambda _: b"name"
+
+    def read(data):
+        file_requests._ANSWER.pack(loop.run_until_complete(server._decide(data)))
+
+    kinds = [kind for kind in file_requests.Kind if kind.name != "UNSEEN"]
+    examples = [file_requests._REQUEST.pack(kind, 1, 0, 9, 1, 5) + b"/a\0b" for kind in kinds]
+    return Decoder(read, (struct.error, ValueError, IndexError, Unseen), examples)
+
+
+@decoder
 def messages_in_flight():
-    loop, mailboxes = asyncio.new_event_loop(), {0: SimpleNamespace()}
-    file = SimpleNamespace(mailboxes=mailboxes, add_guest=lambda guest: None)
-    receivers = [in_flight._Receiver(rank=0, phase=node_file.Phase.IN_MPI, chunks=[], spawned=1)]
+    loop = asyncio.new_event_loop()
+    receivers = [in_flight.Receiver(rank=0, phase=node_file.Phase.IN_MPI, chunks=[], spawned=1)]
 
     async def same(data):
         return data
 
     def read(data):
-        reader = SimpleNamespace(get_manifest=same, get=lambda _: same(b""))
-        loop.run_until_complete(in_flight.restore([data], reader, FILE.parent, file))
+        loop.run_until_complete(in_flight.read([data], SimpleNamespace(get_manifest=same), [0]))
 
     example = encode(in_flight._Manifest(version=in_flight.VERSION, receivers=receivers))
     return Decoder(read, (ValueError, msgspec.DecodeError, RecursionError), [example])

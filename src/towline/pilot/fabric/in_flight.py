@@ -22,7 +22,7 @@ class _Version(Record):
     version: int
 
 
-class _Receiver(Record):
+class Receiver(Record):
     rank: int
     phase: Phase
     chunks: list[Digest]
@@ -30,7 +30,7 @@ class _Receiver(Record):
 
 
 class _Manifest(_Version):
-    receivers: list[_Receiver]
+    receivers: list[Receiver]
 
 
 class InFlight:
@@ -47,7 +47,7 @@ class InFlight:
             starts = range(0, len(records), MAX_CHUNK_BYTES)
             chunks = [await writer.put(memoryview(records)[at : at + MAX_CHUNK_BYTES]) for at in starts]
             spawned = self._spawned.get(rank, 0)
-            receivers.append(_Receiver(rank=rank, phase=self._phases[rank], chunks=chunks, spawned=spawned))
+            receivers.append(Receiver(rank=rank, phase=self._phases[rank], chunks=chunks, spawned=spawned))
         payload = msgspec.msgpack.encode(_Manifest(version=VERSION, receivers=receivers))
         return await writer.put_manifest(payload, [chunk for receiver in receivers for chunk in receiver.chunks])
 
@@ -60,26 +60,27 @@ def saved_path(run_dir: Path, rank: int) -> Path:
     return run_dir / f"saved.{rank}"
 
 
-async def restore(saved: Sequence[Digest], reader: Reader, run_dir: Path, file: NodeFile) -> dict[int, int]:
-    """Adds the guests that were alive. Returns how many guests each rank has had."""
-    receivers: dict[int, _Receiver] = {}
+async def read(saved: Sequence[Digest], reader: Reader, ranks: Sequence[int]) -> list[Receiver]:
+    """Of `ranks`, and of their guests that were alive."""
+    receivers: dict[int, Receiver] = {}
     for payload in await asyncio.gather(*map(reader.get_manifest, saved)):
         if (version := msgspec.msgpack.decode(payload, type=_Version).version) != VERSION:
             raise ValueError(f"the checkpoint's messages are in format {version}, and this Towline reads {VERSION}")
         receivers |= {each.rank: each for each in msgspec.msgpack.decode(payload, type=_Manifest).receivers}
-    mailboxes = file.mailboxes
-    if missing := mailboxes.keys() - receivers.keys():
+    homes = set(ranks)
+    if missing := homes - receivers.keys():
         raise ValueError(f"the checkpoint has no record of the messages for rank {min(missing)}")
-    for guest in filter(is_guest, receivers):
-        if home_of(guest) in mailboxes:
-            file.add_guest(guest)
+    return [receiver for rank, receiver in receivers.items() if home_of(rank) in homes]
 
-    async def fetch(receiver: _Receiver) -> None:
-        mailboxes[receiver.rank].phase = receiver.phase
+
+async def restore(receivers: Sequence[Receiver], reader: Reader, run_dir: Path, file: NodeFile) -> None:
+    async def fetch(receiver: Receiver) -> None:
+        if is_guest(receiver.rank):
+            file.add_guest(receiver.rank)
+        file.mailboxes[receiver.rank].phase = receiver.phase
         for chunk in receiver.chunks:
             data = await reader.get(chunk)
             with open(saved_path(run_dir, receiver.rank), "ab") as unread:
                 unread.write(data)
 
-    await asyncio.gather(*(fetch(receivers[rank]) for rank in mailboxes))
-    return {rank: receivers[rank].spawned for rank in mailboxes if receivers[rank].spawned}
+    await asyncio.gather(*map(fetch, receivers))

@@ -8,6 +8,7 @@ import shutil
 import socket
 from collections.abc import Sequence
 
+from towline.net.sockets import short_path
 from towline.pilot.fabric import environment, in_flight
 from towline.pilot.fabric.direct import DirectSockets
 from towline.pilot.fabric.routing import Routing
@@ -48,12 +49,16 @@ def _limits(ranks: int) -> Limits:
     )
 
 
-def _ring_bytes(free_bytes: int, local_ranks: int) -> int:
-    """A rank that touches a ring with no memory behind it dies, and a container's /dev/shm may be as small as 64 MB."""
+def _share_out(free_bytes: int, local_ranks: int, planes: int, guests: int) -> tuple[int, int]:
+    """The size of a ring, and how many guests there is room for: ranks get a quarter of the memory, and guests half.
+
+    A process that touches a ring with no memory behind it dies, and a container's /dev/shm may be as small as 64 MB.
+    """
+    rings_in_use = 1 + planes + min(local_ranks, RINGS - 1 - MAX_PLANES)
     size = _MAX_RING_BYTES
-    while size > _MIN_RING_BYTES and RINGS * size * local_ranks > free_bytes // 4:
+    while size > _MIN_RING_BYTES and size * max(4 * RINGS * local_ranks, 2 * rings_in_use * guests) > free_bytes:
         size //= 2
-    return size
+    return size, free_bytes // (2 * rings_in_use * size)
 
 
 class Fabric:
@@ -73,6 +78,7 @@ class Fabric:
         self._far = {index for index, node in enumerate(nodes) if node.endpoint.site != site}
         self._mailboxes: dict[int, Mailbox] = {}
         self._spawned: dict[int, int] = {}  # how many guests each rank has had
+        self._most_guests = 0
         self._reports: socket.socket | None = None
         self._routing: Routing | None = None
         self._direct: DirectSockets | None = None
@@ -82,12 +88,17 @@ class Fabric:
         own_spin_s = _SPIN_ACROSS_SITES_S if self._far else _SPIN_ON_OWN_CORE_S
         # Inside a site, busy pairs leave the router for sockets of their own, so one plane is enough.
         planes = min(MAX_PLANES, max(len(node.ranks) for node in context.launch.nodes)) if self._far else 1
+        receivers = await in_flight.read(saved, context.reader, self._local) if saved else []
+        guests, free_bytes = sum(is_guest(each.rank) for each in receivers), shutil.disk_usage(context.run_dir).free
+        ring_bytes, self._most_guests = _share_out(free_bytes, len(self._local), planes, guests)
+        if guests > self._most_guests:
+            raise RuntimeError(self._no_room())
         self._file = NodeFile.create(
             context.run_dir,
             context.launch.incarnation.epoch,
             ranks,
             self._local,
-            _ring_bytes(shutil.disk_usage(context.run_dir).free, len(self._local)),
+            ring_bytes,
             _limits(ranks),
             own_cores=bool(context.cores),
             spin_s=own_spin_s if context.cores else _SPIN_ON_SHARED_CORE_S,
@@ -111,18 +122,21 @@ class Fabric:
             self._routing = Routing(context, routes)
         if near := others - self._far:
             self._direct = DirectSockets(context, dict(self._mailboxes), self._node_of, near)
-        if saved:
-            self._spawned = await in_flight.restore(saved, context.reader, context.run_dir, self._file)
-        if self.guests():
+        await in_flight.restore(receivers, context.reader, context.run_dir, self._file)
+        self._spawned = {each.rank: each.spawned for each in receivers if each.spawned}
+        if guests:
             self._file.share_cores(_SPIN_ON_SHARED_CORE_S)
+
+    def _no_room(self) -> str:
+        return (
+            f"this node's /dev/shm has room for the messages of only {self._most_guests} spawned processes at once."
+            " Spawn fewer, or have the site enlarge it"
+        )
 
     def _listen_for_reports(self) -> None:
         self._reports = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-        run_dir_fd = os.open(self._context.run_dir, os.O_PATH)  # keeps the socket's path short
-        try:
-            self._reports.bind(f"/proc/self/fd/{run_dir_fd}/fabric.sock")
-        finally:
-            os.close(run_dir_fd)
+        with short_path(self._context.run_dir / "fabric.sock") as path:
+            self._reports.bind(path)
         asyncio.get_running_loop().add_reader(self._reports, self._read_reports)
 
     def _read_reports(self) -> None:
@@ -149,6 +163,8 @@ class Fabric:
         guests = guests_of(home)[self._spawned.get(home, 0) :][:count]
         if len(guests) < count:
             raise CannotSpawn(f"a rank and its offspring may spawn at most {GUESTS_PER_RANK:,} processes in a job")
+        if len(self.guests()) + count > self._most_guests:
+            raise CannotSpawn(self._no_room(), may_pass=count <= self._most_guests)
         self._spawned[home] = self._spawned.get(home, 0) + count
         self._file.share_cores(_SPIN_ON_SHARED_CORE_S)
         for guest in guests:

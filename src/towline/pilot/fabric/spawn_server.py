@@ -6,12 +6,12 @@ has to wait for other processes is told to ask again, and can be parked in betwe
 
 import asyncio
 import contextlib
-import os
 import socket
 import struct
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
+from towline.net.sockets import short_path
 from towline.pilot.fabric.spawn_request import MAX_REQUEST_BYTES, CannotSpawn, SpawnRequest, parse
 
 _HEADER = struct.Struct("<ii")  # the caller, and how often it has asked before
@@ -23,11 +23,8 @@ Start = Callable[[int, SpawnRequest], Awaitable[None]]
 
 def listen(run_dir: Path) -> socket.socket:
     listener = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
-    run_dir_fd = os.open(run_dir, os.O_PATH)  # keeps the socket's path short
-    try:
-        listener.bind(f"/proc/self/fd/{run_dir_fd}/spawn.sock")
-    finally:
-        os.close(run_dir_fd)
+    with short_path(run_dir / "spawn.sock") as path:
+        listener.bind(path)
     listener.listen(socket.SOMAXCONN)
     return listener
 
