@@ -202,3 +202,13 @@ def test_members_share_the_bad_luck_of_a_risky_site():
     outcome = simulate(trace([site("safe", 2), risky], [member(i, 4, 20 * HOUR_S) for i in range(4)]))
     ends_s = sorted(job.ended_s - 20 * HOUR_S for job in outcome.members)
     assert ends_s[0] > ends_s[-1] / 2  # a member that stayed at the safe site would lose next to nothing
+
+
+def test_no_job_makes_way_while_its_checkpoint_could_not_count():
+    members = [member("long", 4, 10 * HOUR_S), member("large", 8, HOUR_S, user="bob", submit_s=60)]
+    members.insert(0, member("first", 4, HOUR_S, user="cy", requested_s=20 * HOUR_S))
+    members[1] |= {"submit_s": 600, "requested_s": 30 * HOUR_S}
+    fault = {"kind": "storage_full", "site": "vault", "at_s": 900, "duration_s": 2 * HOUR_S}
+    outcome = simulate(trace([site("pool", 2), site("vault", 1, slots=1)], members, faults=[fault]))
+    (move,) = by_id(outcome)["long"].interruptions
+    assert move.at_s > 2 * HOUR_S and move.redone_s == 0

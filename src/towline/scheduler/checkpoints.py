@@ -159,6 +159,8 @@ class Checkpoints:
             job.copying.append(cut)
         elif cut.sites:
             job.held = cut
+        if job.departure and job.departure.optional and not state.can_count(job):
+            state.call_off_departure(job)
         if job.phase != "running":
             job.progress_s = job.stored_s
         elif cut.parked and job.departure:

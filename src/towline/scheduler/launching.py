@@ -25,8 +25,7 @@ def launch(state: State) -> None:
 def _awaits_copy(state: State, job: Job) -> bool:
     if job.held is None:
         return False
-    storages = sum(site.can_store(job.state_bytes) for site in state.sites.values())
-    return storages >= state.copies and all(site.reachable for site in job.held.sites)
+    return state.can_count(job) and all(site.reachable for site in job.held.sites)
 
 
 def _is_wide(state: State, job: Job) -> bool:

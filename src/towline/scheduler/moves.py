@@ -108,7 +108,7 @@ def improve(state: State) -> None:
     for job in sorted(candidates, key=lambda job: (job.leave_at_s, -job.left_s(now_s))):
         gang = job.gang
         assert gang
-        if not busy.isdisjoint(gang.sites) or not queue.can_move(job, now_s):
+        if not busy.isdisjoint(gang.sites) or not queue.can_move(state, job):
             continue
         kind = (job.shape, *gang.sites) if len(gang.sites) == 1 and not _sparse_pilots(gang) else job
         if kind not in tried and now_s - job.placed_s > PAYBACK * costs.usual_move_s(job):
@@ -179,7 +179,7 @@ def likely_stay_s(job: Job, now_s: float) -> float:
 
 def give_up_slow_spans(state: State) -> None:
     for job in list(state.placed):
-        if not (job.gang and len(job.gang.sites) > 1 and job.profile and queue.can_move(job, state.now_s)):
+        if not (job.gang and len(job.gang.sites) > 1 and job.profile and queue.can_move(state, job)):
             continue
         if is_regretted(job, job.gang.sites, state.now_s):
             why = "it proved to run too slowly across these sites"

@@ -71,8 +71,9 @@ def is_last(job: Job, now_s: float) -> bool:
     return max(job.user.horizon_s, job.user.longest_s - turn_s(job) / 2) <= left_s < math.inf
 
 
-def can_move(job: Job, now_s: float) -> bool:
+def can_move(state: State, job: Job) -> bool:
     """Whether the job may be moved by choice."""
     if job.phase != "running" or job.departure or job.claim or job.stalled or job.gang is None:
         return False
-    return job.cuttable and now_s >= job.no_cut_before_s and all(site.reachable for site in job.gang.sites)
+    is_in_reach = all(site.reachable for site in job.gang.sites)
+    return job.cuttable and state.now_s >= job.no_cut_before_s and is_in_reach and state.can_count(job)

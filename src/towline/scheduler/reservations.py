@@ -103,7 +103,7 @@ def borrowers(state: State, job: Job) -> list[Job]:
         and (other.safe_until_s <= state.now_s or is_widest)
         and not (other.reserved_s is not None and must_span(other))
         and _yields(other, job, state.now_s)
-        and (other.phase == "starting" or queue.can_move(other, state.now_s))
+        and (other.phase == "starting" or queue.can_move(state, other))
     ]
     return sorted(found, key=lambda other: -other.placed_s)
 

@@ -52,7 +52,7 @@ def outranked(state: State, job: Job) -> Iterator[Job]:
     spare_slots = {user: user.slots - user.due_slots for user in state.users.values()} if lower else {}
     for other in sorted(lower, key=lambda other: (other.spec.priority, other.user is job.user, -other.placed_s)):
         has_had_a_turn = min(2 * (now_s - other.placed_s), other.left_s(now_s)) > queue.turn_s(other)
-        if not (has_had_a_turn and queue.can_move(other, now_s)):
+        if not (has_had_a_turn and queue.can_move(state, other)):
             continue
         if other.user is job.user:
             yield other
@@ -71,7 +71,7 @@ def over_their_share(state: State, job: Job) -> Iterator[Job]:
             return
         running = (each for each in user.jobs if each.speed)
         for other in sorted(running, key=lambda each: (each.spec.priority, each.left_s(now_s))):
-            if other.slots > min(spare_slots, 4 * job.slots) or not queue.can_move(other, now_s):
+            if other.slots > min(spare_slots, 4 * job.slots) or not queue.can_move(state, other):
                 continue
             if min(now_s - other.placed_s, other.left_s(now_s)) > 4 * queue.turn_s(other):
                 spare_slots -= other.slots

@@ -60,6 +60,10 @@ class State:
         """Whether a request has waited its turn there, and is held only by our own node limit."""
         return self.now_s - site.blocked_at_s < self.timing.patience_s
 
+    def can_count(self, job: Job) -> bool:
+        """Whether enough sites could store a cut of the job. If not, a stop loses the work since its checkpoint."""
+        return sum(site.can_store(job.state_bytes) for site in self.sites.values()) >= self.copies
+
     def sites_in_rescue(self) -> set[Site]:
         """Where jobs under notice still wait for their turn at the storage."""
         waiting = [job.gang for job in self.departing if job.gang and not job.cutting and not job.failed_cuts]

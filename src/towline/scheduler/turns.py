@@ -30,7 +30,7 @@ def with_time_in_hand(state: State, job: Job) -> Iterator[Job]:
         and other.spec.priority <= job.spec.priority
         and (is_surely_last or other.spec.time_s != job.spec.time_s)
     )
-    for other in _ahead(others, left_s - turn_s(job), now_s):
+    for other in _ahead(state, others, left_s - turn_s(job)):
         is_fair_swap = other.slots <= WIDER * job.slots and other.reserved_s is None
         has_had_a_turn = min(other.likely_left_s(now_s), 2 * (now_s - other.placed_s)) > turn_s(other)
         if is_fair_swap and has_had_a_turn and _can_overlap(job, other):
@@ -46,13 +46,13 @@ def well_ahead(state: State, job: Job) -> list[Job]:
     alike = (
         each for each in job.user.jobs if each.speed and (each.slots, each.spec.time_s, each.spec.priority) == kind
     )
-    ahead = _ahead(alike, left_s - MOVES_PER_LEAD * costs.usual_move_s(job), now_s)
+    ahead = _ahead(state, alike, left_s - MOVES_PER_LEAD * costs.usual_move_s(job))
     return [other for other in ahead if now_s - other.placed_s > turn_s(other)]
 
 
-def _ahead(jobs: Iterable[Job], most_left_s: float, now_s: float) -> Iterator[Job]:
-    found = [(left_s, job.order, job) for job in jobs if (left_s := job.likely_left_s(now_s)) < most_left_s]
-    return (job for _, _, job in sorted(found) if can_move(job, now_s))
+def _ahead(state: State, jobs: Iterable[Job], most_left_s: float) -> Iterator[Job]:
+    found = [(left_s, job.order, job) for job in jobs if (left_s := job.likely_left_s(state.now_s)) < most_left_s]
+    return (job for _, _, job in sorted(found) if can_move(state, job))
 
 
 def _can_overlap(job: Job, other: Job) -> bool:
