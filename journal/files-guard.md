@@ -33,6 +33,10 @@ outside can write. gfortran's `O_RDWR` opens become read-only ones, and a write 
   make that fail. Private mappings pass, which leaves them to the access time.
 - *Go programs have a Go build id.* Debian's do not. They are now known by their sections.
 - *Patching glibc's `wait4` shows a child's `SIGSYS`.* The image library makes that call itself.
+- *An ioctl on the listener always completes.* A fault run hung once in about 900 faults, in a freshly started `sleep`, when the
+  loader's reads still went to the proxy. A signal can break off the answer, which Python does not repeat, or make the listener poll
+  as failed, after which uvloop drops it. Both are now handled. The first is tested with injected errors. Real signals, thousands a
+  second over 48,000 calls, provoked neither in three runs of the old code, so the cause of that hang is likely and not proven.
 
 ## Inputs outside
 

@@ -2,6 +2,8 @@
 
 import asyncio
 import errno
+import fcntl
+import itertools
 import shutil
 import subprocess
 from pathlib import Path
@@ -155,3 +157,17 @@ async def test_a_go_program_that_changes_nothing_runs(job, kernel):
     assert reads_by_itself(shutil.which("etcdctl").encode()) and not reads_by_itself(b"/bin/sh")
     (a,) = await job.start(1)
     assert "version" in await a.shell("etcdctl version")
+
+
+@new_kernel
+async def test_an_ioctl_that_a_signal_breaks_off_loses_no_call(job, raw, monkeypatch):
+    ioctl, turns = fcntl.ioctl, itertools.cycle([True, False])
+
+    def interrupted(*arguments):
+        if next(turns):
+            raise InterruptedError
+        return ioctl(*arguments)
+
+    (a,) = await job.start(1)
+    monkeypatch.setattr(fcntl, "ioctl", interrupted)
+    assert await asyncio.wait_for(a.shell(f"{raw}/static o; {raw}/dynamic o"), 30) == "xx"
