@@ -37,6 +37,8 @@ wrong value. After those fixes, 45 s of atheris on each found nothing; it sees n
 | `router_frames` | Frames and packets between routers | `fabric/test_router.py` | 430 |
 | `shared_rings` | Rings that ranks write | `fabric/test_router.py` | 8,675 |
 | `file_log` | The ranks' log of file changes |  | 6,165 |
+| `rank_reports` | A parked process's report |  | 1,187 |
+| `file_request` | Ranks' file requests, with the parts behind them as stand-ins |  | 2,633 |
 | `spawn_requests` | `MPI_Comm_spawn` requests | `fabric/test_spawn.py` | 1,955 |
 | `elf_programs` | ELF headers | `files/test_pieces.py` | 16 |
 | `locale_archive` | glibc's locale archive |  | 5,248 |
@@ -44,8 +46,20 @@ wrong value. After those fixes, 45 s of atheris on each found nothing; it sees n
 Not in the list:
 
 - One typed msgspec call on bytes whose hash or seal was checked: snapshots, ranks' output, and notes between a job's nodes. The frames around them are listed.
-- Fixed-size structures from a rank on the same node: its report at a cut, and its file requests.
-- The C in a rank, which reads records from its proxy and from ranks of its own job. It trusts them, and has had no fuzzing run.
+- The C that reads binary records from its proxy and from ranks of its own job: message frames, rings, the file board and the table of process ids.
+  It trusts them, and has had no fuzzing run. Nor has the one line that reads `TOWLINE_CPUID_MASK`.
+
+### The C that parses text inside a rank
+
+Each harness in `tests/fuzz/native/` includes the real source, with its system calls replaced. `test_native.py` gives it 5,000 seeded inputs under
+gcc's address and undefined-behaviour sanitizers. That found a fault in all three, each on input that neither MPICH nor the proxy makes. So did the
+seeded test of `rank_reports`, whose count of ranges went unchecked. After the fixes, 45 s of clang's libFuzzer on each found nothing.
+
+| Harness | Reads | The fault | Inputs fuzzed, in thousands |
+|---|---|---|---|
+| `pmi` | MPICH's requests | A null pointer if a field is missing | 19,942 |
+| `pins` | `TOWLINE_PINNED` and an environment | An overflow if a search path is pinned twice | 2,452 |
+| `software` | The proxy's answer to an exec | An overflow past 32 words | 17,305 |
 
 ## What bites users of similar tools
 

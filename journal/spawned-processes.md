@@ -18,6 +18,16 @@ The caller cannot be parked while the proxy starts the processes, so no cut hold
 running processes. That made a legal program depend on timing, since processes that have disconnected take a moment to exit. Waiting in the
 proxy would not do: a cut would park the very processes that were waited for. So the caller is told to ask again.
 
+## Rings in a small `/dev/shm`
+
+Rings were sized for the ranks alone, and a mailbox is sparse, so nothing failed until its pages were touched. In a 64 MB `/dev/shm`, a rank that
+sent 3 MiB to each of 80 spawned processes died of SIGBUS. Now ranks get a quarter of what is free and spawned processes half, counting every ring
+that could be used, and a spawn past that is refused with the reason: there, past 10. That also refuses quiet programs that would have fitted.
+A restore knows how many were alive before it sizes the rings, so a smaller node shrinks them instead.
+
+Smaller rings for spawned processes alone would allow more, but every writer takes the size from the node's header. Small rings for all would
+slow the jobs that never spawn. Neither was built.
+
 ## What MPICH did behind our back
 
 Each rank is a node to MPICH, so that no placement changes the order of a sum. That held only inside one `MPI_COMM_WORLD`.
