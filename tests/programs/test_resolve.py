@@ -1,4 +1,5 @@
 import subprocess
+import sys
 
 import pytest
 
@@ -43,6 +44,26 @@ def test_a_program_outside_the_inputs_travels(inputs, tmp_path):
     found = member(tmp_path / "empty", str(inputs / "model"))
     assert (found.spec.programs[0].executable, found.spec.programs[0].source) == ("bin/model", "bundle")
     assert set(found.bundle) == {"bin/model", "lib/libhelper.so"}
+
+
+@pytest.mark.parametrize("search", ["{top}/{{member}}/lib", "lib"])
+def test_members_that_share_a_program_each_bring_the_libraries_on_their_own_path(tmp_path, search):
+    for number in (1, 2):
+        (tmp_path / f"{number}/lib").mkdir(parents=True)
+        compile_c(tmp_path, f"{number}/lib/libhelper.so", f"int helper(void) {{ return {number}; }}", "-shared")
+    compile_c(tmp_path, "model", MAIN, "-L1/lib", "-lhelper")
+    env = {"LD_LIBRARY_PATH": search.format(top=tmp_path)}
+    job = Job(command=[str(tmp_path / "model")], ranks=1, input=f"{tmp_path}/{{member}}", array="1-2", env=env)
+    brought = [each.bundle["lib/libhelper.so"] for each in expand(job)]
+    assert brought == [tmp_path / f"{number}/lib/libhelper.so" for number in (1, 2)]
+
+
+def test_an_activated_environment_travels_whatever_its_directory_is_called(tmp_path):
+    environment = tmp_path / "activate-me"
+    subprocess.run([sys.executable, "-m", "venv", "--without-pip", environment], check=True)
+    (tmp_path / "in").mkdir()
+    script(tmp_path / "in/start.sh", f"#!/bin/sh\n. {environment}/bin/activate\npython model.py\n".encode())
+    assert member(tmp_path / "in", "./start.sh", software="mine").bundle["bin/python"] == environment / "bin/python"
 
 
 def test_the_libraries_of_a_binary_that_a_script_starts_travel(inputs):

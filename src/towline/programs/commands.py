@@ -58,7 +58,7 @@ class Commands:
         for word in sorted(words):
             if word.endswith("bin/activate"):  # it names its own directory by a path that no site has
                 for name in ("python", "python3"):
-                    self._add(name, self._directory / word.replace("activate", name))
+                    self._add(name, (self._directory / word).with_name(name))
         for word in sorted(words):
             self.add(word)
 

@@ -70,11 +70,15 @@ def linkage(path: Path) -> Linkage:
         raise Refusal(f"{path} is damaged or cut short: {error}") from None
 
 
+def library_path(directory: Path, env: Mapping[str, str]) -> str:
+    """The job's LD_LIBRARY_PATH and then the submitter's, as they read in `directory`."""
+    search = [env.get("LD_LIBRARY_PATH", ""), os.environ.get("LD_LIBRARY_PATH", "")]
+    return ":".join(str(directory / entry) for text in search for entry in text.split(":") if entry)
+
+
 def locate(files: Sequence[Path], directory: Path, env: Mapping[str, str]) -> dict[str, str]:
     """Where each library is that these files need, directly or not."""
-    search = [env.get("LD_LIBRARY_PATH", ""), os.environ.get("LD_LIBRARY_PATH", "")]
-    entries = [str(directory / entry) for text in search for entry in text.split(":") if entry]
-    ldd_env = {**os.environ, "LD_LIBRARY_PATH": ":".join(entries)}
+    ldd_env = {**os.environ, "LD_LIBRARY_PATH": library_path(directory, env)}
 
     def listing(start: int) -> bytes:
         command = ["ldd", *map(str, files[start : start + _FILES_PER_LDD])]

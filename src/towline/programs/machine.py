@@ -6,7 +6,7 @@ import shutil
 from collections.abc import Mapping
 from pathlib import Path
 
-from towline.programs.elf import Binary, examine
+from towline.programs.elf import Binary, examine, library_path
 from towline.programs.environment import find_code
 from towline.programs.python import Python, examine_python
 from towline.protocol.base import Refusal
@@ -14,24 +14,25 @@ from towline.protocol.base import Refusal
 
 class Machine:
     def __init__(self) -> None:
-        self._binaries: dict[Path, Binary | Refusal] = {}
-        self._pythons: dict[tuple[Path, str | None], Python] = {}
+        self._binaries: dict[tuple[Path, str], Binary | Refusal] = {}
+        self._pythons: dict[tuple[Path, str, str | None], Python] = {}
         self.which = functools.cache(shutil.which)
         self.code_in = functools.cache(find_code)
 
     def binary(self, path: Path, directory: Path, env: Mapping[str, str]) -> Binary:
         real = Path(os.path.realpath(path))
-        if real not in self._binaries:
+        key = (real, library_path(directory, env))
+        if key not in self._binaries:
             try:
-                self._binaries[real] = examine(real, directory, env)
+                self._binaries[key] = examine(real, directory, env)
             except Refusal as refusal:
-                self._binaries[real] = refusal
-        if isinstance(found := self._binaries[real], Refusal):
+                self._binaries[key] = refusal
+        if isinstance(found := self._binaries[key], Refusal):
             raise found
         return found
 
     def python(self, path: Path, directory: Path, env: Mapping[str, str]) -> Python:
-        key = (path, env.get("PYTHONPATH"))
+        key = (path, library_path(directory, env), env.get("PYTHONPATH"))
         if key not in self._pythons:
             self._pythons[key] = examine_python(path, directory, env)
         return self._pythons[key]
