@@ -102,6 +102,8 @@ def test_each_member_gets_its_directory_and_parameters(tmp_path):
         ('time = "30"', "line 5: `time`: '30' is not a duration"),
         ("time = 30h", "line 5.*Text needs quotes"),
         ("name = \u201cgyre\u201d", "line 5.*curly quotes"),
+        ("priority = -99999999999999999999", "line 5: `priority` is far too large"),
+        ('memory_per_rank = "99999999999T"', "line 5: `memory_per_rank` is far too large"),
         ('retries = "two"', "line 5: `retries`: Expected `int`"),
     ],
 )

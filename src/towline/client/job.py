@@ -78,6 +78,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
                     raise ValueError("it must be above zero")
             except ValueError as error:
                 raise ValueError(f"`{field}`: {error}") from None
+        self._check_magnitudes()
         if self.cores_per_rank < 1:
             raise ValueError("`cores_per_rank` must be at least 1")
         if self.retries < 0:
@@ -87,6 +88,14 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             raise ValueError("`success_file` needs `success_text`")
         if not all(name and "=" not in name for name in self.env):
             raise ValueError("`env` has a name that is empty or holds =")
+
+    def _check_magnitudes(self) -> None:
+        """The real limits are the coordinator's, but a message to it holds only 64-bit numbers."""
+        numbers = msgspec.structs.asdict(self) | {"ranks": sum(each.ranks for each in self.commands)}
+        numbers["memory_per_rank"] = self.memory_per_rank and parse_size(self.memory_per_rank)
+        for field, value in numbers.items():
+            if isinstance(value, int) and value.bit_length() > 63:
+                raise ValueError(f"`{field}` is far too large")
 
     def _check_restart_rule(self) -> None:
         for field in ("restart_marker", "markers_per_rank", "marker_ranks", "restart_files"):
