@@ -25,11 +25,7 @@ def default_home() -> Path:
 
 def find_person(home: Home, name: str | None = None) -> Identity:
     """The credential called `name` or $TOWLINE_USER; failing those, the login name's, the admin's or the only one."""
-    people = [
-        Identity(role, file.stem.removeprefix(f"{role}-"))
-        for role in ("admin", "user")
-        for file in sorted(home.credentials.glob(f"{role}-*.pem"))
-    ]
+    people = home.people()
     if name := name or os.environ.get("TOWLINE_USER"):
         people = [person for person in people if person.name == name]
     elif len(people) > 1:

@@ -18,9 +18,8 @@ __all__ = ["Finding", "examine"]
 
 def examine(home: Home, sites: Sequence[str] = (), pilot_wait_s: float = 600.0) -> Generator[Finding, None, None]:
     """With no sites, all of them. A test pilot is requested at each, unless `pilot_wait_s` is zero."""
+    home.check_sites(sites)
     known = home.deployment.sites
-    for name in set(sites).difference(known):
-        raise Refusal(f"there is no site called {name!r}: the sites are {', '.join(known)}")
     sites, identity = list(dict.fromkeys(sites or known)), _identity(home)
     failing = set()
     for find in (lambda: check_host(home, sites), lambda: asyncio.run(check_routes(home, identity, sites))):

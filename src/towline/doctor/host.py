@@ -40,8 +40,6 @@ def check_host(home: Home, sites: Sequence[str]) -> Iterator[Finding]:
 
 
 def _check_settings(name: str, site: SiteConfig) -> Iterator[Finding]:
-    if site.provider and not site.agents:
-        yield Finding(name, "settings", "fail", "it has a provider but no agent", "add an entry to `agents`")
     if isinstance(site.provider, Ec2Config) and site.max_nodes_per_pilot != 1:
         yield Finding(name, "settings", "fail", "an EC2 pilot is one instance", "set max_nodes_per_pilot = 1")
     if isinstance(site.provider, SlurmConfig | PbsConfig) and not site.wall_limit_s:

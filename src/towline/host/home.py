@@ -1,5 +1,6 @@
 """A deployment's home directory: `deployment.toml`, and the credentials that this host holds."""
 
+from collections.abc import Iterable
 from functools import cached_property
 from pathlib import Path
 
@@ -9,7 +10,7 @@ from towline.host.disk import replace_file
 from towline.host.toml import read_toml
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import DEPLOYMENT_VERSION, Deployment
-from towline.protocol.identity import Identity
+from towline.protocol.identity import Identity, Role
 
 
 class Home:
@@ -34,6 +35,16 @@ class Home:
     def credential(self, identity: Identity) -> Path:
         """The file with this identity's key and certificate."""
         return self.credentials / f"{identity}.pem"
+
+    def people(self) -> list[Identity]:
+        """Those whose credential is here, admins first."""
+        roles: tuple[Role, ...] = ("admin", "user")
+        files = ((role, file) for role in roles for file in sorted(self.credentials.glob(f"{role}-*.pem")))
+        return [Identity(role, file.stem.removeprefix(f"{role}-")) for role, file in files]
+
+    def check_sites(self, names: Iterable[str]) -> None:
+        for name in set(names).difference(self.deployment.sites):
+            raise Refusal(f"there is no site called {name!r}: the sites are {', '.join(self.deployment.sites)}")
 
     def resolve(self, path: str) -> Path:
         return self.path / Path(path).expanduser()

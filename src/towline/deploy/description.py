@@ -1,0 +1,99 @@
+"""Writes a new deployment's `deployment.toml`, with comments for whoever edits it next."""
+
+import getpass
+import os
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from towline.embedded import describe_local
+from towline.host.disk import replace_file
+from towline.host.home import Home
+from towline.net.credentials import issue_all
+from towline.protocol.base import Refusal
+from towline.protocol.deployment import DEPLOYMENT_VERSION
+
+FIRST_PORT = 7400
+
+_BATCH_LIMITS = """\
+slots_per_node = 64  # cores of one node
+node_limit = 16  # the most nodes to hold at once
+max_nodes_per_pilot = 8
+wall_limit_s = 43200
+"""
+_SETUP = 'setup = []  # lines that each pilot runs first, such as "module load netcdf"\n'
+# For each kind of provider: the site's own settings, and those of its provider.
+PROVIDER_TEMPLATES = {
+    "local": ('kind = "on_demand"\nslots_per_node = 4\nnode_limit = 1\n', ""),
+    "slurm": (
+        _BATCH_LIMITS + "kill_after_term_s = 30  # KillWait in `scontrol show config`\n",
+        '# account = "my-project"\n# partition = "compute"\n# options = ["--exclusive"]\n' + _SETUP,
+    ),
+    "pbs": (
+        _BATCH_LIMITS + "kill_after_term_s = 10  # the queue's kill_delay\n",
+        '# account = "my-project"\n# queue = "workq"\n# options = ["-l", "place=scatter:excl"]\n' + _SETUP,
+    ),
+    "command": (
+        _BATCH_LIMITS,
+        "# Your own commands. docs/sites.md says what each must do.\n"
+        'submit = "~/bin/pilot-submit"\nlist = "~/bin/pilot-list"\ncancel = "~/bin/pilot-cancel"\n' + _SETUP,
+    ),
+    "ec2": (
+        'kind = "on_demand"\nslots_per_node = 64\nnode_limit = 8\nnotice_s = 115\n'
+        "budget_slot_hours = 1000  # no more workers are requested once this is spent\n",
+        'region = "us-east-1"\nimage = "ami-CHANGE-ME"  # Linux, with Towline installed or installed by `setup`\n'
+        'instance_types = ["c6a.32xlarge"]\n# subnets = ["subnet-..."]\n# security_groups = ["sg-..."]\n'
+        '# python = "/opt/towline/bin/python"\nsetup = []\n',
+    ),
+}
+
+
+@dataclass(frozen=True)
+class SitePlan:
+    """The site's daemons listen on `host`, on `first_port` and the next few."""
+
+    name: str
+    provider: str
+    host: str
+    first_port: int = FIRST_PORT
+
+    def address(self, offset: int) -> str:
+        return f'"{self.host}:{self.first_port + offset}"'
+
+    def coordinator_text(self, *, replicated: bool) -> str:
+        etcd = f"etcd_peer = {self.address(7)}\netcd_client = {self.address(8)}\n" if replicated else ""
+        return (
+            f'[[coordinators]]\nsite = "{self.name}"\naddress = {self.address(0)}\npath = "state/coordinator"\n'
+            f"web = {self.address(6)}\n{etcd}"
+        )
+
+    def site_text(self) -> str:
+        settings, provider = PROVIDER_TEMPLATES[self.provider]
+        gateways = [f"  {{ address = {self.address(at)}, public = {self.address(at)} }},\n" for at in (2, 3)]
+        return (
+            f'[sites."{self.name}"]\n{settings}'
+            'node_path = "/tmp"  # a compute node\'s own disk\n'
+            f'agents = [{{ address = {self.address(1)}, path = "state/{self.name}/agent" }}]\n'
+            "# Checkpoints go here: use large storage that outlives pilots.\n"
+            f'stores = [{{ address = {self.address(4)}, path = "state/{self.name}/store" }}]\n'
+            "# Other sites connect to `public`. Leave it out if this site allows only outbound connections.\n"
+            f"gateways = [\n{''.join(gateways)}]\n\n"
+            f'[sites."{self.name}".provider]\nkind = "{self.provider}"\n{provider}'
+        )
+
+
+def initialise(home: Home, plans: Sequence[SitePlan]) -> None:
+    """Never replaces a description or a credential."""
+    if home.file.exists():
+        if plans:
+            raise Refusal(f"{home.file} exists: edit it, then run `towline init` with no options")
+    elif plans:
+        if len({plan.name for plan in plans}) < len(plans):
+            raise Refusal("two sites have the same name")
+        head = f'# docs/deployment.md describes every setting.\nversion = {DEPLOYMENT_VERSION}\nname = "towline"\n'
+        replicas = plans[:3] if len(plans) >= 3 else plans[:1]
+        tables = [plan.coordinator_text(replicated=len(replicas) > 1) for plan in replicas]
+        home.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        replace_file(home.file, "\n".join([head, *tables, *(plan.site_text() for plan in plans)]).encode())
+    else:
+        describe_local(home.path, slots_per_node=len(os.sched_getaffinity(0)))
+    issue_all(home, getpass.getuser())

@@ -1,0 +1,64 @@
+"""Hands credentials out, in homes for sites and people, and revokes them."""
+
+import getpass
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+from towline.host.disk import replace_file
+from towline.host.home import Home
+from towline.host.services import Service, services
+from towline.net import credentials, herald
+from towline.net.credentials import daemon_identities, issue, issue_all
+from towline.net.network import Network
+from towline.net.revocation import list_file
+from towline.protocol.base import Refusal
+from towline.protocol.identity import Identity
+
+_TELL_LIMIT_S = 8.0
+
+
+def export_site(home: Home, site: str, directory: Path) -> None:
+    home.check_sites([site])
+    issue_all(home, getpass.getuser())
+    _export(home, [identity for identity in daemon_identities(home.deployment) if identity.site == site], directory)
+
+
+def export_person(home: Home, person: Identity, directory: Path) -> None:
+    if not home.credential(person).exists():
+        issue(home, person)
+    _export(home, [person], directory)
+
+
+def _export(home: Home, identities: Iterable[Identity], directory: Path) -> None:
+    copy = Home(directory)
+    if copy.authority.exists() and copy.authority.read_bytes() != home.authority.read_bytes():
+        raise Refusal(f"{directory} has another authority's credentials: remove it, or name a new directory")
+    copy.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    copy.credentials.mkdir(mode=0o700, exist_ok=True)
+    revoked = [list_file(home)] if list_file(home).exists() else []
+    for source in (home.file, home.authority, *revoked, *map(home.credential, identities)):
+        replace_file(copy.path / source.relative_to(home.path), source.read_bytes())
+
+
+def holders_named(home: Home, name: str) -> list[Identity]:
+    """Those called `name` whose credential this home has: a person's name, or that of the file without `.pem`."""
+    everyone = [*daemon_identities(home.deployment), *home.people()]
+    held = [each for each in everyone if home.credential(each).exists()]
+    exact = [each for each in held if str(each) == name]
+    if not (found := exact or [each for each in held if each.is_person and each.name == name]):
+        raise Refusal(f"{home.credentials} has no credential of {name!r}. It has: {', '.join(map(str, held))}")
+    return found
+
+
+async def revoke(home: Home, holders: Sequence[Identity]) -> dict[Service, str]:
+    """A daemon, and the last admin, get a new credential. Returns the other daemons that were not reached, and why."""
+    daemons = services(home.deployment)
+    admins = [each for each in home.people() if each.role == "admin"]
+    if admins:  # this home's list may be from a backup
+        coordinators = [each for each in daemons if each.kind == "coordinator"]
+        await herald.tell(Network(home, admins[0]), coordinators, _TELL_LIMIT_S)
+    credentials.revoke(home, [home.credential(each) for each in holders])
+    admin = min(admins, key=lambda each: each in holders, default=Identity("admin", getpass.getuser()))
+    issue_all(home, admin.name)
+    others = [each for each in daemons if each.identity not in holders]
+    return await herald.tell(Network(home, admin), others, _TELL_LIMIT_S)
