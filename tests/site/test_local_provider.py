@@ -3,7 +3,6 @@ import pytest
 from towline.protocol.providers import LocalConfig, PilotRequest
 from towline.site.providers import open_provider
 from towline.site.providers.base import QueueRefusal
-from towline.site.providers.local import end_local_pilots
 
 
 async def test_a_new_agent_finds_the_pilots_of_the_last_and_can_end_them(describe):
@@ -15,7 +14,7 @@ async def test_a_new_agent_finds_the_pilots_of_the_last_and_can_end_them(describ
             await first.submit(PilotRequest(id="q", nodes=1))
         found = await open_provider(home, "here").poll()
         assert [(each.id, each.state, each.nodes) for each in found] == [("p", "running", 2)]
-        await end_local_pilots(home, "here")
+        await open_provider(home, "here").cancel("p")
         assert [each.state for each in await first.poll()] == ["ended"]
     finally:
         await first.cancel("p")

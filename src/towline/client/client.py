@@ -17,6 +17,7 @@ from towline.client.members import Member, expand
 from towline.client.output import Line, Restart
 from towline.client.session import Session, default_home, find_person
 from towline.host.home import Home
+from towline.host.tasks import cancel_all
 from towline.protocol import api
 from towline.protocol.base import JobId, Message, Refusal
 from towline.protocol.identity import Identity
@@ -178,10 +179,7 @@ class Client:
             if self._page:
                 await self._page.close()
             await self._session.close()
-            others = asyncio.all_tasks() - {asyncio.current_task()}
-            for task in others:
-                task.cancel()
-            await asyncio.gather(*others, return_exceptions=True)
+            await cancel_all(task for task in asyncio.all_tasks() if task is not asyncio.current_task())
             await self._loop.shutdown_asyncgens()
 
         if not self._loop.is_closed():

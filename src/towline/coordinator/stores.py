@@ -9,6 +9,7 @@ from typing import Protocol, TypeVar
 
 from towline.coordinator.state import instructions as do
 from towline.coordinator.state.core import Coordinator
+from towline.host.tasks import cancel_all
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.store import Keep
 from towline.store.admin import StoreAdmin
@@ -56,9 +57,7 @@ class StoreErrands:
                 )
 
     async def close(self) -> None:
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await cancel_all(self._tasks)
         await self._admin.close()
 
     async def _make_durable(self, root: Digest, site: str, sources: Sequence[str]) -> int:

@@ -11,6 +11,15 @@ from towline.protocol.orders import Order, Report
 
 UNMASKED = "no_cpuid_fault"  # among `cpu_flags`: the node cannot hide its features from a program
 
+PilotEnd = Literal["expired", "preempted", "lost", "released", "refused"]
+PILOT_END_WORDS: dict[PilotEnd, str] = {
+    "expired": "reached its wall limit",
+    "preempted": "was preempted",
+    "lost": "was lost",
+    "released": "was released",
+    "refused": "was refused",
+}
+
 
 class NodeInfo(Record):
     endpoint: Endpoint
@@ -29,7 +38,7 @@ class PilotNews(Record):
     age_s: float = 0.0  # since it entered this state
     ends_in_s: float | None = None  # until its wall limit or, once warned, its kill
     warned: bool = False
-    end: Literal["expired", "preempted", "lost", "released", "refused"] | None = None
+    end: PilotEnd | None = None
     detail: str = ""
 
 

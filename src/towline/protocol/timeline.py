@@ -3,9 +3,8 @@
 Times are seconds since `Timeline.origin`. An end of None means that it still goes on.
 """
 
-from typing import Literal
-
 from towline.protocol.base import JobId, PilotId, Record
+from towline.protocol.site import PilotEnd
 
 TIMELINE_VERSION = 1
 
@@ -21,7 +20,7 @@ class PilotSpan(Record, kw_only=True):
     end_s: float | None = None
     deadline_s: float | None = None
     warned_s: float | None = None
-    end: Literal["expired", "preempted", "lost", "released", "refused"] | None = None
+    end: PilotEnd | None = None
 
 
 class RunSpan(Record, kw_only=True):

@@ -4,10 +4,8 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from towline.protocol.providers import Listed, PilotRequest
-from towline.protocol.site import NodeInfo, PilotNews
+from towline.protocol.site import NodeInfo, PilotEnd, PilotNews
 from towline.site.memory import KnownNode, KnownPilot
-
-End = Literal["expired", "preempted", "lost", "released", "refused"]
 
 
 @dataclass
@@ -36,7 +34,7 @@ class Pilot:
     starting_at_s: float | None = None
     deadline_s: float | None = None
     kill_at_s: float | None = None  # once warned
-    end: End | None = None
+    end: PilotEnd | None = None
     detail: str = ""
 
     @property
@@ -55,7 +53,7 @@ class Pilot:
         """That of its quietest node, since a pilot is lost whole."""
         return max((now_s - node.heard_at_s for node in self.nodes.values()), default=0.0)
 
-    def likely_end(self, now_s: float, slack_s: float) -> End:
+    def likely_end(self, now_s: float, slack_s: float) -> PilotEnd:
         if self.listed and self.listed.end:
             return self.listed.end
         if self.deadline_s is not None and now_s >= self.deadline_s - slack_s:

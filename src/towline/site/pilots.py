@@ -12,8 +12,9 @@ from towline.protocol.base import PilotId, Refusal
 from towline.protocol.deployment import Timing
 from towline.protocol.pilot import RELEASED, Join, Release
 from towline.protocol.providers import Listed, PilotRequest
+from towline.protocol.site import PilotEnd
 from towline.site.events import Cancel, Instruction, NodeKey, Send, TieLifeline
-from towline.site.pilot import End, Node, Pilot
+from towline.site.pilot import Node, Pilot
 
 MAX_ENDED = 4096  # kept so that a repeated request is not submitted again
 _START_PATIENCES = 4  # set-up lines and a cold shared file system make a start slow
@@ -151,10 +152,10 @@ class Pilots:
             return
         self.end(pilot, self._likely_end(pilot, now_s), detail, now_s)
 
-    def _likely_end(self, pilot: Pilot, now_s: float) -> End:
+    def _likely_end(self, pilot: Pilot, now_s: float) -> PilotEnd:
         return pilot.likely_end(now_s, slack_s=self._timing.lease_s / 4)
 
-    def end(self, pilot: Pilot, end: End, detail: str, now_s: float) -> None:
+    def end(self, pilot: Pilot, end: PilotEnd, detail: str, now_s: float) -> None:
         if self.live.pop(pilot.id, None) is None:
             return
         pilot.state, pilot.since_s, pilot.end, pilot.detail = "ended", now_s, end, detail

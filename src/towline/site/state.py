@@ -11,7 +11,7 @@ from towline.protocol.deployment import Timing
 from towline.protocol.orders import Launch, Order, Report, Stop
 from towline.protocol.pilot import RELEASED, Join, NodeOrders, NodeReports, RenewNodeLease, Warned
 from towline.protocol.providers import PilotRequest
-from towline.protocol.site import ReleasePilot, RequestPilot, SiteHello, SiteNews, SiteOrders
+from towline.protocol.site import PILOT_END_WORDS, ReleasePilot, RequestPilot, SiteHello, SiteNews, SiteOrders
 from towline.site import events as ev
 from towline.site.leases import Leases
 from towline.site.memory import Memory
@@ -256,7 +256,7 @@ class AgentState:
         if pilot.state == "running":
             self.requests.success()
         elif pilot.state == "ended":
-            self.leases.pilot_ended(pilot.id, f"pilot {pilot.id} {_ENDINGS[pilot.end or 'lost']}")
+            self.leases.pilot_ended(pilot.id, f"pilot {pilot.id} {PILOT_END_WORDS[pilot.end or 'lost']}")
             if pilot.end == "lost" and not pilot.whole:
                 self.requests.setback(f"pilot {pilot.id} never ran: {pilot.detail}", self._now_s)
 
@@ -299,12 +299,3 @@ class AgentState:
             pilots = [pilot.news(now_s) for pilot in self._changed.values()]
             self._out.append(ev.Tell(SiteNews(pilots=pilots, reports=self._reports, problem=problem)))
             self._changed, self._reports, self._told_problem, self._told_at_s = {}, [], problem, now_s
-
-
-_ENDINGS = {
-    "expired": "reached its wall limit",
-    "preempted": "was preempted",
-    "lost": "was lost",
-    "released": "was released",
-    "refused": "was refused",
-}

@@ -24,6 +24,7 @@ import msgspec
 
 from towline.coordinator.control.api import Changes, ControlStore, Deposed, Term
 from towline.coordinator.control.mirror import LINEAGE_KEY, Lineage, Mirror, ask_lineage, read_all, read_lineage
+from towline.host.tasks import cancel_all
 from towline.net.network import Network
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet
@@ -146,9 +147,7 @@ class MirroredTerm:
         await self._overtaken.wait()
 
     async def resign(self) -> None:
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await cancel_all(self._tasks)
         await self._local.resign()
 
     async def _write(self, changes: Changes) -> None:

@@ -16,14 +16,13 @@ from towline.coordinator.state.records import Job, Pilot, Run
 from towline.protocol.base import Incarnation, JobId
 from towline.protocol.jobs import IncarnationStatus
 from towline.protocol.orders import Assignment, Profile, Stop
+from towline.protocol.site import PILOT_END_WORDS
 from towline.protocol.timeline import RunSpan
 from towline.scheduler import events
 from towline.scheduler.instructions import PlaceJob
 
 MAX_HISTORY = 1000  # incarnations, and checkpoints, that a job's status lists
 MAX_SPANS = 50_000
-
-_PILOT_ENDS = {"expired": "reached its wall limit", "preempted": "was preempted", "released": "was released"}
 
 
 @dataclass
@@ -155,7 +154,7 @@ class Runs:
 
     def pilot_ended(self, pilot: Pilot) -> None:
         news = pilot.news
-        why = f"pilot {news.id} at {pilot.site} {_PILOT_ENDS.get(news.end or '', 'was lost')}"
+        why = f"pilot {news.id} at {pilot.site} {PILOT_END_WORDS[news.end or 'lost']}"
         for active in list(self._on_pilot.get(news.id, {}).values()):
             self._disturb(active, why + (news.detail and f" ({news.detail})"))
 

@@ -11,7 +11,6 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from towline.host.clock import now_s
-from towline.host.home import Home
 from towline.protocol.base import PilotId
 from towline.protocol.providers import Listed, PilotRequest
 from towline.site.providers.base import QueueRefusal, Site
@@ -109,9 +108,3 @@ class LocalProvider:
         finally:
             for proxy in proxies:
                 proxy.close()
-
-
-async def end_local_pilots(home: Home, site: str) -> None:
-    """For shutting a deployment down, once its agent has stopped."""
-    provider = LocalProvider(Site(home, site))
-    await asyncio.gather(*(provider.cancel(listed.id) for listed in await provider.poll()))

@@ -23,6 +23,7 @@ from towline.coordinator.control.etcd.term import EtcdTerm
 from towline.coordinator.control.etcd.writes import settled_head, write
 from towline.host.clock import now_s
 from towline.host.home import Home
+from towline.host.tasks import cancel_all
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.net.network import Network
@@ -62,9 +63,7 @@ class EtcdStore:
     async def close(self) -> None:
         if self._term:
             await self._term.resign()
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await cancel_all(self._tasks)
         self._stack.close()
 
     async def _serve(self, link: Link) -> None:
