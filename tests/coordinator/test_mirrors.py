@@ -123,6 +123,19 @@ async def test_a_longer_tail_that_was_lost_does_not_replace_a_replicated_commit(
     assert (await (await with_empty_disk(stores, "third").campaign()).load())["job"] == b"shown"
 
 
+async def test_a_term_can_be_given_up_just_as_its_mirrors_hear_of_a_commit(stores):
+    store = with_empty_disk(stores, "first")
+    for turns in range(4):
+        term = await store.campaign()
+        await term.replicated()
+        await asyncio.sleep(0.2)  # so that each mirror waits for news
+        await term._write({})  # a commit, without its wait for them
+        for _ in range(turns):
+            await asyncio.sleep(0)
+        async with asyncio.timeout(10):
+            await term.resign()
+
+
 async def test_records_larger_than_a_message_reach_a_mirror_and_come_back(stores):
     records = {f"key{number}": bytes([number]) * (1 << 20) for number in range(70)}
     term = await with_empty_disk(stores, "first").campaign()

@@ -95,7 +95,8 @@ class MirroredStore:
         try:
             while not enough.is_set():
                 try:
-                    await asyncio.wait_for(enough.wait(), 8 * self._wait_s)
+                    async with asyncio.timeout(8 * self._wait_s):
+                        await enough.wait()
                 except TimeoutError:
                     silent = ", ".join(str(server) for server in self._servers if server not in found)
                     log.warning("cannot tell whether this disk is current until a mirror answers: %s", silent)
@@ -215,7 +216,8 @@ class MirroredTerm:
             if mirror.base is not None:
                 # Even with no news it is asked now and then, in case it has lost its disk.
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(news.wait(), 8 * self._wait_s)
+                    async with asyncio.timeout(8 * self._wait_s):  # Python 3.11's wait_for can lose a cancellation
+                        await news.wait()
 
     async def _bring_up(self, mirror: Mirror) -> None:
         if not mirror.heard or mirror.base is None:  # it is a waste to load everything for one that is away
