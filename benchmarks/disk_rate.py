@@ -11,7 +11,8 @@ from towline.store.api import MAX_CHUNK_BYTES
 
 def disk_bytes_s(directory, chunks=256):
     """Synced writes past the page cache, which is the disk's best. Both sites' stores share it, so each gets half."""
-    data = mmap.mmap(-1, MAX_CHUNK_BYTES)
+    data = mmap.mmap(-1, MAX_CHUNK_BYTES, mmap.MAP_PRIVATE)
+    data.madvise(mmap.MADV_HUGEPAGE)
     data.write(os.urandom(MAX_CHUNK_BYTES))
 
     def write(path):

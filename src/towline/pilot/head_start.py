@@ -15,6 +15,7 @@ from towline.protocol.base import Digest, JobId
 from towline.protocol.gang import Coming
 from towline.store.api import Data, Reader, StoreError
 from towline.store.client import StoreClient
+from towline.store.pool import held_bytes
 
 log = logging.getLogger(__name__)
 
@@ -85,7 +86,7 @@ class HeadStart:
             for _ in range(_TRIES):
                 with contextlib.suppress(StoreError):  # it may still be on its way to the first store
                     data = self._kept[coming.chunk] = await self._store.reader([coming.site]).get(coming.chunk)
-                    self._fetched_bytes += len(data)
+                    self._fetched_bytes += held_bytes(data)
                     self._keep_longer()
                     break
                 await asyncio.sleep(_RETRY_S)

@@ -4,15 +4,17 @@ The first touch of a page costs more than hashing, encrypting and sending what i
 the last view of it has gone, so no thread, not even a cancelled cut's, can meet another's data in it.
 """
 
+import contextlib
 import ctypes
 import mmap
 import weakref
 from collections import deque
 
 from towline.protocol.base import Digest
-from towline.store.api import digest_of
+from towline.store.api import Data, digest_of
 
 LEAST_POOLED_BYTES = 128 << 10  # malloc keeps smaller blocks by itself
+_HUGE_PAGE_BYTES = 2 << 20
 _MAX_IDLE_BYTES = {1 << bits: 16 << 20 for bits in range(17, 21)} | {2 << 20: 128 << 20, 4 << 20: 384 << 20}
 _idle = {size_bytes: deque[mmap.mmap](maxlen=most // size_bytes) for size_bytes, most in _MAX_IDLE_BYTES.items()}
 
@@ -27,9 +29,16 @@ def borrow(size_bytes: int) -> memoryview:
         memory = idle.pop()  # the newest, which may still be in the processor's cache
     except IndexError:
         memory = mmap.mmap(-1, capacity_bytes, mmap.MAP_PRIVATE)
+        with contextlib.suppress(OSError):  # a disk takes a huge page in one piece, where it needs 512 for small ones
+            memory.madvise(mmap.MADV_HUGEPAGE if capacity_bytes >= _HUGE_PAGE_BYTES else mmap.MADV_NORMAL)
     loan = (ctypes.c_ubyte * capacity_bytes).from_buffer(memory)
     weakref.finalize(loan, idle.append, memory)
     return memoryview(loan).cast("B")[:size_bytes]
+
+
+def held_bytes(data: Data) -> int:
+    """The memory that keeping `data` takes."""
+    return memoryview(memoryview(data).obj).nbytes
 
 
 def idle_bytes() -> int:
