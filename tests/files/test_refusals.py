@@ -85,7 +85,9 @@ async def test_an_input_from_outside_must_be_the_same_everywhere(job, tmp_path, 
         c, same = await job.start(2, await job.cut())
         await same(look)
     assert not job.failures
-    forcing.write_bytes(bytes(size_bytes - 1) + b"x")  # as a site with a stale copy has it
+    forcing.write_bytes(
+        bytes(size_bytes // 100) + b"x" + bytes(size_bytes - size_bytes // 100 - 1)
+    )  # as a site with a stale copy has it
     await c(look)
     assert f"{forcing}, which the program reads, differs" in job.failures[0]
     (a,) = await job.start(1, await job.cut(), env={"TOWLINE_WRITABLE": str(tmp_path)})

@@ -97,7 +97,7 @@ async def test_ordinary_writes_do_not_hide_a_raw_one(job, raw, kernel):
 
 
 @new_kernel
-@pytest.mark.parametrize(("call", "status"), [("r", ord("A")), ("p", ord("A")), ("f", errno.ENOSYS)])
+@pytest.mark.parametrize(("call", "status"), [("r", ord("A")), ("p", ord("A")), ("q", ord("A")), ("f", errno.ENOSYS)])
 async def test_a_raw_read_gets_the_right_bytes_or_an_error(job, raw, call, status):
     a, b = await job.start(2)
     await b("Path('far').write_text('A' * 99999)")

@@ -7,8 +7,8 @@ static long raw(long number, long a, long b, long c) {
     return number;
 }
 
-static char *map(long fd) {
-    register long flags __asm__("r10") = 1 /* MAP_SHARED */, file __asm__("r8") = fd, offset __asm__("r9") = 0;
+static char *map(long fd, long sharing) {
+    register long flags __asm__("r10") = sharing, file __asm__("r8") = fd, offset __asm__("r9") = 0;
     long at = SYS_mmap;
     __asm__ volatile("syscall" : "+a"(at) : "D"(0), "S"(1), "d"(1), "r"(flags), "r"(file), "r"(offset) : "rcx", "r11");
     return (char *)at;
@@ -34,7 +34,8 @@ int main(int count, char **words) {
     case 's': return error_of(raw(SYS_symlink, name, other, 0));
     case 'm': return error_of(raw(SYS_chmod, name, 0600, 0));
     case 'f': return error_of(raw(SYS_sendfile, 1, open(words[2], O_RDONLY), 0));
-    case 'p': return *map(open(words[2], O_RDONLY));
+    case 'p': return *map(open(words[2], O_RDONLY), 1 /* MAP_SHARED */);
+    case 'q': return *map(open(words[2], O_RDONLY), 2 /* MAP_PRIVATE */);
     case 'r': return error_of(raw(SYS_read, open(words[2], O_RDONLY), (long)&byte, 1)) ?: byte;
     }
 }

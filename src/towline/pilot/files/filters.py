@@ -22,6 +22,7 @@ _X86_64, _FIRST_X32_CALL = 0xC000003E, 0x40000000
 _ALL_THREADS, _SPEC_ALLOW, _NEW_LISTENER, _THREAD_ERRORS = 1, 4, 8, 16
 # The loader reads each library's head, and then the table of segments if it is longer. Libraries are brought unasked.
 _LOADER_READ_BYTES, _SEGMENTS_AT, _SEGMENTS_BYTES = 832, 64, (784, 840)
+_LOADER_CACHE = "/etc/ld.so.cache"
 _TUXCALL, _IO_SETUP, _IO_URING_SETUP, _OPENAT2 = 184, 206, 425, 437
 _OPTIONAL_TRANSFERS = (40, 275, 326, 327, 328)  # sendfile, splice, copy_file_range, preadv2 and pwritev2
 
@@ -84,13 +85,10 @@ def _program(calls: set[Call], action: int) -> bytes:
     cases: dict[int, list[_Step]] = {call: [*first.get(call, []), *unless_marked] for call in sorted(calls)}
     cases |= {number: [_end(_ERROR | errno.ENOSYS)] for number in (_IO_SETUP, _IO_URING_SETUP, _OPENAT2)}
     cases |= {number: _unless_fd_marked(0, _ERROR | errno.ENOSYS) for number in _OPTIONAL_TRANSFERS}
-    if Call.MMAP in calls:  # private mappings pass: the loader makes them, and could not bear EINTR
-        harmless = [
-            _argument(3),
-            (_IF_ANY_BIT, 1, 0, mmap.MAP_ANONYMOUS),
-            (_IF_ANY_BIT, 1, 0, mmap.MAP_SHARED),
-            _end(_ALLOW),
-        ]
+    if Call.MMAP in calls:  # the loader's pass, since it could not bear EINTR: its libraries, and its cache
+        harmless = [_argument(3), (_IF_ANY_BIT, 0, 1, mmap.MAP_ANONYMOUS | mmap.MAP_DENYWRITE), _end(_ALLOW)]
+        if os.path.exists(_LOADER_CACHE):
+            harmless += [_argument(1), (_IF_EQUAL, 0, 1, os.path.getsize(_LOADER_CACHE)), _end(_ALLOW)]
         cases[Call.MMAP] = [*harmless, *_unless_fd_marked(4, action)]
     cases[_TUXCALL] = [_end(_ERROR | _GUARDED)]
     steps = [(_LOAD, 0, 0, _ARCHITECTURE_AT), (_IF_EQUAL, 1, 0, _X86_64), _end(_KILL)]

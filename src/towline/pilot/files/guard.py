@@ -107,7 +107,7 @@ class Guard:
         if (file_id := self._replica.id_of(status)) is None:
             return
         self._replica.drain()
-        if call in WRITES or (maps and arguments[2] & mmap.PROT_WRITE):
+        if call in WRITES or (maps and arguments[2] & mmap.PROT_WRITE and arguments[3] & mmap.MAP_SHARED):
             raise Unseen(self._replica.model.path(file_id), "changed")
         await self._bring(file_id, maps)
 

@@ -4,8 +4,7 @@ import asyncio
 import os
 import sys
 
-from blake3 import blake3
-
+from towline.host.fingerprint import fingerprint_of, version_of
 from towline.pilot.files.changes import ReadOutside
 from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
@@ -18,17 +17,11 @@ NOT_DATA = (
     *(b"/%b/" % top for top in b"dev proc sys run var etc usr opt bin sbin lib lib64".split()),
     *(b"lib/python", b"lib64/python", b"site-packages/", b"__pycache__/", b"pyvenv.cfg"),
 )
-_SAMPLES, _SAMPLE_BYTES = 64, 256 << 10
 _MOST_FILES = 100_000
 
 
 def _fingerprint(path: bytes) -> bytes:
-    with open(path, "rb") as file:
-        size_bytes = os.fstat(file.fileno()).st_size
-        digest, last = blake3(b"%d" % size_bytes), max(size_bytes, _SAMPLES * _SAMPLE_BYTES) - _SAMPLE_BYTES
-        for sample in range(_SAMPLES):
-            digest.update(os.pread(file.fileno(), _SAMPLE_BYTES, last * sample // (_SAMPLES - 1)))
-    return digest.digest(16)
+    return bytes.fromhex(fingerprint_of(path, version_of(os.stat(path))))[:16]
 
 
 def _is_data(path: bytes) -> bool:

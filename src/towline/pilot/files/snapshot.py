@@ -10,7 +10,7 @@ from towline.store.api import Reader, StoreError, Writer
 from towline.store.tree import Directory, Entry, Extent, File, HardLink, Symlink, check_tree, get_tree, put_tree
 from towline.store.versioned import Versioned, decode_versioned
 
-PART_VERSION = 2
+PART_VERSION = 3
 SHOWN_ROOT = "/dev/fd/800"  # ROOT_PATH in native/files/call.h
 
 _WORK = TOPS[WORK] + b"/"

@@ -6,37 +6,21 @@ that has the very same file uses its own.
 
 import asyncio
 import contextlib
-import hashlib
 import os
 import tempfile
 from collections.abc import Iterable, Mapping
-from functools import lru_cache
 from pathlib import Path
 from typing import BinaryIO
 
-import blake3
 import msgspec
 
+from towline.host.fingerprint import COSTLY_BYTES, Version, fingerprint_of, version_of
 from towline.pilot.image.records import CannotRestore, FileCopy
 from towline.pilot.parts import CannotCut
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Reader, Writer
 
-MAX_COPY_BYTES = 1 << 30
-
-_Version = tuple[int, int, int, int]
-
-
-def _version(found: os.stat_result) -> _Version:
-    """A large file is trusted while this stays, so it goes by the time that nothing can set back."""
-    changed_ns = found.st_ctime_ns if found.st_size > MAX_COPY_BYTES else found.st_mtime_ns
-    return found.st_dev, found.st_ino, found.st_size, changed_ns
-
-
-@lru_cache(maxsize=4096)
-def _fingerprint(path: bytes, version: _Version) -> str:
-    with open(path, "rb") as file:
-        return hashlib.file_digest(file, blake3.blake3).hexdigest()  # type: ignore[type-var]
+MAX_COPY_BYTES = COSTLY_BYTES
 
 
 async def put_file(writer: Writer, file: BinaryIO) -> list[Digest]:
@@ -56,7 +40,7 @@ class Copies:
     def __init__(self, reader: Reader, cache_dir: Path) -> None:
         self._reader = reader
         self._directory = cache_dir / "mapped"
-        self._stored: dict[tuple[bytes, _Version], FileCopy] = {}
+        self._stored: dict[tuple[bytes, Version], FileCopy] = {}
         self._found: dict[tuple[bytes, str], asyncio.Task[bytes]] = {}
         self._few_at_once = asyncio.Semaphore(8)
 
@@ -65,7 +49,7 @@ class Copies:
         earlier, self._stored = self._stored, {}
         stored = {}
         for path, found in files.items():
-            key = (path, _version(found))
+            key = (path, version_of(found))
             stored[key] = earlier.get(key) or await self._store_one(writer, *key)
         if stored.keys() - earlier.keys():
             await writer.sync()
@@ -76,14 +60,14 @@ class Copies:
         """Makes the next cut put every file again."""
         self._stored = {}
 
-    async def _store_one(self, writer: Writer, path: bytes, version: _Version) -> FileCopy:
+    async def _store_one(self, writer: Writer, path: bytes, version: Version) -> FileCopy:
         changed = CannotCut(f"{os.fsdecode(path)} changed while it was being saved")
         size_bytes = version[2]
         try:
             with open(path, "rb") as file:
                 chunks = await put_file(writer, file) if size_bytes <= MAX_COPY_BYTES else None
-            fingerprint = await asyncio.to_thread(_fingerprint, path, version)
-            if _version(os.stat(path)) != version:
+            fingerprint = await asyncio.to_thread(fingerprint_of, path, version)
+            if version_of(os.stat(path)) != version:
                 raise changed
         except FileNotFoundError:
             raise changed from None
@@ -121,11 +105,11 @@ class Copies:
         return bytes(cached)
 
 
-def _matching_version(path: bytes, copy: FileCopy) -> _Version | None:
+def _matching_version(path: bytes, copy: FileCopy) -> Version | None:
     try:
-        _, inode, size_bytes, changed_ns = version = _version(os.stat(path))
+        _, inode, size_bytes, changed_ns = version = version_of(os.stat(path))
         untouched = copy.chunks is None and (inode, changed_ns) == copy.modified
-        if size_bytes == copy.size_bytes and (untouched or _fingerprint(path, version) == copy.fingerprint):
+        if size_bytes == copy.size_bytes and (untouched or fingerprint_of(path, version) == copy.fingerprint):
             return version
     except OSError:
         pass
