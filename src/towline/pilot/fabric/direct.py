@@ -94,7 +94,8 @@ class DirectSockets:
         loop = asyncio.get_running_loop()
         with contextlib.suppress(OSError, struct.error), contextlib.ExitStack() as unless_agreed:
             unless_agreed.callback(link.close)
-            peer, rank = _PAIR.unpack(await asyncio.wait_for(loop.sock_recv(link.sock, _PAIR.size), _HELLO_LIMIT_S))
+            async with asyncio.timeout(_HELLO_LIMIT_S):
+                peer, rank = _PAIR.unpack(await loop.sock_recv(link.sock, _PAIR.size))
             fits = node in self._near and rank in self._mailboxes and node in self._node_of[peer : peer + 1]
             if fits and self._claim((rank, peer)):
                 link.sock.send(_YES)

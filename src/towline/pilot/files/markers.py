@@ -118,7 +118,8 @@ class Markers:
             self._waiter.set_result(None)
             self._parked.clear()
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._parked.wait(), _LONGEST_HOLD_S)
+                async with asyncio.timeout(_LONGEST_HOLD_S):
+                    await self._parked.wait()
 
     def on_marked(self, marked: Marked, origin: int) -> None:
         """In the hub's order."""

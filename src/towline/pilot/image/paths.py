@@ -4,6 +4,7 @@ A process keeps its environment, its library search path and `$0` for life, whil
 differ from node to node. So it is given paths through the run directory, which it holds as a fixed descriptor.
 """
 
+import errno
 import itertools
 import os
 from collections.abc import Mapping
@@ -16,6 +17,7 @@ from towline.pilot.image.layout import RUN_DIR
 from towline.pilot.image.records import CannotRestore, Place
 
 _OUR_LIBRARIES = (f"{RUN_DIR}/native", f"{RUN_DIR}/lib")
+_MAX_PINS_BYTES = 4000
 
 
 class LazyFiles(Protocol):
@@ -84,7 +86,10 @@ class StablePaths:
         for name in ("LD_PRELOAD", "LD_LIBRARY_PATH"):
             paths = env.get(name, "").split(":")
             pins[name] = ":".join(itertools.takewhile(lambda path: path.startswith(_OUR_LIBRARIES), paths))
-        return env | {"TOWLINE_PINNED": ";".join(f"{name}={value}" for name, value in pins.items() if value)}
+        listed = ";".join(f"{name}={value}" for name, value in pins.items() if value)
+        if len(os.fsencode(listed)) > _MAX_PINS_BYTES:
+            raise OSError(errno.E2BIG, "GLIBC_TUNABLES is too long")  # the only one that a user can lengthen
+        return env | {"TOWLINE_PINNED": listed}
 
     def of_executable(self, executable: Path, cwd: Path) -> str:
         return f"./{executable.relative_to(cwd)}" if executable.is_relative_to(cwd) else self.of_path(str(executable))
