@@ -25,6 +25,8 @@ work shrank or the waiting ranks gave up their cores.
 
 ## What was tried
 
+Each row builds on the rows kept above it.
+
 | Change | 4 MB exchange, ms | GB/s over 40 ms | Kept |
 |---|---|---|---|
 | The first design | 22.7 | 0.43 (12 ranks spin on 16 cores) | |
@@ -52,9 +54,44 @@ Threads were not tried in place of planes: the interpreter is a quarter of the w
 wake-up, which is the dearest thing in the profile. A plane is chosen by the sender alone and has its own ring at each
 receiver, so that a pair of nodes needs four trunks and not sixteen.
 
+## Pacing that outlived BBR
+
+With planes, the exchange of 130 KB halos rose from 12.2 to about 15 ms. I blamed the scheduler: a router woken on a core where
+a rank computes. Asking for turns of 0.3 ms (`sched_setattr`) moved nothing beyond the noise, in the lab or in a test of two
+processes on one core, and was dropped. The cause was `tcp_pace_kick` in a profile that I already had. Lanes were changed to
+Reno after they had connected, and a socket that has once run BBR stays paced, at twice its window per round trip. A window is
+about twice the largest burst, so any burst, large or small, took a quarter of a round trip. Before planes, one lane's window had
+been opened by four ranks. Choosing Reno before connecting gave 11.9 to 12.2 ms.
+
 ## Wrong guesses
 
 - The first formula for a lane's load, delay times (1 + load / window), left any split as it found it, since the window follows
   the load. A recovered lane never won its share back, and an existing test said so.
 - With two lanes a trunk and a steep price on load, a gateway slowed tenfold still drew packets: steps took 1.33 times as long.
   Load that fits the window now costs little, and a trunk with 2 MB in flight has a lane through every gateway.
+
+## The miss: halos during a checkpoint's copy
+
+The step's p99 should be at most 1.2 times that without a copy. It is 63 ms without, because the two sites fall out of step and
+every other step pays both crossings. So 6 ms more each way, in one step of a hundred, misses the target.
+
+To tell the link from the processors, a second program timed TCP resets between the sites, which involve no daemon. Both matter.
+While 1 GB a direction is stored, hashed and copied, the 16 cores are 70 to 90% busy. And the link does queue, although the
+copy is paced at 90% of it:
+
+| Design, 4 Gbit/s and 20 ms | Link's round trip: median, p90, p99, ms | Step p99, ms |
+|---|---|---|
+| As it is: 90%, each 4 MB spread over 8 turns (three runs) | 22 to 25, 37 to 51, 52 to 74 | 91 to 96 |
+| 80% of the link | 21, 31, 62 | 89 |
+| 65% | 21, 23, 38 | 128, from one step of 209 |
+| A start at 56% that rises to 90% in 0.6 s | 22, 36, 94 | 101 |
+| Spread over 20 turns, with the streams that this needs (two runs) | 22 to 23, 52 to 54, 88 to 102 | 141, 155 |
+| Spread over 24 turns with the old streams, which caps the copy near 67% | 21, 26, 38 | 80 |
+
+The last row looked like the answer until I saw that the number of streams is fixed when a server starts. None was kept: a lower
+share does not reach 1.2 either, and below 80% the copy misses its own target.
+
+My reading, which I have not confirmed, is that the pace is set two hops too early. The store writes evenly, but whatever a slow
+start, a loss or a late thread holds back waits in the gateway's socket, and then leaves as fast as TCP allows. The next design to
+try is a bound at the link itself: clamp the windows of the copy's connections between gateways, so that together they hold one
+round trip's worth. A centre that can give lanes priority on its link needs neither.
