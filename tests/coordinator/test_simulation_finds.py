@@ -112,3 +112,18 @@ async def test_a_late_reader_of_a_damaged_chunk_does_not_drop_the_copy_that_has_
     await shelf._drop_damaged(seen_by_the_late_reader)
     assert await shelf.read([digest]) == {digest: b"small"}
     await shelf.close()
+
+
+def test_a_run_is_not_over_while_a_lost_disk_hides_an_acknowledged_job():
+    """Seed 36293: the checker saw no job in the records, and so none that had yet to end."""
+    scene = Scene("ab", compute="b", mirrored=True)
+    job = scene.submit(steps=5)
+    scene.faults.strike("site_cut_off", "b", 30)
+    scene.replicas[0].host.crash()
+    scene.control, scene.lost_a_disk = ControlStore(), True
+    scene.stores.damage("a", 1.0)
+    scene.replicas[0].start()
+    scene.until(lambda: job not in scene.checker.jobs, limit_s=25)
+    assert "not in the records" in scene.checker.unfinished()
+    scene.settle()
+    assert scene.record(job).outcome == "completed"

@@ -125,6 +125,8 @@ class Checker:
         for user in self._world.users:
             if not user.jobs:
                 return f"{user.identity.name} has no acknowledgement"
+            if lost := [name for name in user.jobs if name not in self.jobs]:
+                return f"the acknowledged jobs {lost} are not in the records"
         for job in self.jobs.values():
             if job.outcome is None or job.holds_slots:
                 return f"job {job.id} has not ended"
