@@ -1,6 +1,6 @@
 # Never worse than no migration
 
-All figures are simulated. The aim is still missed.
+All figures are simulated. The aim is still missed, by less. [The second attempt](#second-attempt-means-and-causes) follows the first.
 
 ## Method
 
@@ -61,3 +61,37 @@ the first five, from 32.66 to 32.70).
 With real processes, a job whose pool was cut off stayed paused while 40 younger jobs ran elsewhere. It was stopped only if there was room at that
 instant, and waiting jobs always took the room first. No trace showed it, since every cut-off there ends. It now joins the queue as soon as a
 younger job waits. Stopping it in any case would throw away unsaved work while nobody competes for the slots.
+
+## Second attempt: means and causes
+
+One run a trace cannot tell luck from policy. The rules fix the draws of a site's k-th request, so both policies meet the same luck only until they first
+ask for different things. Traces 10000 to 10399 were therefore run with 4 seeds, and the close and noisy ones with 16. Of the 329 that can be run without
+migration, 43 were worse in the mean, 19 by over 0.5% and 6 by over 2%. Reading the last job's history in each gave these causes.
+
+| Cause | Example | Cure |
+|---|---|---|
+| Thrift. The job that ended last left a steady pool for a riskier free site, or was moved to empty a pilot. Its slack had been worked out from estimates up to three times too long. | 10200, 10305, 10339: 0.3 to 1.4% | A job that may be last spends 0.1% of its time on thrift. Slack counts only if it would survive a threefold overestimate. |
+| A job stayed on risky pilots while safe ones were to be had: a move needed a gain of 5%, and nothing asked for safer slots. | 10196: 0.7% | Any gain that repays the move three times is taken, and asked for. Risk includes the wait for new slots. |
+| A reserved job caused requests at a site where it could never fit beside its equal. The other policy, pinned elsewhere, got a useful spare pilot by the same accident. | 10307: 4% | No such requests. Spare pilots are kept on purpose. |
+| Turns between jobs that could only run one at a time. | 10157: 1% | None are taken. |
+| A borrower that had moved by choice could not be moved out. | 10277: 9% | [It can](scheduler-placement.md). |
+| A move by choice while only one site could store: the cut never counted, and the job started again. Found among traces 30000 to 30599, which therefore no longer count as fresh. | 30492: 78% in one run | No such moves. |
+| The second copy. | 10137, 10113, 10158: 3 to 10% | None. It is a promise. It now overlaps the write, and members share a risky site by trading places. |
+| Order. Among unlike jobs, one whose estimate happens to be honest looks short, is run late and ends last. | 12348: 9% | None that removes it: run times are hidden. [Better turns](scheduler-placement.md#turns) gain on average. |
+| A scripted outage or burst strikes the site that Towline chose and not the other's. | 30093: 1.4% | None: they are hidden too. |
+
+The last two are luck, but luck that other seeds do not average out, since a seed changes neither run times nor the script. No policy that ever differs from
+another can be sure to match it against such a script.
+
+The policy `no-migration-two-copies` separates the promise's price from the scheduler's doing. The policies that Towline is judged against still keep one copy.
+They share the provisioning, the order and the costs, so they changed too: on 199 studied traces no migration took 0.998 ± 0.004 of its former time, and on the
+ensemble 38.5 h against 40.2. Towline's own makespan on those traces was 0.996 ± 0.003 of what it had been, with one point more goodput, before the last
+three fixes: the work went into the tail, not the mean.
+
+The price is money. Without a budget on the pool, a job with `--time` whose moves are costly now stays on paid slots where it used to leave them.
+
+Wrong guess: that the rule "do as the other policy does unless a move is expected to pay" would be enough. It removes the first four causes. The largest losses
+were plain bugs, and what is left is not about moves at all.
+
+On fresh traces (40000 to 40599; the counts before are from 20000 to 20599, with the older costs), one seed each: worse on 74 of 495 where it had been 103 of 500, by over 2% on
+7 against 15, and by 10% at worst against 15%. The means are in `docs/performance/scheduling.md`.

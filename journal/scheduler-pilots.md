@@ -61,7 +61,7 @@ Spare requests for a few jobs at a slow site are weighed in [scheduler-never-wor
 ## What breaks first at ten times the size
 
 Not the share of a core, which stays near 1%: passes are spaced in proportion to the number of jobs. It is the longest pass. At 3,000
-running members one takes up to 0.8 s, mostly in `demand.py`, which gives every job a home anew each time. The coordinator answers nothing
+running members one takes up to 0.8 s. With garbage collection off, placement took up to 0.26 s and provisioning, which gives every job a home anew each time, 0.06 s. The coordinator answers nothing
 meanwhile, so a 100 ms p99 for status goes first; at a hundred times the size a pass would near the 20 s lease. The remedy is to plan by
 groups of alike jobs. (At the real size the longest pass was another: 300 claims at once took the leader 260 to 530 ms. A pass now stops after ten.) Before either, the links: they would have to grow tenfold too, as they do in the benchmark.
 
