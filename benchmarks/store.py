@@ -68,6 +68,9 @@ async def time_cut(args, client, admin):
     pieces = [state[at : at + MAX_CHUNK_BYTES] for at in range(0, len(state), MAX_CHUNK_BYTES)]
     disk = disk_bytes_s(args.home)
     ticks = []
+    if args.free_link:  # what a coordinator and a proxy say ahead of a cut
+        await asyncio.gather(*(admin.usage(site, spanned=[]) for site in "ab"))
+        client.warm_up("a", ["a", "b"])
     await asyncio.sleep(2)
     before = spent(args.home)
     ticker = asyncio.create_task(time_ticks(ticks))
@@ -137,6 +140,7 @@ def main():
     parser.add_argument("--rtt-ms", type=float, default=20)
     parser.add_argument("--servers", type=int, default=2)
     parser.add_argument("--small-files", action="store_true", help="time a tree of 20,000 as well")
+    parser.add_argument("--free-link", action="store_true", help="no job spans it, and the cut is announced")
     parser.add_argument("--no-hints", action="store_true", help="start the copy only when the cut is written")
     parser.add_argument("--home", type=Path, help=argparse.SUPPRESS)
     parser.add_argument("--role", help=argparse.SUPPRESS)
