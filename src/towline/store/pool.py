@@ -4,28 +4,17 @@ The first touch of a page costs more than hashing, encrypting and sending what i
 the last view of it has gone, so no thread, not even a cancelled cut's, can meet another's data in it.
 """
 
-import contextlib
 import ctypes
 import mmap
 import weakref
 from collections import deque
 
 from towline.protocol.base import Digest
-from towline.store.api import MAX_CHUNK_BYTES, Data, digest_of
+from towline.store.api import Data, digest_of
 
 LEAST_POOLED_BYTES = 128 << 10  # malloc keeps smaller blocks by itself
 _MAX_IDLE_BYTES = {1 << bits: 16 << 20 for bits in range(17, 21)} | {2 << 20: 128 << 20, 4 << 20: 384 << 20}
 _idle = {size_bytes: deque[mmap.mmap](maxlen=most // size_bytes) for size_bytes, most in _MAX_IDLE_BYTES.items()}
-
-
-def _allocate(size_bytes: int) -> mmap.mmap:
-    memory = mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
-    if size_bytes == MAX_CHUNK_BYTES:
-        with contextlib.suppress(OSError):  # a disk takes a huge page in one piece, where it needs 512 for small ones
-            memory.madvise(mmap.MADV_HUGEPAGE)
-        # Such a fault takes milliseconds. This call lets go of the interpreter's lock, which a plain copy would not.
-        ctypes.memset((ctypes.c_ubyte * size_bytes).from_buffer(memory), 0, size_bytes)
-    return memory
 
 
 def borrow(size_bytes: int) -> memoryview:
@@ -37,7 +26,7 @@ def borrow(size_bytes: int) -> memoryview:
     try:
         memory = idle.pop()  # the newest, which may still be in the processor's cache
     except IndexError:
-        memory = _allocate(capacity_bytes)
+        memory = mmap.mmap(-1, capacity_bytes, mmap.MAP_PRIVATE)
     loan = (ctypes.c_ubyte * capacity_bytes).from_buffer(memory)
     weakref.finalize(loan, idle.append, memory)
     return memoryview(loan).cast("B")[:size_bytes]
