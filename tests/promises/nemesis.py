@@ -162,8 +162,12 @@ class Nemesis:
     def keep_old_disks(self):
         for daemon in self._daemons:
             if not daemon.startswith("gateway") and (daemon not in self._copied or self._luck.random() < 0.2):
-                self._lab.fault("copy_disk", daemon=daemon)
-                self._copied.add(daemon)
+                try:
+                    self._lab.fault("copy_disk", daemon=daemon)
+                    self._copied.add(daemon)
+                except Refusal as refusal:
+                    if "has no disk" not in str(refusal):  # it has just been wiped
+                        raise
 
     def _lose_disk(self, daemon):
         kind = self._luck.choice(["wipe", "rewind"]) if daemon in self._copied else "wipe"
