@@ -16,6 +16,7 @@ from towline.host import supervisor
 from towline.host.home import Home
 from towline.protocol.identity import Identity
 
+_LAST_FIRST_PORT = 65000  # a site uses those that follow too
 _site = click.argument("site", shell_complete=site_names)
 _directory = click.argument("directory", type=click.Path(file_okay=False, path_type=Path), metavar="DIR")
 
@@ -27,6 +28,8 @@ def _site_plans(_: click.Context, __: click.Parameter, texts: tuple[str, ...]) -
         if not found or found[2] not in deploy.PROVIDER_TEMPLATES:
             kinds = ", ".join(deploy.PROVIDER_TEMPLATES)
             raise click.BadParameter(f"write {text!r} as NAME=KIND@HOST or NAME=KIND@HOST:PORT. KIND is one of {kinds}")
+        if not 0 < int(found[4] or deploy.FIRST_PORT) <= _LAST_FIRST_PORT:
+            raise click.BadParameter(f"the first port of {found[1]} must be from 1 to {_LAST_FIRST_PORT}")
         plans.append(deploy.SitePlan(found[1], found[2], found[3], int(found[4] or deploy.FIRST_PORT)))
     return plans
 
