@@ -24,8 +24,9 @@ gives several tries within the 0.75 s with no message of our own.
 The verdict is `shutdown`, so no user of a connection had to change: it looks like the reset that they already handle. A
 gateway watches its peers too, and passes the end on. People's connections are not watched, since a laptop's network may pause.
 
-The longest step was 0.3 s and 1.8 s for the two gateways of a site, and 2.6 s for a cut link,
-which first tries each of the far site's gateways for 0.25 s.
+The longest step fell from 10.6 s to 1.8 s for a vanished host, and from 11.2 s to between 2.3 and 3.7 s for a cut link, where a
+dial first tries each of the far site's gateways. My first benchmark struck a gateway at random, and the baseline passed it by
+luck; it now makes sure that the victim carries everything.
 
 ## What it costs
 
