@@ -30,6 +30,8 @@ The guess was a gain of a second. It is 0.3 s: the restore halves, but the copy 
 serves reads while it writes. The first design remains as what happens when there is no heir. Sending chunks straight to the heir as well would
 double the bytes on the link, and was not built. What limits the move now is the store: 3.9 s to two sites, where the link needs 2.15.
 
+With the faster store of [store-throughput.md](store-throughput.md), it stood still for 3.30 to 3.65 s on a busy machine.
+
 Letting the ranks run on during the copy would shorten the gap and gain nothing, since that work is done again after the restore.
 
 # Outside programs, forced to span and restarted

@@ -59,12 +59,30 @@ cut leaves threads behind that still read their chunks.
 | Waking threads | about 0.2 | about 0.35 |
 
 Of a cut of 2.15 GB over 500 MB/s and 20 ms, which took 5.09 s: 0.2 s until the first chunk leaves, about 0.3 s for connections and TCP's
-slow start, 4.45 s on the link, and 0.15 s to confirm and commit. Opening the connections while the buffers are allocated would
-save perhaps 0.15 s, and was not built.
+slow start, 4.45 s on the link, and 0.15 s to confirm and commit. Opening the connections while the ranks are being parked then took three runs from 5.14,
+5.20 and 5.33 s to 5.04, 5.10 and 5.49 s, which is within the noise, although the second site had half as many chunks again after 0.7 s.
 
-At 10 Gbit/s the limit is the one disk that both sites share. A chunk waits for about four flushes (its own, the index commit under way,
-its directory's and its own commit), where the floor's measurement has one. That disk also gave between 1.05 and 1.94 GB/s from one minute to the
-next, which moves the ratio more than any change here.
+## 10 Gbit/s is still missed
+
+One writer, four servers a site, 2 GiB; the link alone needs 1.72 s. With all of the above it took 2.9 to 3.9 s, **hardly better than the
+baseline's** 3.65 to 3.76 s, although the servers spent less than half the processor time. Both sites share one disk, whose rate doubled and halved
+from one minute to the next. One run each:
+
+| Guess at the limit | Trial | Two sites |
+|---|---|---|
+| The chunks' flushes | No `fdatasync` | 4.80 s |
+| The index's flushes | No sync of the index or directory | 4.10 s |
+| Reads for the copy, or too little in flight | 1 GB kept in memory, and 64 messages | 4.01 s |
+| The writer's copy | Chunks hashed beforehand | 3.02 s |
+| The lab's limits inside a site | Those lifted as well | 2.88 s |
+| The disk | Chunks hashed beforehand, and the second site writes nothing | 2.45 s |
+| The disk's cost for each scattered page | The pool in huge pages | 2.46 and 2.52 s; the own site at 1.04 and 1.25 GB/s |
+
+The whole link and warm connections (`--free-link`) did not help either: 3.48 and 3.78 s. So it is the disk, and what it dislikes is a direct write of 1,024 separate pages. Huge pages are
+`alternatives/pool-in-huge-pages.patch`, against commit `97b80f1`. They still missed (1.43 times), and they made the first cut of
+`benchmarks.durable` slower: 5.50, 5.50 and 5.67 s against 5.03 s between them. The likely cause, which was not traced, is that a new huge page is always
+one that the hypervisor has taken back. On a host with no hypervisor, or with pools filled during the warm-up, they should win. Faulting them in
+under the interpreter's lock stalled the writer's event loop for 32 ms at p99; the patch avoids that.
 
 ## Silent hosts
 
@@ -74,7 +92,7 @@ with one of the second.
 
 A shorter timeout would break calls that are slow for good reasons, such as a copy. Sending each write to two servers would double the
 bytes. Instead a call that has heard nothing for 0.5 s probes the server, then probes again on a new connection, and gives up only if
-both go unanswered and it has another choice. The same submissions take 3.5 to 5.0 s and up to 3.5 s, of which 1.8 s is their usual time.
+both go unanswered and it has another choice. The same submissions take 3.2 to 5.7 s and up to 3.5 s, of which 1.2 to 2 s is their usual time.
 At first cuts were as impatient. On 2-core machines whose proxies were starved for 2 s at a time, that failed two cuts with no fault at all:
 the caller blamed the server for its own absence, and closed its idle connections as well. Now the wait counts only time in which the caller
 ran, cuts wait as long as before, and an upload goes back to a quiet server before it fails. Searches for over 256 chunks stay patient, since a wrong verdict there would copy gigabytes again. A server that was given up on counts as out
