@@ -54,7 +54,7 @@ With the real daemons:
 | A lone coordinator stopped an incarnation and then lost that commit with its disk. The job read `running` for ever, with no ranks. | Coordinator | 7 of 21,000 |
 | At the end of a long outage of all storage, one site answered a second before the one with a job's output, and the job was run again. The model had answered all probes at one instant. | Coordinator | A staged test |
 | Cuts went to a third site while the job's own was full. A later one named their chunks but not that site, which collected the only copy. A cut now reports every site that it builds on, and the next stores everything. | Proxy | 1 of 18,000; 1 of 200 once the checker asked where a cut's chunks lie |
-| Two readers met the same damaged small chunk. The later one dropped it after a whole copy had taken its place. | Store | 2 of 100,000 |
+| Two readers met the same damaged small chunk. The later one dropped it after a whole copy had taken its place. | Store | 3 of about 75,000 |
 
 None gave a wrong result, since a cut with a missing chunk never counts and the other site keeps its copy. The stand-ins erred too: one read the memory of a dead rank, and one counted a restart set that the real
 files would have refused. Both now keep to the contract of the real part.
@@ -84,3 +84,10 @@ old name, and the job on it read `running` for ever. With that fixed, seeds 0 to
 five cores: 290 million steps, 1.6 million faults, 300,609 jobs, 517,538 incarnations and 302,609 terms. A review then found one of the
 checker's excuses too wide (any lost copy of a manifest, where it should be the last), and it was narrowed after that run. With that and the
 whole cuts above, 25,000 further seeds passed at `0a370ea`.
+
+## The long run, with the real daemons
+
+About 39,000 seeds on earlier commits came first, and missed the fault in the store. The first attempt at 100,000 found it, and was
+stopped about three quarters through. In the second, at `39fdd4e`, 99,998 passed. Seeds 36293 and 61042 ended their storm just
+after a lost disk: the records were empty, so the checker saw no job that had yet to end, and then failed to find the acknowledged one.
+It now waits for it. On the same commit with that change, both pass.
