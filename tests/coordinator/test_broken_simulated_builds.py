@@ -1,5 +1,6 @@
 """Each test breaks one rule in the real code, and requires the simulation's checker to say so."""
 
+import asyncio
 import inspect
 import re
 import signal
@@ -135,13 +136,21 @@ def a_rank_is_killed_as_a_cut_begins():
     scene.settle()
 
 
-def a_proxy_thaws_in_the_middle_of_storing():
+def a_proxy_thaws_as_it_begins_to_store():
     scene, job = running(ranks=2, steps=100, sites="ab", compute="b", max_nodes_per_pilot=1)
     (node,) = nodes_of(scene, job)
-    (tenant,) = node.tenants.values()
-    scene.until(lambda: tenant.parked, step_s=0.001)
-    scene.until(lambda: not tenant.parked, step_s=0.0002)
-    node.freeze(60)
+    (tenant,) = node._proxy._tenants.values()
+    cutter, store = tenant.lead._cutter, tenant.lead._cutter.store
+
+    async def freeze_and_store(*args):
+        """Before the first write, so that every write of this cut is late."""
+        del cutter.store
+        node.freeze(60)
+        await asyncio.sleep(0.001)
+        return await store(*args)
+
+    cutter.store = freeze_and_store
+    scene.until(lambda: node.host.frozen)
     (allocation,) = [each for each in scene.queues["b"].running if node in each.nodes]
     scene.queues["b"].kill(allocation, "expired", linger_s=100)
     scene.settle()
@@ -264,7 +273,7 @@ BROKEN_BUILDS = {
     "serves an old term": (replaced(Fence, "admit_leader", do_nothing), random_faults, "served term"),
     "serves an old epoch": (
         replaced(Fence, "admit_hold", do_nothing),
-        a_proxy_thaws_in_the_middle_of_storing,
+        a_proxy_thaws_as_it_begins_to_store,
         "served job",
     ),
     "sweeps what a hold has": (
