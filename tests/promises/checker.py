@@ -21,8 +21,8 @@ def judge(record):
     breaches = [Breach(0, "", text) for text in _the_rest(record)]
     for submission in record.all("submitting"):
         job = _Job(record, submission)
-        rules = job.never_lost, job.ends_rightly, job.whole_gangs, job.never_split, job.messages, job.durable
-        for rule in (*rules, job.resumes_from_newest, job.right_output, job.right_so_far):
+        rules = job.never_lost, job.ends_rightly, job.epochs_are_unique, job.whole_gangs, job.never_split, job.messages
+        for rule in (*rules, job.durable, job.resumes_from_newest, job.right_output, job.right_so_far):
             firsts = {}
             for promise, text in rule():
                 firsts.setdefault(promise, text)
@@ -83,8 +83,24 @@ class _Job:
             if old["state"] == "completed" and _root(old) != _root(new):
                 yield 4, f"its final output changed at {after.at_s:.1f}"
             for promise, key, number in ((2, "incarnations", "epoch"), (4, "checkpoints", "number")):
-                if _newest(new, key, number) < _newest(old, key, number):
+                went_back = _newest(new, key, number) < _newest(old, key, number)
+                if went_back and not (promise == 2 and self._lost_lone_disk(before.at_s, after.at_s)):
                     yield promise, f"its {key} went back at {after.at_s:.1f}"
+
+    def _lost_lone_disk(self, since_s, until_s):
+        """The manual then lets moves be forgotten, but no epoch be used again."""
+        hosts = [each.machine for each in self.record.all("lone coordinator")]
+        losses = [each for each in self.record.all("started") if each.lost and each.machine in hosts]
+        return any(since_s < each.at_s < until_s for each in losses)
+
+    def epochs_are_unique(self):
+        shown, highest = {}, 0
+        for seen in self.seen:
+            listed = {each["epoch"]: each for each in seen.status["incarnations"]}
+            for epoch, incarnation in listed.items():
+                if shown.get(epoch, None if epoch <= highest else incarnation) != incarnation:
+                    yield 2, f"its epoch {epoch} was used again, or out of order, at {seen.at_s:.1f}"
+            shown, highest = listed, max([highest, *listed])
 
     def ends_rightly(self):
         state, reason = self.last["state"], self.last.get("reason")
@@ -153,11 +169,15 @@ class _Job:
         return seen and started + len(set(seen[0].pids) - named) >= self.submission.ranks
 
     def never_split(self):
-        """A gang is live from its first note until it last asks for a message and gets one."""
+        """A gang is live from its first note until it last asks for a message and gets one.
+
+        What a rank sends to itself does not count: MPICH copies that inside the process, and Towline never sees it.
+        """
         lives = []
         for gang in self.gangs:
-            if asked := [(note.began_s, str(process)) for process in gang for note in process.deliveries()[-1:]]:
-                lives.append((gang, *max(asked)))
+            got = [(note.began_s, each) for each in gang for note in each.deliveries() if note.peer != each.rank]
+            if got:
+                lives.append((gang, *max(got, key=lambda pair: pair[0])))
         for (old, until_s, last), (new, _, _) in itertools.combinations(lives, 2):
             if until_s > new[0].born_s and {each.rank for each in old} & {each.rank for each in new}:
                 text = f"{last} got a message at {until_s:.3f}, though {new[0]} of a newer gang had started"

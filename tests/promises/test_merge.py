@@ -17,7 +17,7 @@ def write_lines(path, events):
 
 
 def note_a_rank(directory, machine, process, parent, born_s, got_s):
-    """It sends itself a message, and gets it. Times are given on the users' clock."""
+    """It sends a message, and gets one from rank 1. Times are given on the users' clock."""
     own = directory / "machines" / f"{machine}+boot"
     samples = [(OFFSETS_S[machine] + 3.0, 2.0), (OFFSETS_S[machine], 0.001)]  # the first met a slow network
     clocks = [{"event": "clock", "at_s": 0, "offset_s": offset_s, "error_s": error_s} for offset_s, error_s in samples]
@@ -29,7 +29,7 @@ def note_a_rank(directory, machine, process, parent, born_s, got_s):
     (own / "notes" / "job").write_text(
         f"b {process} {born} 0 {parent} 0 0 7 {machine}\n"
         f"s {process} {sent} 0 0 0 0 0\n"
-        f"r {process} {got} 0 {process} 0 {sent} {asked}\n"
+        f"r {process} {got} 1 {process} 0 {sent} {asked}\n"
     )
 
 

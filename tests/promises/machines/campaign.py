@@ -19,7 +19,6 @@ from tests.promises.users import ENDED, Users
 from tests.promises.workload import Shape, Workload
 
 _UNSYNCED_S = 90.0  # what is older than this, the kernel has written out by itself
-# Two ranks, since MPICH hands a lone rank its own messages, and no lease can stop that.
 _HASTY = Shape(ranks=2, seed=1, steps=8, pause_ms=300, checkpoint_every="1s")
 
 
@@ -27,6 +26,8 @@ def play(home, directory, seed, user_count, hasty_count, duration_s):
     """Hasty users make sure that every fault comes just after an acknowledgement, a checkpoint and an output."""
     layout, recorder = Layout.load(home), Recorder(directory)
     workload, pulse = Workload(recorder), Pulse(layout, layout.users, recorder)
+    if layout.coordinators == 1:
+        recorder.add("lone coordinator", machine=layout.hosts[0])
     site_slots = layout.slots_per_node * max(len(site.nodes) for site in layout.sites.values())
     shapes = draw_shapes(seed, widths=(2, 3, 5, site_slots - 1, site_slots + 2))
     shapes += [Shape(3, seed, steps=300, ballast_kb=16384, checkpoint_every="10s")]
