@@ -48,3 +48,13 @@ What made it harder than it looked:
 
 Accepting a loss first needed a flag that told the stores to let an older coordinator in. Skipping a million terms, epochs and job
 ids and a billion revisions does the same with no flag: every fence already admits a higher number.
+
+## An epoch that nobody remembers
+
+On separate machines, the coordinator's site was cut off, moved a job twice, and then lost every disk, its agents' too. Nobody was left to
+tell of those moves, so the coordinator caught up from a witness and used epoch 2 again. A surviving node would have held a zombie that no lease
+or fence could tell from the live gang.
+
+Skipping epochs only after a catch-up misses an old disk that happens to equal the witness. Skipping by term fails too, since two unproven
+terms can share a number, and the record of a skip can itself be lost. The Unix time needs no record, so after any restart new epochs count from
+it. It repeats one only if the clock is also set back to the very second. The cost is ten-digit epochs.

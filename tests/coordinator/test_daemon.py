@@ -192,6 +192,29 @@ async def test_jobs_move_with_the_other_site_away_and_nothing_shown_is_lost_with
         assert status.incarnations[-1].epoch >= before.incarnations[-1].epoch
 
 
+async def test_an_epoch_that_only_a_wiped_site_knew_of_is_not_used_again(rig, tmp_path):
+    ann = rig.user("ann")
+    (job,) = await ann.submit("sleep 1000", 4, checkpoint_every_s=1000, sites=["a"])
+
+    async def moved():
+        (before,) = await ann.status(job)
+        for pilot in await ann.leader.call(api.GetPilots(), list[api.PilotStatus]):
+            (tmp_path / f"kill-{pilot.id}").touch()
+        await until(ann, job, lambda status: len(status.incarnations) > len(before.incarnations))
+        await until(ann, job, lambda status: status.state == "running")
+        return (await ann.status(job))[0].incarnations[-1].epoch
+
+    await until(ann, job, lambda status: status.state == "running")
+    rig.kill("store-b-0")
+    lost = await moved()
+    rig.kill(LONE, "store-a-0", "agent-a-0")
+    for disk in ("coordinator", "sites/a/store-0", "sites/a/agent"):
+        shutil.rmtree(tmp_path / disk, ignore_errors=True)
+    rig.start(LONE, "store-a-0", "store-b-0", "agent-a-0")
+    await until(ann, job, lambda status: status.state == "running" and status.incarnations[-1].epoch > 1)
+    assert (await ann.status(job))[0].incarnations[-1].epoch > lost
+
+
 async def test_a_wiped_mirror_is_filled_again(rig, tmp_path):
     ann = rig.user("ann")
     (job,) = await ann.submit("sleep 1000", 4, checkpoint_every_s=0.3)

@@ -8,6 +8,8 @@ the coordinator stores the fact and does nothing more, in this term or a later o
   agents have had their say.
 - Such a commit may hold an epoch that is still leased. So until every agent has shown that it knows of none, or a lease
   has passed, only unbroken leases are renewed. An incarnation that has one can have no successor.
+- The agents that knew of such an epoch may have lost their disks too, while its ranks live on. So after a restart, a
+  lone coordinator's new epochs count from the Unix time, which no earlier start can have reached.
 """
 
 from towline.coordinator.state.agents import CLOCK_DRIFT
@@ -30,6 +32,9 @@ class History:
         self._first_revision = meta.revision
         self._unheard = {name for name, site in context.deployment.sites.items() if site.agents}
         self._leased_until_s = context.now_s + max(meta.lease_s, context.timing.lease_s) * CLOCK_DRIFT
+        is_embedded = context.deployment.is_one_machine and context.deployment.copies == 1
+        if context.is_mirrored and context.term > 1 and not is_embedded:
+            meta.epoch_floor = max(meta.epoch_floor, int(context.unix_s))
 
     @property
     def is_in_doubt(self) -> bool:
@@ -91,7 +96,7 @@ class History:
             self.require_current()
         elif meta.behind is not None:
             meta.skipped_terms = self._context.term + SKIPPED_TERMS
-            meta.skipped_epochs += SKIPPED_EPOCHS
+            meta.skipped_epochs = max(meta.skipped_epochs, meta.epoch_floor) + SKIPPED_EPOCHS
             meta.next_job += SKIPPED_JOBS
             meta.revision += SKIPPED_REVISIONS
             meta.outlast_leases = True

@@ -23,6 +23,7 @@ class Meta(Record):
     promised: int = 0  # a lone coordinator's newest revision that holds a promise
     skipped_terms: int = 0  # after an accepted loss, terms and epochs up to these numbers are never used
     skipped_epochs: int = 0
+    epoch_floor: int = 0  # new epochs lie above it
     outlast_leases: bool = False  # epochs that were lost may hold leases, at any site
 
 

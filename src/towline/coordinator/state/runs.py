@@ -82,7 +82,7 @@ class Runs:
         if job.run is None:
             job.cpu_flags = order.cpu_flags
         resume = job.kept[-1] if job.kept else None
-        epoch = max(job.epoch, context.ledger.meta.skipped_epochs) + 1
+        epoch = max(job.epoch, context.ledger.meta.skipped_epochs, context.ledger.meta.epoch_floor) + 1
         run = job.run = Run(incarnation=Incarnation(job.id, epoch), nodes=nodes, placed_at=context.unix_s)
         run.resume = resume.root if resume else None
         status = IncarnationStatus(epoch=job.epoch, sites=run.sites, resumed_from=resume.number if resume else None)

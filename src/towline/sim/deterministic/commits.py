@@ -76,10 +76,10 @@ class Commits:
                 history.holders[name] = row.sites if isinstance(row, Copies) else []
         for job in jobs:
             assert isinstance(job, Job)
-            self._judge_change(history.jobs.get(job.id), job)
+            self._judge_change(history.jobs.get(job.id), job, meta.epoch_floor)
             history.jobs[job.id] = job
 
-    def _judge_change(self, old: Job | None, job: Job) -> None:
+    def _judge_change(self, old: Job | None, job: Job, epoch_floor: int) -> None:
         if old is None:
             self._require_durable(self.history.specs[job.id].inputs, f"the inputs of job {job.id}")
             old = Job(id=job.id, user=job.user, submitted_at=0, submission="")
@@ -87,7 +87,8 @@ class Commits:
             require((old.outcome, old.output, old.epoch) == (job.outcome, job.output, job.epoch), "an end was undone")
             require(old.checkpoints == job.checkpoints, f"job {job.id} got a checkpoint after its end")
         skips = self._world.lost_a_disk and job.epoch > old.epoch
-        require(job.epoch - old.epoch in (0, 1) or skips, f"job {job.id} went from epoch {old.epoch} to {job.epoch}")
+        follows = job.epoch in (old.epoch, max(old.epoch, epoch_floor) + 1)
+        require(follows or skips, f"job {job.id} went from epoch {old.epoch} to {job.epoch}")
         self._judge_checkpoints(old, job)
         self._judge_candidates(job)
         if job.run and job.run.incarnation.epoch > old.epoch:
