@@ -54,3 +54,9 @@ differ between the sites, so it is left. Giving the old id for ever would break 
 
 CPUID faulting was an experiment in the prototype, because it shares SIGSEGV with the program. With every handler behind our own it
 came almost free. It stays off where the processor has nothing to hide.
+
+## A program that spins on the clock
+
+A process inside the vDSO passed the signal over, and the proxy repeated it 50 times a second. We thought that some would always land
+outside. Where the vDSO makes a system call, almost none does: a loop over `clock_gettime` was not parked in 20 s. The three clock
+functions now park their thread on return.

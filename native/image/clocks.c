@@ -43,6 +43,15 @@ long host_ns(clockid_t clock) {
 
 long thread_cpu_ns(void) { return kernel_ns(CLOCK_THREAD_CPUTIME_ID) + thread_offset_ns; }
 
+/* A program that spins on a clock is nearly always inside the vDSO, where it cannot be parked. So it parks on return. */
+#define THEN_PARK(call) ({ \
+    __auto_type result = (call); \
+    if (cut_deferred && !no_cut_depth) SYS(tgkill, SYS(getpid), SYS(gettid), SIG_PARK); \
+    result; })
+EXPORT int clock_gettime(clockid_t clock, struct timespec *now) { return THEN_PARK(NEXT(clock_gettime)(clock, now)); }
+EXPORT int gettimeofday(struct timeval *now, void *zone) { return THEN_PARK(NEXT(gettimeofday)(now, zone)); }
+EXPORT time_t time(time_t *now) { return THEN_PARK(NEXT(time)(now)); }
+
 /* Fortran's CPU_TIME reads this. */
 EXPORT int getrusage(__rusage_who_t who, struct rusage *usage) {
     shim_enter();

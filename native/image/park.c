@@ -91,7 +91,8 @@ static void on_park(int signal, siginfo_t *info, void *context) {
     if (no_cut_depth) return (void)(cut_deferred = 1);
     cut_deferred = 0;
     /* The vDSO's code cannot be resumed on another kernel. */
-    if (in_vdso_relay || (unsigned long)(self.frame->uc_mcontext.gregs[REG_RIP] - report.vdso) < vdso_length) return;
+    if (in_vdso_relay || (unsigned long)(self.frame->uc_mcontext.gregs[REG_RIP] - report.vdso) < vdso_length)
+        return (void)(cut_deferred = 1);
     if (SYS(access, proxy.sun_path, F_OK)) return;
     note_thread(&self);
     do self.next = parked_threads;

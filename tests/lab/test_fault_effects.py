@@ -93,5 +93,6 @@ def test_a_clock_step_reaches_ranks_and_etcd_and_a_crash_loses_no_job(start_lab,
         wait_until(lambda: len(client.status(job).checkpoints) > len(shown) + 1)
         assert client.status(job).checkpoints[: len(shown)] == shown and len(client.status(job).incarnations) == 2
     tomorrow = time.strftime("%Y-%m-%d", time.gmtime(time.time() + 86400))
-    assert any(f'"ts":"{tomorrow}' in log.read_text() for log in lab.home.glob("sites/*/*/etcd/etcd.log"))
+    logs = list(lab.home.glob("sites/*/*/etcd/etcd.log"))  # they say nothing until the crashed member times out
+    wait_until(lambda: any(f'"ts":"{tomorrow}' in log.read_text() for log in logs))
     assert [event["daemon"][:12] for event in lab.events() if event["event"] == "power lost"] == ["coordinator-"]

@@ -1,7 +1,7 @@
 """Brings every process below the keeper to a stop, in its own signal handler (native/image/park.c).
 
 A process's children are looked for only once it is parked, since until then they may come and go. The signal is
-repeated until it works: a process passes it over while it is inside exec or the vDSO.
+repeated until it works: a process passes it over while it is inside exec, and puts it off inside the vDSO.
 """
 
 import asyncio
