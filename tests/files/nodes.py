@@ -26,6 +26,8 @@ from towline.store.tree_out import write_tree
 
 PUPPET = Path(__file__).with_name("puppet.py")
 
+LATE_EPOCH = 4_000_000_000  # after a lone coordinator's restart, epochs count from the Unix time
+
 
 class Stamps:
     """Makes the test's commands and their answers count as messages, as native/files/stamp.h describes."""
@@ -159,7 +161,7 @@ class Job:
         self.path, self.store = path, MemoryStore()
         self.inputs = path / "inputs"
         self.inputs.mkdir()
-        self.epoch, self.spaces, self.pages, self.puppets, self.switch = 0, [], [], [], None
+        self.epoch, self.spaces, self.pages, self.puppets, self.switch = LATE_EPOCH, [], [], [], None
         self.failures, self.breaks = [], []
         self._outputs = itertools.count()
 

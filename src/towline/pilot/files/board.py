@@ -196,4 +196,5 @@ class Board:
 
 
 def first_stamp(epoch: int) -> int:
-    return (epoch + 1) << 40
+    """It must fit the board's 63 bits, and an epoch may be as large as the Unix time."""
+    return (epoch + 1) << 31
