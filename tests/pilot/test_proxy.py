@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from tests.support.rig import Rig
-from towline.protocol.base import Incarnation
+from towline.protocol.base import Endpoint, Incarnation
 from towline.protocol.deployment import Timing
 from towline.protocol.orders import Broken, Exited, Gone, Stalled, Started, Stop
 from towline.protocol.pilot import Release
@@ -44,6 +44,13 @@ async def test_repeated_orders_change_nothing(rig):
     await rig.start_agents()
     await rig.until(lambda: len(node.joins) == 2)
     assert node.joins[1].incarnations == []
+
+
+async def test_a_launch_for_an_earlier_proxy_of_the_same_pilot_is_refused(rig):
+    [node] = await rig.add_nodes("a")
+    node.joins[0].info.endpoint = Endpoint("a", "unix:gone")
+    broken = await rig.launch(await rig.spec(2, "sleep", "600"), [node]).report(Broken)
+    assert (broken.cause, sleepers(node)) == ("pilot", []) and "afresh" in broken.reason
 
 
 async def test_a_new_agent_hears_what_happened_while_there_was_none(rig):

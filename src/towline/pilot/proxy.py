@@ -121,6 +121,9 @@ class Proxy:
         self._reports[incarnation] = {}
         try:
             node = [(place.pilot, place.node) for place in launch.nodes].index((self._pilot, self._node))
+            if launch.nodes[node].endpoint != self._info.endpoint:  # a new agent took this proxy for the one before
+                reason = f"the queue has started pilot {self._pilot} afresh"
+                return self._report(Broken(incarnation=incarnation, reason=reason, cause="pilot"))
             member = Member(self._station, launch, node, self._report)
         except (OSError, ValueError, Refusal) as error:
             reason = f"pilot {self._pilot} could not take it: {error}"
