@@ -95,3 +95,6 @@ My reading, which I have not confirmed, is that the pace is set two hops too ear
 start, a loss or a late thread holds back waits in the gateway's socket, and then leaves as fast as TCP allows. The next design to
 try is a bound at the link itself: clamp the windows of the copy's connections between gateways, so that together they hold one
 round trip's worth. A centre that can give lanes priority on its link needs neither.
+
+With the whole 32-core machine to itself, the same code gave 1.03 (0.97 to 1.14). So the shortage of cores was the larger cause, and
+the reading above explains at most the rest.
