@@ -91,11 +91,17 @@ the newest message instead of the oldest breaks promise 3 and nothing else.
 | An obstacle to checkpoints that first came hours in failed the job; a variable that looked like a secret silently stayed behind | Caveats | Fixed |
 | A restored 512-rank job stood still at its last step, and was restarted after 90 s, again and again. Ranks that waited for other nodes' file changes napped for 50 µs each, and 82 of them on 2 cores starved the proxy that had to apply the changes. | The wide member, tried first on machines far too small for it | Fixed: the naps grow. The first guess, polling in `MPI_Finalize`, was a real fault too but not this one; `strace` on a live stall told them apart. |
 | On the same machines, a cut failed after two minutes with "it does not answer", although no host was down. A proxy that had been off the processor blamed the store server. | The same | Fixed: cuts wait in full. It is a test. |
-| A rank's `sleep 0.04` never ended, and most cuts then timed out. A signal had made the seccomp listener poll as failed, and the event loop never polled it again. | `sharer.c` under `random`, once in 1,260 faults, 15 s after the last | Fixed. The cause was found by reading: 4 labs of 8 minutes that did little but start children between cuts did not bring it back. |
+| A rank's `sleep 0.04` never ended, and most cuts then timed out. A signal had made the seccomp listener poll as failed, and the event loop never polled it again. | `sharer.c` under `random`, once in 1,260 faults, 15 s after the last | Fixed. The cause was found by reading: 4 labs of 8 minutes that did little but start children between cuts did not bring it back, and nor did real signals. So the cause is likely, not proven; a test injects the broken-off call. |
+| A lone coordinator used an epoch twice. Its site was cut off, moved jobs, and then lost every disk, the agents' too, so nobody could tell it of those moves. | Separate machines; in the lab, disks are lost one daemon at a time | Fixed: after a restart its epochs count from the Unix time. It is a test. |
+| That fix hung every job on several nodes after such a restart. The files' stamps were the epoch shifted left by 40 bits, and overflowed. | The check after the last fix: all 3 labs that had a lone coordinator, and none of the other 9 | Fixed. All tests of files now run at an epoch of four billion. |
 
 The wrong guess: that breaches would come from many overlapping faults. About 5,700 of those found none, because each is healed
 within 16 s, and healing hides whatever merely waits for it. The first real hole showed where a single fault was left alone. The
 `lasting` campaign was added for that, and found three more in its first 170 faults. None gave a wrong answer; all were hangs.
+
+The second wrong guess: that separate machines would mostly find missing `fsync` calls. They found none. They found what the lab's faults
+never combine, a whole site cut off and then wiped, and what its machines never are, slow. And a one-line fix in the last half hour broke more than
+it mended, which only the repeated check showed. The current results are in `docs/performance/faults.md` and `machines.md`, for commit `1625e97`.
 
 The storm as first written hit almost nothing. With the limits known, Towline had left 74 of 80 pilots before they came. That is
 the product working, but it tests no zombie, so by default the limits now come unannounced.
@@ -128,6 +134,8 @@ Each test that was changed after it failed was read again here, and tried on a c
 | Simulation: destroying a copy restarts its server; slower messages; either true text for a full store | As strict, or harsher. |
 | Leases: a lifeline replaces probes; mirrors: the term is proven before a site is killed | As strict. The firewall test is stricter. |
 | A changed input too large to travel; an obstacle that stays | Stricter; the same. |
+| Simulation: a run is not over while an acknowledged job is missing; a proxy is frozen before its first write; the next epoch lies just above the floor | Stricter; stricter; as strict. |
+| The lab's clock step: etcd's log line is waited for | As strict. |
 | Silent store servers: promptness is asked of uploads, no longer of cuts | Narrower, and rightly: promptness in cuts was the bug above. |
 
 The checker made mistakes of its own, and their mending went to someone else for review in turn.
@@ -140,5 +148,7 @@ The checker made mistakes of its own, and their mending went to someone else for
 | The small storm came before the first checkpoint, so nothing could be restored. | Checkpoints every 5 s. The full storm keeps the default. |
 | The failover campaign outlasted its pilots, and counted the planned move as a restart. | A longer wall limit. |
 | It took a restored gang that was cut again within 0.2 s for a partial one, twice in one storm. The 9 silent ranks were alive in its own census, but had not yet made a note. | Excusing a restored rank if a whole gang later resumes from it. The same record was judged again. The review notes that half a gang whose next cut reused the others' old images would pass this rule, and meet only those on messages and output. It was then narrowed: the gang must also be gone in 2 s, or the census must show enough ranks that no note names. |
-| It called a job of one rank split, when that thawed after its lease and got four messages from itself. Those never leave MPICH, and the rank stopped at its next write. | Giving those jobs two ranks. The rule is unchanged. |
+| It called a job of one rank split, when that thawed after its lease and got four messages from itself. Those never leave MPICH, and the rank stopped at its next write. | Giving those jobs two ranks, on the wrong guess that only a world of one does that. The same then befell a rank in a job of ten. A breakpoint showed that no message to oneself enters Towline, so the rule now leaves those out. |
+| It held a lone coordinator to never showing fewer incarnations, which the manual allows after it loses its disk. | Excusing just that, and adding the rule that no epoch is used twice. The same record still fails by the new rule. |
+| It reported ranks alive on a destroyed machine, from that machine's last heartbeat. | Counting only machines that are still heard. The campaign has not been run again with that. |
 | The build that counts one copy was no longer caught: a lone coordinator now withholds what no second site has recorded. | Staging it under three coordinators. |

@@ -49,13 +49,13 @@ def play(home, directory, seed, user_count, hasty_count, duration_s):
         pulse.facts["at_work"] = False
 
         def live_ranks():
-            return [name for name, beat in pulse.heard.items() if beat.get("ranks")]
+            return [name for name, beat in pulse.heard.items() if beat.get("ranks") and pulse.is_heard(name)]
 
         if users.come_to_rest(load.wind_down() + others, live_ranks, REST_WITHIN_S):
             users.start(users.remove_all)
             dismissals.ask_again()
-            wait_for(lambda: not _left_over(layout), REST_WITHIN_S, 2.0)
-            recorder.add("left over", what=_left_over(layout))
+            wait_for(lambda: not _left_over(layout, pulse), REST_WITHIN_S, 2.0)
+            recorder.add("left over", what=_left_over(layout, pulse))
         gather(layout, directory)
     merge(directory)
     return Record(directory)
@@ -78,9 +78,9 @@ def _ask(layout, machine, question):
         return witness.ask(question)
 
 
-def _left_over(layout):
+def _left_over(layout, pulse):
     found = {}
-    for machine in layout.machines:
+    for machine in filter(pulse.is_heard, layout.machines):
         with contextlib.suppress(Unseen):
             found[machine] = _ask(layout, machine, "count" if machine in layout.hosts else "node_files")
     return {machine: what for machine, what in found.items() if what}
