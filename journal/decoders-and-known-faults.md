@@ -46,8 +46,7 @@ wrong value. After those fixes, 45 s of atheris on each found nothing; it sees n
 Not in the list:
 
 - One typed msgspec call on bytes whose hash or seal was checked: snapshots, ranks' output, and notes between a job's nodes. The frames around them are listed.
-- The C that reads binary records from its proxy and from ranks of its own job: message frames, rings, the file board and the table of process ids.
-  It trusts them, and has had no fuzzing run. Nor has the one line that reads `TOWLINE_CPUID_MASK`.
+- The C inside a rank, which is below. The file board's table (`board.c`) has no fuzzing run: it is a hash table in shared memory, and decodes nothing.
 
 ### The C that parses text inside a rank
 
@@ -60,6 +59,22 @@ seeded test of `rank_reports`, whose count of ranges went unchecked. After the f
 | `pmi` | MPICH's requests | A null pointer if a field is missing | 19,942 |
 | `pins` | `TOWLINE_PINNED` and an environment | An overflow if a search path is pinned twice | 2,452 |
 | `software` | The proxy's answer to an exec | An overflow past 32 words | 17,305 |
+
+### The C that trusts its proxy and its job's ranks
+
+Three more harnesses run in the same way. Each crashes on arbitrary input, and those faults are open. So the seeded test and the figures below
+use `-DWELL_FORMED`, with which a harness repairs the fields that its code trusts. In that form 30 s of libFuzzer on each found no crash.
+
+| Harness | Reads | The fault on arbitrary input | Well-formed inputs fuzzed, in thousands |
+|---|---|---|---|
+| `frames` | Message frames, in pieces, from a ring, a socket or a saved file | The ticket of a `TAKE` or `DATA` frame is used as a pointer, unchecked | 280 |
+| `pids` | The table of process ids, and paths under `/proc` | The table's count is unchecked, and `host_pid` negates `INT_MIN`, which a program can pass | 3,372 |
+| `cpuid` | `TOWLINE_CPUID_MASK` | It reads past the end of a short mask with no final comma | 705 |
+
+`frames` also checks each received message's bytes and its truncation error. It ran without clang's `pointer-overflow` check, because `pump` adds
+zero to a null pointer for a `TAKE` frame. It has one peer, and messages of up to 4,095 bytes. It does not cover damaged record headers (peer and
+length) in rings and saved files, spill files, the bell's datagrams, guests or the real allocator. By inspection, a rank sets no limit on a frame's
+size or a record's length, and does not check a frame's kind, a record's peer or a repeated `SOCKET_FOLLOWS`.
 
 ## What bites users of similar tools
 

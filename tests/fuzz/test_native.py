@@ -1,9 +1,12 @@
 """The C that parses input inside a rank, under the address and undefined-behaviour sanitizers.
 
 For a coverage-guided run, build a harness with `clang -fsanitize=fuzzer,address,undefined` and without driver.c.
+With -DWELL_FORMED, as here, three harnesses repair the fields that their code trusts. Each says which.
+Under clang, `frames` needs -fno-sanitize=pointer-overflow: messages.c adds zero to a null pointer that it never reads.
 """
 
 import random
+import struct
 import subprocess
 from pathlib import Path
 
@@ -12,7 +15,18 @@ import pytest
 from tests.fuzz.test_decoders import mutated
 
 HERE = Path(__file__).parent
+EAGER, UNTAGGED, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP = range(8)
+KINDS = [EAGER, UNTAGGED, OFFER, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP, EAGER, DATA, DATA, DATA]
+SIZES = [100, 0, 900, 3000, 0, 600, 0, 0, 0, 700, 4000, 4000, 4000]
+FRAMES = b"".join(struct.pack("<4QI2H", i, 1, size, 0, size // 2, KINDS[i], 0) for i, size in enumerate(SIZES))
 EXAMPLES = {
+    "frames": [bytes([carrier, *rest]) + FRAMES for carrier in range(3) for rest in ([255, 255, 7], [30, 40, 0])],
+    "pids": [
+        b"/proc/77/status\0" + struct.pack("6i", 1, 2, 77, 4000, 78, 4001),
+        b"/proc/8388700/" + b"x" * 90 + b"\0" + struct.pack("2i", 2, 0),
+        b"/proc/-5\0" + struct.pack("2i", 255, 1024) + struct.pack("2i", 5, 6) * 1024,
+    ],
+    "cpuid": [b"0,d0230000,5f42,100,20,0,", b"ffffffff," * 8],
     "pmi": [
         b"cmd=get kvsname=a key=-allgather-1-2\n",
         b"cmd=get kvsname=a key=PMI_process_mapping\n",
@@ -37,7 +51,7 @@ EXAMPLES = {
 @pytest.mark.parametrize("name", EXAMPLES)
 def test_damaged_input_never_leads_out_of_bounds(tmp_path, name):
     sources, luck = [HERE / "native" / f"{each}.c" for each in (name, "driver")], random.Random(name)
-    options = ["-g", "-D_GNU_SOURCE", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
+    options = ["-g", "-D_GNU_SOURCE", "-DWELL_FORMED", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
     subprocess.run(["cc", *options, f"-I{HERE.parents[1]}/native", *sources, "-o", tmp_path / name], check=True)
     inputs = EXAMPLES[name] + [mutated(luck, luck.choice(EXAMPLES[name])) for _ in range(5000)]
     stream = b"".join(len(data).to_bytes(4, "little") + data for data in inputs)

@@ -1,0 +1,136 @@
+/* The input is four bytes (the carrier, the size of a piece, the receives' room, and how many are posted early) and then
+ * the headers of frames from rank 1 to rank 0. The harness supplies each frame's body and the records around it.
+ * WELL_FORMED makes each header one that a rank could have sent at that point. */
+#include "harness.h"
+#include "fabric/carriers.c"
+#include "fabric/guests.c"
+#include "fabric/messages.c"
+
+enum { RING, SOCKET, SAVED_FILE, CARRIERS };
+enum { RING_BYTES = 1024, RINGS_AT = 8192, MAX_FRAMES = 64, MAX_BODY = 4095, RECEIVES = 8, SENDS = 4 };
+
+static struct block { void *at; size_t size; } blocks[1024];
+static struct tickets { struct op *ops[MAX_FRAMES]; int count; } offered, asked; /* by rank 0 */
+static int block_count;
+static const char *pending;
+static size_t pending_bytes;
+
+int own_id(void) { return 0; }
+bool is_alone(void) { return false; }
+int64_t now_ns(void) { return 0; }
+void die(const char *cause) { abort(); }
+int shim_rank(void) { return 0; }
+const char *shim_run_dir(void) { return "/run"; }
+void shim_enter(void) {}
+void shim_leave(void) {}
+typeof(shim_exclude) shim_exclude __attribute__((alias("unused")));
+typeof(shim_hide_fd) shim_hide_fd __attribute__((alias("unused")));
+typeof(shim_on_restore) shim_on_restore __attribute__((alias("unused")));
+void unused(void) { abort(); }
+
+/* In place of memory.c, whose slabs would hide an overrun from the sanitizer. */
+void *take(size_t size) { return (blocks[block_count++] = (struct block){calloc(1, size), size}).at; }
+
+void give_back(void *at, size_t size) {
+    struct block *block = blocks + block_count - 1;
+    while (block->at != at) block--;
+    assert(block->size == size);
+    free(at), *block = blocks[--block_count];
+}
+
+static long pretend(long number, long a, long b, long c, long d, long e, long f) {
+    if (number == SYS_open) return strstr((char *)a, "saved.") ? 3 : -ENOENT;
+    if (number == SYS_lseek) return pending_bytes;
+    if (number == SYS_mmap) return pending_bytes = 0, (long)pending;
+    if (number == SYS_recvfrom) {
+        if (!(c = MIN(c, pending_bytes))) return -EAGAIN;
+        memcpy((char *)b, pending, c);
+        return pending += c, pending_bytes -= c, c;
+    }
+    if (number != SYS_sendmsg) return 0;
+    struct iovec *pieces = ((struct msghdr *)b)->msg_iov;
+    struct frame *frame = pieces[0].iov_base;
+    if (frame->kind == OFFER) offered.ops[offered.count++] = (struct op *)frame->ticket;
+    if (frame->kind == TAKE && ((struct op *)frame->data)->size) asked.ops[asked.count++] = (struct op *)frame->data;
+    return pieces[0].iov_len + pieces[1].iov_len;
+}
+
+static void deliver(int carrier, const char *bytes, size_t length) {
+    static _Alignas(64) char file[512];
+    if (carrier == SOCKET) {
+        for (pending = bytes, pending_bytes = length; socket_read(1);) continue;
+    } else if (carrier == SAVED_FILE) {
+        struct record *record = (void *)file;
+        record->peer = 1, record->length = length, memcpy(record->bytes, bytes, length);
+        pending = file, pending_bytes = span_of(length), has_saved = true;
+        assert(carriers_read());
+    } else {
+        for (size_t part; length; bytes += part, length -= part) {
+            struct iovec pieces[] = {{(char *)bytes, length}, {"", 0}};
+            part = ring_write(own, FROM_ROUTER, &(uint64_t){0}, 1, RING_BYTES, pieces);
+            assert(part && carriers_read());
+        }
+    }
+}
+
+/* False if no such frame can come now. */
+static bool repair(struct frame *frame) {
+    frame->kind %= STAMP + 1, frame->size &= MAX_BODY;
+    size_t length = frame->length & MAX_BODY;
+    frame->length = frame->kind <= UNTAGGED ? frame->size : 0;
+    if (frame->kind == CREDIT) frame->tag &= UINT32_MAX, frame->data &= UINT32_MAX;
+    if (frame->kind == SOCKET_FOLLOWS) return !routes[1].reads_socket;
+    if (frame->kind != TAKE && frame->kind != DATA) return true;
+    struct tickets *tickets = frame->kind == TAKE ? &offered : &asked;
+    if (!tickets->count) return false;
+    struct op **at = &tickets->ops[frame->ticket % tickets->count], *op = *at;
+    frame->ticket = (uintptr_t)op;
+    if (frame->kind == DATA) frame->length = MIN(length + 1, op->size - op->moved), frame->tag = op->tag + op->moved;
+    if (frame->kind == TAKE || op->moved + frame->length == op->size) *at = tickets->ops[--tickets->count];
+    return true;
+}
+
+static void post(int index, size_t room) {
+    message_receive(&(struct op){.flags = FI_RECV | (index % 4 ? FI_TAGGED : 0), .peer = index % 2 ? 1 : ANY_PEER,
+        .tag = index, .ignore = index % 3 ? ~0UL : ~1UL, .buffer = take(room), .room = room});
+}
+
+int LLVMFuzzerTestOneInput(const char *data, size_t size) {
+    static _Alignas(256) char node_file[1024], mailbox[RINGS_AT + RINGS * RING_BYTES];
+    if (size < 4) return 0;
+    const unsigned char *choice = (const void *)data;
+    size_t piece = choice[1] + 1, room = choice[2] * choice[2] / 8;
+    node = memset(node_file, 0, sizeof node_file), own = memset(mailbox, 0, sizeof mailbox);
+    node->salt = node->epoch = node->planes = 1, node->ranks = 2, node->mailbox_of[1] = -1;
+    node->ring_bytes = RING_BYTES, node->rings_at = RINGS_AT;
+    limits = (struct limits){512, 8192, 8192, 8192, 1024, 10, 1024, 1};
+    peers = take(2 * sizeof *peers), routes = take(2 * sizeof *routes);
+    routes[1] = (struct route){.socket = 4, .writes_socket = true};
+    posted[0] = posted[1] = unexpected[0] = unexpected[1] = completed = (struct queue){0};
+    first_busy = -1, polled_count = 1, small_offers = offered.count = asked.count = 0;
+    messages_meet(1);
+    for (size_t i = 0; i < SENDS; i++)
+        message_send(&(struct op){.flags = FI_TAGGED | FI_COMPLETION, .peer = 1, .buffer = take(i << 10), .size = i << 10});
+
+    int receives = 0;
+    while (receives < choice[3] % RECEIVES) post(receives++, room);
+    for (size_t i = 0; i < MIN((size - 4) / sizeof(struct frame), MAX_FRAMES); i++) {
+        struct { struct frame frame; char body[MAX_BODY]; } wire;
+        memcpy(&wire.frame, data + 4 + i * sizeof wire.frame, sizeof wire.frame);
+#ifdef WELL_FORMED
+        if (!repair(&wire.frame)) continue;
+#endif
+        size_t body = MIN(wire.frame.length, MAX_BODY), total = sizeof wire.frame + body;
+        for (size_t at = 0; at < body; at++) wire.body[at] = wire.frame.tag + at;
+        for (size_t at = 0; at < total; at += piece) deliver(choice[0] % CARRIERS, (char *)&wire + at, MIN(piece, total - at));
+        if (i % 2 && receives < RECEIVES) post(receives++, room);
+        messages_write();
+    }
+    for (struct op *op; (op = completion_peek()); completion_drop()) {
+        if (!(op->flags & FI_RECV)) continue;
+        assert(op->error == (op->size > room ? FI_ETRUNC : 0));
+        for (size_t at = 0; at < MIN(op->size, room); at++) assert(op->buffer[at] == (char)(op->tag + at));
+    }
+    while (block_count) free(blocks[--block_count].at);
+    return 0;
+}

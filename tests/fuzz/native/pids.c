@@ -1,0 +1,62 @@
+/* The input is a path, a zero byte and the table's file. WELL_FORMED keeps the generation, count and host pids in the
+ * proxy's ranges, and leaves out the process id INT_MIN. */
+#include "harness.h"
+#include <limits.h>
+#include <sched.h>
+#include <signal.h>
+#include <sys/wait.h>
+#define getpid shim_getpid
+#define getppid shim_getppid
+#define getpgid shim_getpgid
+#define getpgrp shim_getpgrp
+#define getsid shim_getsid
+#define setsid shim_setsid
+#define setpgid shim_setpgid
+#define kill shim_kill
+#define killpg shim_killpg
+#define tgkill shim_tgkill
+#define sigqueue shim_sigqueue
+#define sched_getaffinity shim_sched_getaffinity
+#define sched_setaffinity shim_sched_setaffinity
+#define waitid shim_waitid
+#define wait4 shim_wait4
+#define wait3 shim_wait3
+#define waitpid shim_waitpid
+#define wait shim_wait
+#include "image/pids.c"
+
+static const char *file;
+static size_t file_bytes;
+
+void *find_hidden(struct hidden_function *function) { abort(); }
+int shim_rank(void) { return 3; }
+int host_signal(int signal) { abort(); }
+int program_signal(int signal) { abort(); }
+unsigned long block_signals(void) { abort(); }
+void restore_signals(unsigned long mask) { abort(); }
+
+static long pretend(long number, long a, long b, long c, long d, long e, long f) {
+    if (number != SYS_read) return 0;
+    if (file_bytes < c) c = file_bytes;
+    memcpy((char *)b, file, c);
+    return c;
+}
+
+int LLVMFuzzerTestOneInput(const char *data, size_t size) {
+    size_t length = strnlen(data, size), used = length + (length < size);
+    char *path = terminated(data, length), room[128];
+    int pid = strtol(path + strnlen(path, 6), 0, 10);
+    file = data + used, file_bytes = size - used;
+    memset(&table, 0, sizeof table);
+    load_pids();
+#ifdef WELL_FORMED
+    table.generation &= 255, table.count = (unsigned)table.count % (MAX_RESTORED + 1);
+    for (int i = 0; i < table.count; i++) table.pair[i].host &= NOBODY - 1;
+    if (pid == INT_MIN) return free(path), 0;
+#endif
+    program_pid(pid), host_pid(pid);
+    const char *found = shim_host_path(path, room);
+    assert(found == path || (!strncmp(found, "/proc/", 6) && atoi(found + 6) == host_pid(pid)));
+    free(path);
+    return 0;
+}
