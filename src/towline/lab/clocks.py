@@ -7,13 +7,14 @@ the lab writes new code there: it asks the kernel, and adds the site's offset. N
 import asyncio
 import contextlib
 import ctypes
+import math
 import os
 import signal
 import struct
 import time
 from pathlib import Path
 
-from towline.lab.machines import Machines, processes_of
+from towline.lab.machines import Machine, Machines, processes_of
 
 _POLL_S = 0.1
 _YOUNG_S = 1.0
@@ -35,6 +36,10 @@ _CODE = {
 _STUB = bytes.fromhex("".join(_CODE.values()))
 
 
+def _code_for(offset_s: float) -> bytes:
+    return _STUB + _OFFSET.pack(*divmod(round(offset_s * 1e9), 10**9))
+
+
 def _find_vdso(pid: int | str) -> range:
     for line in Path(f"/proc/{pid}/maps").read_bytes().splitlines():
         if line.endswith(b"[vdso]"):
@@ -45,6 +50,7 @@ def _find_vdso(pid: int | str) -> range:
 class Clocks:
     def __init__(self, machines: Machines) -> None:
         self._machines = machines
+        machines.on_daemon_started = self._set_at_once
         self._offsets_s: dict[str, float] = {}
         self._seen: dict[int, tuple[int, float]] = {}  # each process's vDSO, and when it was found
         own, library = _find_vdso("self"), ctypes.CDLL("linux-vdso.so.1")
@@ -61,6 +67,12 @@ class Clocks:
         self._offsets_s[site] = self._offsets_s.get(site, 0.0) + offset_s
         self._sweep(young_s=0.0)
 
+    def _set_at_once(self, machine: Machine, pid: int) -> None:
+        """Polling leaves a young process alone while it runs, and a daemon would read the old time meanwhile."""
+        if machine.site in self._offsets_s:
+            with contextlib.suppress(OSError):  # then the next poll does it
+                self._set(pid, _code_for(self._offsets_s[machine.site]), (0, -math.inf), 0.0)
+
     def _poll(self) -> None:
         asyncio.get_running_loop().call_later(_POLL_S, self._poll)
         self._sweep(_YOUNG_S)
@@ -68,7 +80,7 @@ class Clocks:
     def _sweep(self, young_s: float) -> None:
         seen, self._seen = self._seen, {}
         for site, offset_s in self._offsets_s.items():
-            wanted = _STUB + _OFFSET.pack(*divmod(round(offset_s * 1e9), 10**9))
+            wanted = _code_for(offset_s)
             for pid in processes_of(each for each in self._machines.by_name.values() if each.site == site):
                 with contextlib.suppress(OSError):  # it has ended, or is in the middle of an exec
                     self._set(pid, wanted, seen.get(pid, (0, time.monotonic())), young_s)

@@ -64,6 +64,7 @@ class Daemon:
             os.close(log_fd)
         self._killed = False
         self._limit_writes()
+        self._machines.on_daemon_started(self.machine, self.pid)
         if self.machine.freezes:
             send_signal([self.machine], signal.SIGSTOP)
         self._record.note("daemon started", daemon=self.name)

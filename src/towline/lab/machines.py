@@ -84,6 +84,7 @@ class Machines:
         }
         self._children: dict[int, tuple[subprocess.Popen[bytes], OnExit | None]] = {}
         self.by_name: dict[str, Machine] = {}
+        self.on_daemon_started: Callable[[Machine, int], None] = lambda machine, pid: None
         self._serials = itertools.count()
         self.files.hosts.write_text("127.0.0.1 localhost\n")
         asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._reap)
