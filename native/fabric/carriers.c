@@ -169,10 +169,18 @@ static struct record *next_record(int name) {
     return record->stamp == (at ^ node->salt) ? record : NULL;
 }
 
+/* `room` is what its ring or file holds from the record's start on. */
+static void read_record(const struct record *record, size_t room) {
+    if (room < sizeof *record || (size_t)record->length > room - sizeof *record ||
+        (unsigned)home_of(record->peer) >= node->ranks)
+        die("a damaged record has come from another rank");
+    stream_read(peer_of(record->peer), record->bytes, record->length);
+}
+
 static bool ring_read(int name) {
     int count = 0;
     for (struct record *record; count < RECORDS_PER_READ && (record = next_record(name)); count++) {
-        stream_read(peer_of(record->peer), record->bytes, record->length);
+        read_record(record, node->ring_bytes - ((char *)record - (char *)record_at(own, name, 0)));
         if (name < FROM_NODE) own->peers[home_of(record->peer)].pieces++;
         _Atomic uint64_t *consumed = &own->rings[name].consumed;
         atomic_store_explicit(consumed, *consumed + span_of(record->length), memory_order_release);
@@ -220,7 +228,7 @@ static bool replay(const char *path) {
     if (!file) return false;
     for (size_t at = 0; at < size;) {
         struct record *record = (void *)(file + at);
-        stream_read(peer_of(record->peer), record->bytes, record->length);
+        read_record(record, size - at);
         at += span_of(record->length);
     }
     SYS(munmap, file, size);
@@ -271,7 +279,7 @@ bool socket_is_offered(int peer) { return routes[peer].socket && !routes[peer].w
 void socket_take(int peer, uint64_t epoch) { routes[peer].writes_socket = epoch == node->epoch; }
 
 void socket_follows(int peer, uint64_t epoch) {
-    if (epoch != node->epoch) return;
+    if (epoch != node->epoch || routes[peer].reads_socket) return;
     routes[peer].reads_socket = true;
     start_reading(peer);
 }

@@ -85,6 +85,12 @@ void stream_read(int peer, const char *bytes, size_t length);
 /* Where the stream's next bytes will go, if a carrier wants to put them there itself. */
 struct iovec stream_destination(int peer);
 
+/* tickets.c */
+uint64_t ticket_for(struct op *op);
+/* Null if there is none. */
+struct op *ticket_holder(uint64_t ticket);
+void ticket_end(uint64_t ticket);
+
 /* waiting.c */
 extern __thread bool in_blocking_call;
 int64_t now_ns(void); /* goes on from a cut */

@@ -14,6 +14,7 @@
 enum kind { EAGER, UNTAGGED, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP };
 enum { OVERHEAD_BYTES = 256 }; /* charged for each message, so that empty ones are bounded too */
 enum { REVIEWS_PER_RELIEF = 10 };
+static const uint64_t MAX_MESSAGE_BYTES = 1UL << 47; /* a whole address space */
 
 struct frame {
     uint64_t tag, data, size, ticket; /* CREDIT: window and bulk bytes in the first two */
@@ -107,7 +108,7 @@ static bool start_frame(int rank) {
         if (op->flags & FI_COMPLETION) op->kind = OFFER, length = 0;
         else peer->credit -= length + OVERHEAD_BYTES; /* MPICH's acknowledgements, whose receives are posted */
     }
-    uint64_t ticket = op->kind == OFFER ? (uintptr_t)op : op->ticket;
+    uint64_t ticket = op->kind == OFFER ? ticket_for(op) : op->ticket;
     struct frame frame = {op->tag, op->data, op->size, ticket, length, op->kind, !!(op->flags & FI_REMOTE_CQ_DATA)};
     peer->out = (struct cursor){frame, 0, pull(&peer->sends, &peer->sends.head)};
     return true;
@@ -135,7 +136,7 @@ static bool pump(int rank) {
         size_t in_frame = MIN(out->done, sizeof out->frame), in_body = out->done - in_frame;
         struct iovec pieces[] = {
             {(char *)&out->frame + in_frame, sizeof out->frame - in_frame},
-            {out->op ? out->op->buffer + out->op->moved + in_body : "", out->frame.length - in_body},
+            {out->frame.length ? out->op->buffer + out->op->moved + in_body : "", out->frame.length - in_body},
         };
         size_t length = carrier_write(rank, pieces);
         if (!length) break;
@@ -183,7 +184,7 @@ static void count_offer(const struct op *message, int change) {
 
 static void ask_for(struct op *message) {
     count_offer(message, -1);
-    struct op ask = {.kind = TAKE, .ticket = message->ticket, .data = (uintptr_t)message};
+    struct op ask = {.kind = TAKE, .ticket = message->ticket, .data = message->size ? ticket_for(message) : UINT64_MAX};
     push(&peers[message->peer].sends, copy_of(&ask));
     mark_busy(message->peer);
     message->kind = DATA;
@@ -269,10 +270,22 @@ static struct op *message_begins(int rank, const struct frame *frame) {
     return message;
 }
 
+/* Whether that peer can have sent it. `op` holds its ticket. */
+static bool is_sound(int rank, const struct frame *frame, const struct op *op) {
+    switch (frame->kind) {
+    case EAGER: case UNTAGGED: return frame->length == frame->size;
+    case OFFER: return !frame->length && frame->size <= MAX_MESSAGE_BYTES;
+    case TAKE: return !frame->length && op && op->peer == rank && op->kind == OFFER;
+    case DATA: return op && op->peer == rank && op->kind == DATA && frame->length <= op->size - op->moved;
+    default: return !frame->length && frame->kind <= STAMP;
+    }
+}
+
 static void frame_begins(int rank) {
     struct peer *peer = &peers[rank];
     const struct frame *frame = &peer->in.frame;
-    struct op *op = (struct op *)frame->ticket;
+    struct op *op = ticket_holder(frame->ticket);
+    if (!is_sound(rank, frame, op)) die("a damaged message has come from another rank");
     switch (frame->kind) {
     case CREDIT:
         peer->credit += frame->tag, peer->bulk_credit += frame->data;
@@ -284,11 +297,13 @@ static void frame_begins(int rank) {
         if (files_await) files_await((struct files_stamp){frame->tag, frame->data, frame->size, frame->ticket});
         break;
     case TAKE:
+        ticket_end(frame->ticket);
         op->kind = DATA, op->ticket = frame->data;
         push(op->size ? &peer->sends : &completed, op);
         mark_busy(rank);
         break;
     case DATA:
+        if (op->moved + frame->length == op->size) ticket_end(frame->ticket);
         owe(rank, &peer->bulk_owed, frame->length + OVERHEAD_BYTES);
         peer->in.op = op;
         break;

@@ -39,7 +39,7 @@ int emulate_cpuid(const siginfo_t *info, ucontext_t *frame) {
 /* `mask` is the words in hexadecimal, each followed by a comma. */
 void set_up_cpuid(const char *mask) {
     if (!mask) return;
-    for (int i = 0; i < MASKED_WORDS && *mask; i++, mask++) hidden_bits[i] = strtoul(mask, (char **)&mask, 16);
+    for (int i = 0; i < MASKED_WORDS && *mask; i++, mask += !!*mask) hidden_bits[i] = strtoul(mask, (char **)&mask, 16);
     cpuid_masked = 1;
     sigaction(SIGSEGV, &(struct sigaction){.sa_handler = SIG_DFL}, 0);
     SYS(rt_sigprocmask, SIG_UNBLOCK, &(long){BIT(SIGSEGV)}, 0, sizeof(long));

@@ -5,6 +5,7 @@
  * A host pid must never rest in the program's memory at a cut, so whatever holds one cannot be parked. */
 #include "internal.h"
 #include <fcntl.h>
+#include <limits.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -18,18 +19,19 @@ void load_pids(void) {
     long fd = SYS(open, path, O_RDONLY);
     SYS(read, fd, &table, sizeof table);
     SYS(close, fd);
+    if ((unsigned)table.count > MAX_RESTORED || table.generation < 0) abort();
 }
 
 int program_pid(int pid) {
     if (pid <= 0) return pid;
     for (int i = 0; i < table.count; i++)
         if (table.pair[i].host == pid) return table.pair[i].program;
-    return pid | table.generation << HOST_PID_BITS;
+    return pid | (unsigned)table.generation << HOST_PID_BITS;
 }
 
 /* Also takes a negative id, which names a process group. */
 int host_pid(int pid) {
-    if (pid < -1) return -host_pid(-pid);
+    if (pid < -1 && pid != INT_MIN) return -host_pid(-pid);
     if (pid <= 0) return pid;
     for (int i = 0; i < table.count; i++)
         if (table.pair[i].program == pid) return table.pair[i].host;

@@ -1,8 +1,7 @@
 """The C that parses input inside a rank, under the address and undefined-behaviour sanitizers.
 
 For a coverage-guided run, build a harness with `clang -fsanitize=fuzzer,address,undefined` and without driver.c.
-With -DWELL_FORMED, as here, three harnesses repair the fields that their code trusts. Each says which.
-Under clang, `frames` needs -fno-sanitize=pointer-overflow: messages.c adds zero to a null pointer that it never reads.
+With -DWELL_FORMED, `frames` repairs its input, and then checks every byte that is received.
 """
 
 import random
@@ -48,10 +47,10 @@ EXAMPLES = {
 }
 
 
-@pytest.mark.parametrize("name", EXAMPLES)
-def test_damaged_input_never_leads_out_of_bounds(tmp_path, name):
+@pytest.mark.parametrize(("name", "mode"), [*((name, "RAW") for name in EXAMPLES), ("frames", "WELL_FORMED")])
+def test_damaged_input_never_leads_out_of_bounds(tmp_path, name, mode):
     sources, luck = [HERE / "native" / f"{each}.c" for each in (name, "driver")], random.Random(name)
-    options = ["-g", "-D_GNU_SOURCE", "-DWELL_FORMED", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
+    options = ["-g", "-D_GNU_SOURCE", f"-D{mode}", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
     subprocess.run(["cc", *options, f"-I{HERE.parents[1]}/native", *sources, "-o", tmp_path / name], check=True)
     inputs = EXAMPLES[name] + [mutated(luck, luck.choice(EXAMPLES[name])) for _ in range(5000)]
     stream = b"".join(len(data).to_bytes(4, "little") + data for data in inputs)

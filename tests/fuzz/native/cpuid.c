@@ -1,4 +1,4 @@
-/* The input is TOWLINE_CPUID_MASK's value. WELL_FORMED ends it with a comma, as the proxy does. */
+/* The input is TOWLINE_CPUID_MASK's value. */
 #include "harness.h"
 #include <signal.h>
 #define sigaction(signal, action, old) (void)0
@@ -9,9 +9,6 @@ static long pretend(long number, long a, long b, long c, long d, long e, long f)
 int LLVMFuzzerTestOneInput(const char *data, size_t size) {
     size = strnlen(data, size);
     char *text = terminated(data, size);
-#ifdef WELL_FORMED
-    if (size) text[size - 1] = ',';
-#endif
     memset(hidden_bits, 0, sizeof hidden_bits);
     set_up_cpuid(text);
     int word = size % MASKED_WORDS;

@@ -1,16 +1,19 @@
 /* The input is four bytes (the carrier, the size of a piece, the receives' room, and how many are posted early) and then
  * the headers of frames from rank 1 to rank 0. The harness supplies each frame's body and the records around it.
- * WELL_FORMED makes each header one that a rank could have sent at that point. */
+ * WELL_FORMED makes each header one that a rank could have sent at that point, and then none may be refused.
+ * Otherwise the input is also read as raw records, from a saved file and from a ring. */
 #include "harness.h"
 #include "fabric/carriers.c"
 #include "fabric/guests.c"
 #include "fabric/messages.c"
+#include "fabric/tickets.c"
+#include <setjmp.h>
 
 enum { RING, SOCKET, SAVED_FILE, CARRIERS };
 enum { RING_BYTES = 1024, RINGS_AT = 8192, MAX_FRAMES = 64, MAX_BODY = 4095, RECEIVES = 8, SENDS = 4 };
 
 static struct block { void *at; size_t size; } blocks[1024];
-static struct tickets { struct op *ops[MAX_FRAMES]; int count; } offered, asked; /* by rank 0 */
+static struct tickets { uint64_t ops[MAX_FRAMES]; int count; } offered, asked; /* by rank 0 */
 static int block_count;
 static const char *pending;
 static size_t pending_bytes;
@@ -18,7 +21,12 @@ static size_t pending_bytes;
 int own_id(void) { return 0; }
 bool is_alone(void) { return false; }
 int64_t now_ns(void) { return 0; }
+#ifdef WELL_FORMED
 void die(const char *cause) { abort(); }
+#else
+static jmp_buf refused;
+void die(const char *cause) { longjmp(refused, 1); }
+#endif
 int shim_rank(void) { return 0; }
 const char *shim_run_dir(void) { return "/run"; }
 void shim_enter(void) {}
@@ -29,7 +37,10 @@ typeof(shim_on_restore) shim_on_restore __attribute__((alias("unused")));
 void unused(void) { abort(); }
 
 /* In place of memory.c, whose slabs would hide an overrun from the sanitizer. */
-void *take(size_t size) { return (blocks[block_count++] = (struct block){calloc(1, size), size}).at; }
+void *take(size_t size) {
+    if (size > 1 << 20 || block_count == sizeof blocks / sizeof *blocks) die("out of memory");
+    return (blocks[block_count++] = (struct block){calloc(1, size), size}).at;
+}
 
 void give_back(void *at, size_t size) {
     struct block *block = blocks + block_count - 1;
@@ -50,8 +61,8 @@ static long pretend(long number, long a, long b, long c, long d, long e, long f)
     if (number != SYS_sendmsg) return 0;
     struct iovec *pieces = ((struct msghdr *)b)->msg_iov;
     struct frame *frame = pieces[0].iov_base;
-    if (frame->kind == OFFER) offered.ops[offered.count++] = (struct op *)frame->ticket;
-    if (frame->kind == TAKE && ((struct op *)frame->data)->size) asked.ops[asked.count++] = (struct op *)frame->data;
+    if (frame->kind == OFFER) offered.ops[offered.count++ % MAX_FRAMES] = frame->ticket;
+    if (frame->kind == TAKE && frame->data != UINT64_MAX) asked.ops[asked.count++ % MAX_FRAMES] = frame->data;
     return pieces[0].iov_len + pieces[1].iov_len;
 }
 
@@ -83,8 +94,8 @@ static bool repair(struct frame *frame) {
     if (frame->kind != TAKE && frame->kind != DATA) return true;
     struct tickets *tickets = frame->kind == TAKE ? &offered : &asked;
     if (!tickets->count) return false;
-    struct op **at = &tickets->ops[frame->ticket % tickets->count], *op = *at;
-    frame->ticket = (uintptr_t)op;
+    uint64_t *at = &tickets->ops[frame->ticket % tickets->count];
+    struct op *op = ticket_holder(frame->ticket = *at);
     if (frame->kind == DATA) frame->length = MIN(length + 1, op->size - op->moved), frame->tag = op->tag + op->moved;
     if (frame->kind == TAKE || op->moved + frame->length == op->size) *at = tickets->ops[--tickets->count];
     return true;
@@ -108,6 +119,10 @@ int LLVMFuzzerTestOneInput(const char *data, size_t size) {
     routes[1] = (struct route){.socket = 4, .writes_socket = true};
     posted[0] = posted[1] = unexpected[0] = unexpected[1] = completed = (struct queue){0};
     first_busy = -1, polled_count = 1, small_offers = offered.count = asked.count = 0;
+    slots = NULL, slot_count = first_free = 0, guests_met = 0;
+#ifndef WELL_FORMED
+    if (setjmp(refused)) goto end;
+#endif
     messages_meet(1);
     for (size_t i = 0; i < SENDS; i++)
         message_send(&(struct op){.flags = FI_TAGGED | FI_COMPLETION, .peer = 1, .buffer = take(i << 10), .size = i << 10});
@@ -126,11 +141,21 @@ int LLVMFuzzerTestOneInput(const char *data, size_t size) {
         if (i % 2 && receives < RECEIVES) post(receives++, room);
         messages_write();
     }
+#ifndef WELL_FORMED
+    static _Alignas(64) char raw[RING_BYTES];
+    pending = memcpy(raw, data + 4, pending_bytes = MIN(size - 4, sizeof raw)), has_saved = true;
+    carriers_read();
+    memcpy(record_at(own, FROM_NODE, 0), raw, sizeof raw);
+    record_at(own, FROM_NODE, 0)->stamp = node->salt;
+    ring_read(FROM_NODE);
+    goto end;
+#endif
     for (struct op *op; (op = completion_peek()); completion_drop()) {
         if (!(op->flags & FI_RECV)) continue;
         assert(op->error == (op->size > room ? FI_ETRUNC : 0));
         for (size_t at = 0; at < MIN(op->size, room); at++) assert(op->buffer[at] == (char)(op->tag + at));
     }
+end:
     while (block_count) free(blocks[--block_count].at);
     return 0;
 }

@@ -1,9 +1,10 @@
-/* The input is a path, a zero byte and the table's file. WELL_FORMED keeps the generation, count and host pids in the
- * proxy's ranges, and leaves out the process id INT_MIN. */
+/* The input is a path, a zero byte and the table's file. */
 #include "harness.h"
 #include <limits.h>
 #include <sched.h>
+#include <setjmp.h>
 #include <signal.h>
+#include <stdlib.h>
 #include <sys/wait.h>
 #define getpid shim_getpid
 #define getppid shim_getppid
@@ -23,7 +24,10 @@
 #define wait3 shim_wait3
 #define waitpid shim_waitpid
 #define wait shim_wait
+static jmp_buf refused;
+#define abort() longjmp(refused, 1)
 #include "image/pids.c"
+#undef abort
 
 static const char *file;
 static size_t file_bytes;
@@ -48,12 +52,9 @@ int LLVMFuzzerTestOneInput(const char *data, size_t size) {
     int pid = strtol(path + strnlen(path, 6), 0, 10);
     file = data + used, file_bytes = size - used;
     memset(&table, 0, sizeof table);
+    if (setjmp(refused)) return free(path), 0;
     load_pids();
-#ifdef WELL_FORMED
-    table.generation &= 255, table.count = (unsigned)table.count % (MAX_RESTORED + 1);
-    for (int i = 0; i < table.count; i++) table.pair[i].host &= NOBODY - 1;
-    if (pid == INT_MIN) return free(path), 0;
-#endif
+    for (int i = 0; i < table.count; i++) table.pair[i].host &= NOBODY - 1; /* as the kernel gives them */
     program_pid(pid), host_pid(pid);
     const char *found = shim_host_path(path, room);
     assert(found == path || (!strncmp(found, "/proc/", 6) && atoi(found + 6) == host_pid(pid)));
