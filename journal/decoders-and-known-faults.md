@@ -60,21 +60,20 @@ seeded test of `rank_reports`, whose count of ranges went unchecked. After the f
 | `pins` | `TOWLINE_PINNED` and an environment | An overflow if a search path is pinned twice | 2,452 |
 | `software` | The proxy's answer to an exec | An overflow past 32 words | 17,305 |
 
-### The C that trusts its proxy and its job's ranks
+### The C that reads its proxy and its job's ranks
 
-Three more harnesses run in the same way. Each crashes on arbitrary input, and those faults are open. So the seeded test and the figures below
-use `-DWELL_FORMED`, with which a harness repairs the fields that its code trusts. In that form 30 s of libFuzzer on each found no crash.
+We first took these inputs for trusted, since they come from one job over authenticated links. Three more harnesses each crashed on
+arbitrary input.
 
-| Harness | Reads | The fault on arbitrary input | Well-formed inputs fuzzed, in thousands |
-|---|---|---|---|
-| `frames` | Message frames, in pieces, from a ring, a socket or a saved file | The ticket of a `TAKE` or `DATA` frame is used as a pointer, unchecked | 280 |
-| `pids` | The table of process ids, and paths under `/proc` | The table's count is unchecked, and `host_pid` negates `INT_MIN`, which a program can pass | 3,372 |
-| `cpuid` | `TOWLINE_CPUID_MASK` | It reads past the end of a short mask with no final comma | 705 |
+| Harness | Reads | The fault | The fix | Inputs in 30 s of libFuzzer since, in thousands |
+|---|---|---|---|---|
+| `frames` | Frames and records, in pieces, from a ring, a socket or a saved file | A ticket was the sender's pointer, and no length, kind or peer was checked | Tickets are indexes into a table. A rank that gets anything unsound ends with the cause. | 106 raw, 279 well-formed |
+| `pids` | The table of process ids, and paths under `/proc` | The count was unchecked, and `host_pid` negated `INT_MIN` | Both are checked | 11,357 |
+| `cpuid` | `TOWLINE_CPUID_MASK` | It read past a mask with no final comma | It stops at the end | 758 |
 
-`frames` also checks each received message's bytes and its truncation error. It ran without clang's `pointer-overflow` check, because `pump` adds
-zero to a null pointer for a `TAKE` frame. It has one peer, and messages of up to 4,095 bytes. It does not cover damaged record headers (peer and
-length) in rings and saved files, spill files, the bell's datagrams, guests or the real allocator. By inspection, a rank sets no limit on a frame's
-size or a record's length, and does not check a frame's kind, a record's peer or a repeated `SOCKET_FOLLOWS`.
+A search of each peer's waiting messages would have needed no table, but a flood has a million of them. Built with `-DWELL_FORMED`, `frames`
+also checks each received message's bytes. It has one peer that is a rank, and messages of up to 4,095 bytes. It does not cover the datagram
+in which a proxy hands a rank a socket, which is one number, or the real allocator.
 
 ## What bites users of similar tools
 

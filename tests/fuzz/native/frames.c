@@ -11,6 +11,7 @@
 
 enum { RING, SOCKET, SAVED_FILE, CARRIERS };
 enum { RING_BYTES = 1024, RINGS_AT = 8192, MAX_FRAMES = 64, MAX_BODY = 4095, RECEIVES = 8, SENDS = 4 };
+enum { MAX_PEERS = 2 + 2 * RING_BYTES / 64 }; /* each raw record may come from a new guest */
 
 static struct block { void *at; size_t size; } blocks[1024];
 static struct tickets { uint64_t ops[MAX_FRAMES]; int count; } offered, asked; /* by rank 0 */
@@ -115,10 +116,11 @@ int LLVMFuzzerTestOneInput(const char *data, size_t size) {
     node->salt = node->epoch = node->planes = 1, node->ranks = 2, node->mailbox_of[1] = -1;
     node->ring_bytes = RING_BYTES, node->rings_at = RINGS_AT;
     limits = (struct limits){512, 8192, 8192, 8192, 1024, 10, 1024, 1};
-    peers = take(2 * sizeof *peers), routes = take(2 * sizeof *routes);
+    peers = take(MAX_PEERS * sizeof *peers), routes = take(MAX_PEERS * sizeof *routes);
     routes[1] = (struct route){.socket = 4, .writes_socket = true};
     posted[0] = posted[1] = unexpected[0] = unexpected[1] = completed = (struct queue){0};
     first_busy = -1, polled_count = 1, small_offers = offered.count = asked.count = 0;
+    if (guests_met) memset(buckets, 0, sizeof buckets);
     slots = NULL, slot_count = first_free = 0, guests_met = 0;
 #ifndef WELL_FORMED
     if (setjmp(refused)) goto end;
