@@ -7,6 +7,7 @@ older one, and a step of an attempt that has ended is refused.
 
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, Record
 from towline.protocol.snapshot import Follow, Phase
+from towline.protocol.transfers import Urgency
 
 PASSING = "passing"  # the codes with which a node refuses a step of a cut
 LASTING = "lasting"
@@ -121,6 +122,7 @@ class Store(Message):
     cut: int
     copy_to: list[str]
     heirs: list[Endpoint] = []
+    urgency: Urgency = Urgency.PERIODIC
 
 
 class Coming(Message):

@@ -8,6 +8,7 @@ from typing import Literal
 
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, PilotId, Record
 from towline.protocol.jobs import JobSpec, Stored
+from towline.protocol.transfers import Urgency
 
 
 class Assignment(Record):
@@ -41,6 +42,7 @@ class TakeCut(Message):
     stay_parked: bool = False  # for a move: the ranks stay still until Stop or Unpark
     whole: bool = False  # an earlier cut is stuck or lost, so name no chunk of this incarnation without putting it
     heirs: list[Endpoint] = []  # for a move: the proxy that each node's ranks will probably go to
+    urgency: Urgency = Urgency.PERIODIC
 
 
 class Unpark(Message):

@@ -10,6 +10,7 @@ import msgspec
 from towline.protocol.base import Digest, Incarnation, Message, Record
 from towline.protocol.jobs import Stored
 from towline.protocol.mirror import MirrorRequest
+from towline.protocol.transfers import Urgency
 
 MAX_DIGESTS = 4096  # in one request
 
@@ -73,6 +74,7 @@ class Put(Message):
 
     hold: Hold
     copy_to: Sites = []
+    urgency: Urgency = Urgency.RESTART
 
 
 class Get(Message):
@@ -86,6 +88,7 @@ class GetThrough(Message):
 
     digest: Digest
     sources: Sites
+    urgency: Urgency = Urgency.RESTART
 
 
 class Pull(Message):

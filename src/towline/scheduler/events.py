@@ -13,6 +13,7 @@ import msgspec
 from towline.protocol.base import JobId, PilotId, Record
 from towline.protocol.orders import Profile
 from towline.protocol.site import PilotNews
+from towline.protocol.transfers import Transfer
 
 
 class Share(msgspec.Struct, frozen=True):
@@ -147,6 +148,7 @@ class StorageChanged(Record):
     writable: bool = True
     used_bytes: int = 0
     quota_bytes: int | None = None
+    transfers: list[Transfer] = []  # since the last of these events
 
 
 Event = (

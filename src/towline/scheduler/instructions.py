@@ -7,6 +7,7 @@ copied and committed after its ranks are gone. The scheduler places no job while
 """
 
 from towline.protocol.base import JobId, PilotId, Record
+from towline.protocol.transfers import Urgency
 from towline.scheduler.events import Share
 
 
@@ -47,14 +48,19 @@ class CutJob(Record):
     copy_to: list[str]
     stay_parked: bool
     why: str
+    urgency: Urgency = Urgency.PERIODIC  # of the write, and of the copy
 
 
 class CopyCut(Record):
-    """Make a stored cut count. Answered by CutCommitted or CutFailed. `copy_to` is as in CutJob."""
+    """Make a stored cut count. Answered by CutCommitted or CutFailed. `copy_to` is as in CutJob.
+
+    For a cut that is being copied already, it changes where the copy goes and how urgent it is.
+    """
 
     job: JobId
     cut: int
     copy_to: list[str]
+    urgency: Urgency = Urgency.PERIODIC
 
 
 class UnparkJob(Record):

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Sequence
 from towline.net.network import Network
 from towline.protocol.base import Digest
 from towline.protocol.store import GetThrough, Hold, WarmUp
+from towline.protocol.transfers import Urgency
 from towline.store.api import Data, Reader, StoreError, Writer
 from towline.store.fleet import Fleet
 from towline.store.manifest import load_manifest
@@ -18,8 +19,8 @@ _READS_AT_ONCE = 24
 class NearestReader:
     """Reads through the caller's own site if that has a store, so that a chunk crosses the WAN once for each site."""
 
-    def __init__(self, fleet: Fleet, sites: Sequence[str], room: asyncio.Semaphore) -> None:
-        self._fleet, self._room = fleet, room
+    def __init__(self, fleet: Fleet, sites: Sequence[str], room: asyncio.Semaphore, urgency: Urgency) -> None:
+        self._fleet, self._room, self._urgency = fleet, room, urgency
         self._sites = fleet.search_order(sites)
 
     async def get(self, chunk: Digest) -> Data:
@@ -28,7 +29,7 @@ class NearestReader:
 
     async def _get(self, chunk: Digest) -> Data:
         if (here := self._fleet.network.identity.site) in self._sites:
-            request = GetThrough(digest=chunk, sources=self._sites)
+            request = GetThrough(digest=chunk, sources=self._sites, urgency=self._urgency)
             for server in self._fleet.ranked(here, chunk):
                 try:
                     if chunk in (found := await server.promptly(server.fetch(request))):
@@ -55,21 +56,21 @@ class StoreClient:
             raise StoreError("no site of this deployment has a store", "invalid")
         return sites[0]
 
-    def writer(self, site: str, hold: Hold, copy_to: Sequence[str] = ()) -> Writer:
+    def writer(self, site: str, hold: Hold, copy_to: Sequence[str] = (), urgency: Urgency = Urgency.RESTART) -> Writer:
         """`copy_to` lists sites best first. As many of them as must hold the data start copying at once.
 
         A writer needs no closing. Once a call has raised StoreError, every later one does.
         """
-        return SiteWriter(self._fleet, site, hold, copy_to)
+        return SiteWriter(self._fleet, site, hold, copy_to, urgency)
 
     def warm_up(self, site: str, copy_to: Sequence[str]) -> None:
         """Says that `writer(site, ..., copy_to)` will soon write much."""
         request = WarmUp(source=site, targets=list(copy_to[: self._fleet.network.deployment.copies]))
         self._fleet.background.start(self._fleet.ranked(site, "")[0].hint(request))
 
-    def reader(self, sites: Sequence[str] = ()) -> Reader:
+    def reader(self, sites: Sequence[str] = (), urgency: Urgency = Urgency.RESTART) -> Reader:
         """`sites` are tried first, after the caller's own; then every other site."""
-        return NearestReader(self._fleet, sites, self._reading)
+        return NearestReader(self._fleet, sites, self._reading, urgency)
 
     async def answering_first(self, sites: Sequence[str]) -> list[str]:
         """The same sites, beginning with the first at which a server answers promptly."""

@@ -8,6 +8,7 @@ from blake3 import blake3
 
 from towline.protocol.base import Digest
 from towline.protocol.store import Claim, Hold, Put
+from towline.protocol.transfers import Urgency
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
 from towline.store.fleet import Fleet
 from towline.store.manifest import save_manifest
@@ -33,8 +34,8 @@ def _copy_and_hash(data: memoryview) -> tuple[Digest, Data]:
 
 
 class SiteWriter:
-    def __init__(self, fleet: Fleet, site: str, hold: Hold, copy_to: Sequence[str]) -> None:
-        self._fleet, self._site, self._hold = fleet, site, hold
+    def __init__(self, fleet: Fleet, site: str, hold: Hold, copy_to: Sequence[str], urgency: Urgency) -> None:
+        self._fleet, self._site, self._hold, self._urgency = fleet, site, hold, urgency
         self._copy_to = [other for other in copy_to[: fleet.network.deployment.copies] if other != site]
         self._gathered: Chunks = {}
         self._gathered_bytes = 0
@@ -97,7 +98,7 @@ class SiteWriter:
         async def place(server: Server, digests: list[Digest]) -> None:
             had = await server.call(Claim(digests=digests, hold=self._hold, copy_to=self._copy_to), dict[Digest, int])
             if missing := [digest for digest in digests if digest not in had]:
-                put = Put(hold=self._hold, copy_to=self._copy_to)
+                put = Put(hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)
                 if await server.call(put, list[Digest], [chunks[digest] for digest in missing]) != missing:
                     raise StoreError(f"{server} received other data than was sent")
 

@@ -13,6 +13,7 @@ from towline.coordinator.state.records import Copies
 from towline.protocol.base import Digest
 from towline.protocol.jobs import Stored
 from towline.protocol.store import Usage
+from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
 
 
@@ -37,6 +38,7 @@ class Copying:
     targets: list[str]  # best first
     on_change: Callable[[], None]
     urgent: bool
+    urgency: Urgency
     done: list[str] = field(default_factory=list)
     flying: dict[str, int] = field(default_factory=dict)  # tickets, by site
     failures: dict[str, tuple[float, str]] = field(default_factory=dict)  # when and why, by site
@@ -106,21 +108,38 @@ class Custody:
         prefer: Sequence[str],
         on_change: Callable[[], None],
         urgent: bool = False,
+        urgency: Urgency = Urgency.RESTART,
     ) -> Copying:
         """`on_change` is called when it becomes durable, lost or stuck. It must only take note."""
-        targets = [site for site in dict.fromkeys([*prefer, *sources, *self.storage]) if site in self.storage]
-        copying = Copying(root, [site for site in sources if site in self.storage], targets, on_change, urgent)
+        sources = [site for site in sources if site in self.storage]
+        copying = Copying(root, sources, self._targets(prefer, sources), on_change, urgent, urgency)
         self.active[copying] = None
         self._step(copying)
         return copying
 
+    def redirect(self, copying: Copying, prefer: Sequence[str], urgency: Urgency) -> None:
+        """Changes where a copy goes and how urgent it is. Whatever has arrived at a site is not sent there again."""
+        targets = self._targets(prefer, copying.sources)
+        if (targets, urgency) == (copying.targets, copying.urgency):
+            return
+        wanted = [site for site in targets if site not in copying.done][: max(0, self._needed - len(copying.done))]
+        for site in [site for site in copying.flying if site not in wanted or urgency != copying.urgency]:
+            self._call_off(copying, site)
+        copying.targets, copying.urgency = targets, urgency
+        self._step(copying)
+
+    def _targets(self, prefer: Sequence[str], sources: Sequence[str]) -> list[str]:
+        return [site for site in dict.fromkeys([*prefer, *sources, *self.storage]) if site in self.storage]
+
+    def _call_off(self, copying: Copying, site: str) -> None:
+        del self._tickets[ticket := copying.flying.pop(site)]
+        self._context.instruct(CallOff(ticket))
+
     def end(self, copying: Copying) -> None:
         """Until this is called, the root is safe from collection."""
         self.active.pop(copying, None)
-        for ticket in copying.flying.values():
-            del self._tickets[ticket]
-            self._context.instruct(CallOff(ticket))
-        copying.flying.clear()
+        for site in list(copying.flying):
+            self._call_off(copying, site)
 
     def record(self, copying: Copying) -> None:
         """Notes where the root has been found whole."""
@@ -160,7 +179,7 @@ class Custody:
                 ticket = copying.flying[site] = context.new_ticket()
                 self._tickets[ticket] = (copying, site)
                 sources = list(dict.fromkeys(copying.sources + copying.done))
-                context.instruct(MakeDurable(ticket, copying.root, site, sources, copying.urgent))
+                context.instruct(MakeDurable(ticket, copying.root, site, sources, copying.urgent, copying.urgency))
         self._judge(copying)
 
     def _judge(self, copying: Copying) -> None:

@@ -11,6 +11,7 @@ from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobStatus
 from towline.protocol.orders import Order
 from towline.protocol.site import ReleasePilot, RequestPilot
+from towline.protocol.transfers import Urgency
 
 SiteOrder = RequestPilot | ReleasePilot | Order
 
@@ -32,6 +33,7 @@ class MakeDurable:
     site: str
     sources: list[str]
     urgent: bool  # a user is waiting
+    urgency: Urgency = Urgency.PERIODIC
 
 
 @dataclass(slots=True)

@@ -10,6 +10,7 @@ from towline.coordinator.state.retention import counted_roots
 from towline.coordinator.state.runs import Runs
 from towline.protocol.base import Digest
 from towline.protocol.store import Collected, Usage
+from towline.protocol.transfers import Urgency
 from towline.scheduler.events import StorageChanged
 from towline.store.api import StoreError
 
@@ -93,7 +94,7 @@ class Upkeep:
     def recheck(self, root: Digest) -> None:
         """Someone could not read it. Finds out where it is whole, ahead of other repairs."""
         if root not in self._repairs and not self._custody.is_lost(root):
-            self._begin_repair(root)
+            self._begin_repair(root, Urgency.RESTART)
 
     def is_in_doubt(self, root: Digest) -> bool:
         return root in self._repairs and not self._repairs[root].done
@@ -154,11 +155,11 @@ class Upkeep:
         stuck = sum(copying.trouble is not None for copying in self._repairs.values())
         room = min(MAX_REPAIRS + stuck, 32 * MAX_REPAIRS) - len(self._repairs)
         for root in [root for root in needed if root in short and root not in self._repairs][: max(0, room)]:
-            self._begin_repair(root)
+            self._begin_repair(root, Urgency.PERIODIC)
 
-    def _begin_repair(self, root: Digest) -> None:
+    def _begin_repair(self, root: Digest, urgency: Urgency) -> None:
         holders = self._custody.stored(root).sites
-        self._repairs[root] = self._custody.begin(root, holders, holders, self._note_change)
+        self._repairs[root] = self._custody.begin(root, holders, holders, self._note_change, urgency=urgency)
 
     def _note_change(self) -> None:
         self._repairs_changed = True
