@@ -89,12 +89,21 @@ void forget_descriptors(void), note_own_pid(void);
 long run_write(struct call *call);
 /* names.c */
 long on_open(struct call *), on_make(struct call *), on_link(struct call *), on_unlink(struct call *);
-long on_rename(struct call *), on_execute(struct call *), on_opened(struct call *);
+long on_rename(struct call *), on_execute(struct call *);
+/* outside.c */
+long change_name_outside(struct call *call, int at, const char *path);
+long open_outside(struct call *call, const char *path, const struct stat *status);
+long on_opened(struct call *);
 /* guard.c */
 int raise_guard(void);
 /* locks.c */
 long on_lock(struct call *);
+/* status.c */
+long on_stat(struct call *);
+/* listing.c */
+long on_list(struct call *);
 /* view.c */
-long on_stat(struct call *), on_readlink(struct call *), on_getcwd(struct call *), on_list(struct call *);
+int hides_link(const char *path);
+long on_readlink(struct call *), on_getcwd(struct call *);
 
 #endif

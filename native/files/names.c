@@ -37,11 +37,6 @@ __attribute__((noinline)) static long locate(struct call *call, int at, const ch
     return 0;
 }
 
-static long outside(struct call *call, struct place *place) {
-    struct request request = {WRITE_OUTSIDE, .detail = OUTSIDE_NAME};
-    return consent_for_path(call, request, place->at, place->path) ?: PASS;
-}
-
 static uint64_t fresh_id(void) { return hash_name(board->next_id++, "") >> 1; }
 
 /* While the token is shared no name is removed, and all nodes that create one name must arrive at one file. */
@@ -86,19 +81,6 @@ static long open_nameless(struct call *call) {
     return verdict;
 }
 
-/* No descriptor may be able to change what the job may not, as a static child could inherit it. But gfortran opens
- * every input for writing too, if it can, so such a file is opened for reading, and judged when it is written. */
-static long open_outside(struct call *call, const char *path, const struct stat *status) {
-    int at = call->arg[0], mode = call->arg[2] & O_ACCMODE;
-    if (mode == O_RDONLY || !status->st_nlink || is_writable_outside(status)) return PASS;
-    if (SYS(faccessat, at, path, W_OK)) return PASS;
-    struct request request = {WRITE_OUTSIDE, .detail = mode == O_RDWR ? OUTSIDE_PERHAPS : OUTSIDE_CONTENT};
-    long verdict = consent_for_path(call, request, at, path);
-    if (verdict != -EROFS || mode != O_RDWR) return verdict ?: PASS;
-    call->arg[2] &= ~O_ACCMODE;
-    return PASS;
-}
-
 static long open_at(struct call *call, const char *path, int depth);
 
 /* Creating through a dangling link creates its target. */
@@ -118,7 +100,7 @@ static long open_at(struct call *call, const char *path, int depth) {
     if (verdict && verdict != PASS) return verdict;
     if (!place.status.st_mode) {
         if (verdict || !(flags & O_CREAT)) return verdict ?: -ENOENT;
-        if (!place.parent) return outside(call, &place);
+        if (!place.parent) return change_name_outside(call, place.at, place.path);
         return hold_token(call, exclusive ? EXCLUSIVE_TOKEN : SHARED_TOKEN) ?: create(call, &place, id_for(&place), "");
     }
     if (exclusive) return -EEXIST;
@@ -135,25 +117,13 @@ long on_open(struct call *call) {
     return (call->arg[2] & O_TMPFILE) == O_TMPFILE ? open_nameless(call) : open_at(call, (char *)call->arg[1], 0);
 }
 
-/* After an open that gave `result`, of a file that may be an input from outside. */
-long on_opened(struct call *call) {
-    const char *path = (char *)call->arg[1];
-    for (const char *part = board->not_data; *part; part += strlen(part) + 1)
-        if (*part == '/' ? !strncmp(path, part, strlen(part)) : strstr(path, part) != 0) return call->result;
-    struct stat status;
-    if (SYS(fstat, call->result, &status) || !S_ISREG(status.st_mode) || !status.st_nlink ||
-        board_find(board, status.st_dev, status.st_ino))
-        return call->result;
-    return consent_for_path(call, (struct request){READ_OUTSIDE}, call->arg[0], path) == ASK ? ASK : call->result;
-}
-
 /* mkdirat, symlinkat and mknodat */
 long on_make(struct call *call) {
     int symlink = call->number == SYS_symlinkat;
     struct place place;
     long verdict = locate(call, call->arg[symlink], (char *)call->arg[symlink + 1], &place);
     if (verdict || place.status.st_mode) return verdict ?: -EEXIST;
-    if (!place.parent) return outside(call, &place);
+    if (!place.parent) return change_name_outside(call, place.at, place.path);
     if (call->number == SYS_mknodat && call->arg[2] & S_IFMT && !S_ISREG(call->arg[2]))
         return need(call, (struct request){UNSUPPORTED, place.parent->id, .detail = SPECIAL_FILE});
     return hold_token(call, EXCLUSIVE_TOKEN) ?: create(call, &place, fresh_id(), symlink ? (char *)call->arg[0] : "");
@@ -169,7 +139,7 @@ long on_link(struct call *call) {
     if ((result = SYS(newfstatat, a[0], a[1], &status, flags) ?: result)) return result;
     if (new.status.st_mode) return -EEXIST;
     struct entry *entry = entry_of(&status);
-    if (!entry || !new.parent) return entry || new.parent ? -EXDEV : outside(call, &new);
+    if (!entry || !new.parent) return entry || new.parent ? -EXDEV : change_name_outside(call, new.at, new.path);
     char kept[32];
     if (!SYS(newfstatat, ROOT_FD, unlinked_path(kept, entry->id), &status, AT_SYMLINK_NOFOLLOW))
         return need(call, (struct request){UNSUPPORTED, new.parent->id, .detail = NAMING_NAMELESS});
@@ -193,7 +163,7 @@ long on_unlink(struct call *call) {
     struct place place;
     long result = locate(call, call->arg[0], (char *)call->arg[1], &place);
     if (result || !place.status.st_mode) return result ?: -ENOENT;
-    if (!place.parent) return outside(call, &place);
+    if (!place.parent) return change_name_outside(call, place.at, place.path);
     if (!place.entry) return perform(call);
     if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: displace(call, &place))) return result;
     record(call, place.entry, (struct record){REMOVED, .a = place.parent->id}, place.name, "");
@@ -206,7 +176,7 @@ long on_rename(struct call *call) {
     if (call->closed_id) return report_closed(call);
     long result = locate(call, a[0], (char *)a[1], &old) ?: locate(call, a[2], (char *)a[3], &new);
     if (result || !old.status.st_mode) return result ?: -ENOENT;
-    if (!old.parent && !new.parent) return outside(call, &new);
+    if (!old.parent && !new.parent) return change_name_outside(call, new.at, new.path);
     if (!old.parent || !new.parent || !old.entry) return -EXDEV;
     if ((int)a[4] & ~RENAME_NOREPLACE) return -EINVAL;
     if (old.entry == new.entry) return perform(call);

@@ -1,0 +1,33 @@
+/* Calls about files outside the job's directory. pilot/files/outside.py judges them. */
+#include "call.h"
+#include <unistd.h>
+
+long change_name_outside(struct call *call, int at, const char *path) {
+    struct request request = {WRITE_OUTSIDE, .detail = OUTSIDE_NAME};
+    return consent_for_path(call, request, at, path) ?: PASS;
+}
+
+/* No descriptor may be able to change what the job may not, as a static child could inherit it. But gfortran opens
+ * every input for writing too, if it can, so such a file is opened for reading, and judged when it is written. */
+long open_outside(struct call *call, const char *path, const struct stat *status) {
+    int at = call->arg[0], mode = call->arg[2] & O_ACCMODE;
+    if (mode == O_RDONLY || !status->st_nlink || is_writable_outside(status)) return PASS;
+    if (SYS(faccessat, at, path, W_OK)) return PASS;
+    struct request request = {WRITE_OUTSIDE, .detail = mode == O_RDWR ? OUTSIDE_PERHAPS : OUTSIDE_CONTENT};
+    long verdict = consent_for_path(call, request, at, path);
+    if (verdict != -EROFS || mode != O_RDWR) return verdict ?: PASS;
+    call->arg[2] &= ~O_ACCMODE;
+    return PASS;
+}
+
+/* After an open that gave `result`, of a file that may be an input from outside. */
+long on_opened(struct call *call) {
+    const char *path = (char *)call->arg[1];
+    for (const char *part = board->not_data; *part; part += strlen(part) + 1)
+        if (*part == '/' ? !strncmp(path, part, strlen(part)) : strstr(path, part) != 0) return call->result;
+    struct stat status;
+    if (SYS(fstat, call->result, &status) || !S_ISREG(status.st_mode) || !status.st_nlink ||
+        board_find(board, status.st_dev, status.st_ino))
+        return call->result;
+    return consent_for_path(call, (struct request){READ_OUTSIDE}, call->arg[0], path) == ASK ? ASK : call->result;
+}
