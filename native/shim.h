@@ -12,7 +12,9 @@
  * node. Mirrored in pilot/page.py. */
 struct node_page {
     _Alignas(64) _Atomic int64_t lease_until_ns; /* on CLOCK_BOOTTIME; the proxy writes it */
+    int64_t level;                               /* written before any process starts */
 };
+_Static_assert(offsetof(struct node_page, level) == 8, "pilot/page.py has the same layout");
 
 #define JOB_DIR_FD 800 /* every process holds the job's directory so */
 
@@ -21,6 +23,9 @@ struct node_page {
 /* False in a process that was not started by a proxy: the libraries then only pass calls through. */
 int shim_active(void);
 int shim_rank(void);
+/* The job's protocol level (protocol/levels.py). The job's other processes may run the C of that release, so use
+ * nothing newer between processes. It is 0 for the first release, and where the shim is not active. */
+int shim_level(void);
 /* A path to this incarnation's sockets and shared pages. After a restore it leads to the new incarnation's. */
 const char *shim_run_dir(void);
 /* Returns once the lease is good. Call it before delivering a message or changing a file. */

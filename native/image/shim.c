@@ -16,6 +16,7 @@ static _Atomic int hook_count;
 
 int shim_active(void) { return page != 0; }
 int shim_rank(void) { return report.rank; }
+int shim_level(void) { return page ? (int)page->level : 0; }
 const char *shim_run_dir(void) { return RUN_DIR; }
 
 /* The naps grow, since hundreds of waiting processes could otherwise take the core from the proxy that they wait for. */

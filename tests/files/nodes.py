@@ -19,6 +19,7 @@ from towline.pilot.parts import NodeContext
 from towline.protocol.base import Endpoint, Incarnation
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobSpec, Program
+from towline.protocol.levels import LEVEL
 from towline.protocol.orders import Assignment, Launch
 from towline.store.tree import get_tree
 from towline.store.tree_in import TreeUploader
@@ -174,6 +175,7 @@ class Job:
         spec = JobSpec(programs=[ranks], inputs=await TreeUploader(self.store).put_directory(self.inputs), **options)
         places = [Assignment(pilot="p", node=n, endpoint=Endpoint("a", ""), ranks=[n]) for n in range(nodes)]
         launch = Launch(incarnation=Incarnation("1", self.epoch), user="u", spec=spec, nodes=places, input_sites=[])
+        launch.level = LEVEL
         for node in range(nodes):
             run_dir = self.path / f"e{self.epoch}n{node}"
             (data_dir := self.path / f"e{self.epoch}n{node}-data").mkdir()

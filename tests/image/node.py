@@ -16,6 +16,7 @@ from towline.pilot.page import NodePage
 from towline.pilot.parts import NodeContext, Stdio
 from towline.protocol.base import Incarnation
 from towline.protocol.jobs import JobSpec, Program
+from towline.protocol.levels import LEVEL
 from towline.protocol.orders import Launch
 
 PROGRAMS = Path(__file__).with_name("programs")
@@ -65,7 +66,7 @@ class Job:
         launch = Launch(
             incarnation=Incarnation("1", 1), user="", spec=self.spec, nodes=[], input_sites=[], cpu_flags=self.cpu_flags
         )
-        launch.repeats = self.repeats
+        launch.repeats, launch.level = self.repeats, LEVEL
         context = NodeContext(
             **dict.fromkeys(NodeContext.__dataclass_fields__)
             | {"launch": launch, "run_dir": self.run_dir, "data_dir": node, "cache_dir": node / "cache"}

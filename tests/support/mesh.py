@@ -22,6 +22,7 @@ from towline.pilot.parts import CannotCut, NodeContext, Stdio
 from towline.protocol.base import Endpoint, Incarnation
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobSpec, Program
+from towline.protocol.levels import LEVEL
 from towline.protocol.orders import Assignment, Launch
 
 PATIENCE_S = 60
@@ -132,6 +133,7 @@ class Mesh:
         (work := self.path / "work").mkdir(exist_ok=True)
         nodes = [Assignment(pilot="p", node=0, endpoint=Endpoint(site, ""), ranks=ranks) for site, ranks in self.layout]
         launch = Launch(incarnation=Incarnation("1", epoch), user="ada", spec=self.spec, nodes=nodes, input_sites=[])
+        launch.level = LEVEL
         for index, node in enumerate(nodes):
             run_dir, data_dir = self._memory / str(index), self._output / str(index)
             run_dir.mkdir(), data_dir.mkdir()

@@ -17,6 +17,7 @@ from towline.protocol.base import Incarnation
 from towline.protocol.deployment import Timing
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobSpec, Program, Stored
+from towline.protocol.levels import LEVEL
 from towline.protocol.orders import Assignment, Broken, CutFailed, CutStored, Exited, Gone, Launch, Stop, TakeCut
 from towline.protocol.pilot import Join, NodeLease, NodeOrders, NodeReports, RenewNodeLease, Warned
 from towline.protocol.snapshot import RankOutput, Snapshot
@@ -187,6 +188,7 @@ class Rig:
         incarnation = Incarnation(job, next(self._epochs))
         sites = [self.network.identity.site]
         launch = Launch(incarnation=incarnation, user="ada", spec=spec, nodes=places, input_sites=sites, resume=resume)
+        launch.level = launch.coordinator_level = LEVEL
         for node in nodes:
             node.order(launch)
         return Run(self, launch, nodes)

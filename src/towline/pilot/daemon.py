@@ -27,6 +27,7 @@ from towline.pilot.switchboard import Switchboard
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.deployment import SiteConfig
 from towline.protocol.identity import Identity
+from towline.protocol.levels import LEVEL
 from towline.protocol.site import UNMASKED, NodeInfo
 from towline.store.client import StoreClient
 
@@ -82,7 +83,8 @@ async def serve(args: argparse.Namespace) -> None:
             loop.run_in_executor(None, directory.sweep)
         endpoint = Endpoint(args.site, listener.address)
         flags = cpu_flags() + [UNMASKED] * (not can_mask_cpuid())
-        await proxy.run(NodeInfo(endpoint=endpoint, slots=slots, memory_bytes=memory_bytes, cpu_flags=flags))
+        info = NodeInfo(endpoint=endpoint, slots=slots, memory_bytes=memory_bytes, cpu_flags=flags, level=LEVEL)
+        await proxy.run(info)
 
 
 def main() -> None:

@@ -73,7 +73,7 @@ class Member:
             data_dir=self._make_directory(station.disk_dir),
             cache_dir=station.cache_dir,
             cores=self._claim.cores,
-            page=NodePage(run_dir),
+            page=NodePage(run_dir, launch.level),
             peers=line,
             reader=PrimedReader(station.store.reader(sites), self._read_ahead),
             fail=lambda text: self._fail(Failure(text=text)),

@@ -17,6 +17,7 @@ from towline.pilot.member import Member
 from towline.pilot.station import Station
 from towline.pilot.uplink import Uplink
 from towline.protocol.base import Incarnation, PilotId, Refusal
+from towline.protocol.levels import LEVEL
 from towline.protocol.orders import Broken, Gone, Launch, Report, Stop
 from towline.protocol.pilot import Join, NodeOrders, NodeReports, Release, Warned
 from towline.protocol.site import NodeInfo
@@ -119,6 +120,9 @@ class Proxy:
         if incarnation in self._reports:
             return self._uplink.send(NodeReports(reports=list(self._reports[incarnation].values())))
         self._reports[incarnation] = {}
+        if launch.coordinator_level < LEVEL:
+            reason = f"pilot {self._pilot} runs a newer release of Towline than the coordinator; upgrade that too"
+            return self._report(Broken(incarnation=incarnation, reason=reason, cause="pilot"))
         try:
             node = [(place.pilot, place.node) for place in launch.nodes].index((self._pilot, self._node))
             if launch.nodes[node].endpoint != self._info.endpoint:  # a new agent took this proxy for the one before

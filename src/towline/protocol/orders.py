@@ -8,6 +8,7 @@ from typing import Literal
 
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, PilotId, Record
 from towline.protocol.jobs import JobSpec, Stored
+from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.transfers import Urgency
 
 
@@ -31,6 +32,8 @@ class Launch(Message):
     resume: Stored | None = None
     cpu_flags: list[str] = []  # the job's baseline, fixed at its first launch; empty: this node's own
     repeats: int = 0  # how many earlier incarnations started from the same point
+    level: int = FIRST_LEVEL  # the job's, fixed at its first launch
+    coordinator_level: int = FIRST_LEVEL
 
 
 class TakeCut(Message):

@@ -7,6 +7,7 @@ SiteOrders. An agent remembers the highest term that it has seen, and each job's
 from typing import Literal
 
 from towline.protocol.base import Endpoint, Incarnation, JobId, Message, PilotId, Record
+from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.orders import Order, Report
 
 UNMASKED = "no_cpuid_fault"  # among `cpu_flags`: the node cannot hide its features from a program
@@ -26,6 +27,7 @@ class NodeInfo(Record):
     slots: int
     memory_bytes: int = 0
     cpu_flags: list[str] = []
+    level: int = FIRST_LEVEL  # of the proxy's release
 
 
 class PilotNews(Record):

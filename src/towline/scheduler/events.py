@@ -129,6 +129,7 @@ class PilotChanged(Record):
 
     site: str
     news: PilotNews
+    outdated: bool = False  # it runs an older release: its jobs run on, and it takes no others
 
 
 class SiteChanged(Record):

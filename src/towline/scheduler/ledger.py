@@ -39,7 +39,7 @@ class Ledger:
     def _enter_for_site(self, site: Site, event: events.Event) -> None:
         match event:
             case events.PilotChanged():
-                self._pilot_changed(site, event.news)
+                self._pilot_changed(site, event.news, outdated=event.outdated)
             case events.SiteChanged():
                 was_reachable = site.reachable
                 site.reachable, site.drained, site.problem = event.reachable, event.drained, event.problem
@@ -182,7 +182,7 @@ class Ledger:
                 del state.users[job.user.name]
             state.changed = True
 
-    def _pilot_changed(self, site: Site, news: PilotNews) -> None:
+    def _pilot_changed(self, site: Site, news: PilotNews, *, outdated: bool) -> None:
         state = self._state
         pilot = state.pilots.get(news.id)
         was_queued = news.id in site.queued
@@ -198,6 +198,11 @@ class Ledger:
         elif news.state == "running" and news.nodes:
             if not pilot.nodes:
                 self._pilot_started(pilot, news)
+                pilot.retiring |= outdated
+                if was_queued and outdated:
+                    self._refused(site, "its pilots run an older release of Towline; upgrade the site")
+                else:
+                    site.refusals, site.retry_at_s = 0, -math.inf
                 if was_queued and site.node_limit:
                     self._check_node_limit(pilot)
             if news.ends_in_s is not None:
@@ -227,7 +232,7 @@ class Ledger:
         site.running_nodes += pilot.node_count
         site.running_slots += pilot.slots
         site.free_slots += pilot.slots
-        site.refusals, site.retry_at_s, site.last_start_s = 0, -math.inf, now_s
+        site.last_start_s = now_s
 
     def _check_node_limit(self, pilot: Pilot) -> None:
         """A queue holds our requests back at the node limit only if the centre has set the same limit."""
@@ -271,14 +276,18 @@ class Ledger:
             elif job.cuttable:
                 state.depart(job, f"pilot {pilot.id} at {pilot.site.name} was given notice")
 
+    def _refused(self, site: Site, reason: str) -> None:
+        state = self._state
+        if state.now_s >= site.retry_at_s:  # requests that were made together fail together, and count once
+            site.refusals += 1
+            site.retry_at_s = state.now_s + state.timing.lease_s * min(2.0 ** min(site.refusals, 20) / 8, 90)
+        site.refusal = reason
+
     def _pilot_ended(self, pilot: Pilot, news: PilotNews) -> None:
         state, site = self._state, pilot.site
         state.forget_pilot(pilot)
         if not pilot.nodes:
-            if state.now_s >= site.retry_at_s:  # requests that were made together fail together, and count once
-                site.refusals += 1
-                site.retry_at_s = state.now_s + state.timing.lease_s * min(2.0 ** min(site.refusals, 20) / 8, 90)
-            site.refusal = news.detail or "the pilot ended before it started"
+            self._refused(site, news.detail or "the pilot ended before it started")
         elif not pilot.warned and news.end != "expired":
             site.losses.count()
         for gang, job in list(pilot.gangs.items()):

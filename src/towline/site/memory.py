@@ -6,6 +6,7 @@ import msgspec
 
 from towline.host.disk import replace_file
 from towline.protocol.base import Endpoint, JobId, Record, Refusal
+from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.providers import PilotRequest
 
 MEMORY_VERSION = 2
@@ -19,6 +20,7 @@ class KnownNode(Record):
     slots: int
     memory_bytes: int
     cpu: int  # index in `Memory.cpus`
+    level: int = FIRST_LEVEL
 
 
 class KnownPilot(Record):

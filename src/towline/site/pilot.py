@@ -89,6 +89,7 @@ class Pilot:
                     slots=node.info.slots,
                     memory_bytes=node.info.memory_bytes,
                     cpu=cpus.setdefault(tuple(node.info.cpu_flags), len(cpus)),
+                    level=node.info.level,
                 )
                 for node in nodes
             ],
@@ -99,7 +100,11 @@ class Pilot:
         pilot = cls(known.request, now_s, submitted_at_s=now_s)
         for index, node in enumerate(known.nodes):
             info = NodeInfo(
-                endpoint=node.endpoint, slots=node.slots, memory_bytes=node.memory_bytes, cpu_flags=cpus[node.cpu]
+                endpoint=node.endpoint,
+                slots=node.slots,
+                memory_bytes=node.memory_bytes,
+                cpu_flags=cpus[node.cpu],
+                level=node.level,
             )
             pilot.nodes[index] = Node(node.instance, info, now_s)
         if pilot.whole:

@@ -6,6 +6,7 @@ from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.records import Job, Run
 from towline.protocol.base import Endpoint, PilotId
+from towline.protocol.levels import LEVEL
 from towline.protocol.orders import Launch, Stop, TakeCut, Unpark
 
 
@@ -55,5 +56,7 @@ class Dispatch:
             input_sites=self._custody.stored(spec.inputs).sites,
             resume=self._custody.stored(run.resume) if run.resume else None,
             cpu_flags=job.cpu_flags,
+            level=job.level,
+            coordinator_level=LEVEL,
             repeats=sum(each.resumed_from == job.incarnations[-1].resumed_from for each in job.incarnations[:-1]),
         )

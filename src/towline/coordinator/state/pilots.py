@@ -7,6 +7,7 @@ import msgspec
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Pilot
 from towline.protocol.base import Endpoint, PilotId
+from towline.protocol.levels import LEVEL
 from towline.protocol.site import PilotNews, ReleasePilot, RequestPilot
 from towline.scheduler.events import PilotChanged
 
@@ -25,7 +26,7 @@ class Pilots:
             if pilot.site not in context.deployment.sites:
                 self._missing_s[pilot.news.id] = context.now_s
             elif not pilot.released:
-                context.tell(PilotChanged(site=pilot.site, news=self._as_of_now(pilot)))
+                self._tell_scheduler(pilot.site, self._as_of_now(pilot))
 
     def request(self, site: str, name: PilotId, nodes: int, wall_s: float | None) -> None:
         news = PilotNews(id=name, state="queued", node_count=nodes)
@@ -74,7 +75,7 @@ class Pilots:
                 self._pilots.put(news.id, pilot)
             if not pilot.released:
                 self._ordered_s.pop(news.id, None)
-                context.tell(PilotChanged(site=site, news=news))
+                self._tell_scheduler(site, news)
 
     def tick(self) -> None:
         context = self._context
@@ -84,6 +85,10 @@ class Pilots:
         for name, missing_s in list(self._missing_s.items()):
             if context.now_s >= missing_s + context.timing.patience_s:
                 self._lose(self._pilots[name], "the site's agent no longer knows it")
+
+    def _tell_scheduler(self, site: str, news: PilotNews) -> None:
+        outdated = any(node.level < LEVEL for node in news.nodes)
+        self._context.tell(PilotChanged(site=site, news=news, outdated=outdated))
 
     def _lose(self, pilot: Pilot, why: str) -> None:
         self._end(pilot, msgspec.structs.replace(pilot.news, state="ended", end="lost", age_s=0.0, detail=why))
@@ -117,7 +122,7 @@ class Pilots:
                 past.drop(name)
         if pilot.site in context.deployment.sites:
             if not pilot.released:
-                context.tell(PilotChanged(site=pilot.site, news=news))
+                self._tell_scheduler(pilot.site, news)
             if pilot.started_at is not None:
                 site = context.edit_site(pilot.site)
                 site.granted_slot_s += pilot.slots * max(0.0, pilot.ended_at - pilot.started_at)

@@ -4,6 +4,7 @@ from typing import Literal
 
 from towline.protocol.base import Digest, Incarnation, JobId, Record
 from towline.protocol.jobs import CheckpointStatus, IncarnationStatus
+from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.orders import Assignment
 from towline.protocol.site import PilotNews
 
@@ -118,7 +119,8 @@ class Job(Record, omit_defaults=True):
     output: Digest | None = None
     incarnations: list[IncarnationStatus] = []
     checkpoints: list[CheckpointStatus] = []
-    cpu_flags: list[str] = []
+    cpu_flags: list[str] = []  # these two are fixed at its first launch
+    level: int = FIRST_LEVEL
     retries_used: int = 0
     strikes: int = 0  # these two count since the last checkpoint
     excuses: int = 0

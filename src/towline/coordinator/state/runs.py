@@ -15,6 +15,7 @@ from towline.coordinator.state.dispatch import Dispatch
 from towline.coordinator.state.records import Job, Pilot, Run
 from towline.protocol.base import Incarnation, JobId
 from towline.protocol.jobs import IncarnationStatus
+from towline.protocol.levels import LEVEL
 from towline.protocol.orders import Assignment, Profile, Stop
 from towline.protocol.site import PILOT_END_WORDS
 from towline.protocol.timeline import RunSpan
@@ -80,7 +81,7 @@ class Runs:
         if sorted(rank for node in nodes for rank in node.ranks) != list(range(context.ledger.specs[job.id].ranks)):
             raise AssertionError(f"the placement of job {job.id} does not cover each rank once")
         if job.run is None:
-            job.cpu_flags = order.cpu_flags
+            job.cpu_flags, job.level = order.cpu_flags, LEVEL
         resume = job.kept[-1] if job.kept else None
         epoch = max(job.epoch, context.ledger.meta.skipped_epochs, context.ledger.meta.epoch_floor) + 1
         run = job.run = Run(incarnation=Incarnation(job.id, epoch), nodes=nodes, placed_at=context.unix_s)

@@ -9,6 +9,7 @@ from towline.pilot.station import Station
 from towline.pilot.switchboard import Switchboard
 from towline.protocol.base import Endpoint, Incarnation
 from towline.protocol.identity import Identity
+from towline.protocol.levels import LEVEL
 from towline.protocol.site import NodeInfo
 from towline.sim.deterministic.kernel import Host
 from towline.sim.deterministic.links import Network
@@ -22,7 +23,8 @@ if TYPE_CHECKING:
 class Node:
     def __init__(self, world: "World", pilot: str, index: int, endpoint: Endpoint) -> None:
         self._world, self.pilot, self.index = world, pilot, index
-        self.info = NodeInfo(endpoint=endpoint, slots=world.deployment.sites[endpoint.site].slots_per_node)
+        slots = world.deployment.sites[endpoint.site].slots_per_node
+        self.info = NodeInfo(endpoint=endpoint, slots=slots, level=LEVEL)
         self.host = Host(world.kernel, f"{pilot}/{index}", endpoint.site)
         self.programs = Host(world.kernel, f"{pilot}/{index}/ranks", endpoint.site, beside=self.host)
         self.tenants: dict[Incarnation, Tenant] = {}  # those that are alive

@@ -27,7 +27,7 @@ _RESEND_S = 0.5
 
 
 class Page(NodePage):
-    def __init__(self, run_dir: Path) -> None:
+    def __init__(self, run_dir: Path, level: int) -> None:
         self._words = memoryview(bytearray(64)).cast("q")
         self.until_s = 0.0
         self.on_change: Callable[[], None] = lambda: None

@@ -10,6 +10,7 @@ from towline.net.network import Network
 from towline.pilot.uplink import Uplink
 from towline.protocol import orders
 from towline.protocol.base import Endpoint, Incarnation, PilotId
+from towline.protocol.levels import LEVEL
 from towline.protocol.pilot import Join, NodeOrders, NodeReports, Release
 from towline.protocol.site import NodeInfo
 from towline.protocol.store import Hold
@@ -60,7 +61,7 @@ class StubProxy:
             pilot=self._pilot,
             node=self._node,
             instance=self._instance,
-            info=NodeInfo(endpoint=self._endpoint, slots=self._slots, cpu_flags=CPU_FLAGS),
+            info=NodeInfo(endpoint=self._endpoint, slots=self._slots, cpu_flags=CPU_FLAGS, level=LEVEL),
             up_s=now_s() - self._started_s,
             incarnations=list(self._tenants),
             reports=[report for tenant in self._tenants.values() for report in tenant.reports.values()],

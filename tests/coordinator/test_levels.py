@@ -1,0 +1,58 @@
+"""Jobs and pilots of different releases."""
+
+from tests.support.scene import Scene
+from towline.coordinator.state import dispatch, runs
+from towline.pilot import member
+from towline.pilot.page import NodePage
+from towline.protocol import api
+from towline.protocol.levels import FIRST_LEVEL, LEVEL
+from towline.sim.deterministic import nodes
+
+
+def test_a_job_keeps_the_level_of_its_first_launch(monkeypatch):
+    levels, start = {}, member.Member.__init__
+
+    def note_level(self, station, launch, *rest):
+        levels[launch.incarnation.job, launch.incarnation.epoch] = launch.level
+        start(self, station, launch, *rest)
+
+    monkeypatch.setattr(member.Member, "__init__", note_level)
+    scene = Scene()
+    with monkeypatch.context() as older:
+        older.setattr(runs, "LEVEL", FIRST_LEVEL)
+        old = scene.submit()
+        scene.until_checkpoints(old, 1)
+    new = scene.submit()
+    scene.until_checkpoints(new, 1)
+    scene.kill_pilots()
+    scene.settle()
+    assert [level for (job, _), level in levels.items() if job == old] == [FIRST_LEVEL] * 2
+    assert [level for (job, _), level in levels.items() if job == new] == [LEVEL] * 2
+
+
+def test_the_level_is_the_second_word_of_the_page_that_ranks_read(tmp_path):
+    NodePage(tmp_path, 7)
+    assert memoryview((tmp_path / "node.page").read_bytes()).cast("q")[1] == 7
+
+
+def test_pilots_of_an_older_release_get_no_job(monkeypatch):
+    scene = Scene()
+    with monkeypatch.context() as older:
+        older.setattr(nodes, "LEVEL", FIRST_LEVEL)
+        job = scene.submit()
+        scene.until(lambda: "older release" in scene.ask(api.Explain(id=job)), step_s=0.5)
+        scene.wait(20)
+        assert scene.record(job).run is None
+    scene.settle()
+    assert scene.status(job).state == "completed"
+
+
+def test_pilots_take_no_job_from_an_older_coordinator(monkeypatch):
+    scene = Scene()
+    with monkeypatch.context() as older:
+        older.setattr(dispatch, "LEVEL", FIRST_LEVEL)
+        job = scene.submit()
+        scene.until(lambda: "newer release" in (scene.status(job).reason or ""), step_s=0.1)
+        assert "started" not in scene.story(job)
+    scene.settle()
+    assert scene.status(job).state == "completed"
