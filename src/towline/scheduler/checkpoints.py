@@ -174,6 +174,21 @@ class Checkpoints:
             self.set_pace(job)
             self.schedule(job)
 
+    def found(self, job: Job, event: events.CutFound) -> None:
+        state = self._state
+        if sites := [state.sites[name] for name in event.sites if name in state.sites]:
+            guess_s = (job.saved_s + job.done_s(state.now_s)) / 2
+            progress_s = guess_s if event.progress_s is None else event.progress_s
+            job.held = Cut(progress_s, sites, state.now_s, inherited=event.progress_s is None, number=event.cut)
+            job.size_bytes = event.size_bytes or job.size_bytes
+            if job.phase != "running":
+                job.progress_s = job.stored_s
+
+    def copy_failed(self, job: Job, number: int) -> None:
+        for cut in self.copies.settle(job, number, older_too=False):
+            if job.held is None:
+                job.held, cut.copy_to = cut, []
+
     def failed(self, job: Job, event: events.CutFailed) -> None:
         state = self._state
         if event.cut is not None:

@@ -142,6 +142,12 @@ class Scheduler:
         known = self.state.jobs.get(job)
         return known.saved_s if known else 0.0
 
+    def cut_progress_s(self, job: JobId, cut: int) -> float | None:
+        """The run time that a stored cut holds, for CutFound after a failover."""
+        known = self.state.jobs.get(job)
+        cuts = [*known.copying, known.held] if known else []
+        return next((each.progress_s for each in cuts if each and each.number == cut), None)
+
     def experience(self, now_s: float) -> bytes:
         """What has been learned, for the next leader: at most about 2 kB a site. An old one is nearly as good."""
         self.state.advance(now_s)

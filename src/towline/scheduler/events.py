@@ -5,7 +5,8 @@ an incarnation (started, stalled, profiled, cuts) must be about the job's newest
 
 After a failover, build a fresh scheduler, let it `recall` the last stored `experience`, and tell it: SiteChanged and
 StorageChanged for each site, PilotChanged for each pilot, JobSubmitted for each job that has not ended, then JobFound
-(and JobStopping, if so) for each incarnation that may still have ranks. Only then call `decide`.
+(and JobStopping, if so) for each incarnation that may still have ranks, then CutFound for each job's newest cut that
+is stored and does not count yet. Only then call `decide`.
 """
 
 import msgspec
@@ -34,6 +35,8 @@ class JobSubmitted(Record):
     time_s: float | None = None
     checkpoint_every_s: float | None = None
     priority: int = 0
+    max_slowdown: float | None = None  # the most that it accepts of spanning sites
+    max_uncopied_s: float | None = None  # the most work that may be saved at one site only
     # The rest is for a job that is told again after a failover.
     age_s: float = 0.0
     compiled_for: list[str] = []
@@ -103,9 +106,21 @@ class CutStored(Record):
     job: JobId
     cut: int
     sites: list[str]
-    size_bytes: int = 0
+    size_bytes: int = 0  # all that it reaches, which is what a new site needs
     pause_s: float = 0.0
     store_s: float = 0.0
+    written_bytes: int | None = None  # what this cut added; None: all of it
+    request: int | None = None  # of the CutJob that it answers; None: the newest
+
+
+class CutFound(Record):
+    """An earlier leader stored this cut. It is whole at `sites`, and is not being copied."""
+
+    job: JobId
+    cut: int
+    sites: list[str]
+    size_bytes: int = 0
+    progress_s: float | None = None  # `Scheduler.cut_progress_s`, if that was stored
 
 
 class CutCommitted(Record):
@@ -116,12 +131,21 @@ class CutCommitted(Record):
     sites: list[str]
 
 
+class CopyFailed(Record):
+    """The copy is stuck, and has been called off. The cut is still stored, and CopyCut may ask for it again."""
+
+    job: JobId
+    cut: int
+
+
 class CutFailed(Record):
     """The cut could not be taken (`cut` None), or it was stored and will never count. `lasting`: none ever can be."""
 
     job: JobId
     cut: int | None = None
     lasting: bool = False
+    no_room: bool = False  # a store refused it, for its quota
+    request: int | None = None  # as in CutStored
 
 
 class PilotChanged(Record):
@@ -150,6 +174,7 @@ class StorageChanged(Record):
     used_bytes: int = 0
     quota_bytes: int | None = None
     transfers: list[Transfer] = []  # since the last of these events
+    freeable_bytes: int = 0  # of `used_bytes`, what would be deleted to make room for a cut
 
 
 Event = (
@@ -163,7 +188,9 @@ Event = (
     | JobBlocked
     | JobEnded
     | CutStored
+    | CutFound
     | CutCommitted
+    | CopyFailed
     | CutFailed
     | PilotChanged
     | SiteChanged

@@ -35,6 +35,16 @@ class PlaceJob(Record):
     why: str
 
 
+class PrepareJob(Record):
+    """Where the job will run next, so that ranks can be started and filled early. It replaces the last such order.
+
+    No shares: it is called off. The slots may still hold the job's own old ranks, or those of jobs that make way.
+    """
+
+    job: JobId
+    shares: list[Share]
+
+
 class CutJob(Record):
     """Answered by CutStored or CutFailed, unless the incarnation ends first.
 
@@ -42,6 +52,8 @@ class CutJob(Record):
     first two, and fall back on later ones. Ranks at a site that is not listed write to the first.
     Empty: store it only where the ranks are, and keep it until a newer cut is
     stored or CopyCut asks for it. (With one storage site, it counts at once.)
+
+    A parked cut may be asked for while a periodic one is being written. That one is abandoned, and needs no answer.
     """
 
     job: JobId
@@ -49,18 +61,26 @@ class CutJob(Record):
     stay_parked: bool
     why: str
     urgency: Urgency = Urgency.PERIODIC  # of the write, and of the copy
+    request: int = 0  # the answer repeats it
 
 
 class CopyCut(Record):
-    """Make a stored cut count. Answered by CutCommitted or CutFailed. `copy_to` is as in CutJob.
+    """Make a stored cut count. Answered by CutCommitted, CopyFailed or CutFailed. `copy_to` is as in CutJob.
 
-    For a cut that is being copied already, it changes where the copy goes and how urgent it is.
+    For a cut that is being copied already, it changes the targets and the urgency.
     """
 
     job: JobId
     cut: int
     copy_to: list[str]
-    urgency: Urgency = Urgency.PERIODIC
+    urgency: Urgency = Urgency.RESTART
+
+
+class CancelCopy(Record):
+    """Stop copying the cut, and keep it where it is stored. It has no answer, but the cut may have counted already."""
+
+    job: JobId
+    cut: int
 
 
 class UnparkJob(Record):

@@ -89,6 +89,10 @@ class Ledger:
                 self._forget_if_done(job)
             case events.CutStored():
                 self._checkpoints.stored(job, event)
+            case events.CutFound():
+                self._checkpoints.found(job, event)
+            case events.CopyFailed():
+                self._checkpoints.copy_failed(job, event.cut)
             case events.CutCommitted():
                 self._checkpoints.copies.committed(job, event)
             case events.CutFailed():
