@@ -71,11 +71,22 @@ def test_every_thread_is_bound_only_where_the_pilot_fills_the_host(tmp_path, mon
 
 def test_a_sweep_spares_the_living(tmp_path):
     living, sweeper = HeldDirectory(tmp_path), HeldDirectory(tmp_path)
-    (dead := account_directory(tmp_path) / "node-dead" / "read-only").mkdir(parents=True)
+    (dead := living.path.with_name(f"{living.path.name}-dead") / "read-only").mkdir(parents=True)
     (dead / "file").touch()
     dead.chmod(0o500)
     sweeper.sweep()
     assert set(account_directory(tmp_path).iterdir()) == {living.path, sweeper.path}
+
+
+def test_a_sweep_on_a_shared_file_system_spares_what_other_nodes_hold(tmp_path):
+    """Their locks cannot be seen from here."""
+    sweeper = HeldDirectory(tmp_path)
+    host, boot, mount, _ = sweeper.path.name.split("-")
+    spared = {f"other-{boot}-{mount}-x", f"other-earlier-{mount}-x", f"{host}-{boot}-other-x"}
+    for name in [*spared, f"{host}-earlier-{mount}-x"]:
+        (sweeper.path.parent / name).mkdir()
+    sweeper.sweep()
+    assert {path.name for path in sweeper.path.parent.iterdir()} == spared | {sweeper.path.name}
 
 
 def test_a_planted_directory_is_refused(tmp_path):

@@ -2,12 +2,17 @@
 
 A killed proxy cannot clean up. So each holds a lock on its directories while it lives, and removes those of its
 account that nobody holds when it starts.
+
+On a shared file system, a lock on a directory is seen only through the mount by which it was taken. So a directory's
+name gives its host, that host's boot and the mount, and a free lock proves nothing about those of other hosts.
 """
 
 import contextlib
 import fcntl
+import hashlib
 import os
 import shutil
+import socket
 import stat
 import tempfile
 from pathlib import Path
@@ -15,7 +20,7 @@ from pathlib import Path
 from towline.protocol.base import Refusal
 
 MEMORY_PATH = Path("/dev/shm")
-_PREFIX = "node-"
+_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 
 def account_directory(parent: Path) -> Path:
@@ -50,21 +55,30 @@ def remove_tree(path: Path) -> None:
     shutil.rmtree(path, ignore_errors=True)
 
 
+def _tag(text: str) -> str:
+    """Short, because the paths of Unix sockets must be."""
+    return hashlib.blake2s(os.fsencode(text), digest_size=4).hexdigest()
+
+
 class HeldDirectory:
     def __init__(self, parent: Path) -> None:
         self._account = account_directory(parent)
+        self._host, self._boot = _tag(socket.gethostname()), _tag(_BOOT_ID.read_text())
+        self._prefix = f"{self._host}-{self._boot}-{self._account.stat().st_dev:x}-"
         lock = None
         while lock is None or not self.path.exists():  # another proxy's sweep may get in before the lock
-            self.path: Path = Path(tempfile.mkdtemp(prefix=_PREFIX, dir=self._account))
+            self.path: Path = Path(tempfile.mkdtemp(prefix=self._prefix, dir=self._account))
             with contextlib.suppress(FileNotFoundError):
                 lock = try_lock(self.path)
         self._lock = lock
 
     def sweep(self) -> None:
-        """Removes what dead proxies have left."""
-        for path in self._account.glob(f"{_PREFIX}*"):
+        """Removes what dead proxies have left on this host."""
+        for path in self._account.glob(f"{self._host}-*"):
+            sees_its_lock = path.name.startswith(self._prefix)
+            is_of_earlier_boot = not path.name.startswith(f"{self._host}-{self._boot}-")
             with contextlib.suppress(OSError):
-                if (lock := try_lock(path)) is not None:
+                if (sees_its_lock or is_of_earlier_boot) and (lock := try_lock(path)) is not None:
                     remove_tree(path)
                     os.close(lock)
 
