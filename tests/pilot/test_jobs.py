@@ -45,7 +45,8 @@ async def test_steps_programs_and_stdin_across_sites(two_sites, tmp_path):
         (["true"], {"before": "false; echo unreached"}, 1, "the `before` step exited with status 1"),
         (["true"], {"after": "exit 4"}, 4, "the `after` step exited with status 4"),
         (["true"], {"stdin": "absent"}, 127, "absent is not in the working directory"),
-        (["echo", "ABNORMAL"], {"success": SuccessCheck(text="NORMAL END")}, 1, "is not in the job's stdout"),
+        (["echo", "ABNORMAL END"], {"success": SuccessCheck(text="NORMAL END")}, 1, "is not in the job's stdout"),
+        (["true"], {"success": SuccessCheck(text="END"), "before": "echo END"}, 1, "is not in the job's stdout"),
         (["touch", "STDOUT.0"], {"success": SuccessCheck(text="END", file="STDOUT.*")}, 1, "is not in STDOUT.*"),
         (["true"], {"success": SuccessCheck(text="END", file="STDOUT.*")}, 1, "no file matches STDOUT.*"),
     ],
@@ -62,6 +63,29 @@ async def test_success_is_found_on_any_node(rig, file):
     script = "[ $PMI_RANK = 0 ] || { mkdir out; seq 400000 | tee out/run.txt; }"
     spec = await rig.spec(2, "sh", "-c", script, success=SuccessCheck(text="399999", file=file))
     assert (await outcome(rig, spec, await rig.add_nodes("a", "a"))).failure is None
+
+
+async def test_success_is_found_in_stderr(rig):
+    spec = await rig.spec(1, "sh", "-c", "echo STOP NORMAL END >&2", success=SuccessCheck(text="NORMAL END"))
+    assert (await outcome(rig, spec, await rig.add_nodes("a"))).failure is None
+
+
+async def test_only_what_the_job_wrote_to_a_file_shows_success(rig, tmp_path):
+    (inputs := tmp_path / "inputs").mkdir()
+    (inputs / "model.log").write_text("step 1\nNORMAL END\n")
+    nodes, check = await rig.add_nodes("a", "a"), SuccessCheck(text="NORMAL END", file="model.log*")
+    succeeds = {
+        "cat model.log": False,
+        "mv model.log model.log.old; echo step 1 > model.log": False,
+        "echo step 1 >> model.log": False,
+        "echo ABNORMAL END > model.log": False,
+        "echo NORMAL END >> model.log": True,
+        "printf 'step 1\\nNORMAL END\\n' > model.log": True,
+        "printf 'step 100\\nNORMAL END' > model.log": True,
+    }
+    for script, expected in succeeds.items():
+        spec = await rig.spec(2, "sh", "-c", f"[ $PMI_RANK = 0 ] || {{ {script}; }}", inputs=inputs, success=check)
+        assert ((await outcome(rig, spec, nodes)).failure is None) == expected, script
 
 
 @pytest.mark.parametrize(("warned", "cause"), [(True, "pilot"), (False, "restore")])

@@ -42,8 +42,8 @@ _OPTIONS = [
     click.option("--stdin", metavar="FILE", help="Standard input for rank 0."),
     click.option("--before", metavar="COMMAND", help="A shell command, run once before the ranks start."),
     click.option("--after", metavar="COMMAND", help="A shell command, run once after they have all succeeded."),
-    click.option("--success-text", metavar="TEXT", help="The job fails unless this is in its stdout..."),
-    click.option("--success-file", metavar="GLOB", help="...or in this file."),
+    click.option("--success-text", metavar="TEXT", help="The job fails unless it prints these whole words..."),
+    click.option("--success-file", metavar="GLOB", help="...or writes them to this file."),
     click.argument("words", nargs=-1, required=True, type=click.UNPROCESSED, metavar="JOB.toml | -- PROGRAM ARGS..."),
 ]
 

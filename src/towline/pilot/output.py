@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 
 from towline.pilot.changes import Changes
+from towline.pilot.words import WordSearch
 from towline.protocol.base import Digest
 from towline.protocol.guests import home_of
 from towline.protocol.snapshot import Follow, Printed, RankOutput, Stream
@@ -58,14 +59,13 @@ class Spool:
         with self._path.open("rb") as file:
             return os.pread(file.fileno(), most_bytes, offset)
 
-    async def contains(self, text: bytes) -> bool:
-        offset, overlap = 0, b""
+    async def contains(self, text: str) -> bool:
+        offset, search = 0, WordSearch(text)
         while data := await self.read(offset, CHUNK_BYTES):
-            if text in overlap + data:
+            if search.feed(data):
                 return True
             offset += len(data)
-            overlap = (overlap + data)[-len(text) :]
-        return False
+        return search.feed(b"")
 
     def tail(self) -> str:
         start = max(0, self.size_bytes - self._restored.size_bytes - TAIL_BYTES)
@@ -195,9 +195,10 @@ class Output:
         return self._spools[rank][1].tail()
 
     async def contains(self, text: str) -> bool:
+        """Whether a rank has printed it as whole words. The `before` step does not speak for the program."""
         self._drain()
-        for stdout, _ in list(self._spools.values()):
-            if await stdout.contains(text.encode()):
+        for spool in [spool for rank, pair in self._spools.items() if rank != -1 for spool in pair]:
+            if await spool.contains(text):
                 return True
         return False
 

@@ -1,33 +1,77 @@
-"""The check for models that exit with status 0 after a fatal error."""
+"""The check for models that exit with status 0 after a fatal error.
+
+The text must stand as whole words in a rank's stdout or stderr, or in a file. Only what the job wrote counts, since
+the log of an earlier run is often among the inputs.
+"""
 
 import asyncio
 import glob
-import mmap
+import os
 from pathlib import Path
 
 from towline.pilot.gang import Gang
+from towline.pilot.words import WordSearch
 from towline.protocol.gang import Failure, Search
 from towline.protocol.jobs import SuccessCheck
+from towline.store.api import Reader
+from towline.store.tree import File, HardLink, cut_extent, get_tree
 
-
-def _holds(path: Path, text: str) -> bool:
-    if not path.stat().st_size:
-        return False
-    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as content:
-        return content.find(text.encode()) >= 0
+_READ_BYTES = 1 << 20
 
 
 async def check_success(check: SuccessCheck, nodes: Gang) -> Failure | None:
-    if check.file is None:
-        if any(await nodes.ask_all(Search(text=check.text), bool)):
-            return None
-        return Failure(text=f"every rank exited with status 0, but {check.text!r} is not in the job's stdout")
-    files = nodes.own.files
-    work = files.cwd
-    paths = [work / name for name in sorted(glob.glob(check.file, root_dir=work, recursive=True))]
-    for path in filter(Path.is_file, paths):
+    if check.file is not None:
+        problem = await _search_files(check.text, check.file, nodes)
+    elif any(await nodes.ask_all(Search(text=check.text), bool)):
+        problem = None
+    else:
+        problem = f"{check.text!r} is not in the job's stdout or stderr, as whole words"
+    return Failure(text=f"every rank exited with status 0, but {problem}") if problem else None
+
+
+async def _search_files(text: str, pattern: str, nodes: Gang) -> str | None:
+    """Returns what is wrong, if the text is not found."""
+    files, reader = nodes.own.files, nodes.own.context.reader
+    matches = (files.cwd / name for name in sorted(glob.glob(pattern, root_dir=files.cwd, recursive=True)))
+    paths = [path.resolve() for path in matches if path.is_file()]
+    if not paths:
+        return f"no file matches {pattern}"
+    inputs = await _input_files(reader, nodes.launch.spec.inputs)
+    as_sent = {(file.size_bytes, file.mtime_ns) for file in inputs.values()}  # renaming an input changes neither
+    written = [path for path in paths if (path.stat().st_size, path.stat().st_mtime_ns) not in as_sent]
+    for path in written:
         await files.materialize(path)
-        if await asyncio.to_thread(_holds, path, check.text):
+        sent = inputs.get(os.fsencode(os.path.relpath(path, files.cwd)))
+        start = sent.size_bytes if sent and await _was_appended_to(path, sent, reader) else 0
+        if await asyncio.to_thread(_holds, path, start, text):
             return None
-    problem = f"{check.text!r} is not in {check.file}" if paths else f"no file matches {check.file}"
-    return Failure(text=f"every rank exited with status 0, but {problem}")
+    if not written:
+        return f"it did not write {pattern}: that is as it was among the inputs"
+    return f"{text!r} is not in {pattern}, as whole words that the job wrote"
+
+
+async def _input_files(reader: Reader, tree: str) -> dict[bytes, File]:
+    entries = await get_tree(reader, tree)
+    files = {entry.path: entry for entry in entries if isinstance(entry, File)}
+    return files | {entry.path: files[entry.target] for entry in entries if isinstance(entry, HardLink)}
+
+
+async def _was_appended_to(path: Path, sent: File, reader: Reader) -> bool:
+    if path.stat().st_size <= sent.size_bytes:
+        return False
+    with path.open("rb") as file:
+        for extent in sent.extents:
+            original = cut_extent(memoryview(await reader.get(extent.chunk)), extent)
+            if os.pread(file.fileno(), extent.length, extent.offset) != bytes(original):
+                return False
+    return True
+
+
+def _holds(path: Path, start: int, text: str) -> bool:
+    search = WordSearch(text)
+    with path.open("rb") as file:
+        file.seek(start)
+        while data := file.read(_READ_BYTES):
+            if search.feed(data):
+                return True
+    return search.feed(b"")

@@ -71,7 +71,7 @@ class Usage(Record):
 
 
 class Search(Message):
-    """-> bool: whether the stdout of one of the node's ranks holds the text."""
+    """-> bool: whether one of the node's ranks has printed the text as whole words, to stdout or stderr."""
 
     text: str
 

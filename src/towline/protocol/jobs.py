@@ -22,7 +22,10 @@ class Program(Record):
 
 
 class SuccessCheck(Record):
-    """A job that exits 0 has failed all the same unless `file` (a glob; None for stdout) contains `text`."""
+    """A job that exits 0 has failed all the same unless it wrote `text`, as whole words.
+
+    `file` is a glob for where; None means stdout or stderr.
+    """
 
     text: str
     file: str | None = None
