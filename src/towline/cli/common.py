@@ -17,6 +17,7 @@ from towline.protocol.base import JobId, Refusal
 from towline.store.tree import Progress
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+_ESCAPE_SEQUENCE = re.compile(r"\x1b\[[0-9;?]*[A-Za-z]")
 
 
 def connect() -> Client:
@@ -32,8 +33,14 @@ def site_names(_: click.Context, __: click.Parameter, start: str) -> list[str]:
         return []
 
 
+def harmless(text: str) -> str:
+    """With spaces for the control characters, which could drive the terminal. Reasons quote what jobs have printed."""
+    return re.sub(r"[\x00-\x09\x0b-\x1f\x7f-\x9f]", " ", _ESCAPE_SEQUENCE.sub("", text))
+
+
 def note(text: str) -> None:
-    click.echo(f"towline: {text}", err=True)
+    with contextlib.suppress(OSError):  # a terminal that has hung up must not stop the work that is left
+        click.echo(f"towline: {harmless(text)}", err=True)
 
 
 def print_json(value: object) -> None:

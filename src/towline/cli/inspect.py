@@ -6,7 +6,7 @@ import time
 
 import click
 
-from towline.cli.common import connect, job_ids, json_option, note, print_json
+from towline.cli.common import connect, harmless, job_ids, json_option, note, print_json
 from towline.client import Client
 from towline.protocol.base import JobId
 from towline.protocol.jobs import ENDED, JobStatus
@@ -72,7 +72,7 @@ def history(job: JobId, as_json: bool) -> None:
 def why(job: JobId) -> None:
     """Say why a job waits, and when it should start."""
     with connect() as client:
-        click.echo(client.why(job))
+        click.echo(harmless(client.why(job)))
 
 
 @click.command()

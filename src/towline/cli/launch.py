@@ -14,6 +14,7 @@ from towline.cli.common import (
     as_ranges,
     connect,
     exit_by_outcome,
+    harmless,
     json_option,
     note,
     print_json,
@@ -102,7 +103,8 @@ def _show_plan(specs: Sequence[JobSpec], as_json: bool) -> None:
     for spec in specs:
         env = "".join(f"{name}={shlex.quote(value)} " for name, value in spec.env.items())
         commands = " : ".join(f"-n {program.ranks} {shlex.join(program.argv)}" for program in spec.programs)
-        click.echo(f"{'' if spec.member is None else f'member {spec.member}: '}in {spec.input_path}: {env}{commands}")
+        member = "" if spec.member is None else f"member {spec.member}: "
+        click.echo(harmless(f"{member}in {spec.input_path}: {env}{commands}"))
     note(f"{len(specs)} job{'s' * (len(specs) > 1)} would be submitted")
 
 

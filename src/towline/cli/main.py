@@ -56,7 +56,9 @@ def main() -> None:
     try:
         towline(prog_name="towline")
     except Refusal as refusal:
-        sys.exit(f"towline: {refusal}")
+        from towline.cli.common import harmless
+
+        sys.exit(f"towline: {harmless(str(refusal))}")
     except UnicodeEncodeError as error:
         sys.exit(f"towline: {error.object!r} is not valid UTF-8")
     except OSError as error:

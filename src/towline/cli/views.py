@@ -2,7 +2,6 @@
 
 import collections
 import itertools
-import re
 import sys
 import time
 from collections.abc import Sequence
@@ -11,7 +10,7 @@ from rich.console import Console, Group, RenderableType
 from rich.table import Table
 from rich.text import Text
 
-from towline.cli.common import as_ranges, placement
+from towline.cli.common import as_ranges, harmless, placement
 from towline.protocol.api import PilotStatus, SiteStatus
 from towline.protocol.jobs import ENDED, JobState, JobStatus, StoryLine
 
@@ -34,8 +33,7 @@ def console() -> Console:
 
 
 def plain(text: str, style: str = "") -> Text:
-    """With no control characters, which could drive the terminal."""
-    return Text(re.sub(r"[\x00-\x09\x0b-\x1f\x7f-\x9f]", " ", text), style)
+    return Text(harmless(text), style)
 
 
 def span(seconds: float) -> str:
