@@ -104,3 +104,41 @@ def has_ended(process):
         return process.status() == psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return True
+
+
+def test_a_key_stands_for_one_submission(towline):
+    (towline.cwd / "namelist").write_text("dt=300\n")
+    first = "--key", "k", "-n", 1, "--", "echo", "one"
+    assert submit(towline, *first) == submit(towline, *first) == ["1"]
+    others = {
+        "1 job, not 3": ("-n", 1, "--array", "1-3", "--", "echo", "one"),
+        "the command, the number of ranks": ("-n", 2, "--", "echo", "two"),
+        "the variable DT": ("-n", 1, "--env", "DT=600", "--", "echo", "one"),
+        "`retries`": ("-n", 1, "--retries", 1, "--", "echo", "one"),
+    }
+    for difference, words in others.items():
+        refusal = towline("submit", "--key", "k", *words, status=1).stderr
+        assert "this key was used for job 1" in refusal and difference in refusal
+    (towline.cwd / "namelist").write_text("dt=600\n")
+    assert "the input files" in towline("submit", *first, status=1).stderr
+    assert list(states(towline)) == ["1"]
+
+
+def test_escape_sequences_from_a_job_do_not_reach_the_terminal(towline):
+    title = "\x1b]0;title\x07\x1b[2J\x9b"
+    words = "-n", 1, "--", "sh", "-c", f"echo '{title}blew up' >&2; exit 1"
+    submit(towline, *words)
+    waited = towline("wait", 1, status=1).stderr
+    for shown in (waited, towline("why", 1).stdout, towline("submit", "--dry-run", *words).stdout):
+        assert "blew up" in shown and not set(shown) & set("\x1b\x07\x9b")
+
+
+def test_more_jobs_than_fit_one_request_are_cancelled_and_removed(towline):
+    towline("init")
+    towline("up")
+    towline("drain", "local")
+    for members in ("1-5000", "1-2"):
+        submit(towline, "-n", 1, "--array", members, "--", "true")
+    towline("cancel", "1-5000", "5001-5002")
+    towline("remove", "--older-than", "0s")
+    assert states(towline) == {}

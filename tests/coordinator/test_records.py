@@ -14,10 +14,10 @@ from towline.coordinator.control.api import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, D
 from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.metrics import exposition
 from towline.coordinator.state import story
-from towline.coordinator.state.admission import MAX_JOBS_PER_REQUEST
 from towline.coordinator.state.ledger import Ledger
 from towline.coordinator.state.records import Job
 from towline.protocol import api
+from towline.protocol.api import MAX_JOBS_PER_REQUEST
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import Program, StoryLine
 

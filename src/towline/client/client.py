@@ -32,6 +32,11 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 
+def _batches(ids: Sequence[JobId]) -> list[list[JobId]]:
+    size = api.MAX_JOBS_PER_REQUEST
+    return [list(ids[start : start + size]) for start in range(0, len(ids), size)]
+
+
 class Client:
     """A connection to the deployment in `home` (default: $TOWLINE_HOME, else ~/.towline). Close it, or use `with`.
 
@@ -129,7 +134,7 @@ class Client:
         return self._run(download.update_inputs(self._session, self.status(job), Path(directory), progress))
 
     def cancel(self, ids: Sequence[JobId]) -> list[JobStatus]:
-        return self._call(api.Cancel(ids=list(ids)), list[JobStatus])
+        return [job for batch in _batches(ids) for job in self._call(api.Cancel(ids=batch), list[JobStatus])]
 
     def rerun(self, ids: Sequence[JobId]) -> list[JobId]:
         """Submits ended jobs again, with the inputs that they had."""
@@ -138,7 +143,8 @@ class Client:
     def remove(self, ids: Sequence[JobId]) -> None:
         """Forgets ended jobs, and deletes their data."""
         named = [self.status(job).id if job == "last" else job for job in ids]  # a retry must not take a second job
-        self._call(api.Remove(ids=named), type(None))
+        for batch in _batches(named):
+            self._call(api.Remove(ids=batch), type(None))
 
     def accept_loss(self) -> None:
         """Lets a coordinator go on whose records are older than the sites have seen. What they lack is lost."""

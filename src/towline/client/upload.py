@@ -27,8 +27,6 @@ async def check(session: Session, members: Sequence[Member], key: str) -> None:
 async def submit(session: Session, members: Sequence[Member], key: str, progress: Progress | None) -> list[JobId]:
     await check(session, members, key)
     plan = await session.leader.call(BeginUpload(key=key, sites=members[0].spec.sites), UploadPlan)
-    if plan.jobs:
-        return plan.jobs
     problems = []
     for site in await session.store.answering_first(plan.sites):
         writer = session.store.writer(site, Hold.of_upload(plan.hold))

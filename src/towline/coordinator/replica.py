@@ -32,7 +32,7 @@ _AgentMessage = SiteHello | RenewLease | SiteNews
 _NOT_ABOUT_JOBS = (api.GetSites, api.GetPilots, api.Drain, api.AcceptLoss)
 _SUBMIT_AGAIN = "the jobs may run, but are not acknowledged, so submit them again with the same --key"
 _ADVICE: dict[type, str] = {
-    **dict.fromkeys((api.BeginUpload, api.Submit, api.Rerun), _SUBMIT_AGAIN),
+    **dict.fromkeys((api.Submit, api.Rerun), _SUBMIT_AGAIN),
     api.Cancel: "the jobs are being stopped, but the cancel is not confirmed",
     api.Remove: "the removal is not confirmed",
 }
@@ -186,8 +186,6 @@ def _tells_of_a_promise(leader: Leader, who: Identity, request: api.Request, ans
     """Of one that is not replicated yet."""
     bulletin = leader.read(lambda state: state.bulletin)
     match request:
-        case api.BeginUpload():
-            names = answer.jobs
         case api.Submit() | api.Rerun():
             names = answer
         case api.Cancel():

@@ -9,6 +9,8 @@ from typing import Literal
 from towline.protocol.base import Digest, JobId, Message, PilotId, Record
 from towline.protocol.jobs import JobSpec, JobStatus
 
+MAX_JOBS_PER_REQUEST = 5_000  # that it makes or changes, so that one commit can hold them
+
 
 class BeginUpload(Message):
     """-> UploadPlan"""
@@ -20,11 +22,13 @@ class BeginUpload(Message):
 class UploadPlan(Record):
     hold: str  # write under this hold, so that nothing is collected before Submit
     sites: list[str]  # stores, best first; write to any one
-    jobs: list[JobId] = []  # not empty: this key has been submitted, and there is nothing to upload
 
 
 class Submit(Message):
-    """-> list[JobId], once the records are stored and every spec's trees are durable at two sites."""
+    """-> list[JobId], once the records are stored and every spec's trees are durable at two sites.
+
+    The same specs under the same key get the same jobs. Other specs under that key are refused.
+    """
 
     key: str
     specs: list[JobSpec]

@@ -4,11 +4,11 @@ import math
 import re
 
 from towline.coordinator.state.ledger import encode
+from towline.protocol.api import MAX_JOBS_PER_REQUEST
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import JobSpec
 
-MAX_JOBS_PER_REQUEST = 5_000  # so that one commit can hold them
 MAX_SPEC_BYTES = 256 << 10
 MAX_SUBMISSION_BYTES = 24 << 20
 MAX_KEY_CHARS = 1000

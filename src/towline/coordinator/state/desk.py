@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from towline.coordinator.state.admission import MAX_JOBS_PER_REQUEST, check_key, check_sites
+from towline.coordinator.state.admission import check_key, check_sites
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.bulletin import Bulletin
 from towline.coordinator.state.context import Context
@@ -45,6 +45,7 @@ class Desk:
                 return self._begin_upload(who, request)
             case api.Submit() if request.dry_run:
                 self.submissions.check(who.name, request.specs)
+                self.submissions.check_key_is_free_for(who.name, request.key, request.specs, uploaded=False)
                 return []
             case api.Submit():
                 check_sites([request.uploaded_to], self.context.deployment)
@@ -88,8 +89,8 @@ class Desk:
 
     def _named(self, who: Identity, ids: list[JobId]) -> list[Job]:
         """Here an empty list does not mean every job."""
-        if len(ids) > MAX_JOBS_PER_REQUEST:
-            raise Refusal(f"name at most {MAX_JOBS_PER_REQUEST:,} jobs at a time", "invalid")
+        if len(ids) > api.MAX_JOBS_PER_REQUEST:
+            raise Refusal(f"name at most {api.MAX_JOBS_PER_REQUEST:,} jobs at a time", "invalid")
         jobs, names = self.context.ledger.jobs, self.bulletin.find(who, ids) if ids else []
         if removed := next((name for name in names if name not in jobs), None):
             raise Refusal(f"you have no job {removed}", "unknown_job")
@@ -120,14 +121,12 @@ class Desk:
         check_key(request.key)
         check_sites(request.sites, self.context.deployment)
         name, storage = submission_name(who.name, request.key), self.custody.storage
-        jobs = self.submissions.known(who.name, request.key)
-        if jobs is None:
-            self.retention.open_upload(who.name, name)
+        self.retention.open_upload(who.name, name)
 
         def rank(site: str) -> tuple[bool, bool, bool]:
             return not storage[site].reachable, storage[site].usage.full, site not in request.sites
 
-        return api.UploadPlan(hold=name, sites=sorted(storage, key=rank), jobs=jobs or [])
+        return api.UploadPlan(hold=name, sites=sorted(storage, key=rank))
 
     def _drain(self, who: Identity, request: api.Drain) -> None:
         if who.role != "admin":

@@ -140,6 +140,7 @@ class Job(Record, omit_defaults=True):
 
 class Submission(Record):
     jobs: list[JobId]
+    level: int = FIRST_LEVEL  # of the release that accepted it
 
 
 class Upload(Record):

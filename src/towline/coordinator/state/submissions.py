@@ -1,7 +1,8 @@
 """Accepting jobs, and forgetting them.
 
 The jobs of a submission come to exist together, in one commit, and only once all their inputs are durable at two
-sites. The same commit stores the submission's key, so a retry finds either all of them or none.
+sites. The same commit stores the submission's key, so a retry finds either all of them or none. Anything
+but a retry is refused under that key.
 """
 
 from collections import deque
@@ -11,12 +12,14 @@ from towline.coordinator.state.admission import check_key, check_specs
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Copying, Custody
 from towline.coordinator.state.instructions import AnswerSubmission
+from towline.coordinator.state.keys import require_repeat
 from towline.coordinator.state.lifecycle import describe
 from towline.coordinator.state.records import Job, Submission
 from towline.coordinator.state.retention import Retention, input_roots, submission_name
 from towline.coordinator.state.story import page_keys
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec
+from towline.protocol.levels import LEVEL
 
 MAX_JOBS = 200_000
 MAX_PENDING_PER_USER = 64
@@ -60,12 +63,27 @@ class Submissions:
         submission = self._context.ledger.submissions.get(submission_name(user, key))
         return submission.jobs if submission else None
 
+    def check_key_is_free_for(self, user: str, key: str, specs: list[JobSpec], *, uploaded: bool) -> None:
+        """Until the files are `uploaded`, only the outline of the specs is known."""
+        ledger, name = self._context.ledger, submission_name(user, key)
+        if pending := self._pending.get(name):
+            require_repeat(specs, pending.specs, "a submission that is under way", fully=uploaded)
+        elif submission := ledger.submissions.get(name):
+            jobs = submission.jobs
+            owner = f"job {jobs[0]}" if len(jobs) == 1 else f"jobs {jobs[0]}-{jobs[-1]}"
+            comparable = submission.level == LEVEL  # another release describes the same job in another way
+            require_repeat(specs, [ledger.specs.get(job) for job in jobs], owner, fully=uploaded and comparable)
+
     def submit(self, user: str, key: str, specs: list[JobSpec], uploaded_to: str | None) -> list[JobId] | int:
         """Returns the jobs if the key is known, and else the ticket of an AnswerSubmission to come."""
         check_key(key)
         name = submission_name(user, key)
-        if (jobs := self.known(user, key)) is not None:
+        jobs = self.known(user, key)
+        if jobs is not None:
             self._retention.close_upload(name)
+            self._context.garbage_marks += 1
+        self.check_key_is_free_for(user, key, specs, uploaded=True)
+        if jobs is not None:
             return jobs
         if name not in self._pending:
             self.check(user, specs)
@@ -150,7 +168,7 @@ class Submissions:
             context.tell(describe(job.id, job.user, spec))
             context.promise(job.id)
             jobs.append(job.id)
-        ledger.submissions.put(name, Submission(jobs=jobs))
+        ledger.submissions.put(name, Submission(jobs=jobs, level=LEVEL))
         self._retention.close_upload(name)
         return jobs
 
