@@ -11,13 +11,13 @@ TOWLINE = Path(sys.executable).with_name("towline")
 
 
 class Command:
-    def __init__(self, home, cwd):
-        self.home, self.cwd = home, cwd
+    def __init__(self, home, cwd, program=TOWLINE):
+        self.home, self.cwd, self.program = home, cwd, program
         self.env = {**os.environ, "TOWLINE_HOME": str(home)}
 
     def __call__(self, *words, status=0, input="", **env):
         done = subprocess.run(
-            [TOWLINE, *map(str, words)],
+            [self.program, *map(str, words)],
             cwd=self.cwd,
             env={**self.env, **env},
             input=input,

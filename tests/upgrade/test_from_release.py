@@ -1,0 +1,138 @@
+"""A deployment that the released commit wrote goes on under this checkout, once the old installation is deleted."""
+
+import contextlib
+import itertools
+import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.support.command import Command
+from tests.support.lab import DrivenLab, site, wait_until
+from tests.support.scenario import build_drift, compile_into, files_of, stock_run
+from towline import lab as labs
+
+RELEASED_COMMIT = "e28670a"
+ROOT = Path(__file__).parents[2]
+SUMS = Path(__file__).with_name("programs") / "sums.c"
+
+# Rank 1's script has not started its MPI program when the release takes its last cut.
+LATE_START = """
+if [ "$PMI_RANK" = 1 ] && [ -n "$HURRY" ]; then
+    echo HOLD >&2
+    until [ -e "$HURRY" ]; do sleep 0.2; done
+fi
+./model 40 && echo "$PMI_RANK is done" > "done.$PMI_RANK"
+"""
+
+
+def install_release(directory):
+    """Returns its `towline`."""
+    source = directory / "source"
+    source.mkdir(parents=True)
+    archive = subprocess.run(["git", "-C", ROOT, "archive", RELEASED_COMMIT], stdout=subprocess.PIPE, check=True)
+    subprocess.run(["tar", "-x", "-C", source], input=archive.stdout, check=True)
+    subprocess.run([sys.executable, "-m", "venv", "--without-pip", directory / "venv"], check=True)
+    pip = [sys.executable, "-m", "pip", "--python", directory / "venv/bin/python"]
+    subprocess.run([*pip, "install", "--quiet", "--no-compile", source], check=True)
+    return directory / "venv/bin/towline"
+
+
+def write_trace(path):
+    """Three sites of six slots."""
+    sites = [site(name, node_limit=3) for name in ("kestrel", "marlin", "osprey")]
+    links = [
+        {"between": [one["name"], other["name"]], "rtt_ms": 4, "jitter_ms": 0, "bytes_s": 400e6}
+        for one, other in itertools.combinations(sites, 2)
+    ]
+    path.write_text(json.dumps({"name": "upgrade", "horizon_s": 3600, "sites": sites, "links": links}))
+    return path
+
+
+class Job:
+    def __init__(self, towline, inputs, ranks, command, *options):
+        self.inputs, self.ranks, self.command = inputs, ranks, command
+        submitted = towline("submit", "--json", "--input", inputs, "-n", ranks, *options, "--", *command)
+        [self.id] = json.loads(submitted.stdout)["jobs"]
+
+    def status(self, towline):
+        return json.loads(towline("status", self.id, "--json").stdout)
+
+    def has_checkpoint_after(self, towline, epoch):
+        status = self.status(towline)
+        assert status["state"] != "failed", status["reason"]
+        return any(checkpoint["epoch"] > epoch for checkpoint in status["checkpoints"])
+
+    def result(self, towline, directory):
+        towline("fetch", self.id, directory)
+        return towline("logs", self.id).stdout, files_of(directory)
+
+
+def submit_ended_jobs(old, top):
+    finished = Job(old, top / "finished", 3, [*build_drift(top / "finished", "c"), "100"])
+    (top / "failed").mkdir()
+    failed = Job(old, top / "failed", 1, ["sh", "-c", "mkdir -p a/b; echo half > a/b/c; echo so far; exit 3"])
+    old("wait", finished.id)
+    old("wait", failed.id, status=1)
+    return finished, failed
+
+
+def submit_running_jobs(old, top, hurry):
+    """Returns once each has a checkpoint."""
+    pace = ["--env", "STEP_MS=200", "--env", f"HURRY={hurry}", "--checkpoint-every", "2s"]
+    spanning = Job(old, top / "spanning", 7, [*compile_into(top / "spanning", "mpicc.mpich", SUMS), "40"], *pace)
+    compile_into(top / "late", "mpicc.mpich", SUMS)
+    late = Job(old, top / "late", 2, ["sh", "-c", LATE_START], *pace)
+    writing = Job(old, top / "writing", 2, [*build_drift(top / "writing", "use mpi"), "3000"], *pace)
+    python = Job(old, top / "python", 2, [*build_drift(top / "python", "mpi4py"), "3000"], *pace)
+    for job in (spanning, late):
+        wait_until(lambda job=job: "HOLD" in old("logs", job.id, "--stderr").stdout, 200, "a cut of the waiting rank")
+    for job in (writing, python):
+        wait_until(lambda job=job: job.has_checkpoint_after(old, 0), 200, "a checkpoint")
+    assert len(spanning.status(old)["incarnations"][-1]["sites"]) > 1
+    return [spanning, late, writing, python]
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize("coordinators", [1, 3])
+def test_finished_jobs_fetch_whole_waiting_ones_run_and_checkpointed_ones_resume(tmp_path, coordinators):
+    home, hurry = tmp_path / "lab", tmp_path / "shared" / "hurry"
+    hurry.parent.mkdir()
+    old, new = Command(home, tmp_path, install_release(tmp_path / "release")), Command(home, tmp_path)
+    up = ["lab", "up", write_trace(tmp_path / "trace.json"), "--coordinators", coordinators, "--shared", hurry.parent]
+    with contextlib.ExitStack() as stack:
+        stack.callback(labs.down, home)
+        old(*up)
+        finished, failed = submit_ended_jobs(old, tmp_path)
+        running = submit_running_jobs(old, tmp_path, hurry)
+        waiting = Job(old, tmp_path / "waiting", 9, [*build_drift(tmp_path / "waiting", "c"), "100"])
+        ended = [(job.status(old), job.result(old, tmp_path / f"old-{job.id}")) for job in (finished, failed)]
+        assert waiting.status(old)["incarnations"] == []
+        before = [job.status(old) for job in running]
+        old("lab", "down")
+        shutil.rmtree(tmp_path / "release")
+
+        new(*up)
+        lab = DrivenLab(home)
+        stack.callback(lambda: print(lab.logs()))
+        for job, (status, result) in zip((finished, failed), ended, strict=True):
+            now = job.status(new)
+            assert (now["state"], now["reason"]) == (status["state"], status["reason"])
+            assert job.result(new, tmp_path / f"new-{job.id}") == result
+
+        # The release's code is still in these ranks, so this checkout must also cut them, and restore its own cuts.
+        for job, status in zip(running, before, strict=True):
+            epoch = status["incarnations"][-1]["epoch"]
+            wait_until(lambda job=job, epoch=epoch: job.has_checkpoint_after(new, epoch), 200, "a new checkpoint")
+        for pilot in lab.busy():
+            lab.kill(pilot.id)
+        hurry.touch()
+        for job in (*running, waiting):
+            new("wait", job.id, "--timeout", "190s")
+            assert job.result(new, tmp_path / f"new-{job.id}") == stock_run(job.inputs, job.ranks, job.command)
+        for job, status in zip(running, before, strict=True):
+            resumed = [each["resumed_from"] for each in job.status(new)["incarnations"][len(status["incarnations"]) :]]
+            assert resumed and all(number and number >= status["checkpoints"][-1]["number"] for number in resumed)
