@@ -3,12 +3,17 @@
 import asyncio
 import signal
 
+import pytest
+
 from tests.support.scene import Scene
+from towline.coordinator.state import epochs
+from towline.coordinator.state.ledger import read_meta
 from towline.pilot.cutter import Cutter
 from towline.protocol.orders import Broken
 from towline.sim.deterministic import parts
 from towline.sim.deterministic.replicas import ControlStore
 from towline.sim.deterministic.world import TIMING
+from towline.site.memory import Memory
 from towline.store.api import StoreError, digest_of
 from towline.store.server.blobs import DiskBlobs
 from towline.store.server.forwarding import Forwarder
@@ -127,3 +132,59 @@ def test_a_run_is_not_over_while_a_lost_disk_hides_an_acknowledged_job():
     assert "not in the records" in scene.checker.unfinished()
     scene.settle()
     assert scene.record(job).outcome == "completed"
+
+
+@pytest.mark.parametrize("restarts", [0, 1, 2])
+def test_no_epoch_is_used_twice_after_a_wipe_though_the_clock_is_set_back(restarts):
+    scene = Scene("ab", compute="a", mirrored=True)
+    (replica,) = scene.replicas
+    job = scene.submit(steps=400, checkpoint_every_s=1e4)
+    for _ in range(restarts):
+        restarted_s = scene.kernel.now_s
+        replica.host.crash()
+        replica.start()
+        scene.wait(20)
+    scene.until(lambda: scene.record(job).run and scene.record(job).run.phase == "running")
+    first = scene.record(job).epoch
+    scene.faults.strike("storage_down", "b", 100)
+    scene.kill_pilots()
+    scene.until(lambda: scene.record(job).epoch > first, limit_s=90)
+    lost = scene.record(job).epoch
+
+    replica.host.crash()
+    scene.control, scene.lost_a_disk = ControlStore(), True
+    scene.stores.damage("a", 1.0)
+    scene.kill_pilots()
+    for agent in scene.agents["a"]:
+        agent.host.crash()
+    scene.agents["a"][0].start(Memory())
+    replica.host.wall_offset_s -= 3600 + (scene.kernel.now_s - restarted_s if restarts else 0)
+    replica.start()
+    scene.until(lambda: job in scene.checker.jobs and scene.record(job).epoch == first)
+    scene.until(lambda: scene.record(job).epoch > first)
+    assert scene.record(job).epoch > lost
+
+
+def test_a_restarted_lone_coordinator_places_nothing_until_another_site_has_its_epochs():
+    scene = Scene("ab", compute="a", mirrored=True)
+    job = scene.submit(steps=100, checkpoint_every_s=1e4)
+    scene.until(lambda: scene.record(job).run and scene.record(job).run.phase == "running")
+    scene.faults.strike("storage_down", "b", 200)
+    scene.replicas[0].host.crash()
+    scene.replicas[0].start()
+    scene.kill_pilots()
+    scene.wait(150)
+    assert scene.record(job).epoch == 1
+    assert "another site" in scene.replicas[0].explanations()[0]
+    scene.settle()
+    assert scene.record(job).outcome == "completed"
+
+
+def test_a_job_that_uses_up_its_block_of_epochs_gets_the_next(monkeypatch):
+    monkeypatch.setattr(epochs, "EPOCHS_PER_BLOCK", 2)
+    scene = Scene("ab", compute="a", mirrored=True)
+    job = scene.submit(steps=1000, checkpoint_every_s=1e4)
+    for epoch in range(1, 6):
+        scene.until(lambda epoch=epoch: scene.record(job).epoch == epoch and scene.record(job).run.phase == "running")
+        assert read_meta(scene.control.records).epoch_floor == (epoch - 1) // 2 * 2
+        scene.kill_pilots()

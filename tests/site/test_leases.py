@@ -34,10 +34,20 @@ def test_a_node_lease_ends_before_the_sites_and_counts_from_the_request(rig):
     rig.renews = False
     rig.advance(1.5)  # a renewal has been asked for by now
     rig.advance(5)
-    rig.give(ev.Renewal(ev.SiteLease(term=1, lease_s=TIMING.lease_s, incarnations=[RUN])))
+    rig.give(ev.Renewal(ev.SiteLease(term=1, lease_s=TIMING.lease_s, incarnations=[RUN], nodes=[[A, B]])))
     assert 0 < rig.lease(A).lease_s < TIMING.lease_s - 5
     rig.advance(TIMING.lease_s - 5)
     assert rig.lease(A).incarnations == []
+
+
+def test_a_node_outside_the_launch_gets_no_lease_and_is_not_heard(rig):
+    rig.run_pilot("zombie")
+    stranger = ("zombie", 0)
+    assert rig.lease(stranger).incarnations == []
+    assert Stop(incarnation=RUN) in rig.inbox(stranger)
+    rig.say(stranger, NodeReports(reports=[CutStored(incarnation=RUN, cut=1, root="0" * 64, sites=["here"])]))
+    rig.advance(1)
+    assert rig.reports == [] and rig.lease(A).incarnations == [RUN]
 
 
 def test_the_same_epoch_goes_on_after_an_outage(rig):

@@ -40,6 +40,7 @@ class Rig:
         self.submitted, self.cancelled, self.polls = [], [], 0
         self.firewalled = set()  # the nodes to which no lifeline can be tied
         self.leased, self.renews, self.unbroken_only = [], True, False
+        self.nodes_of = {}  # by incarnation
         self.pilots, self.reports, self.problem, self.hung_up = {}, [], None, None
         self.disk, self.accepted = Memory(), []
         self.numbers = itertools.count()
@@ -72,7 +73,8 @@ class Rig:
                 self.hello, self.pilots = hello, {news.id: news for news in hello.pilots}
                 return ev.Greeting(self.term)
             case ev.Renew() if self.renews:
-                lease = SiteLease(term=self.term, lease_s=TIMING.lease_s, incarnations=list(self.leased))
+                nodes = [self.nodes_of.get(incarnation, []) for incarnation in self.leased]
+                lease = SiteLease(term=self.term, lease_s=TIMING.lease_s, incarnations=list(self.leased), nodes=nodes)
                 lease.unbroken_only = self.unbroken_only
                 return ev.Renewal(lease)
             case ev.Tell(news):
@@ -152,6 +154,7 @@ class Rig:
 
     def launch(self, incarnation, *nodes):
         self.leased.append(incarnation)
+        self.nodes_of[incarnation] = list(nodes)
         self.order(launch_of(incarnation, *nodes))
 
     def lease(self, node, incarnation=RUN):

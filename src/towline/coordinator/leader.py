@@ -173,10 +173,11 @@ class Leader:
     async def _release_promises(self) -> None:
         while True:
             self._has_promised.clear()
-            promised = self._promised
+            promised, revision = self._promised, self._revision
             if self._state.context.is_mirrored:
                 await self.term.replicated()
-                self._wake_watchers(self._state.replicated(promised))
+                self._wake_watchers(self._state.replicated(promised, revision))
+                self._wake.set()
                 _resolve(self._replication)
             await self._has_promised.wait()
 
@@ -201,7 +202,7 @@ class Leader:
                 log.info("a batch was slow", extra={"records": len(batch.changes), **times})
             if now_s() < self._silent_until_s:
                 await asyncio.sleep(self._silent_until_s - now_s() + 0.001)
-            if batch.promised > self._promised:
+            if batch.promised > self._promised or batch.must_replicate:
                 self._has_promised.set()
             self._revision, self._promised = batch.revision, batch.promised
             self._state.bulletin.publish(batch)

@@ -69,6 +69,7 @@ class SiteLease(Record):
     term: int
     lease_s: float
     incarnations: list[Incarnation]  # all that may run at this site
+    nodes: list[list[tuple[PilotId, int]]]  # for each of those, the only nodes on which it may: (pilot, index)
     unbroken_only: bool = False  # of those, only the ones whose lease here has not ended yet
     promise: int = 0  # a lone coordinator's newest revision that users were told of and that must never be lost
 

@@ -1,6 +1,7 @@
 """The incarnations at one site, and the leases under which their ranks run.
 
 - A node's lease ends before the site's does, and covers only what the coordinator's last renewal named.
+- It goes only to the nodes that the renewal named for that incarnation. Any other is told to stop, and is not heard.
 - Once stopped, an incarnation is never launched or leased here again.
 - It is Gone when each node that may hold it has said so, is proven dead, or has outlived its lease.
 - An earlier or rival agent may have granted leases that this one knows nothing of, until `blind_until_s`.
@@ -46,6 +47,7 @@ class Leases:
         self._missing_s: dict[Incarnation, float] = {}  # leased, yet not here: since when
         self._gone: dict[JobId, int] = {}  # the newest epoch of each job that was reported Gone
         self._leased: set[Incarnation] = set()
+        self._nodes: dict[Incarnation, set[NodeKey]] = {}  # as the last renewal named them
         self._leased_until_s = float("-inf")
 
     def assume_leased(self, now_s: float) -> None:
@@ -54,7 +56,8 @@ class Leases:
             run.holders = {node: max(until_s, self.blind_until_s) for node, until_s in run.holders.items()}
 
     def renew(self, lease: SiteLease, asked_at_s: float, now_s: float) -> None:
-        named = set(lease.incarnations)
+        self._nodes = dict(zip(lease.incarnations, map(set, lease.nodes), strict=True))
+        named = set(self._nodes)
         unbroken = self._leased if now_s < self._leased_until_s else set()
         self._leased = named & unbroken if lease.unbroken_only else named
         self._leased_until_s = asked_at_s + lease.lease_s
@@ -80,6 +83,9 @@ class Leases:
 
     def adopt(self, node: NodeKey, incarnation: Incarnation, now_s: float) -> Run | None:
         """A proxy says that it has this incarnation. It is told to stop if it should not."""
+        if self._is_stranger(node, incarnation):
+            self._order(node, Stop(incarnation=incarnation))
+            return None
         run = self.runs.get(incarnation)
         if run is None and not self._is_past(incarnation):
             run = self._begin(incarnation, now_s)
@@ -90,6 +96,9 @@ class Leases:
         else:
             self._order(node, Stop(incarnation=incarnation))
         return run
+
+    def _is_stranger(self, node: NodeKey, incarnation: Incarnation) -> bool:
+        return incarnation in self._nodes and node not in self._nodes[incarnation]
 
     def _is_past(self, incarnation: Incarnation) -> bool:
         job, epoch = incarnation.job, incarnation.epoch
@@ -150,7 +159,8 @@ class Leases:
         if not (run := self.runs.get(report.incarnation)):
             return
         if not isinstance(report, Gone):
-            self._keep(run, report)
+            if not self._is_stranger(node, report.incarnation):
+                self._keep(run, report)
         elif run.holders.pop(node, None) is not None:
             self._settle(report.incarnation, run, now_s)
 

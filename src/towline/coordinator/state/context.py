@@ -21,6 +21,8 @@ class Context:
         self.ledger = ledger
         self.is_mirrored = False  # a commit may be lost until it is replicated: see `control/mirrored.py`
         self.replicated: int | None = None  # the newest promise that is known to be; None until this term is proven
+        self.awaited_revision = 0  # no job is placed until `replicated_revision` has reached it: see `epochs.py`
+        self.replicated_revision = 0
         self.scheduler = scheduler
         self.now_s = now_s  # never steps back; every lease and time-out is on this clock
         self._unix_offset_s = unix_s - now_s
@@ -97,5 +99,6 @@ class Context:
         changes = self.ledger.take_changes(self.unix_s)
         batch = Batch(changes, self.ledger.meta.revision, instructions, self.sequence, dict(self._changed_jobs))
         batch.promised, batch.promised_jobs = self.ledger.meta.promised, self._promised_jobs
+        batch.must_replicate = self.awaited_revision > self.replicated_revision
         self._instructions, self._orders, self._changed_jobs, self._promised_jobs = [], {}, {}, set()
         return batch

@@ -110,17 +110,22 @@ class Coordinator:
     def renew(self, agent: Identity) -> SiteLease:
         self._history.require_current()
         self._agents.grant(agent.site, agent.name)
+        leased = self._lifecycle.runs.leased_at(agent.site)
         return SiteLease(
             term=self.context.term,
             lease_s=self.context.timing.lease_s,
-            incarnations=self._lifecycle.runs.leased_at(agent.site),
+            incarnations=list(leased),
+            nodes=list(leased.values()),
             unbroken_only=self._history.is_in_doubt,
             promise=self.context.replicated or 0,
         )
 
-    def replicated(self, promised: int) -> list[JobId]:
-        """The control store has replicated a batch with this `promised`. Returns the jobs whose status changes."""
-        self.context.replicated = promised
+    def replicated(self, promised: int, revision: int) -> list[JobId]:
+        """The control store has replicated the batch of that revision. Returns the jobs whose status changes."""
+        context = self.context
+        if context.replicated_revision < context.awaited_revision:
+            context.due.update(dict.fromkeys(self._lifecycle.blocked))
+        context.replicated, context.replicated_revision = promised, revision
         return self.bulletin.release(promised)
 
     def news(self, agent: Identity, news: SiteNews) -> None:

@@ -8,8 +8,7 @@ the coordinator stores the fact and does nothing more, in this term or a later o
   agents have had their say.
 - Such a commit may hold an epoch that is still leased. So until every agent has shown that it knows of none, or a lease
   has passed, only unbroken leases are renewed. An incarnation that has one can have no successor.
-- The agents that knew of such an epoch may have lost their disks too, while its ranks live on. So after a restart, a
-  lone coordinator's new epochs count from the Unix time, which no earlier start can have reached.
+- The agents that knew of such an epoch may have lost their disks too: `epochs.py` sees that it is not used again.
 """
 
 from towline.coordinator.state.agents import CLOCK_DRIFT
@@ -32,9 +31,6 @@ class History:
         self._first_revision = meta.revision
         self._unheard = {name for name, site in context.deployment.sites.items() if site.agents}
         self._leased_until_s = context.now_s + max(meta.lease_s, context.timing.lease_s) * CLOCK_DRIFT
-        is_embedded = context.deployment.is_one_machine and context.deployment.copies == 1
-        if context.is_mirrored and context.term > 1 and not is_embedded:
-            meta.epoch_floor = max(meta.epoch_floor, int(context.unix_s))
 
     @property
     def is_in_doubt(self) -> bool:
@@ -77,6 +73,7 @@ class History:
             is_known = job in jobs and epoch <= max(jobs[job].epoch, self._meta.skipped_epochs)
             if not is_known and (job in jobs or (job.isdecimal() and int(job) >= self._meta.next_job)):
                 self._halt(f"{site} has seen epoch {epoch} of job {job}, which is not in them")
+                self._meta.epoch_floor = max(self._meta.epoch_floor, epoch)
 
     def check_store(self, result: object) -> None:
         if isinstance(result, StoreError) and result.code in ("behind", "fenced"):

@@ -91,3 +91,4 @@ class Batch:
     statuses: dict[JobId, JobStatus | None]  # of the jobs that it changes; None for one that it removes
     promised: int = 0  # the newest revision, up to its own, that holds a promise
     promised_jobs: Collection[JobId] = ()  # those about which it makes one
+    must_replicate: bool = False  # even with no new promise, the state waits to hear that it is replicated

@@ -4,6 +4,7 @@ from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Custody
+from towline.coordinator.state.epochs import EpochBlocks
 from towline.coordinator.state.outcomes import Outcomes
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.runs import Runs
@@ -40,6 +41,7 @@ class Lifecycle:
         self._context = context
         self._custody = custody
         self._upkeep = upkeep
+        self._epochs = EpochBlocks(context)
         self.runs = Runs(context, agents, custody)
         self.checkpoints = Checkpoints(context, custody, self.runs, traffic)
         self.outcomes = Outcomes(context, custody, self.runs, self.checkpoints)
@@ -111,6 +113,7 @@ class Lifecycle:
                 self.outcomes.end(job, "failed", plan.reason)
 
     def tick(self) -> None:
+        self._epochs.tick()
         self._context.due.update(self._busy)
 
     def settle(self) -> None:
@@ -172,7 +175,7 @@ class Lifecycle:
 
     def _obstacle(self, job: Job) -> str | None:
         """Why the job must not be placed now."""
-        if reason := self.outcomes.waits_for(job):
+        if reason := self.outcomes.waits_for(job) or self._epochs.obstacle(job):
             return reason
         if self.checkpoints.is_awaited(job):
             return "its newest cut is being copied to a second site"

@@ -13,7 +13,7 @@ from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.dispatch import Dispatch
 from towline.coordinator.state.records import Job, Pilot, Run
-from towline.protocol.base import Incarnation, JobId
+from towline.protocol.base import Incarnation, JobId, PilotId
 from towline.protocol.jobs import IncarnationStatus
 from towline.protocol.levels import LEVEL
 from towline.protocol.orders import Assignment, Profile, Stop
@@ -95,8 +95,13 @@ class Runs:
         self._activate(job, run)
         return True
 
-    def leased_at(self, site: str) -> list[Incarnation]:
-        return [active.run.incarnation for active in self._at_site.get(site, {}).values() if active.run.is_live]
+    def leased_at(self, site: str) -> dict[Incarnation, list[tuple[PilotId, int]]]:
+        """Each with its nodes there."""
+        runs = [active.run for active in self._at_site.get(site, {}).values() if active.run.is_live]
+        return {
+            run.incarnation: [(node.pilot, node.node) for node in run.nodes if node.endpoint.site == site]
+            for run in runs
+        }
 
     def jobs_on(self, pilot: str) -> list[JobId]:
         return list(self._on_pilot.get(pilot, ()))
