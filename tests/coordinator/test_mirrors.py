@@ -1,15 +1,22 @@
 """When a lone coordinator's records count as safe, and when it may start. The store servers are real."""
 
 import asyncio
+import contextlib
+import itertools
+import random
 import shutil
 
 import pytest
 
 from tests.support.stores import Stores
+from towline.coordinator.control import mirrored
+from towline.coordinator.control.api import Deposed
 from towline.coordinator.control.mirrored import MirroredStore
 from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.state.ledger import META_KEY, encode
 from towline.coordinator.state.records import Meta
+from towline.protocol.mirror import MirrorPage, ReadMirror
+from towline.store.fleet import Fleet
 
 
 @pytest.fixture
@@ -144,3 +151,92 @@ async def test_records_larger_than_a_message_reach_a_mirror_and_come_back(stores
     await term.resign()
     loaded = await (await with_empty_disk(stores, "second").campaign()).load()
     assert loaded == changes(1, **records)
+
+
+def flip(directory, text):
+    """One bit, wherever a file there holds that text."""
+    files = [file for file in directory.glob("*.sqlite*") if text in file.read_bytes()]
+    assert files
+    for file in files:
+        file.write_bytes(file.read_bytes().replace(text, bytes([text[0] ^ 1]) + text[1:]))
+
+
+async def write_and_stop(stores, **records):
+    """Returns once every mirror has them."""
+    store = MirroredStore(SqliteStore(stores.home.path / "disk"), stores.network("coordinator", "a"))
+    term = await store.campaign()
+    await term.replicated()
+    await term.commit(changes(1, **records))
+    while any(mirror.revision < term._lineage.revision for mirror in term._mirrors):
+        await asyncio.sleep(0.01)
+    await store.close()
+
+
+async def load_from_disk(stores):
+    """Campaigns again after a term that fails, as a coordinator does."""
+    store = MirroredStore(SqliteStore(stores.home.path / "disk"), stores.network("coordinator", "a"))
+    try:
+        for _ in range(3):
+            with contextlib.suppress(Deposed):
+                term = await store.campaign()
+                await term.replicated()
+                return await term.load()
+    finally:
+        await store.close()
+
+
+@pytest.mark.parametrize("text", [b"true hash", b"job/7", b"~lineage", b"checksum", b"SQLite format"])
+async def test_a_flipped_bit_on_the_coordinators_disk_loses_to_the_mirrors(stores, text):
+    await write_and_stop(stores, **{"job/7": b"true hash"})
+    flip(stores.home.path / "disk", text)
+    assert await load_from_disk(stores) == changes(1, **{"job/7": b"true hash"})
+
+
+async def test_no_flipped_bit_anywhere_in_the_file_changes_a_record(stores):
+    records, draw = {f"job/{number}": b"%d" % number * 50 for number in range(100)}, random.Random(1)
+    await write_and_stop(stores, **records)
+    path = stores.home.path / "disk" / "control.sqlite"
+    for _ in range(60):
+        data = bytearray(path.read_bytes())
+        # Half of them fall on the pages' headers. The file's own header holds versions, which are refused by name.
+        place = draw.choice(
+            [draw.randrange(100, len(data)), draw.randrange(4096, len(data), 4096) + draw.randrange(16)]
+        )
+        data[place] ^= 1 << draw.randrange(8)
+        path.write_bytes(data)
+        assert await load_from_disk(stores) == changes(1, **records)
+
+
+@pytest.mark.parametrize("text", [b"true hash", b"~lineage"])
+async def test_an_empty_disk_passes_over_damaged_mirrors(stores, text):
+    await write_and_stop(stores, job=b"true hash")
+    shutil.rmtree(stores.home.path / "disk")
+    for site, index in [("a", 0), ("a", 1), ("b", 0)]:
+        stores.kill(site, index)
+        flip(stores.path(site, index), text)
+        await stores.start(site, index)
+    assert await load_from_disk(stores) == changes(1, job=b"true hash")
+
+
+async def test_with_every_copy_damaged_no_term_begins(stores):
+    await write_and_stop(stores, job=b"true hash")
+    flip(stores.home.path / "disk", b"true hash")
+    for site, index in itertools.product("ab", range(2)):
+        stores.kill(site, index)
+        flip(stores.path(site, index), b"true hash")
+        await stores.start(site, index)
+    with pytest.raises(Deposed, match="no mirror has intact records"):
+        await with_empty_disk(stores, "disk").campaign()
+
+
+async def test_damage_that_waits_in_a_mirror_is_mended_while_the_term_runs(stores, monkeypatch):
+    monkeypatch.setattr(mirrored, "REWRITE_ONE_MIRROR_EVERY_S", 0.1)
+    await write_and_stop(stores, job=b"true hash")
+    stores.kill("b", 0)
+    flip(stores.path("b", 0), b"true hash")
+    await stores.start("b", 0)
+    await with_empty_disk(stores, "disk").campaign()
+    server = stores.closing(Fleet(stores.network("coordinator", "a"))).servers("b")[0]
+    async with asyncio.timeout(60):
+        while (await server.call(ReadMirror(after=""), MirrorPage)).records["job"] != b"true hash":
+            await asyncio.sleep(0.05)

@@ -18,7 +18,7 @@ from tests.support.agent_rig import RUN, Rig, launch_of
 from tests.support.lab import trace
 from towline.client import table, units
 from towline.client.job import Job
-from towline.coordinator.control import mirror
+from towline.coordinator.control import checksum, lineage
 from towline.coordinator.control.etcd import client as etcd
 from towline.coordinator.control.etcd.salvage import ReplicaDisk, Salvage
 from towline.coordinator.state import records
@@ -160,15 +160,20 @@ def agent_memory():
 
 @decoder
 def coordinator_records():
-    launch, keys = launch_of(RUN, ("p", 0)), ["meta", "job/1", "spec/1", mirror.LINEAGE_KEY]
+    launch, keys = launch_of(RUN, ("p", 0)), ["meta", "job/1", "spec/1"]
     run = records.Run(incarnation=RUN, nodes=launch.nodes, placed_at=0.0)
     rows = [records.Meta(), records.Job(id="1", user="u", submitted_at=0, submission="", run=run), launch.spec]
 
     def read(data):
-        found = {keys[sum(data[:1]) % len(keys)]: data[1:]}
-        return Ledger(found), mirror.read_lineage(found)
+        return Ledger({keys[sum(data[:1]) % len(keys)]: data[1:]})
 
-    return Decoder(read, Refusal, [bytes([at]) + encode(row) for at, row in enumerate([*rows, mirror.Lineage(1, 2)])])
+    return Decoder(read, Refusal, [bytes([at]) + encode(row) for at, row in enumerate(rows)])
+
+
+@decoder
+def coordinator_lineage():
+    example = encode(lineage.Lineage(1, 2).with_checksum(checksum.RunningChecksum({})))
+    return Decoder(lambda data: lineage.check_records({lineage.LINEAGE_KEY: data}), checksum.Damaged, [example])
 
 
 @decoder

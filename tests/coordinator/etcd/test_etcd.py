@@ -1,6 +1,7 @@
 import asyncio
 import itertools
 import random
+import re
 import shutil
 import ssl
 import time
@@ -130,6 +131,54 @@ async def test_with_one_replica_gone_the_other_two_restart_with_every_write(clus
     await cluster.settled()
     await cluster.kill(0)
     assert await cluster.insist("load") == written
+
+
+async def test_one_of_a_pair_may_stop_twice_running_while_the_third_is_silent(cluster):
+    await cluster.kill(2)
+    await cluster.paired()
+    silent = await asyncio.start_server(  # its host takes connections, so it gets the whole of `patience_s`
+        lambda *_: None, *split_address(cluster.home.deployment.coordinators[2].etcd_client)
+    )
+    async with silent:
+        for number in range(3):
+            await cluster.insist("commit", changes={"key": str(number)})
+            await cluster.kill(1)
+            await cluster.start(1)
+        assert await cluster.insist("load") == {"key": "2"}
+
+
+def flip_in_database(cluster, index, text):
+    """In the member's database, which has no checksums of its own."""
+    with (cluster.disk(index) / "etcd/member/member/snap/db").open("r+b") as file:
+        places = [match.start() for match in re.finditer(text, file.read())]
+        assert places
+        for place in places:
+            file.seek(place)
+            file.write(bytes([text[0] ^ 1]))
+
+
+@pytest.mark.parametrize("victim", range(3))
+async def test_a_replica_with_a_flipped_bit_never_founds_the_cluster(cluster, victim):
+    await cluster.insist("commit", changes={"output": "true hash"})
+    await asyncio.sleep(1)  # etcd writes its database some time after its log
+    await cluster.kill(0, 1, 2)
+    flip_in_database(cluster, victim, b"true hash")
+    await cluster.start(0, 1, 2)
+    await cluster.settled()
+    assert await cluster.insist("load") == {"output": "true hash"}
+    assert "do not match their checksum" in (cluster.home.path / f"replica-{victim}.log").read_text()
+
+
+async def test_a_running_member_with_a_flipped_bit_passes_it_to_nobody(cluster):
+    await cluster.insist("commit", changes={"output": "true hash"})
+    await asyncio.sleep(1)
+    leader = await cluster.settled()
+    flip_in_database(cluster, leader, b"true hash")
+    for index in [*({0, 1, 2} - {leader}), leader]:
+        await cluster.kill(index)
+        await cluster.start(index)
+        await cluster.settled()
+        assert await cluster.insist("load") == {"output": "true hash"}
 
 
 async def test_an_older_disk_that_says_they_were_a_pair_is_not_believed(cluster, tmp_path):

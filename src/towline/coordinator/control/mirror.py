@@ -2,47 +2,28 @@
 
 from collections.abc import Iterator, Mapping
 
-import msgspec
-
 from towline.coordinator.control.api import Changes, Deposed
-from towline.coordinator.state.ledger import decode_record, read_meta
+from towline.coordinator.control.checksum import Damaged
+from towline.coordinator.control.lineage import LINEAGE_KEY, CheckedRecords, Lineage, check_records, read_lineage
 from towline.protocol.mirror import MIRROR_PAGE_BYTES, MirrorMark, MirrorPage, ReadMirror, RefillMirror, UpdateMirror
 from towline.store.api import StoreError
 from towline.store.remote import Server
 
-LINEAGE_KEY = "~lineage"  # after every other key, so that it can be read alone
 MAX_BACKLOG_BYTES = 4 * MIRROR_PAGE_BYTES
 
 
-class Lineage(msgspec.Struct, frozen=True):
-    """Where a copy of the records stands. It is written with every commit."""
-
-    term: int = 0
-    revision: int = 0
-    # The term and revision of the newest commit in it that was made by a term known to have lost nothing.
-    proven: tuple[int, int] = (0, 0)
-
-    @property
-    def rank(self) -> tuple[tuple[int, int], int]:
-        return self.proven, self.revision
-
-    @property
-    def mark(self) -> MirrorMark:
-        return MirrorMark(term=self.term, revision=self.revision)
-
-
-def read_lineage(records: Mapping[str, bytes]) -> Lineage:
-    if (stored := records.get(LINEAGE_KEY)) is None:
-        return Lineage(revision=read_meta(records).revision)
-    return decode_record(LINEAGE_KEY, stored, msgspec.msgpack.Decoder(Lineage))
-
-
 async def ask_lineage(server: Server) -> Lineage:
+    """What the mirror claims to hold. Only `read_all` can show that it does."""
     page: MirrorPage = await server.call(ReadMirror(after=LINEAGE_KEY[:-1]), MirrorPage)
-    return Lineage(page.mark.term, page.mark.revision, read_lineage(page.records).proven)
+    try:
+        lineage = read_lineage(page.records)
+    except Damaged:
+        lineage = Lineage()
+    # The server refuses older terms by its mark, so the mark's term stands even if the rest is worthless.
+    return lineage if lineage.mark == page.mark else Lineage(term=page.mark.term)
 
 
-async def read_all(server: Server, lineage: Lineage) -> dict[str, bytes]:
+async def read_all(server: Server, lineage: Lineage) -> CheckedRecords:
     records: dict[str, bytes] = {}
     while True:
         try:
@@ -52,7 +33,9 @@ async def read_all(server: Server, lineage: Lineage) -> dict[str, bytes]:
         if page.mark != lineage.mark:
             raise Deposed(f"the mirror on {server} changed while it was read")
         if not page.records:
-            return records
+            return check_records(records)
+        if not records.keys().isdisjoint(page.records):
+            raise Damaged("its keys are out of order")
         records.update(page.records)
 
 

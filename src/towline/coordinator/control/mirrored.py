@@ -9,6 +9,9 @@ with one site, all are.
 - A term is *proven* once every witness has answered with no better records, and one of them has taken the term's
   number. It then holds all that was ever replicated, and no other proven term has its number.
 - Records are ranked by their newest proven commit. So what an unproven term adds never hides a replicated commit.
+- A copy is checked against its checksum before it is used or passed on. A damaged one counts as empty, and with a
+  damaged disk no term begins until a mirror has intact records. Mirrors are written afresh every few hours, so that
+  damage does not wait in one unseen.
 
 Commits that are not replicated can be lost with the disk. `state/bulletin.py` shows users nothing that must last
 until it is replicated, and `state/history.py` recovers from the loss of the rest.
@@ -16,6 +19,7 @@ until it is replicated, and `state/history.py` recovers from the loss of the res
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 from collections.abc import Iterator
@@ -23,7 +27,9 @@ from collections.abc import Iterator
 import msgspec
 
 from towline.coordinator.control.api import Changes, ControlStore, Deposed, Term
-from towline.coordinator.control.mirror import LINEAGE_KEY, Lineage, Mirror, ask_lineage, read_all, read_lineage
+from towline.coordinator.control.checksum import Damaged
+from towline.coordinator.control.lineage import LINEAGE_KEY, CheckedRecords, Lineage, check_records
+from towline.coordinator.control.mirror import Mirror, ask_lineage, read_all
 from towline.host.tasks import cancel_all
 from towline.net.network import Network
 from towline.store.api import StoreError
@@ -34,6 +40,7 @@ log = logging.getLogger(__name__)
 
 MAX_SITES, SERVERS_PER_SITE = 3, 2
 FIRST_RETRY_S, LAST_RETRY_S = 0.02, 1.0
+REWRITE_ONE_MIRROR_EVERY_S = 3600.0
 
 
 class MirroredStore:
@@ -50,20 +57,42 @@ class MirroredStore:
     async def campaign(self, above: int = 0) -> Term:
         term = await self._local.campaign(above)  # so that a standby asks the mirrors only once it is its turn
         records = await term.load()
-        own = read_lineage(records)
-        found = await self._survey(is_new=not records)
-        highest_term = max(lineage.term for lineage in found.values())
+        own: CheckedRecords | None = None
+        try:
+            own = check_records(records)
+        except Damaged as damage:
+            log.error("this disk is damaged, so the records must come from a mirror: %s", damage)
+        better, highest_term, damaged = await self._find_better(own)
         if term.number <= highest_term:
             term = await self._local.campaign(highest_term)
-        if found[best := max(found, key=lambda server: found[server].rank)].rank > own.rank:
-            await term.commit(dict.fromkeys(records) | await read_all(best, found[best]))
-            log.warning(
-                "this disk was at revision %d; caught up to %d from %s", own.revision, found[best].revision, best
-            )
-            own = found[best]
-        self._term = MirroredTerm(term, own, self._servers, self._witnesses, self._wait_s)
+        if better:
+            await term.commit(dict.fromkeys(records) | better.records)
+        if (current := better or own) is None:
+            raise Deposed("its disk is damaged, and no mirror has intact records: restore a backup")
+        self._term = MirroredTerm(term, current, self._servers, self._witnesses, damaged, self._wait_s)
         await self._term.begin()
         return self._term
+
+    async def _find_better(self, own: CheckedRecords | None) -> tuple[CheckedRecords | None, int, set[Server]]:
+        """Returns intact records that are better than the disk's, the highest term seen, and the damaged mirrors."""
+        own_lineage = own.lineage if own else Lineage()
+        damaged: set[Server] = set()
+        while True:
+            found = await self._survey(own is not None and not own.records, damaged)
+            highest_term = max(lineage.term for lineage in found.values())
+            best, lineage = max(found.items(), key=lambda item: item[1].rank)
+            if lineage.rank <= own_lineage.rank:
+                return None, highest_term, damaged
+            try:
+                better = await read_all(best, lineage)
+            except Damaged as damage:
+                log.error("the mirror on %s is damaged, and will be written again: %s", best, damage)
+                damaged.add(best)
+                continue
+            log.warning(
+                "this disk was at revision %d; catching up to %d from %s", own_lineage.revision, lineage.revision, best
+            )
+            return better, highest_term, damaged
 
     async def close(self) -> None:
         if self._term:
@@ -74,10 +103,10 @@ class MirroredStore:
     def _suffice(self, found: dict[Server, Lineage], is_new: bool) -> bool:
         """An empty mirror may have lost its disk, so it vouches for nothing unless the deployment seems to be new."""
         is_new = is_new and not any(lineage.term for lineage in found.values())
-        unsure = {each.site for each in self._servers if each not in found or not (found[each].term or is_new)}
+        unsure = {each.site for each in self._servers if each not in found or not (found[each].revision or is_new)}
         return len(found) == len(self._servers) or len(unsure) < self._copies
 
-    async def _survey(self, is_new: bool) -> dict[Server, Lineage]:
+    async def _survey(self, is_new: bool, damaged: set[Server]) -> dict[Server, Lineage]:
         """Those beyond the needed ones are given a moment as well."""
         found: dict[Server, Lineage] = {}
         enough = asyncio.Event()
@@ -85,7 +114,8 @@ class MirroredStore:
         async def ask(server: Server) -> None:
             for retry_s in _retries():
                 with contextlib.suppress(StoreError):
-                    found[server] = await ask_lineage(server)
+                    lineage = await ask_lineage(server)
+                    found[server] = Lineage(term=lineage.term) if server in damaged else lineage
                     break
                 await asyncio.sleep(min(retry_s, self._wait_s / 4))
             if self._suffice(found, is_new):
@@ -109,11 +139,18 @@ class MirroredStore:
 
 class MirroredTerm:
     def __init__(
-        self, local: Term, first: Lineage, servers: list[Server], witnesses: list[Server], wait_s: float
+        self,
+        local: Term,
+        current: CheckedRecords,
+        servers: list[Server],
+        witnesses: list[Server],
+        damaged: set[Server],
+        wait_s: float,
     ) -> None:
         self.number, self.confirm = local.number, local.confirm
         self._local, self._wait_s = local, wait_s
-        self._first = self._lineage = first
+        self._first = self._lineage = first = current.lineage
+        self._checksum, self._damaged = current.checksum, damaged
         self._is_proven = False
         self._first_proven = math.inf  # the revision of its first commit since
         self._overtaken = asyncio.Event()
@@ -126,13 +163,25 @@ class MirroredTerm:
     async def begin(self) -> None:
         await self._write({})
         self._tasks = [asyncio.create_task(self._follow(mirror, news)) for mirror, news in self._mirrors.items()]
-        self._tasks.append(asyncio.create_task(self._prove()))
+        self._tasks += [asyncio.create_task(self._prove()), asyncio.create_task(self._rewrite_mirrors())]
         await self._mirrored()
 
     async def load(self) -> dict[str, bytes]:
-        records = await self._local.load()
+        records, _ = await self._load_checked()
         del records[LINEAGE_KEY]
         return records
+
+    async def _load_checked(self) -> tuple[dict[str, bytes], Lineage]:
+        """Damage ends the term, and the next one catches up from a mirror."""
+        async with self._writing:
+            records, lineage = await self._local.load(), self._lineage
+        try:
+            if check_records(records).lineage != lineage:
+                raise Damaged("its disk has lost its newest commits")
+        except Damaged:
+            self._overtaken.set()
+            raise
+        return records, lineage
 
     async def commit(self, changes: Changes) -> None:
         await self._write(changes)
@@ -155,7 +204,8 @@ class MirroredTerm:
         async with self._writing:
             revision = self._lineage.revision + 1
             proven = (self.number, revision) if self._is_proven else self._lineage.proven
-            lineage = Lineage(self.number, revision, proven)
+            self._checksum.apply(changes)
+            lineage = Lineage(self.number, revision, proven).with_checksum(self._checksum)
             changes = {**changes, LINEAGE_KEY: msgspec.msgpack.encode(lineage)}
             await self._local.commit(changes)
             self._lineage = lineage
@@ -173,6 +223,12 @@ class MirroredTerm:
             await self._write({})
         except Deposed:
             self._overtaken.set()
+
+    async def _rewrite_mirrors(self) -> None:
+        for mirror, news in itertools.cycle(self._mirrors.items()):
+            await asyncio.sleep(REWRITE_ONE_MIRROR_EVERY_S)
+            mirror.restart(None)
+            news.set()
 
     def _is_replicated(self, revision: int) -> bool:
         return any(witness.revision >= max(revision, self._first_proven) for witness in self._witnesses)
@@ -222,6 +278,8 @@ class MirroredTerm:
     async def _bring_up(self, mirror: Mirror) -> None:
         if not mirror.heard or mirror.base is None:  # it is a waste to load everything for one that is away
             held = await ask_lineage(mirror.server)
+            if mirror.server in self._damaged:
+                held = Lineage(term=held.term)
             if held.proven > self._lineage.proven or (held.term >= self.number and not mirror.heard):
                 raise StoreError(f"it holds term {held.term}, revision {held.revision}", "fenced")
             # Two unproven terms may share a number, so equal marks do not always mean equal records.
@@ -230,9 +288,9 @@ class MirroredTerm:
             mirror.heard = True
         if mirror.base is not None:
             return await mirror.update(mirror.base, self._lineage.mark)
-        async with self._writing:
-            records, mark = await self._local.load(), self._lineage.mark
-        await mirror.refill(records, mark)  # which begins before any other commit can end
+        records, lineage = await self._load_checked()
+        await mirror.refill(records, lineage.mark)  # which begins before any other commit can end
+        self._damaged.discard(mirror.server)
 
 
 def _retries() -> Iterator[float]:

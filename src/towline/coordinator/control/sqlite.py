@@ -1,7 +1,12 @@
-"""The control store of a deployment with one coordinator: a SQLite file, synced at every commit."""
+"""The control store of a deployment with one coordinator: a SQLite file, synced at every commit.
+
+Each term begins with a check of the file's structure. A damaged one is moved aside, and a new one takes its place.
+"""
 
 import asyncio
+import contextlib
 import fcntl
+import logging
 import os
 import sqlite3
 from collections.abc import Callable
@@ -11,10 +16,15 @@ from typing import TypeVar
 
 from towline.coordinator.control.api import Changes, Deposed
 from towline.host.disk import sync_directory
+from towline.host.sqlite import is_damaged, move_aside
 from towline.protocol.base import Refusal
 
 SQLITE_VERSION = 1
 RETRY_S = 0.2
+# The only record of a file that has replaced a damaged one. It keeps that from passing for a new deployment's.
+_REPLACED_KEY = "replaces-a-damaged-file"
+
+log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -37,7 +47,19 @@ class SqliteStore:
                 break
             except BlockingIOError:
                 await asyncio.sleep(RETRY_S)
+        await self._off_the_loop(self._reopen)
         return SqliteTerm(self, await self.transact(lambda database: _begin_term(database, above)))
+
+    def _reopen(self) -> None:
+        if self._database:
+            self._database.close()
+            self._database = None
+        if is_damaged(self._path, _check):
+            replacement = self._path.with_suffix(".new")
+            replacement.unlink(missing_ok=True)
+            with contextlib.closing(_open(replacement)) as database:
+                database.execute("INSERT INTO records VALUES (?, x'')", (_REPLACED_KEY,))
+            log.error("%s is damaged, and is kept as %s", self._path, move_aside(self._path, replacement))
 
     async def transact(self, work: Callable[[sqlite3.Connection], T]) -> T:
         """Runs `work` in one transaction, off the event loop."""
@@ -48,9 +70,12 @@ class SqliteStore:
                 self._database.execute("BEGIN IMMEDIATE")
                 return work(self._database)
 
+        return await self._off_the_loop(run)
+
+    async def _off_the_loop(self, work: Callable[[], T]) -> T:
         try:
-            return await asyncio.get_running_loop().run_in_executor(self._thread, run)
-        except sqlite3.Error as error:
+            return await asyncio.get_running_loop().run_in_executor(self._thread, work)
+        except (sqlite3.Error, OSError) as error:
             raise Deposed(f"{self._path}: {error}") from error
 
     async def close(self) -> None:
@@ -115,6 +140,16 @@ def _open(path: Path) -> sqlite3.Connection:
         database.close()
         raise Refusal(f"{path} has version {version}; this Towline reads {SQLITE_VERSION}")
     return database
+
+
+def _check(path: Path) -> bool:
+    with contextlib.closing(_open(path)) as database:
+        kinds = {(type(key), kind) for key, kind in database.execute("SELECT key, typeof(value) FROM records")}
+        return (
+            database.execute("PRAGMA integrity_check(1)").fetchall() == [("ok",)]
+            and kinds <= {(str, "blob")}
+            and database.execute("SELECT typeof(number) FROM term").fetchall() == [("integer",)]
+        )
 
 
 def _begin_term(database: sqlite3.Connection, above: int) -> int:

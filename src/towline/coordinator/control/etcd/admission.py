@@ -3,7 +3,7 @@
 A replica that comes back has its old self removed, and the new one votes only once it has caught up.
 
 One that stays away is removed, and the two that are left are recorded as a pair. Every write then needs both, so either
-disk holds them all. The record is cleared, on both disks, before any other member votes.
+disk holds them all. The record is cleared, on both disks, before the third replica votes.
 """
 
 import asyncio
@@ -73,6 +73,7 @@ class Admission:
         name, url = member_name(index), peer_url(self._deployment, index)
         async with self._changing:
             await self._etcd.barrier()  # every earlier change of members has then been applied here
+            await self._etcd.contents()  # the applicant may be sent this member's own data, so check it first
             members = await self._etcd.members()
             staying = [m for m in members if not (m.isLearner or m.name == name or url in m.peerURLs)]
             voters = [member for member in members if not member.isLearner]
@@ -98,7 +99,8 @@ class Admission:
             if not member.name:  # it names itself through the log, which shows that it follows the log
                 raise EtcdError("the applicant has not started")
             if member.isLearner:
-                await self._etcd.set_pair(set())
+                pair, _ = await self._etcd.pair()
+                await self._etcd.set_pair(pair if int(channel.peer.name) in pair else set())
                 await self._etcd.promote(member_id)
 
         async with self._changing:

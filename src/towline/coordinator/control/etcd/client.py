@@ -14,9 +14,11 @@ from aetcd.rpc import rpc_pb2 as pb
 from aetcd.rpc import rpc_pb2_grpc as stubs
 
 from towline.coordinator.control.api import Changes
+from towline.coordinator.control.checksum import RunningChecksum, moved
 from towline.protocol.base import Refusal
 
-ETCD_LAYOUT_VERSION = 1
+ETCD_LAYOUT_VERSION = 2
+_LAYOUT_WITHOUT_CHECKSUM = 1  # its head gains one with the next commit
 CALL_LIMIT_S = 1.0
 _HEAD, _BARRIER, _RECORDS, _RECORDS_END = b"head", b"barrier", b"r/", b"r0"
 _PAIR = b"pair"
@@ -40,11 +42,37 @@ class EtcdError(Exception):
     """A call failed. If it was a write, it may have taken effect, or may still."""
 
 
-class Position(msgspec.Struct, frozen=True, order=True):
+class EtcdDamage(EtcdError):
+    """This member's data was read without an error, and is not what was written."""
+
+
+class Position(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     term: int = 0
     commits: int = 0  # in this term
     token: str = ""  # random for each campaign, so that a candidate knows its own write
     staged: int = 0  # parts of the newest write that may not have been applied yet
+    checksum: int | msgspec.UnsetType = msgspec.UNSET  # of `place`, and of the records once those parts are applied
+
+    @property
+    def place(self) -> tuple[int, int, str]:
+        """Its place in the order of writes."""
+        return self.term, self.commits, self.token
+
+    def with_checksum(self, checksum: RunningChecksum) -> "Position":
+        return msgspec.structs.replace(self, checksum=checksum.at(self.place))
+
+    def in_term(self, term: int, token: str) -> "Position":
+        """The same records at the start of a later term."""
+        start = Position(term, 0, token)
+        if self.checksum is msgspec.UNSET:
+            return start
+        return msgspec.structs.replace(start, checksum=moved(self.checksum, self.place, start.place))
+
+
+class Contents(NamedTuple):
+    position: Position
+    records: dict[str, bytes]
+    checksum: RunningChecksum
 
 
 class Health(NamedTuple):
@@ -53,17 +81,18 @@ class Health(NamedTuple):
 
 
 def _encode_head(position: Position) -> bytes:
-    return msgspec.json.encode((ETCD_LAYOUT_VERSION, position))
+    version = _LAYOUT_WITHOUT_CHECKSUM if position.checksum is msgspec.UNSET else ETCD_LAYOUT_VERSION
+    return msgspec.json.encode((version, position))
 
 
 def _decode_head(value: bytes) -> Position:
     try:
         version, position = msgspec.json.decode(value, type=tuple[int, msgspec.Raw])
-        if version != ETCD_LAYOUT_VERSION:
+        if version not in (_LAYOUT_WITHOUT_CHECKSUM, ETCD_LAYOUT_VERSION):
             raise Refusal(f"the control store has version {version}; this Towline reads {ETCD_LAYOUT_VERSION}")
         return msgspec.json.decode(position, type=Position)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        raise EtcdError(f"the control store's head is damaged: {error}") from None
+        raise EtcdDamage(f"the control store's head is damaged: {error}") from None
 
 
 def _if_head_is(position: Position | None) -> Any:
@@ -78,6 +107,7 @@ def _if_head_is(position: Position | None) -> Any:
 class Etcd:
     def __init__(self, socket_path: str, is_alive: Callable[[], bool]) -> None:
         self._is_alive, self._closed = is_alive, False
+        self.damage: str | None = None  # once this is found, the member must stop
         self._channel = grpc.aio.insecure_channel(f"unix:{socket_path}", options=list(_CHANNEL_OPTIONS.items()))
         self._kv: Any = stubs.KVStub(self._channel)
         self._cluster: Any = stubs.ClusterStub(self._channel)
@@ -120,8 +150,8 @@ class Etcd:
         while True:
             try:
                 return await attempt()
-            except EtcdError:
-                if not self.is_alive or loop.time() > give_up_at_s:
+            except EtcdError as error:
+                if isinstance(error, EtcdDamage) or not self.is_alive or loop.time() > give_up_at_s:
                     raise
             await asyncio.sleep(_RETRY_EVERY_S)
 
@@ -132,7 +162,14 @@ class Etcd:
     async def head(self) -> Position | None:
         """As a quorum has it at some instant after the call."""
         found = (await self._call(self._kv.Range, pb.RangeRequest(key=_HEAD))).kvs
-        return _decode_head(found[0].value) if found else None
+        return self._read_head(found[0].value) if found else None
+
+    def _read_head(self, value: bytes) -> Position:
+        try:
+            return _decode_head(value)
+        except EtcdDamage as damage:
+            self.damage = str(damage)
+            raise
 
     async def advance(self, old: Position | None, new: Position | None, changes: Changes, limit_s: float) -> bool:
         """Applies `changes` if the head is `old`. True if the head is then `new`, so the call may be repeated."""
@@ -170,16 +207,30 @@ class Etcd:
         await self._call(self._kv.Put, pb.PutRequest(key=_BARRIER), limit_s)
         return True
 
-    async def records(self) -> dict[str, bytes]:
+    async def contents(self) -> Contents:
+        """The head and the records at one instant, as this member's own disk has them. Raises EtcdDamage."""
+        answer = await self._call(self._kv.Range, pb.RangeRequest(key=_HEAD))
+        position = self._read_head(answer.kvs[0].value) if answer.kvs else Position()
+        if position.staged:
+            raise EtcdError("a large write is half applied")
+        records = await self._records(answer.header.revision)
+        checksum = RunningChecksum(records)
+        if position.checksum is not msgspec.UNSET and position.with_checksum(checksum) != position:
+            self.damage = "the control store's records do not match their checksum"
+            raise EtcdDamage(self.damage)
+        return Contents(position, records, checksum)
+
+    async def _records(self, revision: int) -> dict[str, bytes]:
         records: dict[str, bytes] = {}
-        request = pb.RangeRequest(key=_RECORDS, range_end=_RECORDS_END, limit=_PAGE_RECORDS)
+        request = pb.RangeRequest(
+            key=_RECORDS, range_end=_RECORDS_END, limit=_PAGE_RECORDS, revision=revision, serializable=True
+        )
         while True:
             page = await self._call(self._kv.Range, request, _PAGE_LIMIT_S)
-            records.update((kv.key.removeprefix(_RECORDS).decode(), kv.value) for kv in page.kvs)
+            records.update((kv.key.removeprefix(_RECORDS).decode(errors="replace"), kv.value) for kv in page.kvs)
             if not page.more:
                 return records
-            request.key, request.serializable = page.kvs[-1].key + b"\0", True
-            request.revision = request.revision or page.header.revision
+            request.key = page.kvs[-1].key + b"\0"
 
     async def pair(self) -> tuple[set[int], int]:
         """As this member has it, even with no quorum: the replicas' indexes, and the key's revision."""

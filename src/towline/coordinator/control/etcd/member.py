@@ -9,6 +9,9 @@ votes again, and the replica starts a new one in one of three ways:
   from them. Every acknowledged write was on a majority of the disks, so this survives the loss of any minority.
 - Two of three do the same if they were the only members when they stopped, and that can be believed even if one of
   their disks is lost or older.
+
+A member whose records do not match their checksum stops, and its disk counts as unreadable. Each checks its records
+when it has joined, before it lets another copy them, and every hour.
 """
 
 import asyncio
@@ -37,6 +40,7 @@ _START_LIMIT_S = 20.0
 _FIRST_VOTE_LIMIT_S = 5.0
 _STUCK_S = 30.0
 _COMPLAIN_EVERY_S = 10.0
+_CHECK_EVERY_S = 3600.0
 
 log = logging.getLogger(__name__)
 
@@ -51,7 +55,7 @@ def choose_founder(standings: Mapping[int, Standing | None]) -> int | None:
             return None  # what cannot be read may hold the only copy of a write
     elif len(present) != 2 or sum(map(bool, standings.values())) != 2 or not any(_vouches(i, present) for i in present):
         return None
-    return max(present, key=lambda index: (present[index].position, -index))
+    return max(present, key=lambda index: (present[index].position.place, -index))
 
 
 def _vouches(index: int, present: Mapping[int, Standing]) -> bool:
@@ -60,6 +64,13 @@ def _vouches(index: int, present: Mapping[int, Standing]) -> bool:
     if not own.readable or own.partner is None or (other := present.get(own.partner)) is None:
         return False
     return own.is_firsthand or other.partner == index or not other.readable or other.position == Position()
+
+
+async def _keep_checking(etcd: Etcd) -> None:
+    while True:
+        await asyncio.sleep(_CHECK_EVERY_S)
+        with contextlib.suppress(EtcdError):  # `etcd.damage` has the verdict
+            await etcd.contents()
 
 
 class Member:
@@ -86,6 +97,7 @@ class Member:
             try:
                 async with contextlib.AsyncExitStack() as stack:
                     etcd = await self._enter(stack)
+                    await etcd.retry(etcd.contents, CATCH_UP_LIMIT_S)
                     await asyncio.to_thread(self._disk.forget_earlier)
                     log.info("the etcd member votes")
                     log.warning("the etcd member stops: %s", await self._vote(etcd))
@@ -120,7 +132,8 @@ class Member:
                 consents = [peer.consents(s.wait_id) for peer in self.peers if (s := seen[peer.index])]
                 if all(await asyncio.gather(*consents)):
                     self._disk.give_up_pair()
-                    return await self._found(stack, salvage)
+                    present = {self._index, *(index for index, standing in seen.items() if standing)}
+                    return await self._found(stack, salvage, present)
             elif now_s() > complain_at_s:
                 complain_at_s = now_s() + _COMPLAIN_EVERY_S
                 states = {index: s and (s.state if s.readable else "unreadable") for index, s in seen.items()}
@@ -164,7 +177,7 @@ class Member:
         await etcd.retry(etcd.barrier, _FIRST_VOTE_LIMIT_S)
         return etcd
 
-    async def _found(self, stack: contextlib.AsyncExitStack, salvage: Salvage) -> Etcd:
+    async def _found(self, stack: contextlib.AsyncExitStack, salvage: Salvage, present: set[int]) -> Etcd:
         log.info("starting the cluster cold", extra={"term": salvage.position.term, "records": len(salvage.records)})
         members = {member_name(self._index): peer_url(self._deployment, self._index)}
         etcd = await self._start(stack, members, secrets.token_hex(8))
@@ -172,6 +185,8 @@ class Member:
         for batch in split(salvage.records):
             await etcd.advance(None, None, batch, _START_LIMIT_S)
         await etcd.advance(None, salvage.position, {}, _START_LIMIT_S)  # last, so that half a seed has no position
+        if len(present) == 2:  # they are still a pair, so that either may stop again at once
+            await etcd.set_pair(present)
         await etcd.barrier(_START_LIMIT_S)
         await asyncio.to_thread(self._disk.mark_voter)
         return etcd
@@ -180,9 +195,11 @@ class Member:
         """Returns why the member must stop."""
         self.etcd, self.admission = etcd, Admission(etcd, self._deployment)
         led_at_s = now_s()
-        pairing = asyncio.create_task(self._pair_off(etcd, self.admission))
+        chores = [asyncio.create_task(chore) for chore in (self._pair_off(etcd, self.admission), _keep_checking(etcd))]
         try:
             while etcd.is_alive:
+                if etcd.damage:
+                    return etcd.damage
                 health = Health()
                 with contextlib.suppress(EtcdError):
                     health = await etcd.health()
@@ -203,7 +220,8 @@ class Member:
                 await asyncio.sleep(POLL_EVERY_S)
             return f"etcd has exited (see {self._disk.directory}/etcd.log)"
         finally:
-            pairing.cancel()
+            for chore in chores:
+                chore.cancel()
             self._is_firsthand = self._disk.is_voter
             self.etcd = self.admission = None
             self.standing = Standing()

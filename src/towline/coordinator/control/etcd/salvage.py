@@ -94,15 +94,15 @@ class ReplicaDisk:
             raise EtcdError("its log is missing")
         async with running_etcd(self.directory, _UNREAD, None) as etcd:
             try:
-                position = await etcd.retry(lambda: settled_head(etcd), _READ_LIMIT_S)
+                await etcd.retry(lambda: settled_head(etcd), _READ_LIMIT_S)
             except EtcdError:
                 if was_only_a_learner(self.directory):
                     return Salvage()  # no write was acknowledged on the strength of this disk
                 raise
-            records, (pair, _) = await etcd.records(), await etcd.pair()
+            contents, (pair, _) = await etcd.contents(), await etcd.pair()
             if not self._pair.exists():
                 await asyncio.to_thread(replace_file, self._pair, bytes(sorted(pair)))
-            return Salvage(position or Position(), records)
+            return Salvage(contents.position, contents.records)
 
     async def retire_member(self) -> tuple[Salvage, bool]:
         """Clears the way for a new member. Returns the newest records, and whether all on the disk could be read."""
@@ -126,7 +126,7 @@ class ReplicaDisk:
             whole = False
         if self._unread.exists():
             try:
-                if (found := await self._read_unread()).position > newest.position:
+                if (found := await self._read_unread()).position.place > newest.position.place:
                     await asyncio.to_thread(self._save, newest := found)
                 await asyncio.to_thread(self._discard, self._unread)
             except (OSError, EtcdError) as error:

@@ -118,7 +118,8 @@ class EtcdStore:
         # Asked after the head was read: whoever wrote that head has been saying since before that it leads.
         if any(s and s.leads for s in await asyncio.gather(*(p.ask() for p in self._member.peers if p.standing))):
             return None
-        new = Position(max(old.term if old else 0, above) + 1, 0, secrets.token_hex(8))
+        last = old or Position()
+        new = last.in_term(max(last.term, above) + 1, secrets.token_hex(8))
         self._claiming = True
         try:
             return new if await write(etcd, old, new, {}) else None

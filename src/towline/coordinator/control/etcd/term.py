@@ -7,7 +7,8 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from towline.coordinator.control.api import Changes, Deposed
-from towline.coordinator.control.etcd.client import Etcd, EtcdError, Position
+from towline.coordinator.control.checksum import RunningChecksum
+from towline.coordinator.control.etcd.client import Etcd, EtcdDamage, EtcdError, Position
 from towline.coordinator.control.etcd.writes import write
 
 _QUORUM_LIMIT_S = 4.0  # rides out an election of etcd's own
@@ -19,6 +20,7 @@ T = TypeVar("T")
 class EtcdTerm:
     def __init__(self, etcd: Etcd, position: Position) -> None:
         self._etcd, self._position = etcd, position
+        self._checksum: RunningChecksum | None = None
         self._end: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         self._watcher = asyncio.create_task(self._watch())
 
@@ -46,18 +48,25 @@ class EtcdTerm:
             if not task.done():
                 raise self._stop("")
             return task.result()
+        except EtcdDamage as damage:
+            raise self._stop(f"this disk is damaged: {damage}") from None
         except EtcdError as error:
             raise self._stop(f"no quorum answers: {error}") from None
         finally:
             task.cancel()
 
     async def load(self) -> dict[str, bytes]:
-        records = await self._while_held(lambda: self._etcd.retry(self._etcd.records, _QUORUM_LIMIT_S))
+        contents = await self._while_held(lambda: self._etcd.retry(self._etcd.contents, _QUORUM_LIMIT_S))
         await self.confirm()
-        return records
+        self._checksum = self._checksum or contents.checksum
+        return contents.records
 
     async def commit(self, changes: Changes) -> None:
-        new = replace(self._position, commits=self._position.commits + 1)
+        if self._checksum is None:
+            await self.load()
+        assert self._checksum
+        self._checksum.apply(changes)
+        new = replace(self._position, commits=self._position.commits + 1).with_checksum(self._checksum)
         try:
             written = await self._while_held(lambda: write(self._etcd, self._position, new, changes))
         except asyncio.CancelledError:

@@ -1,0 +1,54 @@
+"""The record that says where a copy of a lone coordinator's records stands, and proves that the copy is intact."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import msgspec
+
+from towline.coordinator.control.checksum import Damaged, RunningChecksum
+from towline.protocol.mirror import MirrorMark
+
+LINEAGE_KEY = "~lineage"  # after every other key, so that it can be read alone
+
+
+class Lineage(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """It is written with every commit."""
+
+    term: int = 0
+    revision: int = 0
+    # The term and revision of the newest commit in it that was made by a term known to have lost nothing.
+    proven: tuple[int, int] = (0, 0)
+    checksum: int | None = None  # None in the first release's records, until their next commit
+
+    @property
+    def rank(self) -> tuple[tuple[int, int], int]:
+        return self.proven, self.revision
+
+    @property
+    def mark(self) -> MirrorMark:
+        return MirrorMark(term=self.term, revision=self.revision)
+
+    def with_checksum(self, checksum: RunningChecksum) -> "Lineage":
+        return msgspec.structs.replace(self, checksum=checksum.at((self.term, self.revision, self.proven)))
+
+
+class CheckedRecords(NamedTuple):
+    records: dict[str, bytes]  # with the lineage among them
+    lineage: Lineage
+    checksum: RunningChecksum
+
+
+def read_lineage(records: Mapping[str, bytes]) -> Lineage:
+    try:
+        return msgspec.msgpack.decode(records[LINEAGE_KEY], type=Lineage) if records else Lineage()
+    except (KeyError, msgspec.DecodeError, UnicodeError, RecursionError):
+        raise Damaged("its lineage is missing or unreadable") from None
+
+
+def check_records(records: dict[str, bytes]) -> CheckedRecords:
+    lineage = read_lineage(records)
+    checksum = RunningChecksum(records)
+    checksum.apply({LINEAGE_KEY: None})
+    if lineage.checksum is not None and lineage.with_checksum(checksum) != lineage:
+        raise Damaged("its records do not match their checksum")
+    return CheckedRecords(records, lineage, checksum)
