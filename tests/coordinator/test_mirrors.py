@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import random
 import shutil
+import sqlite3
 
 import pytest
 
@@ -155,7 +156,10 @@ async def test_records_larger_than_a_message_reach_a_mirror_and_come_back(stores
 
 def flip(directory, text):
     """One bit, wherever a file there holds that text."""
-    files = [file for file in directory.glob("*.sqlite*") if text in file.read_bytes()]
+    for file in directory.glob("*.sqlite"):  # out of the log, whose own checksums would turn this into an older disk
+        with contextlib.closing(sqlite3.connect(file)) as database:
+            database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    files = [file for file in directory.glob("*.sqlite") if text in file.read_bytes()]
     assert files
     for file in files:
         file.write_bytes(file.read_bytes().replace(text, bytes([text[0] ^ 1]) + text[1:]))
