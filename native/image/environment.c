@@ -46,14 +46,3 @@ char *const *with_pins(char *const *env, void *room) {
     result[count] = 0;
     return result;
 }
-
-EXPORT int execve(const char *path, char *const argv[], char *const env[]) {
-    return NEXT(execve)(path, argv, PINNED(env));
-}
-
-EXPORT int execvpe(const char *name, char *const argv[], char *const env[]) {
-    return NEXT(execvpe)(name, argv, PINNED(env));
-}
-
-EXPORT int execv(const char *path, char *const argv[]) { return execve(path, argv, environ); }
-EXPORT int execvp(const char *name, char *const argv[]) { return execvpe(name, argv, environ); }

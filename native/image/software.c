@@ -70,6 +70,7 @@ static size_t count(char *const *list) {
 
 /* The answer is variables to set, or to drop if empty; an empty word; the file; and the words that replace argv[0]. */
 long shim_execute(const char *path, char *const *argv, char *const *env) {
+    env = PINNED(env);
     size_t arguments = count(argv), variables = count(env), at = 0;
     char answer[ANSWER_BYTES], *new_argv[arguments + MOST_WORDS], *new_env[variables + MOST_WORDS], *text = answer;
     if (!path || !shim_active()) return SYS(execve, path, argv, env);

@@ -36,14 +36,14 @@ def inputs(tmp_path):
 def test_libraries_travel_but_not_glibc_or_mpi(inputs):
     found = member(inputs, "./model")
     assert (found.spec.programs[0].executable, found.spec.programs[0].source) == ("model", "input")
-    assert found.bundle == {"lib/libhelper.so": inputs.parent / "libhelper.so"}
+    assert found.bundle["lib/libhelper.so"] == inputs.parent / "libhelper.so"
 
 
 def test_a_program_outside_the_inputs_travels(inputs, tmp_path):
     (tmp_path / "empty").mkdir()
     found = member(tmp_path / "empty", str(inputs / "model"))
     assert (found.spec.programs[0].executable, found.spec.programs[0].source) == ("bin/model", "bundle")
-    assert set(found.bundle) == {"bin/model", "lib/libhelper.so"}
+    assert set(found.bundle) == {"bin/model", "lib/libhelper.so", "settings.msgpack"}
 
 
 @pytest.mark.parametrize("search", ["{top}/{{member}}/lib", "lib"])
@@ -69,18 +69,7 @@ def test_an_activated_environment_travels_whatever_its_directory_is_called(tmp_p
 def test_the_libraries_of_a_binary_that_a_script_starts_travel(inputs):
     script(inputs / "start.sh", b'#!/bin/sh\n# was: mpiexec -n 4 model\ncp a b\n"$PWD/model" > log\n')
     for command in (["./start.sh"], ["sh", "start.sh"], ["env", "A=1", "./model"]):
-        assert set(member(inputs, *command).bundle) == {"lib/libhelper.so"}
-
-
-def test_only_variables_that_the_program_names_or_that_tune_it_are_passed(inputs, monkeypatch):
-    script(inputs / "start.sh", b"#!/bin/sh\necho $API_TOKEN $HOME $DATABASE; ./model\n")
-    shell = {"TIDE_GAUGE": "7", "OMP_STACKSIZE": "1G", "API_TOKEN": "x", "DIARY": "x", "DATABASE": "pg://me:pw@db"}
-    for name, value in shell.items():
-        monkeypatch.setenv(name, value)
-    with pytest.raises(Refusal, match=r"start\.sh names the variable API_TOKEN.*--env API_TOKEN="):
-        member(inputs, "./start.sh")
-    env = member(inputs, "./start.sh", env={"API_TOKEN": "", "DATABASE": ""}).spec.env
-    assert {name for name in (*shell, "HOME") if env.get(name)} == {"TIDE_GAUGE", "OMP_STACKSIZE"}
+        assert set(member(inputs, *command).bundle) == {"lib/libhelper.so", "settings.msgpack"}
 
 
 def test_what_cannot_run_is_refused_with_the_remedy(inputs):

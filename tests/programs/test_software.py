@@ -18,7 +18,7 @@ def test_named_commands_travel_but_not_those_that_belong_to_a_site(tmp_path):
     names = {os.path.basename(name) for name in member(tmp_path, "./run.sh", software="mine").bundle}
     assert {"bash", "sh", "sed", "sort", "libc.so.6", "libm.so.6"} <= names
     assert not {"tr", "perl", "gcc", "su", "python3"} & names
-    assert member(tmp_path, "./run.sh", software="site").bundle == {}
+    assert member(tmp_path, "./run.sh", software="site").bundle.keys() == {"settings.msgpack"}
 
 
 def test_only_the_modules_of_a_directory_on_pythonpath_travel(tmp_path, monkeypatch):

@@ -29,6 +29,7 @@ from towline.client.session import default_home
 from towline.embedded import create_embedded, temporary_deployment
 from towline.host.home import Home
 from towline.host.supervisor import keep_marker
+from towline.programs.environment import Shell
 from towline.protocol.base import JobId
 from towline.protocol.jobs import JobSpec
 
@@ -105,6 +106,8 @@ def _show_plan(specs: Sequence[JobSpec], as_json: bool) -> None:
         commands = " : ".join(f"-n {program.ranks} {shlex.join(program.argv)}" for program in spec.programs)
         member = "" if spec.member is None else f"member {spec.member}: "
         click.echo(harmless(f"{member}in {spec.input_path}: {env}{commands}"))
+    if secrets := sorted(Shell().secrets.difference(specs[0].env)):
+        note(f"the rest of your environment would go too, less what looks like a secret: {' '.join(secrets)}")
     note(f"{len(specs)} job{'s' * (len(specs) > 1)} would be submitted")
 
 

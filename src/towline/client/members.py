@@ -12,8 +12,6 @@ from towline.client.job import Job
 from towline.client.table import read_parameters
 from towline.client.units import parse_duration, parse_members, parse_size
 from towline.programs.bundle import Bundle
-from towline.programs.environment import forwarded_environment, refuse_secrets
-from towline.programs.glibc import locale_variables
 from towline.programs.instructions import compiled_for
 from towline.programs.machine import Machine
 from towline.programs.resolve import Resolver
@@ -110,15 +108,15 @@ def _member(
             raise Refusal(f"the file {source}, for standard input, does not exist")
         if not stdin:
             bundle.add("stdin", source)
-    code = resolver.finish()
-    refuse_secrets(resolver.code, env)
-    env = locale_variables(os.environ if bundle.whole else {}) | forwarded_environment(code) | env
-    files = bundle.finish(env)
+    resolver.finish()
+    machine.shell.refuse_secrets(resolver.code, env)
+    env = machine.shell.tuning | env
+    files = bundle.finish(machine.shell, env)
     success = optional(job.success_text)
     spec = JobSpec(
         programs=programs,
         inputs=_NOT_STORED,
-        bundle=_NOT_STORED if files else None,
+        bundle=_NOT_STORED,
         input_path=str(directory),
         name=fill(job.name, values) or os.path.basename(programs[0].argv[0]),
         member=number,

@@ -1,5 +1,6 @@
 """What a new process of a job is started with."""
 
+import functools
 import os
 import shutil
 from collections.abc import Mapping, Sequence
@@ -7,6 +8,7 @@ from pathlib import Path
 
 from towline.pilot.parts import RankSetup
 from towline.protocol.jobs import JobSpec, Program
+from towline.protocol.settings import SETTINGS_FILE, ProcessSettings, decode_settings
 from towline.protocol.software import SOFTWARE_FILE
 
 # What a site's set-up lines, such as `module load`, prepare. The rest of a pilot's environment may hold secrets,
@@ -23,6 +25,13 @@ def program_of(spec: JobSpec, rank: int) -> Program:
     raise IndexError(rank)
 
 
+@functools.lru_cache(maxsize=64)
+def read_settings(bundle: Path | None) -> ProcessSettings | None:
+    if bundle and (bundle / SETTINGS_FILE).exists():
+        return decode_settings((bundle / SETTINGS_FILE).read_bytes())
+    return None
+
+
 def _search_path(*entries: Path | str | None) -> str:
     return ":".join(str(entry) for entry in entries if entry)
 
@@ -33,6 +42,9 @@ def build_environment(
     brings_software = bundle and (bundle / SOFTWARE_FILE).exists()
     names = _INHERITED if brings_software else _INHERITED + _FOR_SITE_SOFTWARE
     env = {"PATH": os.defpath} | {name: inherited[name] for name in names if name in inherited}
+    if settings := read_settings(bundle):
+        env.pop("TZ", None)
+        env |= {os.fsdecode(name): os.fsdecode(value) for name, value in settings.env.items()}
     # Left unset, the number of threads would follow the node, and with it the program's rounding.
     env["OMP_NUM_THREADS"] = str(spec.cores_per_rank)
     env |= spec.env

@@ -8,8 +8,10 @@ import msgspec
 
 from towline.programs import glibc
 from towline.programs.elf import Binary, linkage
+from towline.programs.environment import Shell
 from towline.programs.python import Python, copy_name
 from towline.protocol.base import Refusal
+from towline.protocol.settings import SETTINGS_FILE
 from towline.protocol.software import BUNDLE_PATH, SOFTWARE_FILE, SOFTWARE_VERSION, Loader, Software
 
 
@@ -59,14 +61,14 @@ class Bundle:
         self._software.pythons = sorted({*self._software.pythons, *names})
         self._software.env["PYTHONUSERBASE"] = f"{BUNDLE_PATH}/{copy_name(python.user_base)}"
 
-    def finish(self, env: Mapping[str, str]) -> dict[str, Path | bytes]:
-        """`env` is the job's."""
-        files = self._optional | self.files
+    def finish(self, shell: Shell, env: Mapping[str, str]) -> dict[str, Path | bytes]:
+        """`env` is what the job sets itself."""
+        files = self._optional | self.files | {SETTINGS_FILE: shell.settings}
         if self.whole:
             software = self._software
             for name in set(self.files).intersection(self._optional):
                 software.aliases.pop(f"{BUNDLE_PATH}/{name}", None)
-            for locale in sorted(set(glibc.locale_variables(env).values())):
+            for locale in sorted(set(glibc.locale_variables({**shell.env, **env}).values())):
                 files |= {f"locale/{name}": part for name, part in glibc.locale_files(locale, glibc.LOCALE_DIR).items()}
             if "LOCPATH" not in env:
                 software.env["LOCPATH"] = f"{BUNDLE_PATH}/locale"

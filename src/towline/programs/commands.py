@@ -119,8 +119,7 @@ class Commands:
         """What the input directory's other binaries need: a script may build their names."""
         for path in files:
             with contextlib.suppress(Refusal, OSError):
-                if os.access(path, os.X_OK) and is_elf(path):
-                    self._bundle.add_binary(self._machine.binary(path, self._directory, self._env), needed=False)
+                self._bundle.add_binary(self._machine.binary(path, self._directory, self._env), needed=False)
 
 
 def _quoted(line: str) -> list[str]:

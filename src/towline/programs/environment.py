@@ -1,77 +1,119 @@
-"""Which of the submitter's environment variables go with a job.
+"""Which of the submitter's environment variables and resource limits go with a job.
 
-`mpiexec` passes them all, but a job's record is stored and sent to other sites, and a shell is full of secrets and
-of paths that hold only here. So a variable goes only if it tunes a common runtime, or if the program names it.
+As under `sbatch`, all do. The exceptions are those that describe this machine or login, and variables that look like
+secrets, since a job is stored and sent to other sites.
 """
 
 import functools
 import mmap
 import os
 import re
+import resource
 from collections.abc import Collection, Iterable
 from pathlib import Path
 
-from towline.host.elf import ELF_MAGIC, is_elf
+import msgspec
+
+from towline.host.elf import ELF_MAGIC
 from towline.protocol.base import Refusal
+from towline.protocol.settings import SETTINGS_VERSION, ProcessSettings
 
-_RUNTIMES = re.compile(r"(OMP|GOMP|KMP|MKL|OPENBLAS|GFORTRAN|FORT?|HDF5|NETCDF|NWCHEM|MPI4PY)_\w+|PYTHONHASHSEED|TZ")
-_OF_THIS_MACHINE = re.compile(
-    r"PATH|HOME|USER|LOGNAME|SHELL|SHLVL|(OLD)?PWD|TE?MP(DIR)?|HOST(NAME)?|DISPLAY|TERM|MAIL|_.*|.*_(proxy|PROXY)"
-    r"|PYTHON(PATH|HOME|USERBASE)|LOCPATH|(LD|SSH|XDG|DBUS|SLURM|PBS|PMI|PMIX|FI|UCX|MPIR|GLIBC|TOWLINE|BASH)_.*"
+# These can change a job's results or speed, so its record and --dry-run show them.
+_TUNING = re.compile(
+    r"(OMP|GOMP|KMP|MKL|OPENBLAS|NPY|GFORTRAN|FORT?|HDF5|NETCDF|NWCHEM|MPI4PY)_\w+|OPENSSL_ia32cap|PYTHONHASHSEED|TZ"
 )
-_SECRET_NAME = re.compile(r"TOKEN|SECRET|PASS(WORD|WD|PHRASE)|CREDENTIAL|(^|_)(API_?)?KEY($|_)|AUTH($|_)|^AWS_", re.I)
-_CODE_NAME = re.compile(r"\.(py|(ba|z|k|c)?sh|pl|R|jl|so(\.[\d.]+)?)$")
-_SECRET_VALUE = re.compile(r"://[^/\s]*@")
+_OF_THIS_MACHINE = re.compile(
+    # The shell and the login
+    r"_|SHLVL|(OLD)?PWD|TE?MP(DIR)?|HOST(NAME)?|MAIL|BASH_ENV|ENV|(?i:(https?|ftp|all|no|rsync)_proxy)"
+    r"|(WAYLAND_)?DISPLAY|XAUTHORITY|WINDOWID|TMUX(_PANE)?|STY|KRB5CCNAME|XDG_(RUNTIME_DIR|SEAT|VTNR|SESSION_\w+)"
+    r"|(SSH|DBUS|GPG|X509|VSCODE)_\w+"
+    # A queue's allocation, and the node's devices
+    r"|(SLURMD?|SBATCH|SRUN|PBS|LSB|LSF|SGE|FLUX|ALPS|PALS)_\w+|\w+_VISIBLE_DEVICES"
+    # The launcher, MPI and the network, for which Towline stands in
+    r"|(PMI|PMIX|HYDRA|HYDI|FI|UCX|PSM[23]?|HWLOC|MPIR|MPICH|I_MPI|OMPI|OPAL|PRTE|TOWLINE)_\w+|MPI_LOCAL\w+"
+    # The loader and the C library
+    r"|(LD|GLIBC)_\w+|LOCPATH|GCONV_PATH"
+    r"|PATH|HOME|USER|LOGNAME|SHELL|PYTHON(PATH|HOME|USERBASE)"
+)
+_SECRET_NAME = re.compile(
+    r"SECRET|PASS(WORD|WD|PHRASE)|CREDENTIAL|TOKEN(?!IZE)|(API|ACCESS|PRIVATE)KEY|^AWS_"
+    r"|(^|_)(KEY|AUTH|AUTHORIZATION|COOKIE|WEBHOOK|JWT|BEARER)($|_)|_(PASS|PWD?|PAT|DSN)$|^(BW|OP)_SESSION",
+    re.IGNORECASE,
+)
+_SECRET_VALUE = re.compile(
+    r"://[^/\s]*@"  # a URL with a user
+    r"|-----BEGIN [A-Z ]*PRIVATE KEY"
+    r"|(?i:\b(password|passwd|pwd|secret|token|api_?key|sig)=[^\s$\"']|\bbearer \S{8})"
+    r"|\b(gh[pousr]_|github_pat_|glpat-|xox[a-z]-|[sr]k[-_]|hf_|pypi-|AIza)[\w-]{20}|\bA[KS]IA[A-Z0-9]{16}\b"
+    r"|\beyJ[\w-]{8,}\.[\w-]{8,}\."  # a JSON web token
+)
+_ONE_WORD = re.compile(r"[A-Za-z0-9+_-][A-Za-z0-9+/_-]{23,}=*")
+_HEXADECIMAL = re.compile(r"(?=.*[a-f])[0-9a-f]{32,}", re.IGNORECASE)
+_CHANGE_OF_KIND = re.compile(r"(?=[a-z][A-Z0-9]|[A-Z][0-9]|[0-9][A-Za-z]|[A-Z]{2}[a-z])")
+# The other limits count all of an account's processes on one machine, or grant privileges there.
+_LIMITS = (
+    *(resource.RLIMIT_STACK, resource.RLIMIT_DATA, resource.RLIMIT_AS, resource.RLIMIT_MEMLOCK),
+    *(resource.RLIMIT_NOFILE, resource.RLIMIT_FSIZE, resource.RLIMIT_CPU),
+)
 
 
-def find_code(directory: Path) -> list[Path]:
-    """The programs, scripts, modules and libraries in a directory: a job may use any of them."""
-    found = []
-    for parent, folders, names in os.walk(directory):
-        folders[:] = [name for name in folders if not name.startswith(".") and name != "site-packages"]
-        paths = [os.path.join(parent, name) for name in names]
-        found += [Path(path) for path in paths if _CODE_NAME.search(path) or os.access(path, os.X_OK)]
-    readable = [path for path in found if os.path.isfile(path) and os.access(path, os.R_OK)]
-    return [path for path in readable if _CODE_NAME.search(path.name) or is_elf(path)]
+def looks_secret(name: str, value: str) -> bool:
+    return bool(_SECRET_NAME.search(name) or _SECRET_VALUE.search(value)) or _looks_random(value)
 
 
-def forwarded_environment(code: Iterable[Path]) -> dict[str, str]:
-    """`code` holds the job's binaries, libraries and scripts."""
-    candidates = _variables(secret=False)
-    names = set(filter(_RUNTIMES.fullmatch, candidates))
-    for path in code:
-        names |= _named_in(path, path.stat().st_mtime_ns, candidates)
-    return {name: os.environ[name] for name in sorted(names)}
+def _looks_random(value: str) -> bool:
+    """A key switches between small letters, capitals and digits far more often than the name of an experiment does."""
+    if _HEXADECIMAL.fullmatch(value):
+        return True
+    if not _ONE_WORD.fullmatch(value) or len(re.findall(r"[/_-]", value)) > len(value) / 10:
+        return False
+    return len(_CHANGE_OF_KIND.findall(value)) > len(value) / 4
 
 
-def refuse_secrets(code: Iterable[Path], given: Collection[str]) -> None:
-    """Sending a secret would leak it, and holding it back would change what the program does. So the user decides."""
-    secrets = _variables(secret=True).difference(given)
-    for path in sorted(code):
-        for name in sorted(_named_in(path, path.stat().st_mtime_ns, secrets)):
-            raise Refusal(
-                f"{path} names the variable {name}, which is set and looks like a secret. A job's variables are stored "
-                f"and sent to other sites. Pass it with --env {name}, or leave it out with --env {name}= or `unset`"
-            )
+class Shell:
+    """The submitting process's environment, sorted once for all members of an array."""
+
+    def __init__(self) -> None:
+        portable = {name: value for name, value in os.environ.items() if not _OF_THIS_MACHINE.fullmatch(name)}
+        self.secrets = frozenset(name for name, value in portable.items() if looks_secret(name, value))
+        self.env = {name: value for name, value in portable.items() if name not in self.secrets}
+        self.tuning = {name: v for name, v in sorted(self.env.items()) if _TUNING.fullmatch(name) and v.isprintable()}
+
+    @functools.cached_property
+    def settings(self) -> bytes:
+        """The content of a bundle's SETTINGS_FILE."""
+        settings = ProcessSettings(
+            version=SETTINGS_VERSION,
+            env={os.fsencode(name): os.fsencode(value) for name, value in sorted(self.env.items())},
+            umask=_umask(),
+            soft_limits={limit: resource.getrlimit(limit)[0] for limit in _LIMITS},
+        )
+        return msgspec.msgpack.encode(settings)
+
+    def refuse_secrets(self, code: Iterable[Path], given: Collection[str]) -> None:
+        """Sending a secret would leak it, and holding it back would change what the program does. The user decides."""
+        for path in sorted(code):
+            for name in sorted(_named_in(path, path.stat().st_mtime_ns, self.secrets.difference(given))):
+                raise Refusal(
+                    f"{path} names the variable {name}, which is set and looks like a secret. A job's variables are "
+                    f"stored and sent to other sites. Pass it with --env {name}, or leave it out with --env {name}= "
+                    "or `unset`"
+                )
 
 
-def _variables(*, secret: bool) -> frozenset[str]:
-    return frozenset(
-        name
-        for name, value in os.environ.items()
-        if name.isidentifier()
-        and not _OF_THIS_MACHINE.fullmatch(name)
-        and secret == bool(_SECRET_NAME.search(name) or _SECRET_VALUE.search(value))
-    )
+def _umask() -> int:
+    """`os.umask` reads it only by changing it, which another thread might notice."""
+    fields = dict(line.split(b":", 1) for line in Path("/proc/self/status").read_bytes().splitlines())
+    return int(fields[b"Umask"], 8)
 
 
 @functools.lru_cache(maxsize=4096)
 def _named_in(path: Path, mtime_ns: int, names: frozenset[str]) -> frozenset[str]:
     """Fortran packs its strings with nothing between them, so in a binary any occurrence counts."""
-    if not path.stat().st_size:
+    if not names or not path.stat().st_size:
         return frozenset()
     with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
-        present = [name for name in names if data.find(name.encode()) >= 0]
+        present = [name for name in names if data.find(os.fsencode(name)) >= 0]
         if data[:4] == ELF_MAGIC:
             return frozenset(present)
-        return frozenset(name for name in present if re.search(rb"\b%s\b" % name.encode(), data))
+        return frozenset(name for name in present if re.search(rb"\b%s\b" % re.escape(os.fsencode(name)), data))

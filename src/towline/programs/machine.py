@@ -6,8 +6,9 @@ import shutil
 from collections.abc import Mapping
 from pathlib import Path
 
+from towline.host.elf import is_elf
 from towline.programs.elf import Binary, examine, library_path
-from towline.programs.environment import find_code
+from towline.programs.environment import Shell
 from towline.programs.python import Python, examine_python
 from towline.protocol.base import Refusal
 
@@ -17,7 +18,8 @@ class Machine:
         self._binaries: dict[tuple[Path, str], Binary | Refusal] = {}
         self._pythons: dict[tuple[Path, str, str | None], Python] = {}
         self.which = functools.cache(shutil.which)
-        self.code_in = functools.cache(find_code)
+        self.binaries_in = functools.cache(_binaries_in)
+        self.shell = Shell()
 
     def binary(self, path: Path, directory: Path, env: Mapping[str, str]) -> Binary:
         real = Path(os.path.realpath(path))
@@ -36,3 +38,13 @@ class Machine:
         if key not in self._pythons:
             self._pythons[key] = examine_python(path, directory, env)
         return self._pythons[key]
+
+
+def _binaries_in(directory: Path) -> list[Path]:
+    """The executable programs and libraries in a directory: a job may use any of them."""
+    found = []
+    for parent, folders, names in os.walk(directory):
+        folders[:] = [name for name in folders if not name.startswith(".") and name != "site-packages"]
+        paths = (os.path.join(parent, name) for name in names)
+        found += [Path(path) for path in paths if os.access(path, os.R_OK | os.X_OK) and os.path.isfile(path)]
+    return list(filter(is_elf, found))

@@ -67,18 +67,13 @@ class Resolver:
         """The job's programs, and those of their libraries that the system did not bring."""
         return self.code | {path for path in self._libraries if not path.resolve().is_relative_to("/usr/lib")}
 
-    def finish(self) -> set[Path]:
-        """Returns all the code that the job may run, apart from commands and Python's own modules."""
-        code = {*self.code, *self._libraries, *self._machine.code_in(self._directory)}
+    def finish(self) -> None:
         if self._commands:
             self._commands.add("/bin/sh")  # for `system`, `popen` and the steps
-            self._commands.add_unnamed(self._machine.code_in(self._directory))
+            self._commands.add_unnamed(self._machine.binaries_in(self._directory))
             for python in self._commands.pythons:
                 if "mpi4py" in self._modules and (module := python.open_mpi_module()):
                     raise open_mpi_refusal(module)
-                for package in filter(None, map(python.package, filter(str.isidentifier, self._modules))):
-                    code.update(self._machine.code_in(package) if package.is_dir() else [package])
-        return code
 
     def _add_mentioned(self, texts: Sequence[str]) -> None:
         """Takes in the input directory's binaries and scripts that these arguments or script lines name."""

@@ -1,9 +1,5 @@
 /* The input is TOWLINE_PINNED's value and then an environment, separated by zero bytes. */
 #include "harness.h"
-#define execve shim_execve
-#define execvpe shim_execvpe
-#define execv shim_execv
-#define execvp shim_execvp
 #include "image/environment.c"
 
 void *find_hidden(struct hidden_function *function) { abort(); }

@@ -9,6 +9,8 @@ static size_t reply_bytes;
 
 void *find_hidden(struct hidden_function *function) { abort(); }
 const char *variable(char *const *env, const char *prefix) { return "lib"; }
+size_t room_for_pins(char *const *env) { return 1; }
+char *const *with_pins(char *const *env, void *room) { return env; }
 int shim_active(void) { return 1; }
 void shim_enter(void) {}
 void shim_leave(void) {}

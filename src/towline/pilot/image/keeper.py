@@ -4,6 +4,7 @@ import asyncio
 import errno
 import marshal
 import os
+import resource
 import signal
 import socket
 import subprocess
@@ -12,6 +13,16 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from towline.pilot.image import layout
+from towline.protocol.settings import ProcessSettings
+
+
+def _soft_limits(settings: ProcessSettings | None, stack_bytes: int | None) -> dict[int, int]:
+    limits = dict(settings.soft_limits) if settings else {}
+    if stack_bytes is not None:
+        limits[resource.RLIMIT_STACK] = stack_bytes
+    if 0 <= limits.get(resource.RLIMIT_NOFILE, -1) <= layout.RUN_DIR_FD:
+        limits[resource.RLIMIT_NOFILE] = layout.RUN_DIR_FD + 1
+    return limits
 
 
 class Keeper:
@@ -46,6 +57,8 @@ class Keeper:
         cwd: Path,
         stdio: Sequence[int],
         stack_bytes: int | None = None,
+        *,
+        settings: ProcessSettings | None = None,
     ) -> tuple[int, asyncio.Future[int]]:
         """Returns the pid, and its exit status to come: minus the signal if one kills it."""
         if any("\0" in text for text in (*argv, *env, *env.values())) or any("=" in name or not name for name in env):
@@ -57,7 +70,8 @@ class Keeper:
             "cwd": bytes(cwd),
             "run_dir": bytes(self._run_dir),
             "run_dir_fd": layout.RUN_DIR_FD,
-            "stack_bytes": stack_bytes,
+            "soft_limits": _soft_limits(settings, stack_bytes),
+            "umask": settings.umask if settings else None,
             "ignored": [int(number) for number in layout.SHIELDED],
         }
         async with self._one_spawn:

@@ -29,8 +29,11 @@ def _become(request: dict[str, Any], stdio: list[int], keeper_pid: int) -> NoRet
     for number, fd in enumerate(stdio):
         os.dup2(fd, number)
     os.dup2(os.open(request["run_dir"], os.O_RDONLY), request["run_dir_fd"])
-    if (stack_bytes := request["stack_bytes"]) is not None:
-        resource.setrlimit(resource.RLIMIT_STACK, (stack_bytes, resource.getrlimit(resource.RLIMIT_STACK)[1]))
+    if request["umask"] is not None:
+        os.umask(request["umask"])
+    for limit, soft in request["soft_limits"].items():
+        hard = resource.getrlimit(limit)[1]
+        resource.setrlimit(limit, (min(soft, hard, key=lambda value: value % 2**64), hard))  # -1 is no limit
     for number in _CATCHABLE.difference(request["ignored"]):
         signal.signal(number, signal.SIG_DFL)
     os.execve(request["executable"], request["argv"], request["env"])

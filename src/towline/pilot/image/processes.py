@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
 from towline.host.tasks import together
+from towline.pilot.environment import read_settings
 from towline.pilot.files.outside import WRITABLE_VARIABLE
 from towline.pilot.image import baseline, layout, pages, procfs
 from towline.pilot.image.address_space import MappedFiles
@@ -72,6 +73,7 @@ class Processes:
         writable = context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":")
         self._writable = [os.fsencode(os.path.realpath(path)) for path in writable if path]
         self._stable = StablePaths(context.run_dir, roots)
+        self._settings = read_settings(roots.get("bundle"))
         software = read_software(roots.get("bundle"))
         self._starter = software and Starter(software, roots, context.run_dir, self._stable.of_path)
         self._copies = Copies(context.reader, context.cache_dir)
@@ -102,7 +104,7 @@ class Processes:
             start = self._starter.start(os.path.realpath(executable), file, argv[0], env.get("LD_LIBRARY_PATH", ""))
             file, argv = start.file, [*start.words, *argv[1:]]
             env |= {name: value for name, value in start.env.items() if value}
-        pid, ending = await self._keeper.spawn(file, argv, env, cwd, _fds(stdio))
+        pid, ending = await self._keeper.spawn(file, argv, env, cwd, _fds(stdio), settings=self._settings)
         flags = baseline.flags_in_use(self._context.launch.cpu_flags)
         if 0 <= rank < self._context.launch.spec.ranks:
             self._patience.program_started()
