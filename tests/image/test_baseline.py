@@ -50,4 +50,5 @@ async def test_a_processor_that_lacks_a_feature_is_refused(job, monkeypatch):
 
 def test_every_feature_that_a_site_reports_can_be_hidden():
     maskable = {flag for word in CPUID_WORDS for flag in word}
-    assert set(cpu.cpu_flags()) - maskable <= {"xsave", "xsavec"}
+    features = {flag for flag in cpu.cpu_flags() if not flag.startswith(cpu.VENDOR_PREFIX)}
+    assert features - maskable <= {"xsave", "xsavec"}

@@ -184,3 +184,26 @@ def test_a_flood_of_room_is_given_out_in_short_passes_with_no_time_passing():
     first = only(PlaceJob, bench.scheduler.decide(bench.now_s + 5))
     assert len(first) == 10 and bench.scheduler.wake_at_s == bench.now_s + 5
     assert len(only(PlaceJob, bench.wait(5))) == 90
+
+
+INTEL, AMD = ["avx2", "vendor:GenuineIntel"], ["avx2", "vendor:AuthenticAMD"]
+
+
+@pytest.mark.parametrize("stated", [[], ["avx2"]])
+@pytest.mark.parametrize("any_vendor", [False, True])
+def test_a_job_stays_with_the_vendor_that_has_most_slots(any_vendor, stated):
+    bench = Bench(amd=site(cpu_flags=stated), intel=site(node_limit=2, cpu_flags=stated))
+    bench.tell(bench.running("amd", "x", cpu_flags=AMD), bench.running("intel", "y", cpu_flags=INTEL))
+    places = [each for job in "12" for each in only(PlaceJob, bench.submit(job, 1, any_vendor=any_vendor))]
+    assert {each.shares[0].pilot for each in places} == ({"x", "y"} if any_vendor else {"y"})
+    assert places[0].cpu_flags == (["avx2"] if any_vendor else INTEL)
+
+
+def test_a_job_never_moves_to_another_vendors_node_at_its_own_site():
+    bench = Bench(pool=site(node_limit=2), amd=site())
+    bench.tell(bench.running("pool", "x", cpu_flags=INTEL))
+    bench.submit("1", 1)
+    bench.tell(events.JobStarted(job="1"), bench.running("pool", "y", cpu_flags=AMD))
+    bench.tell(bench.running("amd", "z", cpu_flags=AMD), ended("pool", "x", "lost"))
+    assert not only(PlaceJob, bench.tell(events.JobVacated(job="1")) + bench.wait(60))
+    assert "another vendor's" in " ".join(bench.scheduler.why(bench.now_s, "1"))

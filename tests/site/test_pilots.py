@@ -225,3 +225,17 @@ def test_a_pilot_that_was_found_starting_is_first_reported_when_it_runs():
     rig.join(("found", 0))
     rig.advance(0.01)
     assert rig.pilots["found"].state == "running" and rig.pilots["found"].ends_in_s <= 500
+
+
+def test_a_worker_is_charged_from_its_launch_and_has_its_whole_set_up_time():
+    rig = Rig()
+    rig.order(request())
+    launched_s = rig.now_s
+    rig.queue["p"] = Listed(id="p", state="running", nodes=1, setup_s=900)
+    rig.advance(POLL_S)
+    assert rig.pilots["p"].state == "queued" and rig.pilots["p"].launched_ago_s is not None
+    rig.advance(900)
+    assert rig.pilots["p"].state == "queued"
+    while rig.pilots["p"].state == "queued":
+        rig.advance(1)
+    assert abs(rig.pilots["p"].launched_ago_s - (rig.now_s - launched_s)) < 2

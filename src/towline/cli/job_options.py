@@ -37,6 +37,9 @@ _OPTIONS = [
     click.option(
         "--site", "sites", metavar="NAME", multiple=True, shell_complete=site_names, help="Run only here. Repeatable."
     ),
+    click.option("--vendors", type=click.Choice(["one", "any"]), help="Whether it may move between Intel and AMD."),
+    click.option("--max-slowdown", type=float, metavar="X", help="Never span sites at a higher cost. 1: never span."),
+    click.option("--max-uncopied", metavar="D", help="The most work that may be saved at one site only."),
     click.option("--priority", type=int, metavar="N", help="Higher goes first, within your fair share."),
     click.option("--retries", type=int, metavar="N", help="Times to try again if the program fails. Default: 0."),
     click.option("--stdin", metavar="FILE", help="Standard input for rank 0."),

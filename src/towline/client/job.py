@@ -15,6 +15,7 @@ _PARSERS: dict[str, Callable[[str], object]] = {
     "array": parse_members,
     "time": parse_duration,
     "checkpoint_every": parse_duration,
+    "max_uncopied": parse_duration,
     "memory_per_rank": parse_size,
 }
 
@@ -58,6 +59,9 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     cores_per_rank: int = 1
     memory_per_rank: str | None = None
     sites: list[str] = []
+    vendors: Literal["one", "any"] | None = None
+    max_slowdown: float | None = None
+    max_uncopied: str | None = None
     priority: int = 0
     retries: int = 0
     stdin: str | None = None
@@ -81,6 +85,8 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         self._check_magnitudes()
         if self.cores_per_rank < 1:
             raise ValueError("`cores_per_rank` must be at least 1")
+        if self.max_slowdown is not None and not 1 <= self.max_slowdown < 1e9:
+            raise ValueError("`max_slowdown` must be a number from 1 up, such as 1.5")
         if self.retries < 0:
             raise ValueError("`retries` cannot be negative")
         self._check_restart_rule()

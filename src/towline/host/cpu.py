@@ -4,6 +4,8 @@ from collections.abc import Iterable
 from functools import cache
 from pathlib import Path
 
+VENDOR_PREFIX = "vendor:"  # with the vendor's name, among the features
+
 # Instructions that a compiler or a library may pick at run time, by their names in /proc/cpuinfo.
 _USER_FLAGS = frozenset(
     {
@@ -16,16 +18,18 @@ _USER_FLAGS = frozenset(
 
 @cache
 def cpu_flags() -> list[str]:
-    """This node's features, sorted."""
-    return sorted(flag for flag in _all_flags() if flag in _USER_FLAGS or flag.startswith(("avx512", "amx_")))
+    """This node's features and vendor, sorted."""
+    flags = [flag for flag in _stated("flags") if flag in _USER_FLAGS or flag.startswith(("avx512", "amx_"))]
+    return sorted([*flags, VENDOR_PREFIX + "".join(_stated("vendor_id"))])
 
 
 def can_mask_cpuid() -> bool:
-    return "cpuid_fault" in _all_flags()
+    return "cpuid_fault" in _stated("flags")
 
 
-def _all_flags() -> list[str]:
-    return next(line for line in Path("/proc/cpuinfo").read_text().splitlines() if line.startswith("flags")).split()
+def _stated(field: str) -> list[str]:
+    lines = Path("/proc/cpuinfo").read_text().splitlines()
+    return next(line for line in lines if line.startswith(field)).partition(":")[2].split()
 
 
 def missing_flags(needed: Iterable[str]) -> list[str]:

@@ -79,6 +79,8 @@ class Queue:
             return f"the wall limit is {site.wall_limit_s} s"
         if sum(pilot.state != "ended" for pilot in self.pilots) >= site.max_pilots_queued_or_running:
             return f"at most {site.max_pilots_queued_or_running} pilots may be queued or running"
+        if sum(pilot.state == "queued" for pilot in self.pilots) >= (site.max_pilots_queued or math.inf):
+            return f"at most {site.max_pilots_queued} pilots may be queued"
         return None
 
     def _describe(self, pilot: QueuedPilot) -> Listed:
@@ -92,7 +94,8 @@ class Queue:
         return listed
 
     def _submit(self, request: PilotRequest) -> None:
-        pilot = QueuedPilot(request, self.site.luck(self._seed, next(self._requests), request.nodes))
+        luck = self.site.luck(self._seed, next(self._requests), request.nodes, self._record.now_s)
+        pilot = QueuedPilot(request, luck)
         self.pilots.append(pilot)
         self._note("queued", pilot, wall_s=request.wall_s)
 
@@ -113,7 +116,7 @@ class Queue:
         self._start(self.pilots[-1])
 
     def _start_what_fits(self) -> None:
-        free = self.site.node_limit - sum(pilot.request.nodes for pilot in self.running)
+        free = self.site.granted_nodes - sum(pilot.request.nodes for pilot in self.running)
         for pilot in list(self._eligible):
             if pilot.request.nodes <= free:
                 free -= pilot.request.nodes

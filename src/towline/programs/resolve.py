@@ -10,6 +10,7 @@ from towline.programs.bundle import Bundle
 from towline.programs.commands import Commands, read_script, words_in
 from towline.programs.elf import open_mpi_refusal
 from towline.programs.machine import Machine
+from towline.programs.vendor import suits_any_vendor
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import Program
 
@@ -30,12 +31,14 @@ class Resolver:
         self._modules: set[str] = set()  # that its scripts and arguments may import
         self.code: set[Path] = set()  # the binaries and scripts that the job is seen to run
         self._libraries: set[Path] = set()
+        self._started: set[Path] = set()  # what the ranks run first
 
     def resolve(self, ranks: int, argv: Sequence[str]) -> Program:
         if re.fullmatch(_LAUNCHERS, os.path.basename(argv[0])):
             raise Refusal(f"Towline takes the place of {argv[0]}: name the program itself")
         try:
             path, inside = self._find(argv[0])
+            self._started.add(path)
             if not inside and _INTERPRETER.fullmatch(path.name):
                 uses_mpi = False
             elif is_elf(path):
@@ -66,6 +69,9 @@ class Resolver:
     def own_builds(self) -> set[Path]:
         """The job's programs, and those of their libraries that the system did not bring."""
         return self.code | {path for path in self._libraries if not path.resolve().is_relative_to("/usr/lib")}
+
+    def suits_any_vendor(self) -> bool:
+        return suits_any_vendor(self._started, self._libraries)
 
     def finish(self) -> None:
         if self._commands:

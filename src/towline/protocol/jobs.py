@@ -47,6 +47,9 @@ class JobSpec(Record):
     marker_ranks: int | None = None  # how many ranks write markers; None: all, given `markers_per_rank`
     restart_files: str | None = None  # a glob; None: every file that such a rank writes may be a restart file
     compiled_for: list[str] = []  # processor features that its binaries use without asking
+    any_vendor: bool = False  # it may move between processors of different vendors
+    max_slowdown: float | None = None  # the most that it accepts of spanning sites
+    max_uncopied_s: float | None = None  # the most work that may be saved at one site only
     cores_per_rank: int = 1
     memory_per_rank_bytes: int | None = None
     sites: list[str] = []  # empty: any

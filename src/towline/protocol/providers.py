@@ -98,5 +98,6 @@ class Listed(Record):
     state: Literal["queued", "running", "ended"]
     nodes: int
     ends_in_s: float | None = None  # until its wall limit
+    setup_s: float = 0.0  # how long it may take to set itself up, before its proxies start
     end: Literal["expired", "preempted", "lost"] | None = None
     detail: str = ""

@@ -38,6 +38,7 @@ class PilotNews(Record):
     node_count: int
     nodes: list[NodeInfo] = []
     age_s: float = 0.0  # since it entered this state
+    launched_ago_s: float | None = None  # since the site began to charge for its nodes, joined or not
     ends_in_s: float | None = None  # until its wall limit or, once warned, its kill
     warned: bool = False
     end: PilotEnd | None = None

@@ -34,7 +34,7 @@ def refusal(sites: dict[str, Site], job: JobSubmitted) -> str | None:
     if not fitting:
         needed_gb = (job.memory_per_rank_bytes or 0) / 1e9
         return f"it can never fit: a rank needs {needed_gb:.3g} GB of memory, and no node with enough cores has that"
-    most = {site.name: site.node_limit * ranks for site, ranks in fitting.items()}
+    most = {site.name: site.stated_node_limit * ranks for site, ranks in fitting.items()}
     if job.ranks > sum(most.values()):
         each = ", ".join(f"{name} {ranks}" for name, ranks in most.items())
         return (
@@ -45,4 +45,4 @@ def refusal(sites: dict[str, Site], job: JobSubmitted) -> str | None:
 
 
 def _allowed(sites: dict[str, Site], job: JobSubmitted) -> list[Site]:
-    return [site for name, site in sites.items() if site.node_limit and (not job.sites or name in job.sites)]
+    return [site for name, site in sites.items() if site.stated_node_limit and (not job.sites or name in job.sites)]

@@ -159,4 +159,5 @@ class Scheduler:
         experience.recall(self.state, record)
 
     def used_slot_hours(self, site: str) -> float:
-        return self.state.sites[site].used_slot_s / 3600
+        """What the pilots that have ended there were charged."""
+        return self.state.sites[site].spent_slot_s / 3600

@@ -100,6 +100,7 @@ class Demand:
             for site in job.per_node:
                 self.needs[site].backlog = True
             return
+        home = self._slowest_parts_first(job, home)
         for site, site_ranks in home.items():
             need = self.needs[site]
             if (shape, site) not in self._measured and not job.gang and not job.held:
@@ -114,6 +115,20 @@ class Demand:
             job.asked_at.update(dict.fromkeys(home))
         elif fitting and not earlier:
             self._second_homes.append((job, next(iter(home))))
+
+    def _slowest_parts_first(self, job: Job, home: dict[Site, int]) -> dict[Site, int]:
+        """Paid workers would stand idle while a slow queue has yet to grant the rest of the gang."""
+        waits_s = {
+            site: self._gathering_s(site, self.needs[site].slots + job.footprint(site, ranks))
+            for site, ranks in home.items()
+        }
+        soon_s = self._state.timing.idle_pilot_s
+        slowest_s = max((wait_s for site, wait_s in waits_s.items() if not site.on_demand), default=0.0)
+        return {
+            site: ranks
+            for site, ranks in home.items()
+            if not (site.on_demand and slowest_s > 2 * site.waits.typical_s + soon_s)
+        }
 
     def _delay_s(self, job: Job, site: Site) -> float:
         unspoken_slots = site.running_slots - self.needs[site].slots

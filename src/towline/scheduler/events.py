@@ -35,6 +35,7 @@ class JobSubmitted(Record):
     time_s: float | None = None
     checkpoint_every_s: float | None = None
     priority: int = 0
+    any_vendor: bool = False  # it computes the same on processors of all vendors
     max_slowdown: float | None = None  # the most that it accepts of spanning sites
     max_uncopied_s: float | None = None  # the most work that may be saved at one site only
     # The rest is for a job that is told again after a failover.
@@ -163,7 +164,7 @@ class SiteChanged(Record):
     reachable: bool
     drained: bool = False  # its jobs are moved away and its pilots released
     problem: str | None = None  # what is wrong with its queue
-    used_slot_hours: float | None = None  # after a failover: `Scheduler.used_slot_hours`, as last stored
+    used_slot_hours: float | None = None  # after a failover: what the pilots that have ended were charged
 
 
 class StorageChanged(Record):

@@ -11,6 +11,7 @@ from typing import Annotated
 import msgspec
 
 from towline.scheduler.estimates import SAMPLES_KEPT
+from towline.scheduler.processors import Processors
 from towline.scheduler.sites import DAY_S, WORST_SLOWNESS, Site
 from towline.scheduler.state import State
 
@@ -36,6 +37,7 @@ class _Site(msgspec.Struct, kw_only=True):
     overshot_age_s: Amount | None
     link_slowness: dict[str, Annotated[float, msgspec.Meta(ge=1, le=WORST_SLOWNESS)]]
     cpu_flags: list[str] = []
+    vendors: list[str] = []
 
 
 class _Versioned(msgspec.Struct):
@@ -63,7 +65,8 @@ def _summarize_site(site: Site, now_s: float) -> _Site:
         node_bytes_s=site.node_bytes_s if site.node_rate_is_measured else None,
         overshot_age_s=now_s - site.overshot_at_s if now_s - site.overshot_at_s < DAY_S else None,
         link_slowness={target.name: link.slowness for target, link in site.links.items() if link.slowness > 1},
-        cpu_flags=[] if site.config.cpu_flags else sorted(site.cpu_flags),
+        cpu_flags=[] if site.config.cpu_flags else sorted(site.processors.flags),
+        vendors=sorted(site.processors.vendors),
     )
 
 
@@ -75,7 +78,8 @@ def recall(state: State, data: bytes) -> None:
         if site := state.sites.get(name):
             site.waits.resume((ms / 1000 for ms in learned.started_ms), (ms / 1000 for ms in learned.given_up_ms))
             site.losses.evidence, site.surprises.evidence = learned.losses, learned.surprises
-            site.cpu_flags = site.cpu_flags or frozenset(learned.cpu_flags)
+            flags = site.processors.flags or frozenset(learned.cpu_flags)
+            site.processors = Processors(flags, site.processors.vendors.union(learned.vendors))
             if learned.node_bytes_s:
                 site.note_node_rate(learned.node_bytes_s)
             site.overshot_at_s = -math.inf if learned.overshot_age_s is None else state.now_s - learned.overshot_age_s

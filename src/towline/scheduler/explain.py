@@ -5,6 +5,7 @@ import math
 from towline.scheduler import costs, queue, reservations, sharing
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Job
+from towline.scheduler.processors import Processors, may_suit
 from towline.scheduler.sites import Pilot, Site
 from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
@@ -30,7 +31,8 @@ def reason(state: State, job: Job) -> str | None:
         return f"waiting to try again after {job.false_starts} starts that broke off"
     usable = [site for site in job.per_node if job.can_use(site)]
     if sum(site.node_limit * job.per_node[site] for site in usable) < job.spec.ranks:
-        return "; ".join(_why_closed(site) for site in job.per_node if site not in usable)
+        closed = [_why_closed(job, site) for site in job.per_node if site not in usable]
+        return "; ".join([*closed, *(_grants(site) for site in usable if site.node_limit < site.stated_node_limit)])
     short = [site for site in usable if site.wanted_slots > site.running_slots]
     if coming := [site.name for site in short if site.queued and not _is_troubled(site)]:
         return f"waiting for pilots to start at {', '.join(coming)}"
@@ -48,13 +50,20 @@ def _is_troubled(site: Site) -> bool:
     return bool(site.problem or site.refusals)
 
 
-def _why_closed(site: Site) -> str:
+def _grants(site: Site) -> str:
+    said = f" ({site.refusal})" if site.refusal else ""
+    return f"{site.name} has granted no more than {site.node_limit} of its {site.stated_node_limit} nodes{said}"
+
+
+def _why_closed(job: Job, site: Site) -> str:
     if not site.reachable:
         return f"{site.name} is out of reach"
     if site.drained:
         return f"{site.name} is drained"
     if site.over_budget:
         return f"{site.name} has spent its budget of {site.config.budget_slot_hours:g} slot-hours"
+    if not may_suit(Processors.of(job.cpu_flags).vendors, site.processors):
+        return f"the CPUs at {site.name} are another vendor's, which may change its results (see --vendors)"
     return f"the CPUs at {site.name} differ from those that the job keeps to"
 
 
@@ -122,11 +131,13 @@ def _why_running(state: State, job: Job) -> list[str]:
 
 def _site_line(job: Job, site: Site, room: Room) -> str:
     if not job.can_use(site):
-        return f"{_why_closed(site)}."
+        return f"{_why_closed(job, site)}."
     line = f"{site.name} has room for {room.ranks_at(site)} of its ranks, and runs {site.running_nodes} of "
     line += f"{site.node_limit} nodes; pilots queued: {len(site.queued)}"
     if site.queued and site.waits.typical_s:
         line += f" (a typical wait is {duration(site.waits.typical_s)})"
+    if site.node_limit < site.stated_node_limit:
+        line += f"; {_grants(site)}"
     if _is_troubled(site):
         line += f"; its queue reports: {site.problem or site.refusal}"
     return line + "."
@@ -167,6 +178,8 @@ def _expected_start_s(state: State, job: Job, ahead: list[Job], room: Room) -> f
 
 def pilot_reason(state: State, pilot: Pilot) -> str:
     site = pilot.site
+    if pilot.is_probe and not pilot.nodes:
+        return "queued to find out whether the site grants more nodes again"
     if not pilot.nodes:
         return "queued for waiting jobs" if site.wanted_slots > site.running_slots else "queued as a successor"
     if pilot.gangs:

@@ -8,7 +8,7 @@ from typing import Literal
 
 from towline.protocol.orders import Profile
 from towline.scheduler.events import JobSubmitted
-from towline.scheduler.processors import suits
+from towline.scheduler.processors import baseline_for, may_suit
 from towline.scheduler.sites import Link, Node, Site
 
 Phase = Literal["waiting", "starting", "running", "stopping"]
@@ -206,8 +206,12 @@ class Job:
         return self.slack_s(now_s) >= (OVERESTIMATE - 1) * self.likely_left_s(now_s)
 
     def can_use(self, site: Site) -> bool:
-        lacking = self.cpu_flags and site.cpu_flags and not suits(self.cpu_flags, site.cpu_flags)
-        return site.open and site in self.per_node and not lacking
+        return site.open and site in self.per_node and (not self.cpu_flags or may_suit(self.cpu_flags, site.processors))
+
+    def choose_baseline(self) -> None:
+        if not self.cpu_flags_fixed:
+            sites = [(site.processors, site.config.node_limit * site.config.slots_per_node) for site in self.per_node]
+            self.cpu_flags = baseline_for(sites, self.spec.compiled_for, self.spec.any_vendor)
 
     def footprint(self, site: Site, ranks: int) -> float:
         """The slots that so many ranks take up at a site, with those that their memory or cores leave unusable."""

@@ -10,7 +10,6 @@ from towline.scheduler.checkpoints import Checkpoints
 from towline.scheduler.estimates import blend
 from towline.scheduler.instructions import RefuseJob
 from towline.scheduler.jobs import Gang, Job, User
-from towline.scheduler.processors import baseline_for, with_node
 from towline.scheduler.sites import Node, Pilot, Site
 from towline.scheduler.state import State
 
@@ -22,6 +21,7 @@ class Ledger:
         self._state = state
         self._checkpoints = checkpoints
         self._orders = itertools.count()
+        self._flag_sets: dict[frozenset[str], frozenset[str]] = {}  # thousands of nodes share each
 
     def enter(self, event: events.Event) -> None:
         state = self._state
@@ -44,7 +44,7 @@ class Ledger:
                 was_reachable = site.reachable
                 site.reachable, site.drained, site.problem = event.reachable, event.drained, event.problem
                 if event.used_slot_hours is not None:
-                    site.used_slot_s = max(site.used_slot_s, 3600 * event.used_slot_hours)
+                    site.spent_slot_s = max(site.spent_slot_s, 3600 * event.used_slot_hours)
                 if was_reachable != site.reachable:
                     site.silent_since_s = self._state.now_s
                     for job in site.jobs:
@@ -53,7 +53,7 @@ class Ledger:
                 if site.writable and not event.writable and self._state.copies > 1:
                     self._checkpoints.storage_failed(site)
                 site.writable = event.writable and bool(site.config.stores)
-                site.spare_bytes = math.inf if event.quota_bytes is None else event.quota_bytes - event.used_bytes
+                site.spare_bytes = (event.quota_bytes or math.inf) - event.used_bytes + event.freeable_bytes
 
     def _enter_for_job(self, job: Job, event: events.Event) -> None:
         state = self._state
@@ -113,7 +113,7 @@ class Ledger:
             order=next(self._orders),
             slots=event.ranks * event.cores_per_rank,
             per_node=per_node,
-            cpu_flags=frozenset(event.cpu_flags) or baseline_for(per_node, event.compiled_for),
+            cpu_flags=frozenset(event.cpu_flags),
             cpu_flags_fixed=bool(event.cpu_flags),
             waiting_since_s=state.now_s - event.age_s,
             progress_s=event.progress_s,
@@ -121,6 +121,7 @@ class Ledger:
             checkpoint_sites=[state.sites[name] for name in event.checkpoint_sites if name in state.sites],
             size_bytes=event.state_bytes,
         )
+        job.choose_baseline()
         user.jobs[job] = None
         state.changed = True
         state.refile(job)
@@ -197,6 +198,8 @@ class Ledger:
             site.queued[pilot.id] = pilot
             if news.state == "running":
                 pilot.blocked_s = pilot.requested_s  # its wait is unknown
+        if news.launched_ago_s is not None:
+            pilot.launched_s = min(pilot.launched_s, state.now_s - news.launched_ago_s)
         if news.state == "ended":
             self._pilot_ended(pilot, news)
         elif news.state == "running" and news.nodes:
@@ -217,16 +220,16 @@ class Ledger:
     def _pilot_started(self, pilot: Pilot, news: PilotNews) -> None:
         site, now_s = pilot.site, self._state.now_s
         pilot.started_s, pilot.idle_since_s = now_s - news.age_s, now_s
+        pilot.launched_s = min(pilot.launched_s, pilot.started_s)
         if pilot.blocked_s is None:
             site.waits.started(max(pilot.started_s - pilot.requested_s, 0.0))
         else:
             site.waits.gave_up(pilot.known_wait_s(now_s))
         for index, node in enumerate(news.nodes):
             flags = frozenset(node.cpu_flags) - ({UNMASKED} if site.config.cpu_flags else set())
-            flags = site.cpu_flags if flags == site.cpu_flags else flags  # thousands of nodes share one set
+            flags = self._flag_sets.setdefault(flags, flags)
             pilot.nodes.append(Node(pilot, index, node.slots, node.memory_bytes or math.inf, flags))
-            if not site.config.cpu_flags:
-                self._learn_processors(site, with_node(site, flags))
+            self._learn_processors(site, flags)
             if node.memory_bytes and not site.config.memory_per_node_bytes:
                 self._learn_memory(site, node.memory_bytes)
         pilot.node_count = len(pilot.nodes)
@@ -237,6 +240,8 @@ class Ledger:
         site.running_slots += pilot.slots
         site.free_slots += pilot.slots
         site.last_start_s = now_s
+        site.grants.note_start(site.running_nodes, pilot.known_wait_s(pilot.started_s))
+        site.heed_grants()
 
     def _check_node_limit(self, pilot: Pilot) -> None:
         """A queue holds our requests back at the node limit only if the centre has set the same limit."""
@@ -249,11 +254,11 @@ class Ledger:
             site.overshot_at_s = now_s
 
     def _learn_processors(self, site: Site, flags: frozenset[str]) -> None:
-        if flags != site.cpu_flags:
-            site.cpu_flags = flags
+        processors = site.processors.with_node(flags, keeps_flags=bool(site.config.cpu_flags))
+        if processors != site.processors:
+            site.processors = processors
             for job in self._state.jobs.values():
-                if not job.cpu_flags_fixed:
-                    job.cpu_flags = baseline_for(job.per_node, job.spec.compiled_for)
+                job.choose_baseline()
 
     def _learn_memory(self, site: Site, memory_bytes: int) -> None:
         """Goes by the largest node seen, and refuses the waiting jobs that turn out never to fit."""
@@ -290,7 +295,9 @@ class Ledger:
     def _pilot_ended(self, pilot: Pilot, news: PilotNews) -> None:
         state, site = self._state, pilot.site
         state.forget_pilot(pilot)
-        if not pilot.nodes:
+        if pilot.is_probe and not pilot.nodes:
+            site.probe_at_s, site.refusal = state.now_s + 10 * state.timing.patience_s, news.detail
+        elif not pilot.nodes:
             self._refused(site, news.detail or "the pilot ended before it started")
         elif not pilot.warned and news.end != "expired":
             site.losses.count()

@@ -50,7 +50,8 @@ def leave_closed_sites(state: State) -> None:
     for site in state.sites.values():
         if budget := site.config.budget_slot_hours:
             wind_up_s = min(2 * state.timing.patience_s, 0.1 * site.life_s) + state.tick_s
-            site.over_budget |= site.used_slot_s + site.running_slots * wind_up_s >= 3600 * budget
+            slots = site.running_slots + sum(pilot.charged_slots for pilot in site.queued.values())
+            site.over_budget |= site.used_slot_s(state.now_s) + slots * wind_up_s >= 3600 * budget
         elif budget is not None:
             site.over_budget = True
         if site.open:

@@ -13,10 +13,16 @@ from towline.scheduler import costs, sizing
 from towline.scheduler.demand import Demand, Need
 from towline.scheduler.instructions import RequestPilot
 from towline.scheduler.sites import DAY_S, Pilot, Site
+from towline.scheduler.spanning import limits
 from towline.scheduler.state import State
 
 REQUESTS_PER_GANG = 4  # at a slow site, for each gang that is missing
 STANDING_QUEUE = 0.25  # of the node limit, at a slow site that is in full use
+
+
+def _may_request(site: Site) -> bool:
+    has_place = len(site.queued) < (site.config.max_queued_pilots or math.inf)
+    return has_place and len(site.queued) + len(site.running) < site.config.max_pilots
 
 
 class Provisioning:
@@ -38,9 +44,30 @@ class Provisioning:
             site.wanted_slots = min(need.slots + sizing.spare_slots(site, need), site.slot_limit) if site.open else 0
             idle = self._idle_to_release(site, need)
             self._adjust_queue(site, need, [pilot for pilot, _ in idle])
+            self._watch_grants(site, need)
             # After the cancellations, or a request that is no longer wanted would start in the room this makes.
             for pilot, why in idle:
                 state.release(pilot, why)
+
+    def _watch_grants(self, site: Site, need: Need) -> None:
+        state = self._state
+        wanted_nodes = math.ceil(site.wanted_slots / site.config.slots_per_node - 1e-6)
+        is_asking = not site.problem and (site.refusals or site.dry_s or site.queued)
+        is_limited = site.node_limit < site.stated_node_limit
+        starves = is_limited and any(
+            site in job.per_node and sum(limits(job).values()) < job.spec.ranks
+            for user in state.users.values()
+            for job in user.seekers
+        )
+        site.grants.review(state.now_s, site.running_nodes, wanted_nodes if is_asking else 0, starves)
+        site.heed_grants()
+        state.changed |= is_limited != (site.node_limit < site.stated_node_limit)
+        probes = [pilot for pilot in site.queued.values() if pilot.is_probe]
+        if not (is_limited and site.open and site.running_nodes >= site.node_limit and state.jobs):
+            for probe in probes:
+                state.release(probe, "it is no longer needed")
+        elif not probes and state.now_s >= site.probe_at_s and _may_request(site):
+            self.request(site, 1, sizing.wall_time_s(state, site)).is_probe = True
 
     def release_retired(self, site: Site) -> None:
         for pilot in [pilot for pilot in site.with_room.values() if pilot.retiring and not pilot.gangs]:
@@ -52,6 +79,8 @@ class Provisioning:
         room = site.node_limit - site.running_nodes
         site.dry_s, ripe_sizes = 0.0, []
         for pilot in site.queued.values():
+            if pilot.is_probe:
+                continue
             if pilot.node_count > room:
                 pilot.fits_since_s = None
                 if pilot.blocked_s is None:
@@ -122,7 +151,8 @@ class Provisioning:
             hedge, ahead, unasked = 1, min(ahead, room - short), self._cancel_beyond(site, room)
         gang_nodes = min(sizing.usual_gang_nodes(need), config.max_nodes_per_pilot)
         size = sizing.usual_size(self._state, site, gang_nodes, max(wanted, short), ahead)
-        queued = sorted(site.queued.values(), key=lambda pilot: (pilot.requested_s, pilot.node_count))
+        queued = [pilot for pilot in site.queued.values() if not pilot.is_probe]
+        queued.sort(key=lambda pilot: (pilot.requested_s, pilot.node_count))
 
         # What is left under the node limit may be too small for the usual size, and is asked for separately.
         fillers: list[int] = []

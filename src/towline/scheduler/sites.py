@@ -9,6 +9,8 @@ from typing import TYPE_CHECKING
 from towline.protocol.base import PilotId
 from towline.protocol.deployment import SiteConfig
 from towline.scheduler.estimates import Rate, Waits
+from towline.scheduler.grants import Grants
+from towline.scheduler.processors import Processors
 
 if TYPE_CHECKING:
     from towline.scheduler.jobs import Gang, Job
@@ -45,6 +47,8 @@ class Pilot:
     slots: int = 0
     free_slots: int = 0
     started_s: float = 0.0
+    launched_s: float = math.inf  # since when the site charges for it, which may be long before its proxies join
+    is_probe: bool = False  # it asks a site that seems full for one node more
     deadline_s: float = math.inf
     warned: bool = False
     retiring: bool = False  # it takes no more jobs
@@ -52,19 +56,28 @@ class Pilot:
     idle_since_s: float = 0.0
     gangs: dict[Gang, Job] = field(default_factory=dict)  # running or claimed
 
+    @property
+    def charged_slots(self) -> int:
+        return self.slots or self.node_count * self.site.config.slots_per_node * (self.launched_s < math.inf)
+
+    def charged_slot_s(self, now_s: float) -> float:
+        return self.charged_slots * max(now_s - self.launched_s, 0.0)
+
     def known_wait_s(self, now_s: float) -> float:
         """How long the site's queue, and not our own limit, has kept it waiting."""
         return (now_s if self.blocked_s is None else self.blocked_s) - self.requested_s
 
 
 class Site:
-    def __init__(self, name: str, config: SiteConfig) -> None:
+    def __init__(self, name: str, config: SiteConfig, patience_s: float) -> None:
         self.name = name
         self.config = config
         self.on_demand = config.kind == "on_demand"
-        self.node_limit = min(config.node_limit, config.max_pilots * config.max_nodes_per_pilot)
+        self.stated_node_limit = min(config.node_limit, config.max_pilots * config.max_nodes_per_pilot)
         if config.provider is None:
-            self.node_limit = 0
+            self.stated_node_limit = 0
+        self.grants = Grants(config.queue_wait_s, self.on_demand, patience_s)
+        self.node_limit = self.stated_node_limit  # or less, if it grants less
         self.slot_limit = self.node_limit * config.slots_per_node
         self.life_s = config.wall_limit_s or math.inf
         self.node_bytes_s = config.node_bytes_s or GUESSED_BYTES_S
@@ -72,7 +85,7 @@ class Site:
         self.periodic_node_bytes_s = 0.0  # the best recent rate while ranks ran on, which leave the writing few cores
         self.storage_bytes_s = config.storage_bytes_s or GUESSED_BYTES_S
         self.uplink_bytes_s = config.uplink_bytes_s or math.inf
-        self.cpu_flags = frozenset(config.cpu_flags)
+        self.processors = Processors.of(config.cpu_flags)
         self.node_memory_bytes = config.memory_per_node_bytes or math.inf
 
         self.reachable = False
@@ -82,7 +95,7 @@ class Site:
         self.problem: str | None = None
         self.writable = bool(config.stores)
         self.spare_bytes = math.inf
-        self.used_slot_s = 0.0
+        self.spent_slot_s = 0.0  # by pilots that have ended
 
         self.queued: dict[PilotId, Pilot] = {}
         self.running: dict[PilotId, Pilot] = {}
@@ -97,7 +110,7 @@ class Site:
         self.requests_made = 0
         self.refusals = 0  # in a row
         self.refusal = ""
-        self.retry_at_s = -math.inf
+        self.retry_at_s = self.probe_at_s = -math.inf
         self.last_start_s = -math.inf
         self.dry_s = 0.0  # how long no pilot has started, although a request had room to
         self.blocked_at_s = -math.inf  # when a request that had waited long enough was last held by our own limit
@@ -116,6 +129,14 @@ class Site:
     def open(self) -> bool:
         """Whether jobs may be placed and pilots requested here."""
         return self.reachable and not self.drained and not self.over_budget
+
+    def heed_grants(self) -> None:
+        self.node_limit = int(min(self.stated_node_limit, self.grants.most_nodes))
+        self.slot_limit = self.node_limit * self.config.slots_per_node
+
+    def used_slot_s(self, now_s: float) -> float:
+        pilots = (*self.queued.values(), *self.running.values())
+        return self.spent_slot_s + sum(pilot.charged_slot_s(now_s) for pilot in pilots)
 
     def note_node_rate(self, bytes_s: float, parked: bool = True) -> None:
         """Goes by the best recent rate: a worse one shows only that the storage was busy."""

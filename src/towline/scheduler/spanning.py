@@ -36,6 +36,8 @@ def _cost(job: Job, sites: dict[Site, int]) -> float:
 
 def is_worth_spanning(job: Job, sites: dict[Site, int], now_s: float) -> bool:
     slowdown = costs.slowdown(job, sites)
+    if slowdown > (job.spec.max_slowdown or math.inf) or job.spec.max_slowdown == 1:
+        return False
     if _cost(job, sites) > worst_slowdown(job, now_s - job.waiting_since_s, now_s):
         return False
     return must_span(job) or all(

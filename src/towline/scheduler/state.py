@@ -18,7 +18,7 @@ class State:
     def __init__(self, sites: dict[str, SiteConfig], links: list[LinkConfig], timing: Timing) -> None:
         self.timing = timing
         self.tick_s = timing.patience_s / 3  # slow changes are looked at this often
-        self.sites = {name: Site(name, config) for name, config in sites.items()}
+        self.sites = {name: Site(name, config, timing.patience_s) for name, config in sites.items()}
         configured = {frozenset(link.between): link for link in links}
         for one, other in itertools.permutations(self.sites.values(), 2):
             link = configured.get(frozenset((one.name, other.name)))
@@ -52,7 +52,6 @@ class State:
             if elapsed_s == math.inf:
                 site.silent_since_s = now_s
             if site.running:
-                site.used_slot_s += elapsed_s * site.running_slots
                 site.losses.expose(elapsed_s * len(site.running))
                 site.surprises.expose(elapsed_s * site.job_pilots)
 
@@ -205,6 +204,7 @@ class State:
     def forget_pilot(self, pilot: Pilot) -> None:
         site = pilot.site
         del self.pilots[pilot.id]
+        site.spent_slot_s += pilot.charged_slot_s(self.now_s)
         self.released[pilot.id] = None
         if len(self.released) > RELEASED_IDS_KEPT:
             del self.released[next(iter(self.released))]

@@ -98,11 +98,30 @@ class Site(Part, kw_only=True):
     uplink_bytes_s: Positive
     node_bytes_s: Positive
     storage_bytes_s: Positive
+    storage_quota_bytes: Positive | None = None
+    max_pilots_queued: Count | None = None
+    granted_node_limit: Annotated[int, msgspec.Meta(ge=0, le=10_000_000)] | None = None
+    queue_wait_changes_every_s: Positive | None = None
 
-    def luck(self, seed: int, request: int | str, nodes: int) -> PilotLuck:
+    @property
+    def granted_nodes(self) -> int:
+        return self.node_limit if self.granted_node_limit is None else self.granted_node_limit
+
+    def shared_wait_s(self, seed: int, now_s: float) -> float:
+        """The queue's wait at this instant, where requests share it."""
+        index, part = divmod(now_s / (self.queue_wait_changes_every_s or math.inf), 1)
+        draws = (random.Random(f"{seed}/{self.name}/wait {int(index) + each}") for each in (0, 1))
+        before_s, after_s = map(self.queue_wait.draw_s, draws)
+        return before_s + part * (after_s - before_s)
+
+    def luck(self, seed: int, request: int | str, nodes: int, now_s: float = 0.0) -> PilotLuck:
         """The draws for this site's k-th request, counting from 0. Initial pilot i passes `f"initial {i}"`."""
         luck = random.Random(f"{seed}/{self.name}/{request}")
-        wait_s = self.queue_wait.draw_s(luck) * (1 + 0.25 * math.log2(max(nodes, 8) / 8))
+        if self.queue_wait_changes_every_s:
+            wait_s = self.shared_wait_s(seed, now_s) * luck.uniform(0.9, 1.1)
+        else:
+            wait_s = self.queue_wait.draw_s(luck)
+        wait_s *= 1 + 0.25 * math.log2(max(nodes, 8) / 8)
         preempted_after_s = _exponential_s(luck, self.preemption.per_pilot_hour)
         warned = luck.random() >= self.preemption.no_notice_probability
         return PilotLuck(wait_s, preempted_after_s, warned, _exponential_s(luck, self.crashes_per_node_hour * nodes))
@@ -121,6 +140,7 @@ class Site(Part, kw_only=True):
             node_limit=self.node_limit,
             max_nodes_per_pilot=self.max_nodes_per_pilot,
             max_pilots=self.max_pilots_queued_or_running,
+            max_queued_pilots=self.max_pilots_queued,
             wall_limit_s=self.wall_limit_s,
             kill_after_term_s=self.kill_after_term_s,
             notice_s=self.preemption.notice_s,
@@ -170,10 +190,6 @@ class Member(Part, kw_only=True):
     fails_after_run_s: Amount | None = None
     cancel_s: Amount | None = None
     unplaceable: bool = False
-
-    @property
-    def must_complete(self) -> bool:
-        return self.fails_after_run_s is None and self.cancel_s is None and not self.unplaceable
 
 
 FaultKind = Literal[

@@ -31,6 +31,8 @@ class Pilot:
     nodes: dict[int, Node] = field(default_factory=dict)
     listed: Listed | None = None  # the queue's last word; None if it has never shown the pilot
     misses: int = 0  # polls in a row that should have shown it
+    seen_queued_at_s: float = 0.0
+    launched_at_s: float | None = None  # the earliest that the site can have begun to charge for it
     starting_at_s: float | None = None
     deadline_s: float | None = None
     kill_at_s: float | None = None  # once warned
@@ -71,6 +73,7 @@ class Pilot:
             node_count=self.request.nodes,
             nodes=[self.nodes[index].info for index in range(self.request.nodes)] if running else [],
             age_s=now_s - self.since_s,
+            launched_ago_s=None if self.launched_at_s is None else now_s - self.launched_at_s,
             ends_in_s=max(0.0, ends_at_s - now_s) if running and ends_at_s is not None else None,
             warned=self.kill_at_s is not None,
             end=self.end,

@@ -56,7 +56,7 @@ class Pilots:
         node.link, node.heard_at_s, node.retie_at_s = link, now_s, now_s
         self.links[link] = (pilot.id, join.node)
         if pilot.starting_at_s is None:
-            pilot.starting_at_s = now_s
+            pilot.starting_at_s, pilot.launched_at_s = now_s, now_s - join.up_s
             self.wants_poll = True  # the queue knows the deadline better
         if pilot.request.wall_s is not None:
             self._bring_forward(pilot, now_s + pilot.request.wall_s - join.up_s)
@@ -105,13 +105,18 @@ class Pilots:
 
     def listed(self, pilot: Pilot, listed: Listed, asked_at_s: float, now_s: float) -> None:
         pilot.listed, pilot.misses = listed, 0
-        if not pilot.request.nodes:
+        if listed.state == "queued":
+            pilot.seen_queued_at_s = asked_at_s
+        if is_stranger := not pilot.request.nodes:
             pilot.request = PilotRequest(id=pilot.id, nodes=listed.nodes)
             if listed.state == "queued":  # one that is starting would be cancelled as a surplus request
                 self._on_change(pilot)
         if listed.state == "running":
             if pilot.starting_at_s is None:
                 pilot.starting_at_s = now_s
+                pilot.launched_at_s = max(pilot.submitted_at_s, pilot.seen_queued_at_s)
+                if pilot.state == "queued" and not is_stranger:
+                    self._on_change(pilot)
             if listed.ends_in_s is not None:
                 self._bring_forward(pilot, asked_at_s + listed.ends_in_s)
         elif listed.state == "queued" and pilot.state == "queued" and listed.detail != pilot.detail:
@@ -133,6 +138,7 @@ class Pilots:
         quiet = not pilot.nodes or silence_s > timing.lease_s / 2
         in_grace = pilot.kill_at_s is not None and now_s < pilot.kill_at_s and bool(pilot.links)
         ends_at_s = pilot.deadline_s if pilot.kill_at_s is None else pilot.kill_at_s
+        setup_s = pilot.listed.setup_s if pilot.listed else 0.0
         if pilot.listed and pilot.listed.state == "ended" and not in_grace:
             detail = pilot.listed.detail or "the queue says that it has ended"
         elif pilot.misses >= 2 and quiet and (pilot.listed or pilot.nodes):
@@ -144,7 +150,7 @@ class Pilots:
         elif (
             pilot.state == "queued"
             and pilot.starting_at_s is not None
-            and now_s - pilot.starting_at_s > _START_PATIENCES * timing.patience_s
+            and now_s - pilot.starting_at_s > _START_PATIENCES * timing.patience_s + setup_s
         ):
             detail = f"it started, but only {len(pilot.nodes)} of its proxies reached the agent"
         else:

@@ -96,7 +96,8 @@ class Pilots:
     def _take_in(self, pilot: Pilot, news: PilotNews) -> bool:
         """Returns whether anything worth storing has changed."""
         unix_s = self._context.unix_s
-        before = (pilot.acknowledged, pilot.news.state, pilot.news.nodes, pilot.news.warned)
+        before = (pilot.acknowledged, pilot.news.state, pilot.news.nodes, pilot.news.warned, pilot.launched_at)
+        self._note_launch(pilot, news)
         pilot.acknowledged, pilot.news = True, news
         if news.state == "running":
             pilot.slots = sum(node.slots for node in news.nodes)
@@ -107,13 +108,20 @@ class Pilots:
         if news.ends_in_s is not None and abs(unix_s + news.ends_in_s - (pilot.deadline_at or 0)) > DEADLINE_SLACK_S:
             pilot.deadline_at = unix_s + news.ends_in_s
             return True
-        return before != (True, news.state, news.nodes, news.warned)
+        return before != (True, news.state, news.nodes, news.warned, pilot.launched_at)
+
+    def _note_launch(self, pilot: Pilot, news: PilotNews) -> None:
+        site = self._context.deployment.sites.get(pilot.site)
+        if site and pilot.launched_at is None and news.launched_ago_s is not None:
+            pilot.launched_at = self._context.unix_s - news.launched_ago_s
+            pilot.slots = pilot.slots or news.node_count * site.slots_per_node
 
     def _end(self, pilot: Pilot, news: PilotNews) -> None:
         context, past = self._context, self._context.ledger.past_pilots
         self._pilots.drop(news.id)
         self._ordered_s.pop(news.id, None)
         self._missing_s.pop(news.id, None)
+        self._note_launch(pilot, news)
         pilot.news = msgspec.structs.replace(news, nodes=[])
         pilot.ended_at = context.unix_s
         past.put(news.id, pilot)
@@ -123,10 +131,10 @@ class Pilots:
         if pilot.site in context.deployment.sites:
             if not pilot.released:
                 self._tell_scheduler(pilot.site, news)
-            if pilot.started_at is not None:
+            if slot_s := pilot.granted_slot_s(pilot.ended_at):
                 site = context.edit_site(pilot.site)
-                site.granted_slot_s += pilot.slots * max(0.0, pilot.ended_at - pilot.started_at)
-                site.used_slot_hours = context.scheduler.used_slot_hours(pilot.site)
+                site.granted_slot_s += slot_s
+                site.used_slot_hours += slot_s / 3600
         self._on_end(pilot)
 
     def _send_order(self, pilot: Pilot) -> None:
@@ -144,7 +152,8 @@ class Pilots:
         unix_s = self._context.ledger.meta.committed_at
         age_s = self._context.inherited_age_s(pilot.started_at or pilot.requested_at)
         ends_in_s = None if pilot.deadline_at is None else max(0.0, pilot.deadline_at - unix_s)
-        return msgspec.structs.replace(pilot.news, age_s=age_s, ends_in_s=ends_in_s)
+        launched_ago_s = pilot.launched_at and self._context.inherited_age_s(pilot.launched_at)
+        return msgspec.structs.replace(pilot.news, age_s=age_s, ends_in_s=ends_in_s, launched_ago_s=launched_ago_s)
 
 
 def _endpoints(news: PilotNews) -> list[Endpoint]:

@@ -171,10 +171,15 @@ class Pilot(Record, omit_defaults=True):
     warned_at: float | None = None
     ended_at: float | None = None
     slots: int = 0
+    launched_at: float | None = None  # since when the site charges for it, if that is before `started_at`
+
+    def granted_slot_s(self, until_at: float) -> float:
+        since_at = min(filter(None, (self.launched_at, self.started_at)), default=until_at)
+        return self.slots * max(0.0, until_at - since_at)
 
 
 class Site(Record):
     drained: bool = False
     granted_slot_s: float = 0.0  # by pilots that have ended
     useful_slot_s: float = 0.0
-    used_slot_hours: float = 0.0  # the scheduler's count against the budget
+    used_slot_hours: float = 0.0  # the count against the budget, of pilots that have ended

@@ -86,10 +86,11 @@ class Views:
         for pilot in self._ledger.pilots.values():
             if (status := statuses.get(pilot.site)) and pilot.started_at is None:
                 status.pilots_queued += 1
-            elif status and pilot.started_at is not None:
+            elif status:
                 status.pilots_running += 1
                 status.slots += pilot.slots
-                status.granted_slot_s += pilot.slots * max(0.0, self._context.unix_s - pilot.started_at)
+            if status:
+                status.granted_slot_s += pilot.granted_slot_s(self._context.unix_s)
         for job, active in self._lifecycle.runs.active.items():
             for site, ranks in active.run.sites.items():
                 if site in statuses:

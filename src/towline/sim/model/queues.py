@@ -39,7 +39,7 @@ class Queues:
         self.pilots: dict[str, Pilot] = {}
         self.live: dict[str, dict[Pilot, None]] = {name: {} for name in world.sites}
         self._ripe: dict[str, dict[Pilot, None]] = {name: {} for name in world.sites}
-        self._free_nodes = {name: site.node_limit for name, site in world.sites.items()}
+        self._free_nodes = {name: site.granted_nodes for name, site in world.sites.items()}
         self.requests = dict.fromkeys(world.sites, 0)
         self.most_queued = dict.fromkeys(world.sites, 0)
         self._queued = dict.fromkeys(world.sites, 0)
@@ -57,10 +57,11 @@ class Queues:
         site = self._world.sites[name]
         if not 1 <= nodes <= site.max_nodes_per_pilot or (wall_s or math.inf) > (site.wall_limit_s or math.inf):
             raise AssertionError(f"{name} was asked for {nodes} nodes for {wall_s} s, which is beyond its limits")
-        luck = site.luck(self._world.seed, self.requests[name], nodes)
+        luck = site.luck(self._world.seed, self.requests[name], nodes, self._clock.now_s)
         self.requests[name] += 1
         pilot = self._add(Pilot(pilot_id, site, nodes, wall_s, luck, self._clock.now_s))
-        if len(self.live[name]) > site.max_pilots_queued_or_running or self._world.has("queue_down", name):
+        is_over = len(self.live[name]) > site.max_pilots_queued_or_running
+        if is_over or self._queued[name] > (site.max_pilots_queued or math.inf) or self._world.has("queue_down", name):
             self.end(pilot, "refused")
         else:
             self.most_queued[name] = max(self.most_queued[name], self._queued[name])
@@ -172,6 +173,7 @@ class Queues:
         elif pilot.joined and pilot.span:
             news.state, news.warned = "running", pilot.span.warned_s is not None
             news.nodes = [NodeInfo(endpoint=Endpoint(site.name, ""), slots=site.slots_per_node)] * pilot.nodes
+            news.launched_ago_s = now_s - pilot.span.start_s
             news.ends_in_s = pilot.ends_s - now_s if pilot.ends_s < math.inf else None
         return PilotChanged(site=site.name, news=news)
 

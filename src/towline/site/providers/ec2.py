@@ -147,7 +147,7 @@ HOME=$PWD "${{become[@]}}" {shlex.join(watcher)}{listen} -- {proxy}
             if (id := self._site.pilot_named(name)) is None:
                 continue
             state, reason = instance["State"]["Name"], instance.get("StateReason", {})
-            listed = Listed(id=id, state="queued" if state == "pending" else "running", nodes=1)
+            listed = Listed(id=id, state="running", nodes=1, setup_s=self._site.home.deployment.timing.orphan_s)
             if state not in ("pending", "running"):
                 listed.state, listed.detail = "ended", f"EC2 says {state}: {reason.get('Message', 'no reason given')}"
                 listed.end = "preempted" if reason.get("Code", "").startswith("Server.SpotInstance") else None
