@@ -12,6 +12,7 @@ import click.shell_completion
 from towline import deploy
 from towline.cli.common import connect, note, site_names
 from towline.client.session import default_home
+from towline.deploy.leftovers import settle_pilots
 from towline.host import supervisor
 from towline.host.home import Home
 from towline.protocol.identity import Identity
@@ -120,7 +121,16 @@ def up(sites: tuple[str, ...], foreground: bool) -> None:
 @click.command()
 def down() -> None:
     """Stop this host's daemons. Jobs are kept, and go on after `up`."""
-    note("stopped" if supervisor.stop(Home(default_home())) else "no daemons of this deployment run on this host")
+    home = Home(default_home())
+    was_running = supervisor.stop(home)
+    left = settle_pilots(home)
+    note("the daemons have stopped" if was_running else "no daemons of this deployment run on this host")
+    for site, pilots in left.items():
+        note(
+            f"{len(pilots)} pilot{'s' * (len(pilots) > 1)} may still be in the queue at {site}, and hold nodes there."
+            f" Each ends once it has run for {home.deployment.timing.orphan_s:g} s with no agent. To free them now,"
+            f" run `towline up` and `towline drain {site}`, or cancel the queue's jobs that are named towline-*"
+        )
 
 
 @click.command()
