@@ -105,6 +105,7 @@ async def test_a_user_sees_and_changes_only_their_own_jobs(rig):
         api.GetStory(id=job),
         api.Explain(id=job),
         api.Cancel(ids=[job]),
+        api.SendSignal(key="k", ids=[job], number=10),
         api.Rerun(key="k", ids=[job]),
         api.Remove(ids=[job]),
         api.Pin(id=job, root=status.inputs.root, for_s=1),
@@ -117,7 +118,8 @@ async def test_a_user_sees_and_changes_only_their_own_jobs(rig):
     assert (timeline.jobs, timeline.runs) == ([], [])
     assert await bob.leader.call(await bob.upload("same key", "sleep 0", 1), list[str]) != [job]
     assert await ann.leader.call(api.Cancel(ids=[]), list[JobStatus]) == []
-    (cancelled,) = await rig.admin.leader.call(api.Cancel(ids=[job]), list[JobStatus])
+    await rig.admin.leader.call(api.Cancel(ids=[job]), list[JobStatus])
+    cancelled = await ended(ann, job)
     assert (cancelled.state, cancelled.reason) == ("cancelled", "cancelled by admin")
 
 

@@ -277,7 +277,7 @@ def test_cancelling_in_any_state_leaves_nothing_behind(stage):
     scene.until(lambda: STAGES[stage](scene.record(job)), step_s=0.005)
     scene.users[0].cancel(job)
     scene.settle()
-    assert scene.record(job).outcome == ("completed" if stage == "completed" else "cancelled")
+    assert scene.record(job).outcome == ("completed" if stage in ("committing output", "completed") else "cancelled")
 
 
 def test_of_two_gangs_that_each_need_the_whole_pool_one_runs_and_the_other_holds_nothing():
@@ -342,7 +342,7 @@ def test_a_restore_that_keeps_failing_on_healthy_pilots_fails_the_job(monkeypatc
     scene.until_checkpoints(job, 1)
 
     async def fail_to_restore(crew, phase, saved):
-        crew._context.break_off("no room for its memory", "restore")
+        crew._context.break_off("no room for its memory")
         await asyncio.Event().wait()
 
     monkeypatch.setattr(Crew, "load", fail_to_restore)

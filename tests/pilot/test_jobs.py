@@ -1,5 +1,6 @@
 """What a job's spec asks of its proxies, and how its end is judged."""
 
+import asyncio
 import signal
 
 import msgspec
@@ -7,7 +8,7 @@ import psutil
 import pytest
 
 from towline.protocol.jobs import Program, SuccessCheck
-from towline.protocol.orders import Broken, Exited, Started
+from towline.protocol.orders import Broken, Exited, Signal, Started
 
 
 async def outcome(rig, spec, nodes):
@@ -99,3 +100,30 @@ async def test_a_rank_killed_from_outside_has_not_failed(rig, warned, cause):
         node.process.send_signal(signal.SIGTERM)
     assert (await run.report(Broken)).cause == cause
     assert not run.reports(Exited)
+
+
+async def test_a_signal_reaches_the_ranks_once_whichever_checkpoint_they_resume_from(rig):
+    script = "trap 'echo got it' USR1; trap 'exit 0' USR2; echo up; while :; do sleep 0.05; done"
+    spec, nodes = await rig.spec(2, "sh", "-c", script), await rig.add_nodes("a", "a")
+
+    async def cut_once(run, printed):
+        while await rig.printed(stored := await run.cut()) != printed:
+            await asyncio.sleep(0.05)
+        return stored
+
+    def send(run, *numbers):
+        run.nodes[0].order(Signal(incarnation=run.incarnation, numbers=list(numbers)))
+
+    run = rig.launch(spec, nodes)
+    await run.report(Started)
+    before = await cut_once(run, "up\n" * 2)
+    send(run, signal.SIGUSR1)
+    send(run, signal.SIGUSR1)
+    after = await cut_once(run, "up\ngot it\n" * 2)
+    for checkpoint in (before, after):
+        await run.stop()
+        run = rig.launch(spec, nodes, resume=checkpoint)
+        send(run, signal.SIGUSR1)
+        await cut_once(run, "up\ngot it\n" * 2)
+        send(run, signal.SIGUSR1, signal.SIGUSR2)
+        assert await rig.printed(await run.report(Exited)) == "up\ngot it\n" * 2

@@ -1,7 +1,9 @@
 """What the commands share: the connection, argument types, and writing to the terminal."""
 
 import contextlib
+import os
 import re
+import select
 import sys
 from collections.abc import Iterable, Iterator, Sequence
 
@@ -22,7 +24,11 @@ _ESCAPE_SEQUENCE = re.compile(r"\x1b\[[0-9;?]*[A-Za-z]")
 
 def connect() -> Client:
     wake_embedded(Home(default_home()))
-    return Client(on_delay=lambda: note("waiting for a coordinator to answer"))
+    return Client(on_delay=note_delay)
+
+
+def note_delay() -> None:
+    note("waiting for a coordinator to answer")
 
 
 def site_names(_: click.Context, __: click.Parameter, start: str) -> list[str]:
@@ -102,9 +108,17 @@ def show_live(events: Iterable[Line | Restart], *, stdout: bool, stderr_to: str 
             origin = "the start" if resumed is None else f"checkpoint {resumed}"
             note(f"job {event.job} restarts from {origin} on {placement(event.incarnation.sites)}")
         elif target := (stderr_to if event.stderr else "stdout" if stdout else None):
-            stream = getattr(sys, target).buffer
-            stream.write(event.data)
-            stream.flush()
+            _write_all(getattr(sys, target).fileno(), event.data)
+
+
+def _write_all(fd: int, data: bytes) -> None:
+    """Past Python's buffers, whose lock a thread that waits for a slow reader would hold against the exit."""
+    rest = memoryview(data)
+    while rest:
+        try:
+            rest = rest[os.write(fd, rest) :]
+        except BlockingIOError:
+            select.select([], [fd], [])
 
 
 def exit_by_outcome(jobs: Sequence[JobStatus]) -> None:

@@ -71,12 +71,15 @@ def fetch(ids: list[JobId], directory: Path) -> None:
             if job.state not in ENDED or not job.snapshot:
                 what = f"checkpoint {job.checkpoints[-1].number}" if job.snapshot and job.checkpoints else "its inputs"
                 note(f"job {job.id} is {job.state}: {target} holds {what}")
+            elif job.state != "completed":
+                what = "its files as they stood" if job.partial else f"checkpoint {job.checkpoints[-1].number}"
+                note(f"job {job.id} {job.state}: {target} holds {what}")
 
 
 @click.command()
 @_ids
 def cancel(ids: list[JobId]) -> None:
-    """End jobs, whether they wait or run."""
+    """End jobs, whether they wait or run. Their files and output are kept as they stand."""
     with connect() as client:
         jobs = client.cancel(ids)
     for state in ("completed", "failed"):

@@ -4,12 +4,13 @@ import contextlib
 import os
 import shlex
 import signal
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import click
 
+from towline.cli.attending import Attendant
 from towline.cli.common import (
     as_ranges,
     connect,
@@ -17,9 +18,9 @@ from towline.cli.common import (
     harmless,
     json_option,
     note,
+    note_delay,
     print_json,
     progress_bar,
-    show_live,
 )
 from towline.cli.job_options import build_job, job_options
 from towline.cli.stdin import refuse_late_stdin, saved_stdin
@@ -40,7 +41,7 @@ from towline.protocol.jobs import JobSpec
 def run(output: str | None, **options: Any) -> None:
     """Run a program as mpiexec would, and wait for it.
 
-    With no deployment, it runs on this machine. Interrupting it cancels the job.
+    With no deployment, it runs on this machine. Interrupting it cancels the job, and brings its files back.
     """
     job = build_job(**options)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -55,14 +56,18 @@ def run(output: str | None, **options: Any) -> None:
             if "TOWLINE_HOME" in os.environ:
                 note(f"there is no deployment in {default_home()}, so this runs on this machine")
             home = stack.enter_context(temporary_deployment(_slots(members)))
-            client = stack.enter_context(Client(home.path))
+            client = stack.enter_context(Client(home.path, on_delay=note_delay))
         with progress_bar("Sending") as progress:
             ids = client.submit_members(members, job.key, progress)
-        _follow(client, ids)
+        attendant = Attendant(client, ids)
+        stack.enter_context(attendant.taking_signals())
+        with _keeping_the_work(client, ids, ended=False):
+            attendant.wait()
         if takes_stdin:
             refuse_late_stdin()
-        for job_id, destination in zip(ids, destinations, strict=True):
-            _bring_back(client, job_id, destination, whole=bool(output))
+        with _keeping_the_work(client, ids, ended=True):
+            for job_id, destination in zip(ids, destinations, strict=True):
+                _bring_back(client, job_id, destination, whole=bool(output))
         exit_by_outcome(client.jobs(ids))
 
 
@@ -138,23 +143,24 @@ def _destinations(members: Sequence[Member], output: str | None) -> list[Path]:
 
 
 def _bring_back(client: Client, job: JobId, destination: Path, *, whole: bool) -> None:
+    with progress_bar("Fetching") as progress:
+        if whole:
+            client.fetch(job, destination, progress)
+        else:
+            for path in client.update_inputs(job, destination, progress):
+                note(f"you and the job both changed a file. Your version is now {path}")
+
+
+@contextlib.contextmanager
+def _keeping_the_work(client: Client, ids: Sequence[JobId], *, ended: bool) -> Iterator[None]:
+    """If the block fails, says how to get at the jobs."""
     try:
-        with progress_bar("Fetching") as progress:
-            if whole:
-                client.fetch(job, destination, progress)
-            else:
-                for path in client.update_inputs(job, destination, progress):
-                    note(f"you and the job both changed a file. Your version is now {path}")
+        yield
     except BaseException:
         if client.home.path != Home(default_home()).path:  # a temporary deployment holds the only copy
             keep_marker(client.home).touch()
-        again = f"TOWLINE_HOME={shlex.quote(str(client.home.path))} towline fetch {job} DIR"
-        note(f"the results were not all written, but they are kept: {again}")
+        command, these = f"TOWLINE_HOME={shlex.quote(str(client.home.path))} towline", as_ranges(ids)
+        if not ended:
+            note(f"the job is kept, and may not have ended. To end it: {command} cancel {these}")
+        note(f"the results were not all written, but they are kept: {command} fetch {these} DIR")
         raise
-
-
-def _follow(client: Client, ids: Sequence[JobId]) -> None:
-    try:
-        show_live(client.follow(ids), stdout=True, stderr_to="stderr")
-    except (KeyboardInterrupt, BrokenPipeError):
-        exit_by_outcome(client.cancel(ids))

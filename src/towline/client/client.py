@@ -21,7 +21,7 @@ from towline.host.tasks import cancel_all
 from towline.protocol import api
 from towline.protocol.base import JobId, Message, Refusal
 from towline.protocol.identity import Identity
-from towline.protocol.jobs import JobSpec, JobStatus, StoryLine
+from towline.protocol.jobs import ENDED, JobSpec, JobStatus, StoryLine
 from towline.protocol.timeline import Timeline
 from towline.store.api import StoreError
 from towline.store.tree import Progress
@@ -41,7 +41,8 @@ class Client:
     """A connection to the deployment in `home` (default: $TOWLINE_HOME, else ~/.towline). Close it, or use `with`.
 
     Calls follow the leader through a failover. They raise Refusal if they are turned down, and ConnectionError if
-    no coordinator answers for `patience_s`. `on_delay` is called if the first answer takes more than a few seconds.
+    no coordinator answers for `patience_s`. `on_delay` is called if the first answer takes more than a few seconds,
+    and when a call that waits for jobs begins to wait out an outage.
     Wherever a job's id is taken, `last` means the caller's newest job.
     """
 
@@ -134,7 +135,15 @@ class Client:
         return self._run(download.update_inputs(self._session, self.status(job), Path(directory), progress))
 
     def cancel(self, ids: Sequence[JobId]) -> list[JobStatus]:
-        return [job for batch in _batches(ids) for job in self._call(api.Cancel(ids=batch), list[JobStatus])]
+        """Returns once they have ended. A job that runs first has its files and output saved as they stand."""
+        jobs = [job for batch in _batches(ids) for job in self._call(api.Cancel(ids=batch), list[JobStatus])]
+        ended = {job.id: job for job in self.wait([job.id for job in jobs if job.state not in ENDED])}
+        return [ended.get(job.id, job) for job in jobs]
+
+    def signal(self, ids: Sequence[JobId], number: int) -> list[JobId]:
+        """Sends SIGUSR1 or SIGUSR2 to the jobs' ranks. Returns the jobs that get it: those that have started."""
+        requests = (api.SendSignal(key=secrets.token_hex(8), ids=batch, number=number) for batch in _batches(ids))
+        return [job for request in requests for job in self._call(request, list[JobId])]
 
     def rerun(self, ids: Sequence[JobId]) -> list[JobId]:
         """Submits ended jobs again, with the inputs that they had."""

@@ -100,12 +100,19 @@ async def changes(session: Session, ids: Sequence[JobId]) -> AsyncGenerator[list
     """Yields the jobs' statuses at once and after each change, until all have ended. Outages are waited out."""
     news = await session.leader.call(AwaitChange(ids=list(ids)), Changes)
     jobs = {job.id: job for job in news.jobs}
+    in_outage = False
     while True:
         yield list(jobs.values())
         if not (unfinished := [job.id for job in jobs.values() if job.state not in ENDED]):
             return
-        with contextlib.suppress(ConnectionError):
+        try:
             news = await session.leader.call(AwaitChange(ids=unfinished, since=news.cursor), Changes)
+        except ConnectionError:
+            if session.on_delay and not in_outage:
+                session.on_delay()
+            in_outage = True
+        else:
+            in_outage = False
             jobs.update((job.id, job) for job in news.jobs)
 
 

@@ -64,6 +64,7 @@ class Session:
         leader = _TellingLeader(self.network, patience_s)
         leader.on_delay = on_delay
         self.leader: LeaderConnection = leader
+        self.on_delay = on_delay
         self.store = StoreClient(self.network)
 
     async def job(self, job: JobId) -> JobStatus:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import os
+import signal
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -18,9 +19,9 @@ from towline.pilot.fabric import Fabric, spawn_server
 from towline.pilot.fabric.environment import setup_for
 from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
 from towline.pilot.files import Workspace
-from towline.pilot.image import Processes
+from towline.pilot.image import Processes, layout
 from towline.pilot.output import Output
-from towline.pilot.parts import NodeContext, Ranks, Stdio
+from towline.pilot.parts import CannotCut, NodeContext, Ranks, Stdio
 from towline.pilot.verdict import Ending, with_stderr
 from towline.protocol.base import Digest
 from towline.protocol.gang import Failure
@@ -31,6 +32,7 @@ SHELL = Path("/bin/sh")
 MEMORY_CHECK_S = 0.5
 MAX_RUNNING_GUESTS = 256  # of one rank
 _FORGET_POLL_S = 0.05
+_REST_LIMIT_S = 2.0
 _PROGRAM_ERRORS = (errno.ENOENT, errno.EACCES, errno.ENOEXEC, errno.ENOTDIR, errno.EISDIR, errno.E2BIG, errno.ELOOP)
 
 
@@ -187,6 +189,21 @@ class Crew:
         if not self._parked:
             await self.processes.park()
             self._parked = True
+
+    async def come_to_rest(self) -> None:
+        """Before a kill whose files are to be kept, so that it finds no process half way through changing one."""
+        if self._statuses and self.processes.pids():
+            with contextlib.suppress(CannotCut, TimeoutError):
+                async with asyncio.timeout(_REST_LIMIT_S):
+                    await self.park()
+
+    def signal_ranks(self, number: int) -> None:
+        """To each rank's process group, as mpiexec does."""
+        stand_in = layout.FIRST_STAND_IN + layout.SHIELDED.index(signal.Signals(number))
+        for rank, pid in self.processes.pids().items():
+            if pid and rank in self._mpi_ranks:
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(os.getpgid(pid), stand_in)
 
     def release(self) -> None:
         self._parked = False

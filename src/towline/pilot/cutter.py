@@ -35,6 +35,7 @@ class Capture:
     phase: Phase
     final: bool
     pause_s: float
+    signals: int
 
 
 class Cutter:
@@ -58,6 +59,11 @@ class Cutter:
         async with self._turn:
             self._phase = phase
             await self._gang.ask_all(gang.Begin(phase=phase))
+
+    async def signal_next(self, number: int) -> None:
+        """A cut finds that either all ranks have had it or none, so a restore knows whether to send it again."""
+        async with self._turn:
+            await self._gang.ask_all(gang.SignalRanks(index=self._gang.own.signals, number=number))
 
     async def capture(
         self, *, stay_parked: bool = False, final: bool = False, patience_s: float = 0.0, copy_to: Sequence[str] = ()
@@ -104,7 +110,7 @@ class Cutter:
         pause_s = now_s() - started_s
         if not stay_parked:
             await self._gang.ask_all(gang.Thaw(attempt=attempt))
-        return Capture(attempt, self._phase, final, pause_s)
+        return Capture(attempt, self._phase, final, pause_s, self._gang.own.signals)
 
     async def store(
         self, capture: Capture, cut: int, copy_to: Sequence[str] = (), heirs: Sequence[Endpoint] = ()
@@ -132,6 +138,7 @@ class Cutter:
             output=[node.output for node in nodes],
             parts={} if capture.final else parts,
             phase=capture.phase,
+            signals=capture.signals,
         )
         manifests = [snapshot.files, *snapshot.output, *itertools.chain(*snapshot.parts.values())]
         root = await writer.put_manifest(msgspec.msgpack.encode(snapshot), manifests=manifests)

@@ -24,7 +24,7 @@ from towline.protocol.base import Refusal
 from towline.protocol.gang import Failure, NodeState
 from towline.protocol.guests import home_of
 from towline.protocol.jobs import Stored
-from towline.protocol.orders import Exited, Report, Stalled, Started, TakeCut, Unpark
+from towline.protocol.orders import Exited, Halt, Halted, LeadOrder, Report, Signal, Signalled, Stalled, Started
 from towline.protocol.snapshot import Follow, Phase, Printed
 from towline.store.api import StoreError
 from towline.store.client import StoreClient
@@ -52,6 +52,8 @@ class Lead:
         self._checkpoints = Checkpoints(self._cutter, self._timing.lease_s, self._changes, report)
         self._states = [NodeState(version=-1) for _ in self._gang.nodes]
         self._failure: Failure | None = None
+        self._halt_ordered = False
+        self._signals: list[int] = []
         self._connected_by_s = 0.0
         self._tasks = Tasks(own.crash)
         self._while_running = Tasks(own.crash)
@@ -60,8 +62,16 @@ class Lead:
         self._tasks.start(self._report_stalls())
         self._tasks.start(self._run())
 
-    def order(self, order: TakeCut | Unpark) -> None:
-        self._checkpoints.order(order)
+    def order(self, order: LeadOrder) -> None:
+        match order:
+            case Halt():
+                self._halt_ordered = True
+            case Signal():
+                self._signals = max(self._signals, order.numbers, key=len)
+                self._report(Signalled(incarnation=self._incarnation, count=self._gang.own.signals))
+            case _:
+                self._checkpoints.order(order)
+        self._changes.announce()
 
     def _fail(self, failure: Failure | None) -> None:
         self._failure = self._failure or failure
@@ -74,8 +84,9 @@ class Lead:
             self._fail(self._states[node].failure)
 
     async def _run(self) -> None:
+        halted = False
         try:
-            await self._run_phases()
+            halted = not await self._run_phases()
         except Refusal as refusal:
             if refusal.code != gang.PASSING:
                 raise
@@ -84,38 +95,60 @@ class Lead:
             await self._changes.until(lambda: self._failure)
         await self._while_running.close()
         stored = await self._store_output()
+        root, sites = (stored.root, stored.sites) if stored else (None, [])
+        if halted:  # whatever has failed since may have failed of the kill
+            return self._report(Halted(incarnation=self._incarnation, root=root, sites=sites))
         self._report(
             Exited(
                 incarnation=self._incarnation,
-                root=stored.root if stored else None,
-                sites=stored.sites if stored else [],
+                root=root,
+                sites=sites,
                 failure=self._failure.text if self._failure else None,
                 exit_status=self._failure.exit_status if self._failure else 0,
             )
         )
 
-    async def _run_phases(self) -> None:
+    async def _run_phases(self) -> bool:
+        """Returns whether the program came to its own end, good or bad, rather than being halted."""
         launched_s = now_s()
         first: Phase = (await self._gang.ask_all(gang.Prepare(), Phase))[0]
         for phase in PHASES[PHASES.index(first) : None if self._spec.after else -1]:
+            if self._halt_ordered and phase != first:
+                return False
             self._connected_by_s = math.inf
             await self._cutter.begin(phase)
             self._connected_by_s = now_s() + _CONNECTING_S
             if phase == first:
                 self._report(Started(incarnation=self._incarnation, launch_s=now_s() - launched_s))
                 self._while_running.start(self._serve_cuts())
+                self._while_running.start(self._pass_on_signals())
             if phase != first or not self._launch.resume:
                 self._checkpoints.plan_trials()
             if phase == "ranks":
                 self._while_running.start(self._report_profiles())
-            await self._await_end(phase)
+            if not await self._await_end(phase):
+                return False
             if phase == "ranks" and self._spec.success and not self._failure:
                 self._fail(await check_success(self._spec.success, self._gang))
             if self._failure:
-                return
+                break
+        return True
 
-    async def _await_end(self, phase: Phase) -> None:
-        await self._changes.until(lambda: self._failure or all(state.finished == phase for state in self._states))
+    async def _await_end(self, phase: Phase) -> bool:
+        """Returns False if a Halt comes first."""
+
+        def has_ended() -> bool:
+            return bool(self._failure) or all(state.finished == phase for state in self._states)
+
+        await self._changes.until(lambda: has_ended() or self._halt_ordered)
+        return has_ended()
+
+    async def _pass_on_signals(self) -> None:
+        own = self._gang.own
+        while True:
+            await self._changes.until(lambda: len(self._signals) > own.signals)
+            await self._cutter.signal_next(self._signals[own.signals])
+            self._report(Signalled(incarnation=self._incarnation, count=own.signals))
 
     async def _serve_cuts(self) -> None:
         if self._spec.restart_marker:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 import tempfile
 from collections.abc import Callable
@@ -54,6 +55,7 @@ class Member:
         self._lease_until_s = 0.0
         self._phase: Phase = "before"
         self._restored = False
+        self.signals = 0  # how many of the user's signals the processes have had
         self._begun: dict[Phase, asyncio.Task[None]] = {}
         self._watchers = Tasks(self.crash)
         self._lead_channel: Channel | None = None
@@ -77,7 +79,7 @@ class Member:
             peers=line,
             reader=PrimedReader(station.store.reader(sites), self._read_ahead),
             fail=lambda text: self._fail(Failure(text=text)),
-            break_off=self.break_off,
+            break_off=self._break_here,
         )
         self._output = Output(self.context.data_dir / "output", self.context.reader, self._break_here)
         self._cleanup.callback(self._output.close)
@@ -102,6 +104,7 @@ class Member:
             self._report(Broken(incarnation=self._launch.incarnation, reason=reason, cause=cause))
 
     def _break_here(self, reason: str) -> None:
+        """For what went wrong on this node. On a healthy pilot it may well recur, so it is tried only a few times."""
         self.break_off(reason, "restore" if self._station.killed_at_s is None else "pilot")
 
     def crash(self, error: BaseException) -> None:
@@ -148,6 +151,10 @@ class Member:
                 return msgspec.convert(traffic | {"resident_bytes": self._crew.resident_bytes()}, gang.Usage)
             case gang.Search(text=text):
                 return await self._output.contains(text)
+            case gang.SignalRanks(index=index, number=number):
+                if index == self.signals:
+                    self.signals += 1
+                    self._crew.signal_ranks(number)
             case gang.CatchUp(allocate_s=allocate_s, copy_to=copy_to):
                 if copy_to:
                     self._cuts.expect(self._crew.resident_bytes(), copy_to)
@@ -182,7 +189,7 @@ class Member:
         saved = snapshot.parts if snapshot else {}
         self.files = Workspace(context)
         self._cleanup.push_async_callback(self.files.close)
-        self.fabric = Fabric(context)
+        self.fabric = Fabric(dataclasses.replace(context, break_off=lambda why: self.break_off(why, "network")))
         self._cleanup.push_async_callback(self.fabric.close)
         _, bundle = await together(
             [self.files.start([snapshot.files, *saved[FILES]] if snapshot else None), self._unpack_bundle()]
@@ -193,9 +200,9 @@ class Member:
         ranks = [rank for phase in ("before", "ranks", "after") for rank in self._crew.ranks_of(phase)]
         await self._output.start(ranks, snapshot.output if snapshot else [])
         await self._changes.until(lambda: context.page.leased)
-        if IMAGES in saved:
+        if snapshot and IMAGES in saved:
             await self._crew.load(self._phase, saved[IMAGES])
-            self._restored = True
+            self._restored, self.signals = True, snapshot.signals
         self._read_ahead.clear()
 
     async def _unpack_bundle(self) -> Path | None:
@@ -283,6 +290,7 @@ class Member:
         for begun in self._begun.values():
             await asyncio.wait([begun])
         await self._watchers.close()
+        await self._crew.come_to_rest()
         await self._crew.close()
 
     async def stop(self) -> None:

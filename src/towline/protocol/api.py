@@ -68,9 +68,17 @@ class Explain(Message):
 
 
 class Cancel(Message):
-    """-> list[JobStatus]"""
+    """-> list[JobStatus], once the cancel is recorded. A job that runs ends a little later, with its files saved."""
 
     ids: list[JobId]
+
+
+class SendSignal(Message):
+    """-> list[JobId]: those whose ranks will get it. The others have no processes, not even in a checkpoint."""
+
+    key: str
+    ids: list[JobId]
+    number: int  # SIGUSR1 or SIGUSR2
 
 
 class Rerun(Message):
@@ -129,6 +137,7 @@ Request = (
     | GetStory
     | Explain
     | Cancel
+    | SendSignal
     | Rerun
     | Remove
     | Pin

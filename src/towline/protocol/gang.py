@@ -76,6 +76,13 @@ class Search(Message):
     text: str
 
 
+class SignalRanks(Message):
+    """-> None. `index` counts the job's signals."""
+
+    index: int
+    number: int
+
+
 class CatchUp(Message):
     """-> None, once every node has applied what this one has so far done to the files. The ranks run meanwhile."""
 
@@ -146,4 +153,4 @@ class EndCut(Message):
 
 
 CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
-Request = Prepare | Begin | Watch | Measure | Search | CatchUp | Follow | CutStep
+Request = Prepare | Begin | Watch | Measure | Search | SignalRanks | CatchUp | Follow | CutStep

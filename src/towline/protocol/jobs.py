@@ -99,6 +99,8 @@ class JobStatus(Record):
     exit_status: int | None = None
     inputs: Stored | None = None
     snapshot: Stored | None = None  # the final output, else the newest checkpoint
+    partial: bool = False  # `snapshot` holds the files as they stood when the job failed or was cancelled
+    checkpoint: Stored | None = None  # the newest, unless the job has completed
     lead: Endpoint | None = None  # the proxy to ask for live output, while there is one
 
 

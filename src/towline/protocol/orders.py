@@ -53,13 +53,27 @@ class Unpark(Message):
     cut: int
 
 
+class Halt(Message):
+    """For the lead: kill the ranks, and store the files and output as they stand. Answered with Halted or Exited."""
+
+    incarnation: Incarnation
+
+
+class Signal(Message):
+    """For the lead: every signal that the job's user has sent. It passes on those that the ranks have not had."""
+
+    incarnation: Incarnation
+    numbers: list[int]
+
+
 class Stop(Message):
     """Kill the incarnation's ranks and forget it. Answered with Gone, even if it was never launched."""
 
     incarnation: Incarnation
 
 
-Order = Launch | TakeCut | Unpark | Stop
+LeadOrder = TakeCut | Unpark | Halt | Signal
+Order = Launch | LeadOrder | Stop
 
 
 class Accepted(Message):
@@ -124,6 +138,21 @@ class Exited(Message):
     exit_status: int = 0
 
 
+class Halted(Message):
+    """From the lead: the program was killed before its end. Its files and output are synced at `sites`, if `root`."""
+
+    incarnation: Incarnation
+    root: Digest | None
+    sites: list[str]
+
+
+class Signalled(Message):
+    """From the lead: the ranks have had this many of the job's signals."""
+
+    incarnation: Incarnation
+    count: int
+
+
 class Broken(Message):
     """From any proxy or agent: the incarnation cannot go on, through no fault of the program.
 
@@ -142,4 +171,4 @@ class Gone(Message):
     incarnation: Incarnation
 
 
-Report = Accepted | Started | Stalled | Profile | CutStored | CutFailed | Exited | Broken | Gone
+Report = Accepted | Started | Stalled | Profile | CutStored | CutFailed | Exited | Halted | Signalled | Broken | Gone

@@ -53,7 +53,7 @@ class Warned(Message):
 
 
 class NodeOrders(Message):
-    """Launch and Stop go to every node of the incarnation; TakeCut and Unpark to its lead, `nodes[0]`."""
+    """Launch and Stop go to every node of the incarnation; the others to its lead, `nodes[0]`."""
 
     orders: list[Order]
 

@@ -31,6 +31,7 @@ class Snapshot(Record):
     output: list[Digest]  # each payload is a list[RankOutput]
     parts: dict[str, list[Digest]] = {}  # what only a restore reads, by the name of the part that wrote it
     phase: Phase = "ranks"  # what was running
+    signals: int = 0  # how many of the user's signals the processes have had
 
 
 class Follow(Message):

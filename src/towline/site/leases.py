@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 
 from towline.protocol.base import Incarnation, JobId
 from towline.protocol.deployment import Timing
-from towline.protocol.orders import Accepted, Broken, Gone, Launch, Order, Report, Stop, TakeCut, Unpark
+from towline.protocol.orders import Accepted, Broken, Gone, Launch, LeadOrder, Order, Report, Stop
 from towline.protocol.pilot import NodeLease
 from towline.protocol.site import SiteLease
 from towline.site.events import NodeKey
@@ -140,7 +140,7 @@ class Leases:
                 if node in run.awaited:
                     run.awaited[node] = min(run.awaited[node], now_s)
 
-    def tell_lead(self, order: TakeCut | Unpark) -> None:
+    def tell_lead(self, order: LeadOrder) -> None:
         if (run := self.runs.get(order.incarnation)) and not run.stopped:
             for node in [run.lead] if run.lead else run.holders:  # the others ignore it
                 self._order(node, order)

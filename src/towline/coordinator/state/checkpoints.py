@@ -106,6 +106,12 @@ class Checkpoints:
             active.cut_problem = report.reason
             self._context.save(job)
 
+    def save_newest(self, job: Job) -> None:
+        """Has the newest cut copied, if it was meant to stay at its site."""
+        if job.candidates and not (newest := job.candidates[-1]).copy_to:
+            newest.copy_to = newest.sources
+            self._context.save(job)
+
     def drop_candidates(self, job: Job) -> None:
         self._asked.pop(job.id, None)
         for candidate in list(job.candidates):
@@ -177,7 +183,7 @@ class Checkpoints:
         status = CheckpointStatus(number=number, epoch=job.epoch, sites=sites)
         job.checkpoints = [*job.checkpoints[1 - MAX_HISTORY :], status]
         context.promise(job.id)
-        job.strikes = job.excuses = 0
+        job.strikes = job.excuses = job.setbacks = 0
         run.counted_at = [*run.counted_at[1 - MAX_HISTORY :], context.unix_s]
         if candidate.cut >= run.troubled_cut:
             run.troubled_cut = run.first_cut_after_loss = 0

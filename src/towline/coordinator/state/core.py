@@ -10,6 +10,7 @@ from collections.abc import Mapping
 
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.bulletin import Bulletin
+from towline.coordinator.state.clock_steps import follow_step_back
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.desk import Desk
@@ -56,6 +57,7 @@ class Coordinator:
         """
         scheduler = Scheduler(deployment.sites, deployment.links, deployment.timing, f"t{term}-", deployment.shares)
         self.ledger = Ledger(records)
+        follow_step_back(self.ledger, unix_s)
         self.context = context = Context(deployment, term, self.ledger, scheduler, now_s, unix_s)
         context.is_mirrored = mirrored
         self._experience = Experience(context)
@@ -66,14 +68,13 @@ class Coordinator:
         self._retention = Retention(context, custody)
         self._upkeep = Upkeep(context, custody)
         self._lifecycle = Lifecycle(context, agents, custody, self._upkeep, self._traffic)
-        self._pilots = Pilots(context, self._lifecycle.runs.pilot_ended)
+        self._pilots = Pilots(context, self._lifecycle.runs.pilot_ended, self._lifecycle.runs.missing_pilots)
         self._submissions = Submissions(context, custody, self._retention)
         self.views = Views(context, agents, custody, self._lifecycle, self._traffic)
         self._lifecycle.inherit()
         self.bulletin = Bulletin(context, self.views)
-        outcomes = self._lifecycle.outcomes
         self._desk = Desk(
-            context, agents, custody, self._retention, self._submissions, outcomes, self.views, self.bulletin
+            context, agents, custody, self._retention, self._submissions, self._lifecycle, self.views, self.bulletin
         )
         self._tick_s = min(MAX_TICK_S, deployment.timing.lease_s / 10)
         self._ticked_s = now_s - self._tick_s

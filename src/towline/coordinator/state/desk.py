@@ -7,7 +7,7 @@ from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.bulletin import Bulletin
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Custody
-from towline.coordinator.state.outcomes import Outcomes
+from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.retention import Retention, submission_name
 from towline.coordinator.state.story import read_story
@@ -32,7 +32,7 @@ class Desk:
     custody: Custody
     retention: Retention
     submissions: Submissions
-    outcomes: Outcomes
+    lifecycle: Lifecycle
     views: Views
     bulletin: Bulletin
 
@@ -66,8 +66,10 @@ class Desk:
             case api.Cancel():
                 jobs = self._named(who, request.ids)
                 for job in jobs:
-                    self.outcomes.end(job, "cancelled", f"cancelled by {who.name}")
+                    self.lifecycle.halts.begin(job, "cancelled", f"cancelled by {who.name}")
                 return [self.views.status(job) for job in jobs]
+            case api.SendSignal():
+                return self.lifecycle.signals.send(self._named(who, request.ids), request)
             case api.Remove():
                 self._remove(who, request.ids)
             case api.Pin():

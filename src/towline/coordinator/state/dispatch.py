@@ -7,7 +7,7 @@ from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.records import Job, Run
 from towline.protocol.base import Endpoint, PilotId
 from towline.protocol.levels import LEVEL
-from towline.protocol.orders import Launch, Stop, TakeCut, Unpark
+from towline.protocol.orders import Halt, Launch, Signal, Stop, TakeCut, Unpark
 
 
 class Dispatch:
@@ -25,6 +25,10 @@ class Dispatch:
             launch = self._launch(job, run)
             for site in run.sites:
                 context.order(site, launch)
+        if job.halting:
+            return context.order(lead_site, Halt(incarnation=incarnation))
+        if len(job.signals) > run.signalled:
+            context.order(lead_site, Signal(incarnation=incarnation, numbers=job.signals))
         if run.unpark_cut:
             context.order(lead_site, Unpark(incarnation=incarnation, cut=run.unpark_cut))
         if run.asked_cut > run.answered_cut:

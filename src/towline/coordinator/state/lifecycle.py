@@ -5,9 +5,11 @@ from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.epochs import EpochBlocks
+from towline.coordinator.state.halts import Halts
 from towline.coordinator.state.outcomes import Outcomes
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.runs import Runs
+from towline.coordinator.state.signals import Signals
 from towline.coordinator.state.traffic import Traffic
 from towline.coordinator.state.upkeep import Upkeep
 from towline.protocol import orders
@@ -39,6 +41,12 @@ def describe(job: JobId, user: str, spec: JobSpec) -> events.JobSubmitted:
     )
 
 
+def _failures_in_a_row(job: Job) -> int:
+    """Of launches that never ran, or that broke off by themselves with no checkpoint between."""
+    broke_off = job.run is not None and job.run.broken and not job.run.disturbed
+    return max(job.false_starts, job.setbacks if broke_off else 0)
+
+
 class Lifecycle:
     def __init__(self, context: Context, agents: Agents, custody: Custody, upkeep: Upkeep, traffic: Traffic) -> None:
         self._context = context
@@ -48,6 +56,8 @@ class Lifecycle:
         self.runs = Runs(context, agents, custody)
         self.checkpoints = Checkpoints(context, custody, self.runs, traffic)
         self.outcomes = Outcomes(context, custody, self.runs, self.checkpoints)
+        self.halts = Halts(context, self.runs, self.checkpoints, self.outcomes)
+        self.signals = Signals(context, self.runs)
         self.blocked: dict[JobId, str] = {}  # as the scheduler has been told
         self._busy: dict[JobId, None] = {}  # jobs for which the passing of time matters
         self._rest_until_s: dict[JobId, float] = {}
@@ -66,6 +76,8 @@ class Lifecycle:
         for job in jobs:
             if job.run and job.holds_slots:
                 self.runs.inherit(job, job.run)
+            if job.halting and job.outcome is None:
+                context.tell(events.JobEnded(job=job.id))
 
     def report(self, site: str, agent: str, report: orders.Report) -> None:
         """Only a site that the job's newest incarnation was placed at can speak for it."""
@@ -86,11 +98,15 @@ class Lifecycle:
             case orders.CutStored():
                 self.checkpoints.stored(job, run, report)
             case orders.CutFailed() if report.lasting and run.is_live:
-                self.outcomes.end(job, "failed", f"it cannot be checkpointed: {report.reason}")
+                self.halts.begin(job, "failed", f"it cannot be checkpointed: {report.reason}")
             case orders.CutFailed():
                 self.checkpoints.failed(job, run, report)
             case orders.Exited():
                 self.outcomes.exited(job, run, report)
+            case orders.Halted():
+                self.outcomes.halted(job, run, report)
+            case orders.Signalled():
+                self.signals.delivered(job, run, report.count)
             case orders.Broken():
                 if report.cause == "data" and run.is_live:
                     for _, root in self._needs(job):
@@ -110,7 +126,7 @@ class Lifecycle:
                 self.checkpoints.copy(job, plan)
             case plans.UnparkJob():
                 self.runs.unpark(job)
-            case plans.StopJob():
+            case plans.StopJob() if job.halting is None:
                 self.runs.stop(job, plan.why)
             case plans.RefuseJob():
                 self.outcomes.end(job, "failed", plan.reason)
@@ -133,12 +149,13 @@ class Lifecycle:
         vacated = self.runs.advance(job)
         if vacated and job.run and job.outcome is None:
             self.outcomes.vacated(job, job.run)
-            if job.false_starts > FREE_FALSE_STARTS:
-                rest_s = context.timing.lease_s / 40 * 2 ** min(20, job.false_starts - FREE_FALSE_STARTS)
+            if (failures := _failures_in_a_row(job)) > FREE_FALSE_STARTS:
+                rest_s = context.timing.lease_s / 40 * 2 ** min(20, failures - FREE_FALSE_STARTS)
                 self._rest_until_s[job.id] = context.now_s + min(rest_s, context.timing.patience_s)
         if job.outcome is None:
             self.checkpoints.advance(job)
             self.outcomes.advance(job)
+            self.halts.advance(job)
         if job.outcome is None and not job.holds_slots and job.ending is None:
             for what, root in self._needs(job):
                 if self._custody.is_lost(root):
@@ -155,7 +172,7 @@ class Lifecycle:
     def _place(self, job: Job, plan: plans.PlaceJob) -> None:
         if job.holds_slots:
             raise AssertionError(f"job {job.id} was placed while epoch {job.epoch} may still have ranks")
-        if job.outcome is None and self._obstacle(job) is None:
+        if job.outcome is None and job.halting is None and self._obstacle(job) is None:
             self.checkpoints.drop_candidates(job)
             self.outcomes.drop_ending(job)
             self._context.save(job)
@@ -189,7 +206,7 @@ class Lifecycle:
             if not holders or self._upkeep.is_in_doubt(root):
                 return f"looking for a whole copy of {what}"
         if self._context.now_s < self._rest_until_s.get(job.id, 0.0) and job.run:
-            return f"resting after {job.false_starts} launches that failed: {job.run.end}"
+            return f"resting after {_failures_in_a_row(job)} launches that failed: {job.run.end}"
         return None
 
     def _needs(self, job: Job) -> list[tuple[str, Digest]]:

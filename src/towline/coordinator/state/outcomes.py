@@ -12,12 +12,13 @@ from towline.coordinator.state.custody import Copying, Custody
 from towline.coordinator.state.records import Ending, Job, Outcome, Run
 from towline.coordinator.state.runs import Runs
 from towline.protocol.base import JobId
-from towline.protocol.orders import Broken, Exited
+from towline.protocol.orders import Broken, Exited, Halted
 from towline.scheduler import events
 
 MAX_STRIKES = 3
 MAX_EXCUSES = 3
 MAX_REASON_CHARS = 8000
+MAX_SETBACK_CHARS = 300
 
 
 class Outcomes:
@@ -48,21 +49,43 @@ class Outcomes:
         self._context.save(job)
         self._runs.stop(job, "the program ended" if report.failure is None else "the program failed")
 
+    def halted(self, job: Job, run: Run, report: Halted) -> None:
+        if run.closed or job.halting is None:
+            return
+        if report.root:
+            run.closed = True
+            job.ending = Ending(
+                root=report.root,
+                sources=report.sites,
+                failure=None,
+                exit_status=0,
+                exited_at=self._context.unix_s,
+                halted=True,
+            )
+            self._checkpoints.drop_candidates(job)
+            self._context.save(job)
+        self._runs.stop(job, job.halting.reason)
+
     def broken(self, job: Job, run: Run, report: Broken) -> None:
         if run.is_live:
-            run.strike = report.cause == "restore"
+            run.broken, run.strike = True, report.cause == "restore"
             self._runs.stop(job, _shortened(report.reason))
 
     def vacated(self, job: Job, run: Run) -> None:
         """The incarnation has just gone, so it is now known whether anything disturbed it."""
-        if run.strike and not run.disturbed:
+        job.setbacks, job.setback = job.setbacks + 1, run.end[:MAX_SETBACK_CHARS]
+        if run.strike and not run.disturbed and job.halting is None:
             job.strikes += 1
             if job.strikes >= MAX_STRIKES:
                 self.end(job, "failed", f"it went wrong {job.strikes} times in a row on healthy pilots: {run.end}")
         if job.ending is None or job.ending.failure is None:
             return
         failure, retries = job.ending.failure, self._context.ledger.specs[job.id].retries
-        if run.disturbed and job.excuses < MAX_EXCUSES:
+        is_excused = run.disturbed and job.excuses < MAX_EXCUSES
+        if job.halting:
+            if is_excused or job.retries_used < retries:  # it would have run again, so it has not failed for good
+                job.ending.failure, job.ending.halted = None, True
+        elif is_excused:
             job.excuses += 1
             self.drop_ending(job)
             self._context.narrate(job, "excused", f"a pilot was lost as it failed, so it runs again: {failure}")
@@ -113,7 +136,10 @@ class Outcomes:
         self._context.garbage_marks += 1
 
     def end(self, job: Job, outcome: Outcome, reason: str | None) -> None:
-        """The first outcome stands. A job that ends with no output keeps its newest checkpoint, to be fetched."""
+        """The first outcome stands.
+
+        Unless it completed, the job keeps its newest checkpoint: the files as they stood may hold half a restart set.
+        """
         if job.outcome is not None:
             return
         context = self._context
@@ -121,7 +147,7 @@ class Outcomes:
         self._checkpoints.drop_candidates(job)
         self.drop_ending(job)
         job.outcome, job.reason, job.ended_at = outcome, reason and _shortened(reason), context.unix_s
-        job.kept = [] if job.output else job.kept[-1:]
+        job.kept = [] if outcome == "completed" else job.kept[-1:]
         if job.run:
             job.run.closed = True
         where = f"its output is durable at {' and '.join(self._custody.holders(job.output))}" if job.output else ""
@@ -130,9 +156,11 @@ class Outcomes:
         context.tell(events.JobEnded(job=job.id))
 
     def _conclude(self, job: Job, ending: Ending) -> None:
-        job.exit_status = ending.exit_status
         if ending.failure is None:
             self._runs.credit(job, ending.exited_at)
+        if ending.halted and job.halting:
+            return self.end(job, job.halting.outcome, job.halting.reason)
+        job.exit_status = ending.exit_status
         self.end(job, "completed" if ending.failure is None else "failed", ending.failure)
 
     def _is_overdue(self, copying: Copying) -> bool:

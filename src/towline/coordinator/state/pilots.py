@@ -16,12 +16,12 @@ DEADLINE_SLACK_S = 1.0  # a deadline that moves by less is not stored again
 
 
 class Pilots:
-    def __init__(self, context: Context, on_end: Callable[[Pilot], None]) -> None:
+    def __init__(self, context: Context, on_end: Callable[[Pilot], None], missing_s: dict[PilotId, float]) -> None:
         self._context = context
         self._on_end = on_end
         self._pilots = context.ledger.pilots
         self._ordered_s: dict[PilotId, float] = {}  # those with an order outstanding
-        self._missing_s: dict[PilotId, float] = {}  # those that their agent's hello left out
+        self._missing_s = missing_s  # those that their agent's hello left out
         for pilot in self._pilots.values():
             if pilot.site not in context.deployment.sites:
                 self._missing_s[pilot.news.id] = context.now_s
@@ -83,7 +83,9 @@ class Pilots:
             if context.now_s >= ordered_s + context.repeat_s:
                 self._send_order(self._pilots[name])
         for name, missing_s in list(self._missing_s.items()):
-            if context.now_s >= missing_s + context.timing.patience_s:
+            # Proxies that live look for an agent every second. Only the queue can tell of a pilot that has none.
+            has_proxies = self._pilots[name].started_at is not None
+            if context.now_s >= missing_s + (context.timing.lease_s if has_proxies else context.timing.patience_s):
                 self._lose(self._pilots[name], "the site's agent no longer knows it")
 
     def _tell_scheduler(self, site: str, news: PilotNews) -> None:

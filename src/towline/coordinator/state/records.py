@@ -36,8 +36,10 @@ class Run(Record, omit_defaults=True):
     placed_at: float
     phase: Literal["starting", "running", "stopping", "gone"] = "starting"
     resume: Digest | None = None
+    pilot_level: int = FIRST_LEVEL  # the least that its proxies have
     started_at: float | None = None
     end: str = ""  # why it was stopped
+    broken: bool = False  # a proxy or an agent said that it could not go on
     strike: bool = False  # it went wrong on pilots that seemed healthy
     disturbed: bool = False  # a pilot or a site was lost or silent before its ranks were known to be dead
     closed: bool = False  # no further cut or exit of it is taken
@@ -52,6 +54,7 @@ class Run(Record, omit_defaults=True):
     stored_cut: int = 0
     stored_root: Digest | None = None  # later cuts may name its chunks without writing them again
     stored_sites: list[str] = []
+    signalled: int = 0  # how many of the job's signals its ranks are known to have had
     counted_at: list[float] = []
     useful_until_at: float = 0.0
 
@@ -101,6 +104,15 @@ class Ending(Record):
     failure: str | None
     exit_status: int
     exited_at: float
+    halted: bool = False  # the program was stopped short, and these are its files as they stood
+
+
+class Halting(Record):
+    """The job is to end like this, as soon as its work is saved."""
+
+    outcome: Outcome
+    reason: str
+    asked_at: float
 
 
 class Job(Record, omit_defaults=True):
@@ -112,6 +124,7 @@ class Job(Record, omit_defaults=True):
     candidates: list[Candidate] = []
     kept: list[Checkpoint] = []  # oldest first
     ending: Ending | None = None
+    halting: Halting | None = None
     outcome: Outcome | None = None
     reason: str | None = None
     ended_at: float | None = None
@@ -122,12 +135,16 @@ class Job(Record, omit_defaults=True):
     cpu_flags: list[str] = []  # these two are fixed at its first launch
     level: int = FIRST_LEVEL
     retries_used: int = 0
-    strikes: int = 0  # these two count since the last checkpoint
+    strikes: int = 0  # these three count since the last checkpoint
     excuses: int = 0
+    setbacks: int = 0  # incarnations that have ended, for whatever reason
+    setback: str = ""  # the last such reason
     false_starts: int = 0  # incarnations in a row that never ran
     progress_s: float = 0.0
     state_bytes: int = 0
     story_lines: int = 0
+    signals: list[int] = []
+    signal_key: str = ""  # of the last request, which may come again
 
     @property
     def epoch(self) -> int:

@@ -40,6 +40,7 @@ class Active:
     stalled: str | None = None
     stalled_s: float = 0.0
     silent_site: str | None = None
+    missing_pilot: PilotId | None = None
     profile: Profile | None = None
     cut_problem: str | None = None  # why its last cut failed
 
@@ -49,6 +50,7 @@ class Runs:
         self._context = context
         self._agents = agents
         self.active: dict[JobId, Active] = {}
+        self.missing_pilots: dict[PilotId, float] = {}  # since when their agents have had no word of them
         self._at_site: dict[str, dict[JobId, Active]] = {}
         self._on_pilot: dict[str, dict[JobId, Active]] = {}
         self._dispatch = Dispatch(context, custody, self._on_pilot)
@@ -76,6 +78,8 @@ class Runs:
             pilot = context.ledger.pilots.get(share.pilot)
             if pilot is None or pilot.released or share.node >= len(pilot.news.nodes):
                 return False
+            if share.pilot in self.missing_pilots:
+                return False
             endpoint = pilot.news.nodes[share.node].endpoint
             nodes.append(Assignment(pilot=share.pilot, node=share.node, endpoint=endpoint, ranks=share.ranks))
         if sorted(rank for node in nodes for rank in node.ranks) != list(range(context.ledger.specs[job.id].ranks)):
@@ -85,7 +89,9 @@ class Runs:
         resume = job.kept[-1] if job.kept else None
         epoch = max(job.epoch, context.ledger.meta.skipped_epochs, context.ledger.meta.epoch_floor) + 1
         run = job.run = Run(incarnation=Incarnation(job.id, epoch), nodes=nodes, placed_at=context.unix_s)
-        run.resume = resume.root if resume else None
+        run.resume, run.pilot_level = resume.root if resume else None, LEVEL
+        if resume is None or context.ledger.specs[job.id].checkpoint == "files":
+            job.signals = []  # they were meant for processes that are no more
         status = IncarnationStatus(epoch=job.epoch, sites=run.sites, resumed_from=resume.number if resume else None)
         job.incarnations = [*job.incarnations[1 - MAX_HISTORY :], status]
         where = ", ".join(f"{ranks} at {site}" for site, ranks in run.sites.items())
@@ -102,6 +108,15 @@ class Runs:
             run.incarnation: [(node.pilot, node.node) for node in run.nodes if node.endpoint.site == site]
             for run in runs
         }
+
+    def hindrance(self, job: Job) -> str | None:
+        """Why the job's incarnation may be standing still."""
+        active = self.active.get(job.id)
+        if active and active.silent_site:
+            return f"{active.silent_site} is out of reach"
+        if active and active.missing_pilot:
+            return f"pilot {active.missing_pilot} has not been heard from since its site's agent restarted"
+        return active.stalled if active else None
 
     def jobs_on(self, pilot: str) -> list[JobId]:
         return list(self._on_pilot.get(pilot, ()))
@@ -200,8 +215,9 @@ class Runs:
         context, timing = self._context, self._context.timing
         site = max(active.sites, key=self._agents.silent_for_s)
         silent_site = site if self._agents.silent_for_s(site) > timing.lease_s else None
-        if silent_site != active.silent_site:
-            active.silent_site = silent_site
+        missing_pilot = next(filter(self._is_long_missing, active.run.pilots), None) if self.missing_pilots else None
+        if (silent_site, missing_pilot) != (active.silent_site, active.missing_pilot):
+            active.silent_site, active.missing_pilot = silent_site, missing_pilot
             context.touch(active.job.id)
         if silent_site:  # the scheduler gives up on the site once the job has somewhere else to go
             active.stalled_s = active.awaited_s = context.now_s
@@ -210,6 +226,11 @@ class Runs:
             self._disturb(active, f"its launch was not acknowledged at {where} within {timing.patience_s:g} s")
         elif active.stalled and context.now_s > active.stalled_s + timing.patience_s:
             self._disturb(active, f"it stood still for over {timing.patience_s:g} s: {active.stalled}")
+
+    def _is_long_missing(self, pilot: PilotId) -> bool:
+        """A living proxy finds a new agent within a second or two."""
+        context = self._context
+        return context.now_s > self.missing_pilots.get(pilot, context.now_s) + context.timing.lease_s / 4
 
     def _disturb(self, active: Active, why: str) -> None:
         active.run.disturbed = True

@@ -17,6 +17,8 @@ from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobState, JobStatus
 from towline.protocol.timeline import JobSpan, PilotSpan, RunSpan, Timeline
 
+SETBACKS_WORTH_TELLING = 3
+
 
 class Views:
     def __init__(
@@ -33,6 +35,8 @@ class Views:
         lifecycle = self._lifecycle
         if job.outcome:
             return job.outcome, job.reason
+        if job.halting:
+            return "paused", f"{job.halting.reason}; its work is being saved"
         if reason := lifecycle.outcomes.waits_for(job):
             return "paused" if lifecycle.outcomes.is_stuck(job) else "running", reason
         active = lifecycle.runs.active.get(job.id)
@@ -40,16 +44,17 @@ class Views:
             return "queued", lifecycle.blocked.get(job.id) or self._context.scheduler.reason(job.id) or "to be placed"
         if active.run.phase == "stopping":
             return "paused", f"stopping its ranks: {active.run.end}"
-        if active.silent_site:
-            return "paused", f"{active.silent_site} is out of reach"
-        if active.stalled:
-            return "paused", active.stalled
+        if hindrance := lifecycle.runs.hindrance(job):
+            return "paused", hindrance
+        setbacks = None
+        if job.setbacks >= SETBACKS_WORTH_TELLING:
+            setbacks = f"it has restarted {job.setbacks} times with no checkpoint between, last because {job.setback}"
         if active.run.phase == "starting":
-            return "starting", None
+            return "starting", setbacks
         trouble = lifecycle.checkpoints.trouble(job) or self._custody.hindrance(active.sites)
         if trouble:
             return "running", f"no checkpoint can count: {trouble}"
-        return "running", active.cut_problem and f"its last cut failed: {active.cut_problem}"
+        return "running", f"its last cut failed: {active.cut_problem}" if active.cut_problem else setbacks
 
     def status(self, job: Job) -> JobStatus:
         spec, run = self._ledger.specs[job.id], job.run
@@ -70,6 +75,8 @@ class Views:
             exit_status=job.exit_status,
             inputs=self._custody.stored(spec.inputs),
             snapshot=self._custody.stored(snapshot) if snapshot else None,
+            partial=job.output is not None and job.outcome != "completed",
+            checkpoint=self._custody.stored(job.kept[-1].root) if job.kept else None,
             lead=run.nodes[0].endpoint if run and run.phase == "running" else None,
         )
 
@@ -77,7 +84,7 @@ class Views:
         state, reason = self.standing(job)
         headline = f"Job {job.id} {'has' if state in ('completed', 'failed') else 'is'} {state}"
         lines = [f"{headline}: {reason}" if reason else f"{headline}."]
-        if job.outcome is None and job.ending is None:
+        if job.outcome is None and job.ending is None and job.halting is None:
             lines += self._context.scheduler.why(self._context.now_s, job.id)
         return "\n".join(lines)
 

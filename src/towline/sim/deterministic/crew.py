@@ -70,6 +70,9 @@ class Crew:
             raise CannotCut("a rank has a socket open")
         self._tenant.parked = True
 
+    async def come_to_rest(self) -> None:
+        self._tenant.parked = True
+
     def release(self) -> None:
         if self._unreleased:
             self._unreleased = False

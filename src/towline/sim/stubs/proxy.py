@@ -28,6 +28,7 @@ class _Tenant:
     leased_until_s: float = 0.0
     began_s: float | None = None  # when its program would have begun, had it never been stopped
     newest_cut: int = 0
+    halted: bool = False
     reports: dict[type, orders.Report] = field(default_factory=dict)
     tasks: list[asyncio.Task[None]] = field(default_factory=list)
 
@@ -94,6 +95,9 @@ class StubProxy:
                 tenant.newest_cut = order.cut
                 tenant.tasks = [task for task in tenant.tasks if not task.done()]
                 tenant.tasks.append(asyncio.create_task(self._cut(tenant, order)))
+            elif isinstance(order, orders.Halt) and tenant and tenant.tasks and not tenant.halted:
+                tenant.halted = True
+                tenant.tasks.append(asyncio.create_task(self._halt(tenant)))
             elif tenant:
                 self._uplink.send(NodeReports(reports=list(tenant.reports.values())))
 
@@ -125,12 +129,7 @@ class StubProxy:
         tenant.began_s = now_s() - done_s
         self._report(tenant, orders.Started(incarnation=incarnation))
         await asyncio.sleep(float(run_s) - done_s)
-        while True:
-            try:
-                root = await self._write(tenant, FINAL_CUT)
-                break
-            except StoreError:
-                await asyncio.sleep(0.5)
+        root = await self._write_output(tenant)
         failure = "rank 0 exited with status 3" if program == "fail" else None
         exit_status = 3 if failure else 0
         self._report(
@@ -139,6 +138,17 @@ class StubProxy:
                 incarnation=incarnation, root=root, sites=[self._site], failure=failure, exit_status=exit_status
             ),
         )
+
+    async def _halt(self, tenant: _Tenant) -> None:
+        root = await self._write_output(tenant)
+        self._report(tenant, orders.Halted(incarnation=tenant.launch.incarnation, root=root, sites=[self._site]))
+
+    async def _write_output(self, tenant: _Tenant) -> str:
+        while True:
+            try:
+                return await self._write(tenant, FINAL_CUT)
+            except StoreError:
+                await asyncio.sleep(0.5)
 
     async def _cut(self, tenant: _Tenant, order: orders.TakeCut) -> None:
         incarnation, lasting = order.incarnation, tenant.launch.spec.programs[0].argv[0] == "uncuttable"

@@ -1,0 +1,93 @@
+"""However `run` or a job is stopped, the work is kept."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+
+import psutil
+import pytest
+
+from tests.support.command import TOWLINE
+from tests.support.lab import wait_until
+from towline.host.home import Home
+from towline.host.supervisor import running_pid
+
+FIVE_FILES = "for i in 1 2 3 4 5; do echo $i > out.$PMI_RANK.$i; done; echo started"
+
+
+@contextlib.contextmanager
+def running(towline, ranks=1):
+    def heed_signals():
+        for number in (signal.SIGINT, signal.SIGHUP, signal.SIGQUIT):
+            signal.signal(number, signal.SIG_DFL)
+
+    pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+    command = [TOWLINE, "run", "-n", str(ranks), "./job.sh"]
+    with subprocess.Popen(command, cwd=towline.cwd, env=towline.env, preexec_fn=heed_signals, **pipes) as run:
+        try:
+            assert [run.stdout.readline() for _ in range(ranks)] == [b"started\n"] * ranks
+            yield run
+        finally:
+            run.kill()
+
+
+@pytest.mark.parametrize("blow", ["SIGINT", "SIGTERM", "SIGHUP", "a closed pipe"])
+def test_an_interrupted_run_brings_its_files_back(towline, blow):
+    towline.script("job.sh", f"{FIVE_FILES}; until [ -e out.1.5 -a -e out.0.5 ]; do sleep 0.1; done; sleep 1\n"
+                   "while :; do echo more; sleep 0.1; done")  # fmt: skip
+    with running(towline, ranks=2) as run:
+        if blow == "a closed pipe":
+            run.stdout.close()
+            run.stderr.close()
+        else:
+            run.send_signal(signal.Signals[blow])
+            run.send_signal(signal.SIGTERM)  # as `timeout` and a closing terminal do, it comes twice
+        assert run.wait(100) == 1
+    assert {path.name: path.read_text() for path in towline.cwd.glob("out.*")} == {
+        f"out.{rank}.{index}": f"{index}\n" for rank in (0, 1) for index in range(1, 6)
+    }
+
+
+@pytest.mark.parametrize("name", ["USR1", "USR2"])
+def test_a_users_signal_reaches_every_rank(towline, name):
+    towline.script("job.sh", f"trap 'echo saved > restart.$PMI_RANK; exit 0' {name}; echo started; sleep 600 & wait")
+    with running(towline, ranks=2) as run:
+        run.send_signal(signal.Signals[f"SIG{name}"])
+        assert run.wait(100) == 0
+    assert [(towline.cwd / f"restart.{rank}").read_text() for rank in (0, 1)] == ["saved\n"] * 2
+
+
+def test_a_cancelled_job_has_its_lines_and_files(towline, tmp_path):
+    towline.script("job.sh", "for i in $(seq 17); do echo $i > out.$i; echo line $i; done; sleep 600")
+    towline("submit", "-n", 1, "--after", "touch after", "--", "./job.sh")
+    with subprocess.Popen([TOWLINE, "logs", "-f", "1"], env=towline.env, stdout=subprocess.PIPE) as follower:
+        assert b"line 17\n" in iter(follower.stdout.readline, b"")
+        towline("cancel", 1)
+    status = json.loads(towline("status", 1, "--json").stdout)
+    assert (status["state"], status["partial"]) == ("cancelled", True)
+    assert towline("logs", 1).stdout == "".join(f"line {index}\n" for index in range(1, 18))
+    assert "as they stood" in towline("fetch", 1, tmp_path / "out").stderr
+    assert set(os.listdir(tmp_path / "out")) == {"job.sh", *(f"out.{index}" for index in range(1, 18))}
+
+
+def test_run_says_so_and_ends_when_its_embedded_deployment_is_stopped(towline):
+    towline("submit", "-n", 1, "--", "true")
+    towline.script("job.sh", "echo started; sleep 600")
+    with running(towline) as run:
+        towline("down")
+        assert run.wait(100) == 1
+        said = run.stderr.read().decode()
+    assert "has been stopped" in said and "towline cancel 2" in said
+
+
+def test_down_ends_a_pilot_that_an_earlier_supervisor_left(towline):
+    towline("submit", "-n", 1, "--", "true")
+    towline("wait", 1)
+    supervisor = psutil.Process(running_pid(Home(towline.home)))
+    (pilot,) = [each for each in supervisor.children(recursive=True) if "towline.pilot" in each.cmdline()]
+    supervisor.kill()
+    wait_until(lambda: not running_pid(Home(towline.home)))
+    towline("down")
+    assert not pilot.is_running() or pilot.status() == psutil.STATUS_ZOMBIE

@@ -1,0 +1,79 @@
+"""Nothing waits or restarts for ever without saying why."""
+
+import pytest
+
+from tests.support.scene import Scene
+from towline.protocol import api
+from towline.sim.deterministic.world import TIMING
+from towline.site.memory import Memory
+
+
+def break_each_incarnation(scene, how):
+    for gang in scene.gangs[-1:]:
+        for tenant in gang.tenants.values():
+            if tenant.alive and gang.steps and (hosted := tenant.node._proxy._tenants.get(gang.launch.incarnation)):
+                tenant.node.host.after(0.0, how, hosted.member)
+
+
+def test_a_part_that_keeps_failing_on_healthy_pilots_fails_the_job_with_the_cause():
+    scene = Scene()
+    job = scene.submit(steps=500, checkpoint_every_s=1000)
+
+    def has_ended():
+        break_each_incarnation(scene, lambda member: member.context.break_off("the disk is full"))
+        return scene.record(job).outcome
+
+    scene.until(has_ended, step_s=0.1)
+    status = scene.status(job)
+    assert (status.state, len(status.incarnations)) == ("failed", 3) and "the disk is full" in status.reason
+
+
+def test_a_job_that_keeps_breaking_off_slows_down_and_says_why_until_a_checkpoint_counts():
+    scene, reasons = Scene(), set()
+    job = scene.submit(steps=40)
+    while scene.kernel.now_s < 200:
+        break_each_incarnation(scene, lambda member: member.break_off("a connection broke", "network"))
+        scene.wait(0.1)
+        if (status := scene.status(job)).state in ("starting", "running") and len(status.incarnations) > 3:
+            reasons.add(status.reason)
+    assert reasons and all("no checkpoint between, last because a connection broke" in each for each in reasons)
+    assert len(status.incarnations) < 20
+    scene.until_checkpoints(job, 1)
+    assert scene.status(job).reason is None
+    scene.settle()
+
+
+def test_workers_that_die_while_their_agent_loses_its_disk_cost_one_lease():
+    scene = Scene("ab", compute="b", node_limit=8, max_nodes_per_pilot=1)
+    job = scene.submit(steps=200)
+    scene.until_checkpoints(job, 1)
+    queue, (agent,) = scene.queues["b"], scene.agents["b"]
+    dead = {allocation.request.id for allocation in queue.running}
+    agent.host.crash()
+    for allocation in queue.running:
+        for node in allocation.nodes:
+            node.host.freeze(10_000)  # so the queue goes on listing them
+            node.programs.crash()
+    scene.wait(1)
+    agent.start(Memory())
+    died_s, other = scene.kernel.now_s, scene.submit(ranks=1, steps=5)
+    scene.until(lambda: scene.status(job).state == "paused", limit_s=TIMING.lease_s)
+    assert "has not been heard from" in scene.status(job).reason
+    scene.until(lambda: scene.record(job).run.phase == "gone" or scene.record(job).epoch > 1)
+    assert scene.kernel.now_s < died_s + 1.5 * TIMING.lease_s
+    scene.until(lambda: scene.record(other).outcome)
+    assert len(scene.record(other).incarnations) == 1 and dead.isdisjoint(scene.record(other).run.pilots)
+
+
+@pytest.mark.parametrize("step_s", [-3600, 3600])
+def test_a_step_of_the_wall_clock_leaves_the_goodput_below_one(step_s):
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=200)
+    scene.until_checkpoints(job, 3)
+    (replica,) = scene.replicas
+    replica.host.crash()
+    replica.host.wall_offset_s += step_s
+    replica.start()
+    scene.until_checkpoints(job, 10)
+    (site,) = [site for site in scene.ask(api.GetSites()) if site.name == "b"]
+    assert 0.2 < site.useful_slot_s / site.granted_slot_s <= 1
