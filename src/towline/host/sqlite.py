@@ -1,5 +1,6 @@
 """Telling a damaged SQLite file from one that cannot be read at present. SQLite reports a failed read as corruption."""
 
+import os
 import sqlite3
 from collections.abc import Callable
 from pathlib import Path
@@ -8,6 +9,7 @@ from towline.host.disk import sync_directory
 
 # SQLITE_ERROR is what a garbled schema gives. Text that is not UTF-8 gives no code.
 _CODES_OF_DAMAGE = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+_READ_BYTES = 1 << 20
 
 
 def is_damaged(path: Path, is_sound: Callable[[Path], bool]) -> bool:
@@ -26,8 +28,8 @@ def is_damaged(path: Path, is_sound: Callable[[Path], bool]) -> bool:
                 raise
         for each in filter(Path.exists, (path, _log_of(path))):
             with each.open("rb") as file:
-                while file.read(1 << 20):
-                    pass
+                for offset in range(0, os.fstat(file.fileno()).st_size, _READ_BYTES):
+                    os.pread(file.fileno(), _READ_BYTES, offset)  # the call that SQLite makes
     return True
 
 
