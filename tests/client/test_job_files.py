@@ -3,7 +3,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from towline.client import Job, Refusal
-from towline.client.members import expand, fill
+from towline.client.members import expand
+from towline.client.placeholders import fill, fill_command
 from towline.client.table import read_parameters
 from towline.client.units import parse_duration, parse_members, parse_size
 
@@ -41,6 +42,13 @@ def test_members_and_sizes():
         b'\xef\xbb\xbfMember;Viscosity;Label;\r\n7;1.5;"calm sea";\r\n;;;\r\n9;2e-3;storm;\r\n\r\n',
         b"\nmember\tviscosity\tlabel\n007\t1.5 \tcalm sea\n9\t2e-3\tstorm",
         b"member, viscosity, label\r7, 1.5, calm sea\r9, 2e-3, storm\r",
+        b",member,viscosity,label\n0,7,1.5,calm sea\n1,9,2e-3,storm\n",
+        b"Unnamed: 0,member,viscosity,label\n0,7,1.5,calm sea\n1,9,2e-3,storm\n",
+        b'"","member","viscosity","label"\n"1",7,1.5,"calm sea"\n"2",9,2e-3,"storm"\n',
+        b"sep=;\r\nmember;viscosity;label\r\n7;1.5;calm sea\r\n9;2e-3;storm\r\n",
+        b"Spring runs, 2026\n\nmember;viscosity;label\n7;1.5;calm sea\n9;2e-3;storm\n",
+        b"Sweep,,\nSecond try,,\nmember,viscosity,label\n7,1.5,calm sea\n9,2e-3,storm\n",
+        b"# made by sweep.py\nmember,viscosity,label\n7,1.5,calm sea\n#8,1,old\n9,2e-3,storm\n",
     ],
 )
 def test_a_table_reads_the_same_however_it_was_saved(tmp_path, saved):
@@ -51,11 +59,18 @@ def test_a_table_reads_the_same_however_it_was_saved(tmp_path, saved):
 @pytest.mark.parametrize(
     ("saved", "cause"),
     [
-        (b"Spring runs\na,b\n1,2\n", "line 1: .* must be the header"),
+        (b"1,2\n3,4\n", "line 1: .* must be the header"),
+        (b"a,b\n1,2\n#3,4\n", "line 3: this looks like a comment"),
+        (b"a,b\n1\n", "line 2: 1 values, but the header names 2"),
+        (b"a\n1 000\n", "grouped digits"),
+        (b"a;b\n1,5d0;2\n", "decimal comma"),
+        (b"a\n1,5\n2,5\n", "line 2: 2 values"),
+        (b"a;b\n1;#WERT!\n", "spreadsheet's error"),
+        (b"a,b\nm/s,kg\n1,2\n3,4\n", "line 2: this row alone has no number"),
+        (b"a,b\n1,2\n3,4\nSource: survey,\n", "line 4: this row alone has no number"),
         (b"a;b\n1,5;2\n", "line 2: '1,5' has a decimal comma"),
         (b'a\n"1,200.5"\n', "grouped digits"),
         (b"a\n#DIV/0!\n", "spreadsheet's error"),
-        (b"a,b\n1\n", "line 2: no value for 'b'"),
         (b"member,a\n1,x\n1,y\n", "line 3: the member '1'"),
         ("a,b\n1,2\n".encode("utf-16"), "not UTF-8"),
         (b"a,b\n", "no rows"),
@@ -104,7 +119,12 @@ def test_each_member_gets_its_directory_and_parameters(tmp_path):
         ("name = \u201cgyre\u201d", "line 5.*curly quotes"),
         ("priority = -99999999999999999999", "line 5: `priority` is far too large"),
         ('memory_per_rank = "99999999999T"', "line 5: `memory_per_rank` is far too large"),
-        ('retries = "two"', "line 5: `retries`: Expected `int`"),
+        ('retries = "two"', "line 5: `retries`: it must be a whole number, not text in quotes"),
+        ("time = 90", 'line 5: `time`: it must be text in quotes, such as "90m"'),
+        ('success_text = " "', "line 5: `success_text` is empty"),
+        ("retries = " + "9" * 5000, "far too long"),
+        ('[env]\nsuccess_text = "END"', "`success_text` stands below"),
+        ("[env]\nA = 1\nretries = 2", "`retries` stands below"),
     ],
 )
 def test_a_mistake_in_a_job_file_is_named_with_its_line(tmp_path, line, message):
@@ -124,3 +144,95 @@ def test_placeholders_leave_other_braces_alone_and_never_become_shell_code():
     with pytest.raises(Refusal, match="no column 'depth'"):
         fill("{depth}", values)
     assert fill("awk '{print}'", {"member": "3"}) == "awk '{print}'"
+
+
+def job_in(directory, table="a,time step,note\n1.256,600,\n", **fields):
+    (directory / "p.csv").write_text(table)
+    return Job(ranks=1, input=str(directory), parameters=str(directory / "p.csv"), **fields)
+
+
+def test_an_empty_cell_is_refused_only_where_it_is_used(tmp_path):
+    (member,) = expand(job_in(tmp_path, command="echo {a} '{time step}' {time_step}"))
+    assert member.spec.programs[0].argv == ["echo", "1.256", "600", "600"]
+    assert "TOWLINE_PARAMETER_NOTE" not in member.spec.env
+    with pytest.raises(Refusal, match="write _ in place of the space"):
+        expand(job_in(tmp_path, command="echo {time step}"))
+    (tmp_path / "run").write_text("#!/bin/sh\necho $TOWLINE_PARAMETER_NOTE\n")
+    (tmp_path / "run").chmod(0o755)
+    for command in ("echo {note}", "./run", "sh -c 'echo $TOWLINE_PARAMETER_NOTE'"):
+        with pytest.raises(Refusal, match="no value for"):
+            expand(job_in(tmp_path, command=command))
+
+
+def test_placeholders_are_formatted_or_refused():
+    values = {"member": "7", "a": "1.256", "b": "2d3", "label": "calm"}
+    assert fill("{member:3d}|{member:03}|{a:.2f}|{a:.1e}|{b:d}", values) == "  7|007|1.26|1.3e+00|2000"
+    assert fill("{{a:.2f}} {x: 1} ${a:-3}", values) == "{a:.2f} {x: 1} ${a:-3}"
+    for text, cause in [
+        ("{a:d}", "whole"),
+        ("{label:.2f}", "needs a number"),
+        ("{a:>9}", "format"),
+        ("{a!r}", "format"),
+    ]:
+        with pytest.raises(Refusal, match=cause):
+            fill(text, values)
+
+
+@pytest.mark.parametrize(
+    "argv",
+    [
+        ["env", "bash", "-c", "echo {a}"],
+        ["timeout", "5", "sh", "-ec", "{a}"],
+        ["bash", "-c", "--", "echo {a}"],
+        ["bash", "-cx", "echo {a}"],
+        ["flock", "lock", "-c", "echo {a}"],
+        ["env", "-Secho {a}"],
+        ["python3", "-c", "print('{a}')"],
+        ["awk", "BEGIN {{print}} {a}"],
+    ],
+)
+def test_a_cell_never_becomes_code(argv):
+    with pytest.raises(Refusal, match="taken for code"):
+        fill_command(argv, {"a": "x; touch bad"})
+    assert "{a}" not in fill_command(argv, {"a": "1.5"})[-1]
+
+
+@pytest.mark.parametrize(
+    "argv", [["./model", "-c", "{a}"], ["sh", "-c", 'echo "$1"', "sh", "{a}"], ["sh", "go", "{a}"]]
+)
+def test_a_cell_may_be_any_text_as_an_argument(argv):
+    assert fill_command(argv, {"a": "x; touch bad"})[-1] == "x; touch bad"
+
+
+def test_a_table_of_one_column_keeps_its_punctuation(tmp_path):
+    (tmp_path / "p.csv").write_text("a\nx; y\nz; w\n")
+    assert read_parameters(tmp_path / "p.csv") == {1: {"a": "x; y"}, 2: {"a": "z; w"}}
+
+
+def test_shell_syntax_in_a_command_is_refused_unless_it_is_quoted():
+    for command in ("./model > out.log", "./model 2>&1", "./a && ./b", "./model $CASE", "./model | tee log"):
+        with pytest.raises(ValueError, match="no shell runs it"):
+            Job(ranks=1, command=command)
+    assert Job(ranks=1, command="""sh -c './model > log' "a|b" \\>""").commands[0].argv[2:] == [
+        "./model > log",
+        "a|b",
+        ">",
+    ]
+
+
+def test_a_number_in_a_variable_stays_as_written(tmp_path):
+    (tmp_path / "job.toml").write_text('ranks = 1\ncommand = "true"\n[env]\nX = 1.10\nY = 1e3\nZ = 4\n')
+    (member,) = expand(Job.load(tmp_path / "job.toml"))
+    assert [member.spec.env[name] for name in "XYZ"] == ["1.10", "1e3", "4"]
+
+
+def test_what_cannot_work_is_refused_before_anything_is_sent(tmp_path):
+    for fields, cause in [
+        ({"after": "3"}, "is a number"),
+        ({"after": "no_such_command -v"}, "not on PATH"),
+        ({"parameters": "/dev/zero"}, "larger than 16 MiB"),
+        ({"array": "1-5000", "env": {"X": "x" * 200_000}}, "member 126: .* exceed 24 MiB"),
+    ]:
+        with pytest.raises(Refusal, match=cause):
+            expand(Job(ranks=1, command="true", input=str(tmp_path), **fields))
+    assert expand(Job(ranks=1, command="true", input=str(tmp_path), before="cd . && ls", after="A=1 ./made-later"))

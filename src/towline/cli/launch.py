@@ -25,7 +25,8 @@ from towline.cli.common import (
 from towline.cli.job_options import build_job, job_options
 from towline.cli.stdin import refuse_late_stdin, saved_stdin
 from towline.client import Client, Job
-from towline.client.members import Member, expand, fill
+from towline.client.members import Member, expand
+from towline.client.placeholders import fill
 from towline.client.session import default_home
 from towline.embedded import create_embedded, temporary_deployment
 from towline.host.home import Home

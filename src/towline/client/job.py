@@ -1,7 +1,9 @@
 """A job or an array as a user describes it: in a TOML file, on the command line or in Python."""
 
 import os
+import re
 import shlex
+import tomllib
 from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
@@ -9,7 +11,9 @@ from typing import Literal
 import msgspec
 
 from towline.client.units import parse_duration, parse_members, parse_size
+from towline.host.text import read_text
 from towline.host.toml import read_toml
+from towline.protocol.base import Refusal
 
 _PARSERS: dict[str, Callable[[str], object]] = {
     "array": parse_members,
@@ -18,6 +22,8 @@ _PARSERS: dict[str, Callable[[str], object]] = {
     "max_uncopied": parse_duration,
     "memory_per_rank": parse_size,
 }
+_QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*\"""")
+_SHELL_SIGN = re.compile(r"[<>|&;`]|\$(?=[\w{(])")
 
 
 class Command(msgspec.Struct, forbid_unknown_fields=True):
@@ -31,6 +37,11 @@ class Command(msgspec.Struct, forbid_unknown_fields=True):
             raise ValueError("`ranks` must be at least 1")
         if not self.argv or not self.argv[0]:
             raise ValueError("`command` is empty")
+        if isinstance(self.command, str) and (sign := _SHELL_SIGN.search(_QUOTED.sub("", self.command))):
+            raise ValueError(
+                f"`command` has an unquoted {sign[0]}, and no shell runs it. Write it as"
+                f""" ["sh", "-c", "..."], or put quotes around a word that is meant as it stands"""
+            )
 
     @property
     def argv(self) -> list[str]:
@@ -90,6 +101,8 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         if self.retries < 0:
             raise ValueError("`retries` cannot be negative")
         self._check_restart_rule()
+        if self.success_text is not None and not self.success_text.strip():
+            raise ValueError("`success_text` is empty")
         if self.success_file and not self.success_text:
             raise ValueError("`success_file` needs `success_text`")
         if not all(name and "=" not in name for name in self.env):
@@ -134,6 +147,13 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         """Reads a job file. Its paths start at its own directory."""
         path = Path(path)
         job = read_toml(path, cls)
+        if misplaced := [name for name in job.env if name.replace("-", "_") in cls.__struct_fields__]:
+            raise Refusal(
+                f"{path}: `{misplaced[0]}` stands below [env], which makes it a variable. Move it above that line."
+                f" If the variable is meant, pass it with --env"
+            )
+        # A number in a variable stays as it was written: 1.10 is not 1.1 to a script.
+        job.env = tomllib.loads(read_text(path), parse_float=lambda text: text.replace("_", "")).get("env", {})
         job.name = job.name or path.stem
         job.input = os.path.join(path.parent, os.path.expanduser(job.input))
         job.parameters = job.parameters and os.path.join(path.parent, os.path.expanduser(job.parameters))

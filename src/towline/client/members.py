@@ -1,14 +1,15 @@
 """Expands a Job into its members, and checks each one's program. Nothing is sent yet."""
 
-import difflib
+import functools
 import os
 import re
-import shlex
+import subprocess
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
 from towline.client.job import Job
+from towline.client.placeholders import Values, fill, fill_command
 from towline.client.table import read_parameters
 from towline.client.units import parse_duration, parse_members, parse_size
 from towline.programs.bundle import Bundle
@@ -18,9 +19,10 @@ from towline.programs.resolve import Resolver
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import JobSpec, SuccessCheck
+from towline.protocol.sizes import check_size
 
-_PLACEHOLDER = re.compile(r"(?<!\$)\{([A-Za-z_]\w*)(?::0([1-9])d?)?\}|\{(\{\w+\})\}")
 _NOT_STORED = "0" * 64
+_OF_LOGIN_SHELLS = ("module", "ml", "source")
 
 
 @dataclass
@@ -30,46 +32,21 @@ class Member:
     bundle: dict[str, Path | bytes]
 
 
-def fill(text: str, values: Mapping[str, str], *, shell: bool = False) -> str:
-    """Replaces `{name}`, or `{name:03}` with leading zeros, and `{{word}}` by `{word}`. Other braces are kept."""
-
-    def replace(found: re.Match[str]) -> str:
-        if found[3]:
-            return found[3]
-        name = found[1].lower()
-        if name not in values:
-            if likely := difflib.get_close_matches(name, values, 1, cutoff=0.75):
-                raise Refusal(f"there is no parameter {found[0]}. Did you mean {{{likely[0]}}}?")
-            if name == "member":
-                raise Refusal(f"{found[0]} needs an array: add --array, such as --array 1-10")
-            if set(values) - {"member"}:
-                raise Refusal(f"the table has no column {found[1]!r}. If the braces are meant, write {{{found[0]}}}")
-            return found[0]
-        value = values[name].zfill(int(found[2] or 0))
-        if shell and shlex.quote(value) != value:
-            raise Refusal(
-                f"a shell would take the value {value!r} of {found[0]} for more than text. "
-                f'Write "$TOWLINE_PARAMETER_{name.upper()}" there instead'
-            )
-        return value
-
-    return _PLACEHOLDER.sub(replace, text)
-
-
 def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
     """Without a deployment, the job is taken to run on this machine."""
     machine = Machine()
     whole = job.software == "mine" if job.software else bool(deployment and not deployment.is_one_machine)
-    members = []
+    members, total_bytes = [], 0
     for number, parameters in _rows(job).items():
         try:
-            members.append(_member(job, number, parameters, machine, Bundle(whole=whole)))
+            members.append(_member(job, number, parameters, machine, Bundle(whole=whole), job.software != "site"))
+            total_bytes = check_size(members[-1].spec, total_bytes)
         except Refusal as refusal:
             raise Refusal(f"member {number}: {refusal}") if members else refusal from None
     return members
 
 
-def _rows(job: Job) -> Mapping[int, dict[str, str]] | Mapping[None, dict[str, str]]:
+def _rows(job: Job) -> Mapping[int, Values] | Mapping[None, Values]:
     numbers = parse_members(job.array) if job.array else None
     if not job.parameters:
         return {number: {} for number in numbers} if numbers else {None: {}}
@@ -82,9 +59,10 @@ def _rows(job: Job) -> Mapping[int, dict[str, str]] | Mapping[None, dict[str, st
 def _member(
     job: Job,
     number: int | None,
-    parameters: dict[str, str],
+    parameters: Values,
     machine: Machine,
     bundle: Bundle,
+    is_judged_here: bool,
 ) -> Member:
     values = parameters if number is None else {**parameters, "member": str(number)}
 
@@ -96,9 +74,9 @@ def _member(
         raise Refusal(f"the input directory {directory} does not exist")
     directory = directory.resolve()
     env = {name: fill(str(value), values) for name, value in job.env.items()}
-    env.update({f"TOWLINE_PARAMETER_{name.upper()}": value for name, value in parameters.items()})
+    env.update({f"TOWLINE_PARAMETER_{name.upper()}": value for name, value in parameters.items() if value})
     resolver = Resolver(directory, env, machine, bundle)
-    programs = [resolver.resolve(each.ranks, _fill_argv(each.argv, values)) for each in job.commands]
+    programs = [resolver.resolve(each.ranks, fill_command(each.argv, values)) for each in job.commands]
     before, after = optional(job.before, shell=True), optional(job.after, shell=True)
     resolver.add_command_line([before or "", after or ""])
     if stdin := optional(job.stdin):
@@ -109,6 +87,10 @@ def _member(
         if not stdin:
             bundle.add("stdin", source)
     resolver.finish()
+    _check_step("before", before, directory, machine, is_judged_here)
+    _check_step("after", after, directory, machine, is_judged_here)
+    texts = [before or "", after or "", *(word for program in programs for word in program.argv)]
+    _refuse_empty_cells(parameters, texts, resolver.code)
     machine.shell.refuse_secrets(resolver.code, env)
     env = machine.shell.tuning | env
     files = bundle.finish(machine.shell, env)
@@ -145,8 +127,25 @@ def _member(
     return Member(spec, directory, files)
 
 
-def _fill_argv(argv: list[str], values: Mapping[str, str]) -> list[str]:
-    """The word after a shell's -c is code, not text."""
-    is_shell = re.fullmatch(r"(ba|da|z|k|t?c)?sh", os.path.basename(argv[0]))
-    code = {index + 1 for index, word in enumerate(argv) if is_shell and re.fullmatch(r"-\w*c", word)}
-    return [fill(word, values, shell=index in code) for index, word in enumerate(argv)]
+def _refuse_empty_cells(parameters: Values, texts: list[str], code: set[Path]) -> None:
+    """An empty cell is harmless only in a column that the job does not read."""
+    for name in [name for name, value in parameters.items() if value is None]:
+        variable = f"TOWLINE_PARAMETER_{name.upper()}"
+        if any(variable in text for text in texts) or any(variable.encode() in path.read_bytes() for path in code):
+            raise Refusal(f"the table has no value for {name!r}, and the job reads {variable}")
+
+
+def _check_step(step: str, command: str | None, directory: Path, machine: Machine, is_judged_here: bool) -> None:
+    """Refuses a plain first word that can be no command. Anything less plain is the shell's to judge."""
+    first = re.match(r"\s*([\w.+-]+)(\s|$)", command or "")
+    if first and first[1].isdecimal():
+        raise Refusal(f"`{step}` takes a shell command, and {first[1]!r} is a number")
+    if first and is_judged_here and not machine.which(first[1]) and not _is_the_shells_own(first[1]):
+        hint = f": write ./{first[1]}" if (directory / first[1]).is_file() else ""
+        raise Refusal(f"`{step}` names the command {first[1]!r}, which is not on PATH{hint}")
+
+
+@functools.cache
+def _is_the_shells_own(word: str) -> bool:
+    asked = subprocess.run(["/bin/sh", "-c", 'command -v -- "$1"', "sh", word], capture_output=True)
+    return asked.returncode == 0 or word in _OF_LOGIN_SHELLS

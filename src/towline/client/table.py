@@ -2,74 +2,160 @@
 
 import csv
 import io
+import itertools
 import re
 from pathlib import Path
+from typing import NamedTuple
 
 from towline.client.units import MAX_MEMBERS
 from towline.host.text import read_text
 from towline.protocol.base import Refusal
 
+_NUMBER = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)([eEdD][-+]?\d+)?")
 # What spreadsheets write, and a program would take for another number or none.
 _MISREAD = {
-    r"[-+]?[\d.]+(,\d+)+(\.\d+)?([eE][-+]?\d+)?": (
+    r"[-+]?([\d.]*(,\d+)+|\d{1,3}([\s'\u2019]\d{3})+(,\d+)?)(\.\d+)?([eEdD][-+]?\d+)?": (
         "has a decimal comma or grouped digits. Write 1234.5, or 1, 2 for a list"
     ),
-    r"#(DIV/0!|N/A|NAME\?|NULL!|NUM!|REF!|VALUE!)": "is a spreadsheet's error",
-    r"(?=.*[^\x00-\x7f])[-+\u2212]?[\d\s.\uff0e]+": "is a number written with characters that are not ASCII",
+    r"#(\S+[!?]|N/?[ABDV]|#+)|(Err|Fehler):\d{3}": "is a spreadsheet's error",
+    r"(?=.*[^\x00-\x7f])[-+\u2212]?[\d\s.\uff0e]+([eEdD][-+\u2212]?\d+)?": (
+        "is a number written with characters that are not ASCII"
+    ),
 }
+_ROW_LABELS = ("", "unnamed_0")  # how pandas and R head the column of row labels that they add
+_LINES_SAMPLED = 20
 
 
-def read_parameters(path: Path) -> dict[int, dict[str, str]]:
-    """By member: the `member` column's number, or else the row's, counting from 1. Names are in lower case."""
-    text = read_text(path)
-    delimiter = max(",;\t", key=text.lstrip().partition("\n")[0].count)
+class _Row(NamedTuple):
+    line: int
+    cells: list[str]  # without the empty ones at its end
+    width: int  # with them
+
+
+class _Mistake(Exception):
+    def __init__(self, line: int, problem: str) -> None:
+        super().__init__(f"line {line}: {problem}")
+
+
+def column_name(heading: str) -> str:
+    """`Time step` is `time_step`."""
+    return "_".join(re.findall(r"\w+", heading.lower()))
+
+
+def read_parameters(path: Path) -> dict[int, dict[str, str | None]]:
+    """By member: the `member` column's number, or else the row's, counting from 1. An empty cell gives None."""
+    try:
+        rows = _without_title(_rows(read_text(path)))
+        if len(rows) < 2:
+            raise Refusal(f"{path} has no rows below its header")
+        return _members(_header(rows[0]), rows[1:])
+    except _Mistake as mistake:
+        raise Refusal(f"{path}, {mistake}") from None
+
+
+def _rows(text: str) -> list[_Row]:
+    """Those that are not blank."""
+    if stated := re.match(r'(?i)"?sep=(.)"?$', text.partition("\n")[0]):  # Excel's way to name the delimiter
+        delimiter, text = stated[1], text[stated.end() :]
+    else:
+        delimiter = _delimiter(text)
     reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True, strict=True)
-    names: list[str] = []
-    members: dict[int, dict[str, str]] = {}
+    rows = []
     try:
         for row in reader:
             cells = [cell.strip() for cell in row]
             while cells and not cells[-1]:
                 cells.pop()
-            if cells and not names:
-                names = _header(cells)
-            elif cells:
-                values = _values(names, cells)
-                member = values.pop("member", str(len(members) + 1))
-                if not re.fullmatch(r"[0-9]{1,9}", member) or int(member) in members:
-                    raise ValueError(f"the member {member!r} is not a whole number that no other row has")
-                members[int(member)] = values
-                if len(members) > MAX_MEMBERS:
-                    raise ValueError(f"an array may have {MAX_MEMBERS:,} members at most")
-    except (ValueError, csv.Error) as error:
-        raise Refusal(f"{path}, line {reader.line_num}: {error}") from None
-    if not members:
-        raise Refusal(f"{path} has no rows below its header")
-    return members
+            if cells:
+                rows.append(_Row(reader.line_num, cells, len(row)))
+            if len(rows) > 2 * MAX_MEMBERS:  # leaves room for comments
+                raise _Mistake(reader.line_num, f"an array may have {MAX_MEMBERS:,} members at most")
+    except csv.Error as error:
+        raise _Mistake(reader.line_num, str(error)) from None
+    return rows
 
 
-def _header(cells: list[str]) -> list[str]:
-    names = [cell.lower() for cell in cells]
-    for name in names:
+def _delimiter(text: str) -> str:
+    """The one that the header has most of. The header is the first line that has any, and is no comment or title."""
+    lines = [line for line in text.split("\n", _LINES_SAMPLED)[:_LINES_SAMPLED] if line.strip() and line[0] != "#"]
+    for line, below in itertools.pairwise(lines):
+        delimiter = max(",;\t", key=line.count)
+        if delimiter in line and delimiter in below:
+            return delimiter
+        if re.fullmatch(r"\s*\w+\s*", line):
+            break  # one word heads a table of one column, whose values may hold any of them
+    return ","
+
+
+def _without_title(rows: list[_Row]) -> list[_Row]:
+    """A title is a comment, or a lone cell above a header of several."""
+    width = rows[-1].width if rows else 0
+    for index, row in enumerate(rows[:-1]):
+        is_comment = row.cells[0].startswith("#") and len(row.cells) < width
+        if not is_comment and not len(row.cells) == 1 < width:
+            is_header = index == 0 or not any(_NUMBER.fullmatch(cell) for cell in row.cells)
+            return rows[index:] if is_header else rows
+    return rows
+
+
+def _header(row: _Row) -> list[str]:
+    names = [column_name(cell) for cell in row.cells]
+    if names[0] in _ROW_LABELS:
+        names[0] = ""
+    for cell, name in list(zip(row.cells, names, strict=True))[not names[0] :]:
         if not re.fullmatch(r"[a-z_][a-z0-9_]*", name):
-            raise ValueError(
-                f"{name!r} cannot name a column. The first row must be the header, with names of letters, digits and _"
+            raise _Mistake(
+                row.line,
+                f"{cell!r} cannot name a column. This row must be the header, with names that begin with a letter and"
+                " hold no letters but A to Z",
             )
         if names.count(name) > 1:
-            raise ValueError(f"two columns are called {name!r}")
+            raise _Mistake(row.line, f"two columns are called {name!r}")
     return names
 
 
-def _values(names: list[str], cells: list[str]) -> dict[str, str]:
-    if len(cells) > len(names):
-        raise ValueError(f"{len(cells)} values, but the first row, which must be the header, names {len(names)}")
-    if [cell.lower() for cell in cells] == names:
-        raise ValueError("the header appears again")
-    values = dict(zip(names, cells, strict=False))
-    for name in names:
-        if not values.get(name):
-            raise ValueError(f"no value for {name!r}")
+def _members(names: list[str], rows: list[_Row]) -> dict[int, dict[str, str | None]]:
+    members: dict[int, dict[str, str | None]] = {}
+    for row in rows:
+        if row.cells[0].startswith("#") and names[0] == "member":
+            continue
+        values = _values(names, row)
+        member = (values.pop("member") or "") if "member" in names else str(len(members) + 1)
+        if not re.fullmatch(r"[0-9]{1,9}", member) or int(member) in members:
+            raise _Mistake(row.line, f"the member {member!r} is not a whole number that no other row has")
+        members[int(member)] = values
+        if len(members) > MAX_MEMBERS:
+            raise _Mistake(row.line, f"an array may have {MAX_MEMBERS:,} members at most")
+    if not members:
+        raise _Mistake(rows[-1].line, "every row is a comment")
+    if "member" not in names:
+        _refuse_stray_text(rows)
+    return members
+
+
+def _values(names: list[str], row: _Row) -> dict[str, str | None]:
+    if not len(row.cells) <= len(names) <= row.width:
+        raise _Mistake(row.line, f"{len(row.cells)} values, but the header names {len(names)}")
+    if [column_name(cell) for cell in row.cells][not names[0] :] == names[not names[0] :]:
+        raise _Mistake(row.line, "the header appears again")
+    values = {name: cell or None for name, cell in itertools.zip_longest(names, row.cells) if name}
+    for value in filter(None, values.values()):
         for pattern, problem in _MISREAD.items():
-            if re.fullmatch(pattern, values[name]):
-                raise ValueError(f"{values[name]!r} {problem}")
+            if re.fullmatch(pattern, value):
+                raise _Mistake(row.line, f"{value!r} {problem}")
+    if row.cells[0].startswith("#") and not re.fullmatch(r"#[0-9a-fA-F]{6}", row.cells[0]):
+        raise _Mistake(row.line, "this looks like a comment. Delete it, or give the table a first column `member`")
     return values
+
+
+def _refuse_stray_text(rows: list[_Row]) -> None:
+    """A row of units, or a note below the table, would run as a member."""
+    has_number = [any(_NUMBER.fullmatch(cell) for cell in row.cells) for row in rows]
+    if len(rows) > 2 and all(has_number[1:-1]) and sum(has_number) > 1:
+        for index in (0, -1):
+            if not has_number[index]:
+                raise _Mistake(
+                    rows[index].line,
+                    "this row alone has no number, like a row of units or a note. Delete it, or if it is a member,"
+                    " give the table a first column `member`",
+                )

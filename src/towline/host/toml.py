@@ -14,6 +14,14 @@ from towline.protocol.base import Refusal
 
 T = TypeVar("T")
 _CURLY_QUOTES = "\u2018\u2019\u201c\u201d"
+_TYPE_WORDS = {
+    "str": "text in quotes",
+    "int": "a whole number",
+    "float": "a number",
+    "bool": "true or false",
+    "array": "a list in brackets",
+    "object": "a table",
+}
 
 
 def read_toml(path: Path, shape: type[T]) -> T:
@@ -26,6 +34,8 @@ def read_toml(path: Path, shape: type[T]) -> T:
         raise Refusal(f"{path} is nested too deeply") from None
     except msgspec.ValidationError as error:
         raise Refusal(f"{path}{_explain_shape(str(error), text, shape)}") from None
+    except ValueError:  # Python's limit on the digits of an integer
+        raise Refusal(f"{path} has a number that is far too long") from None
 
 
 def _explain_syntax(error: str, text: str) -> str:
@@ -53,12 +63,21 @@ def _explain_shape(error: str, text: str, shape: type) -> str:
     elif missing := re.search(r"missing required field (`.*`)", problem):
         problem = f"{missing[1]} is missing" + (f" from `{'.'.join(keys)}`" if keys else "")
     elif keys:
-        problem = f"`{'.'.join(keys)}`: {problem}"
+        problem = f"`{'.'.join(keys)}`: {_in_plain_words(problem)}"
     elif named := re.match(r"`(\w+)`", problem):
         keys = [named[1]]
     pattern = rf"(?m)^[^#\n]*(?<![\w-]){re.escape(keys[-1])}[\"']?\s*[=\].]" if keys else "$^"
     lines = [str(text.count("\n", 0, found.start()) + 1) for found in re.finditer(pattern, text)]
     return f", line {' or '.join(lines[:4])}: {problem}" if lines else f": {problem}"
+
+
+def _in_plain_words(problem: str) -> str:
+    if not (types := re.fullmatch(r"Expected `(.*)`, got `(\w+)`", problem)):
+        return problem
+    wanted = [_TYPE_WORDS.get(name, name) for name in types[1].split(" | ") if name != "null"]
+    lacks_a_unit = wanted == [_TYPE_WORDS["str"]] and types[2] == "int"
+    hint = ', such as "90m" for a time or "2G" for a size' if lacks_a_unit else ""
+    return f"it must be {' or '.join(wanted)}{hint}, not {_TYPE_WORDS.get(types[2], types[2])}"
 
 
 def _settings(info: msgspec.inspect.Type, keys: list[str]) -> Iterator[str]:

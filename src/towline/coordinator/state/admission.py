@@ -3,14 +3,12 @@
 import math
 import re
 
-from towline.coordinator.state.ledger import encode
 from towline.protocol.api import MAX_JOBS_PER_REQUEST
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import JobSpec
+from towline.protocol.sizes import check_size
 
-MAX_SPEC_BYTES = 256 << 10
-MAX_SUBMISSION_BYTES = 24 << 20
 MAX_KEY_CHARS = 1000
 MAX_NAME_CHARS = 200
 MAX_RANKS = 100_000
@@ -34,10 +32,7 @@ def check_specs(specs: list[JobSpec], deployment: Deployment) -> None:
     _require(deployment.copies > 0, "this deployment has no store, so it cannot keep a job's inputs")
     total_bytes = 0
     for spec in specs:
-        size_bytes = len(encode(spec))
-        total_bytes += size_bytes
-        _require(size_bytes <= MAX_SPEC_BYTES, f"a job's arguments and environment exceed {MAX_SPEC_BYTES >> 10} KiB")
-        _require(total_bytes <= MAX_SUBMISSION_BYTES, "the jobs' descriptions are too large; submit fewer at a time")
+        total_bytes = check_size(spec, total_bytes)
         check_sites(spec.sites, deployment)
         _check_spec(spec)
 

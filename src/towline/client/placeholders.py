@@ -1,0 +1,96 @@
+"""Fills `{member}` and `{column}` into a job's texts. A value is always text: it never becomes part of a command."""
+
+import difflib
+import itertools
+import os
+import re
+import shlex
+from collections.abc import Mapping
+from decimal import Decimal, InvalidOperation
+
+from towline.client.table import column_name
+from towline.protocol.base import Refusal
+
+Values = Mapping[str, str | None]  # None: the member's cell is empty
+
+_INSIDE = r"([A-Za-z_][\w -]*)(?:([:!])([^{}]*))?"
+_PLACEHOLDER = re.compile(rf"\{{(?P<escaped>\{{\w+(?::[^{{}}]*)?\}})\}}|(?<!\$)\{{{_INSIDE}\}}")
+_FORMAT = re.compile(r"\+?(0?[1-9]\d?)?(d|(\.\d\d?)?[eEfg])")
+_INTERPRETER = re.compile(r"((ba|da|z|m?k|t?c|fi|a)?sh|python|pypy|perl|ruby|node|julia|R|Rscript|lua|tclsh)[\d.]*")
+_CODE_FOLLOWS = re.compile(r"-\w*[ceES]\w*|--(command|eval|split-string)")
+_ALL_CODE = re.compile(r"eval|ssh|watch|parallel|[gmn]?awk")  # their first word, at least, is code
+
+
+def fill(text: str, values: Values, *, shell: bool = False) -> str:
+    """Replaces `{name}` and `{name:FORMAT}`, and `{{word}}` by `{word}`. Other braces are kept."""
+
+    def replace(found: re.Match[str]) -> str:
+        escaped, heading, mark, form = found.groups()
+        if escaped:
+            return escaped
+        name = column_name(heading)
+        if name not in values:
+            if heading.isidentifier() and (not mark or re.fullmatch(r"0\d", form) or _FORMAT.fullmatch(form)):
+                _refuse_unknown(found[0], name, values)
+            return found[0]
+        if (value := values[name]) is None:
+            raise Refusal(f"the table has no value for {found[0]}")
+        if mark:
+            value = _format(found[0], value, form if mark == ":" else "")
+        if shell and shlex.quote(value) != value:
+            raise Refusal(
+                f"the value {value!r} of {found[0]} would be taken for code there. "
+                f'Use the variable instead, in a shell "$TOWLINE_PARAMETER_{name.upper()}"'
+            )
+        return value
+
+    return _PLACEHOLDER.sub(replace, text)
+
+
+def fill_command(argv: list[str], values: Values) -> list[str]:
+    for word, following in itertools.pairwise(argv):
+        if (opened := re.search(r"\{(\w+)$", word)) and column_name(f"{opened[1]} {following}") in values:
+            raise Refusal(f"a space splits the word {word} {following}: write _ in place of the space")
+    return [fill(word, values, shell=_is_code(argv[:index], word)) for index, word in enumerate(argv)]
+
+
+def _is_code(earlier: list[str], word: str) -> bool:
+    """Whether a shell or an interpreter will run this word, whatever launchers stand before it."""
+    programs = [os.path.basename(each) for each in earlier]
+    if any(map(_ALL_CODE.fullmatch, programs)):
+        return True
+    for index, flag in enumerate(earlier):
+        is_next = all(each.startswith(("-", "+")) for each in earlier[index + 1 :])
+        # After an unknown program, such as `flock FILE -c`, only what reads like a command line counts.
+        if is_next and _CODE_FOLLOWS.fullmatch(flag) and (" " in word or any(map(_INTERPRETER.fullmatch, programs))):
+            return True
+    return bool(re.match(r"(-[ceS]|--(command|eval|split-string)=).* ", word))
+
+
+def _format(placeholder: str, value: str, form: str) -> str:
+    if padded := re.fullmatch(r"0([1-9])", form):
+        return value.zfill(int(padded[1]))
+    if not _FORMAT.fullmatch(form):
+        raise Refusal(
+            f"{placeholder} has a format that is not known. Write one such as :03, :3d, :.2f or :.3e. "
+            f"If the braces are meant, write {{{placeholder}}}"
+        )
+    try:
+        number = Decimal(re.sub("[dD]", "e", value))
+        if not number.is_finite() or abs(number.adjusted()) > 300:
+            raise InvalidOperation
+    except InvalidOperation:
+        raise Refusal(f"{placeholder} needs a number, and the value is {value!r}") from None
+    if form.endswith("d") and number != int(number):
+        raise Refusal(f"{placeholder} needs a whole number, and the value is {value!r}")
+    return format(int(number) if form.endswith("d") else float(number), form)
+
+
+def _refuse_unknown(placeholder: str, name: str, values: Values) -> None:
+    """Returns if the braces may well be the program's own, as in awk."""
+    if likely := difflib.get_close_matches(name, values, 1, cutoff=0.75):
+        raise Refusal(f"there is no parameter {placeholder}. Did you mean {{{likely[0]}}}?")
+    if name == "member":
+        raise Refusal(f"{placeholder} needs an array: add --array, such as --array 1-10")
+    if set(values) - {"member"}:
+        raise Refusal(f"the table has no column {name!r}. If the braces are meant, write {{{placeholder}}}")

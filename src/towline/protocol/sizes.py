@@ -1,0 +1,21 @@
+"""How large a submission may be. The client checks it as it goes, and the coordinator again."""
+
+import msgspec
+
+from towline.protocol.base import Refusal
+from towline.protocol.jobs import JobSpec
+
+MAX_SPEC_BYTES = 256 << 10
+MAX_SUBMISSION_BYTES = 24 << 20
+
+
+def check_size(spec: JobSpec, earlier_bytes: int) -> int:
+    """Returns the size of a submission that has grown by this spec."""
+    if (size_bytes := len(msgspec.msgpack.encode(spec))) > MAX_SPEC_BYTES:
+        raise Refusal(f"a job's arguments and environment exceed {MAX_SPEC_BYTES >> 10} KiB", "invalid")
+    if earlier_bytes + size_bytes > MAX_SUBMISSION_BYTES:
+        raise Refusal(
+            f"the jobs' arguments and environments exceed {MAX_SUBMISSION_BYTES >> 20} MiB; submit fewer at a time",
+            "invalid",
+        )
+    return earlier_bytes + size_bytes
