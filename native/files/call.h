@@ -49,11 +49,14 @@ struct call {
     uint64_t signal_mask, closed_id; /* closed_id: the call has finished this file, and only the proxy is waited for */
     long result;                     /* of a call that has been made; or the number of a wait for a lock */
     int may_die; /* it only extends a file, which the proxy can make sense of if the process dies half way */
+    int cancels; /* it is a point at which a thread can be cancelled */
     int ring, raced, thread, waits, appended;
 };
 
 extern struct board *board;
 
+/* entry.c */
+__attribute__((noreturn)) void give_up(const char *reason);
 /* call.c */
 long run(struct call *call, long (*handler)(struct call *));
 void back_off(int tries);

@@ -1,5 +1,6 @@
 /* Redirects glibc's own file functions here. Interposing symbols would miss stdio, which calls them directly. */
-#include "call.h"
+#include "mapping.h"
+#include "mounts.h"
 #include <link.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
@@ -11,7 +12,7 @@
 #include <unistd.h>
 
 /* A function stands for the system call of its number, with the same arguments, unless it has one of these. */
-enum { SYSCALL = 1000, GETCWD, FUTIMENS, FUTIMES, LUTIMES, FCHMODAT, POSIX_FALLOCATE, PREADV2, PWRITEV2 };
+enum { SYSCALL = 1000, GETCWD, FUTIMENS, FUTIMES, LUTIMES, FCHMODAT, FACCESSAT, POSIX_FALLOCATE, PREADV2, PWRITEV2 };
 enum { CANCELS = 1 << 16, VERSIONED = 1 << 17 }; /* a cancellation point; one whose first argument is to be dropped */
 
 #define SAME(name) {#name, SYS_##name}
@@ -31,6 +32,10 @@ static const struct { const char *name; int32_t code; } functions[] = {
     {"__xstat", SYS_stat | VERSIONED}, {"__lxstat", SYS_lstat | VERSIONED}, {"__fxstat", SYS_fstat | VERSIONED},
     {"__fxstatat", SYS_newfstatat | VERSIONED}, SAME(readlink), SAME(readlinkat), {"getcwd", GETCWD}, SAME(getdents64),
     SAME(execve), SAME(execveat), {"syscall", SYSCALL},
+    /* Of these, only the paths matter. */
+    SAME(access), {"faccessat", FACCESSAT}, SAME(chdir), SAME(statfs), SAME(chown), SAME(lchown), SAME(fchownat),
+    SAME(getxattr), SAME(lgetxattr), SAME(listxattr), SAME(llistxattr), SAME(removexattr), SAME(lremovexattr),
+    SAME(inotify_add_watch), SAME(bind), WAITS(connect),
 };
 
 #define BECOMES(to, ...) (memcpy(a, (long[6]){__VA_ARGS__}, sizeof call->arg), call->number = SYS_##to)
@@ -113,9 +118,8 @@ static long perform_cancellable(struct call *call) {
     return result;
 }
 
-__attribute__((always_inline)) static inline long make_call(struct call *call, int cancels) {
+__attribute__((always_inline)) static inline long make_mapped_call(struct call *call) {
     char room[128];
-    to_at_form(call);
     long number = call->number;
     if (number == SYS_openat || number == SYS_newfstatat || number == SYS_statx || number == SYS_readlinkat)
         call->arg[1] = call->arg[1] ? (long)shim_host_path((char *)call->arg[1], room) : 0;
@@ -126,11 +130,28 @@ __attribute__((always_inline)) static inline long make_call(struct call *call, i
     if (result == PASS && number == SYS_execve)
         return shim_execute((char *)call->arg[0], (char **)call->arg[1], (char **)call->arg[2]);
     if (result == PASS) {
-        call->result = result = cancels && !__libc_single_threaded ? perform_cancellable(call) : perform(call);
+        call->result = result = call->cancels && !__libc_single_threaded ? perform_cancellable(call) : perform(call);
         if (number == SYS_openat && result >= 0 && !(call->arg[2] & (O_PATH | O_DIRECTORY))) run(call, on_opened);
     }
     if (changes_descriptors) forget_descriptors(); /* again, for a thread that looked meanwhile */
     return result;
+}
+
+__attribute__((always_inline)) static inline long make_call(struct call *call, int cancels) {
+    to_at_form(call);
+    call->cancels = cancels != 0;
+    if (call->number == SYS_read || call->number == SYS_write) return make_mapped_call(call); /* in this frame, for speed */
+    return with_mapped_paths(call, make_mapped_call);
+}
+
+/* Kernels before 5.8 take no flags. There, a job's effective user is its real one, and a link is open to all. */
+static long check_access(long at, long path, long mode, int flags) {
+    struct stat status;
+    long result = flags ? make_call(&(struct call){SYS_faccessat2, {at, path, mode, flags}}, 0) : -ENOSYS;
+    if (result != -ENOSYS) return result;
+    if (flags & AT_SYMLINK_NOFOLLOW && !fstatat(at, (char *)path, &status, AT_SYMLINK_NOFOLLOW) && S_ISLNK(status.st_mode))
+        return 0;
+    return make_call(&(struct call){SYS_faccessat, {at, path, mode}}, 0);
 }
 
 static long with_errno(long result) { return result < 0 && result > -4096 ? errno = -result, -1 : result; }
@@ -154,13 +175,14 @@ static long from_libc(long a, long b, long c, long d, long e, long f, long code,
     switch (code) {
     case SYSCALL: call = (struct call){a, {b, c, d, e, f, g}}; break;
     case GETCWD: return (long)get_cwd((char *)a, b);
+    case FACCESSAT: return with_errno(check_access(a, b, c, d));
     case POSIX_FALLOCATE: return -make_call(&(struct call){SYS_fallocate, {a, 0, b, c}}, 0);
     case LUTIMES:
         return utimensat(AT_FDCWD, (char *)a, !times ? NULL : (struct timespec[]){
             {times[0].tv_sec, 1000 * times[0].tv_usec}, {times[1].tv_sec, 1000 * times[1].tv_usec}},
             AT_SYMLINK_NOFOLLOW);
     case FCHMODAT:
-        if ((int)d && !SYS(newfstatat, a, b, &status, d) && S_ISLNK(status.st_mode)) return with_errno(-EOPNOTSUPP);
+        if ((int)d && !fstatat(a, (char *)b, &status, d) && S_ISLNK(status.st_mode)) return with_errno(-EOPNOTSUPP);
         call.number = SYS_fchmodat;
     }
     return with_errno(make_call(&call, code & CANCELS));
@@ -171,9 +193,9 @@ extern const char patched_entry[] __attribute__((visibility("hidden")));
 __asm__(".text\npatched_entry:\n.cfi_startproc\npush %rax\n.cfi_adjust_cfa_offset 8\ncall from_libc\n"
         "pop %rcx\n.cfi_adjust_cfa_offset -8\nret\n.cfi_endproc");
 
-static void give_up(const char *reason) {
+void give_up(const char *reason) {
     SYS(write, STDERR_FILENO, reason, strlen(reason));
-    SYS(exit_group, 126);
+    for (;;) SYS(exit_group, 126);
 }
 
 /* dlsym would find an interposer first, and dlopen would initialize libc too early. */
@@ -220,6 +242,7 @@ static void join_node(void) {
     SYS(close, fd);
     if (at < 0) give_up("towline: this process has lost the job's directory, which was open as " ROOT_PATH "\n");
     board = (void *)at;
+    load_mounts();
     note_own_pid();
     if (!raise_guard()) give_up("towline: this system does not allow a seccomp filter, so files cannot be followed\n");
 }

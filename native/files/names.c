@@ -1,5 +1,5 @@
 /* Calls that add, move or remove names. Each arrives here in its *at form. */
-#include "call.h"
+#include "mapping.h"
 #include <stdio.h>
 #include <unistd.h>
 
@@ -117,6 +117,15 @@ long on_open(struct call *call) {
     return (call->arg[2] & O_TMPFILE) == O_TMPFILE ? open_nameless(call) : open_at(call, (char *)call->arg[1], 0);
 }
 
+/* The log gets the link's text as the program gave it, which is the same on every node. */
+__attribute__((noinline)) static long create_link(struct call *call, struct place *place) {
+    char room[PATH_MAX], *text = (char *)call->arg[0];
+    call->arg[0] = (long)link_on_disk(text, room);
+    long result = create(call, place, fresh_id(), text);
+    call->arg[0] = (long)text;
+    return result;
+}
+
 /* mkdirat, symlinkat and mknodat */
 long on_make(struct call *call) {
     int symlink = call->number == SYS_symlinkat;
@@ -126,7 +135,8 @@ long on_make(struct call *call) {
     if (!place.parent) return change_name_outside(call, place.at, place.path);
     if (call->number == SYS_mknodat && call->arg[2] & S_IFMT && !S_ISREG(call->arg[2]))
         return need(call, (struct request){UNSUPPORTED, place.parent->id, .detail = SPECIAL_FILE});
-    return hold_token(call, EXCLUSIVE_TOKEN) ?: create(call, &place, fresh_id(), symlink ? (char *)call->arg[0] : "");
+    if ((verdict = hold_token(call, EXCLUSIVE_TOKEN))) return verdict;
+    return symlink ? create_link(call, &place) : create(call, &place, fresh_id(), "");
 }
 
 long on_link(struct call *call) {

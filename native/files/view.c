@@ -1,5 +1,6 @@
 /* Shows the same paths on every node and after every move. */
 #include "call.h"
+#include "mounts.h"
 #include <unistd.h>
 
 /* These are shown as directories, so that resolving a path does not arrive at this node's own. */
@@ -8,17 +9,6 @@ int hides_link(const char *path) {
     for (const char *const *link = links; path && *link; link++)
         if (!strcmp(path, *link)) return 1;
     return 0;
-}
-
-/* Rewrites a real path of `length` bytes into at most `room` bytes of `out`. Returns its whole length. */
-static long show_path(const char *path, long length, char *out, long room) {
-    long root = strlen(board->root), shown = 0;
-    if (length >= root && !memcmp(path, board->root, root) && (length == root || path[root] == '/')) {
-        shown = strlen(ROOT_PATH), path += root, length -= root;
-        memcpy(out, ROOT_PATH, shown < room ? shown : room);
-    }
-    if (shown < room) memcpy(out + shown, path, length < room - shown ? length : room - shown);
-    return shown + length;
 }
 
 long on_getcwd(struct call *call) {

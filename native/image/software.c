@@ -42,19 +42,26 @@ static int is_whole(const char *answer, long bytes) {
     return words <= MOST_WORDS && empty_at < bytes - 1;
 }
 
-/* Sends the file's real path, the path as given, argv[0] and the library path. -ENOENT: the job brings nothing. */
+static void find_real_path(const char *path, int flags, char out[PATH_MAX + 1]) {
+    long file = SYS(open, path, O_PATH | O_CLOEXEC | flags);
+    long length = file < 0 ? 0 : SYS(readlink, link_of(file, (char[32]){0}), out, PATH_MAX);
+    out[length < 0 ? 0 : length] = 0;
+    SYS(close, file);
+}
+
+/* Sends the file's real path, the path as given, argv[0], the library path, and the real path without following a last
+ * link. -ENOENT: the job brings nothing. */
 static long ask(const char *path, const char *name, const char *libraries, char *answer) {
     struct sockaddr_un proxy = {AF_UNIX, RUN_DIR "/software.sock"};
     long fd = SYS(socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC), result;
     if (fd < 0) return fd;
     SYS(bind, fd, &proxy, sizeof proxy.sun_family); /* to a name that the kernel picks */
     if (!(result = SYS(connect, fd, &proxy, sizeof proxy))) {
-        long file = SYS(open, path, O_PATH | O_CLOEXEC);
-        long length = file < 0 ? 0 : SYS(readlink, link_of(file, (char[32]){0}), answer, PATH_MAX);
-        answer[length < 0 ? 0 : length] = 0;
-        SYS(close, file);
-        struct iovec words[] = {word(answer), word(path), word(name), word(libraries)};
-        while ((result = SYS(writev, fd, words, 4)) == -EINTR) continue;
+        char *link = answer + PATH_MAX + 1;
+        find_real_path(path, 0, answer);
+        find_real_path(path, O_NOFOLLOW, link);
+        struct iovec words[] = {word(answer), word(path), word(name), word(libraries), word(link)};
+        while ((result = SYS(writev, fd, words, 5)) == -EINTR) continue;
         while (result >= 0 && (result = SYS(recvfrom, fd, answer, ANSWER_BYTES, MSG_TRUNC)) == -EINTR) result = 0;
         if (result >= 0 && !is_whole(answer, result)) result = -E2BIG;
     }

@@ -128,7 +128,7 @@ def test_results_that_cannot_be_written_are_kept(towline, tmp_path):
 
 def test_a_file_that_is_edited_during_the_run_is_not_overwritten(towline):
     (towline.cwd / "notes").write_text("first\n")
-    towline.script("job.sh", "echo started; sleep 2; echo job >> notes")
+    towline.script("job.sh", "echo started; sleep 2; echo job > notes")
     command = [TOWLINE, "run", "-n", "1", "./job.sh"]
     with subprocess.Popen(
         command, cwd=towline.cwd, env=towline.env, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE
@@ -136,5 +136,5 @@ def test_a_file_that_is_edited_during_the_run_is_not_overwritten(towline):
         assert run.stdout.readline() == b"started\n"
         (towline.cwd / "notes").write_text("edited by hand\n")
     assert run.returncode == 0
-    assert (towline.cwd / "notes").read_text() == "first\njob\n"
+    assert (towline.cwd / "notes").read_text() == "job\n"
     assert (towline.cwd / "notes.yours").read_text() == "edited by hand\n"

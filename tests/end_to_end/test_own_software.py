@@ -73,7 +73,7 @@ def test_the_c_library_and_commands_are_the_submitters_before_and_after_a_move(l
     job.suffer(lab.kill, lab.preempt)
     _, stdout, files = job.finish(tmp_path / "out")
     reports = [line for line in stdout.splitlines() if "report1" in line]
-    assert reports == ["9.99 ./report1 /dev/fd/800/work/report1", "9.99 again /dev/fd/800/work/report1"] * 3
+    assert reports == [f"9.99 ./report1 {inputs}/report1", f"9.99 again {inputs}/report1"] * 3
     others = [[line for line in text.splitlines() if "report1" not in line] for text in (stdout, expected_stdout)]
     assert others[0] == others[1] and others[0].count("the submitter's factor") == 6
     assert files == expected_files

@@ -51,7 +51,7 @@ async def test_harmless_use_of_the_outside_fails_nothing(job, tmp_path):
         ("__import__('mmap').mmap(os.open('f', os.O_RDWR), 0)", "mapped f for writing"),
         ("os.mkfifo('pipe')", "named pipe"),
         ("os.link(f'/proc/self/fd/{os.open(\".\", os.O_TMPFILE | os.O_RDWR)}', 'g', src_dir_fd=0)", "O_TMPFILE"),
-        ("open('../beside', 'w')", "../beside, which is outside"),
+        ("open('../beside', 'w')", "/beside, which is outside"),
     ],
 )
 async def test_what_is_not_supported_is_named(job, call, words):

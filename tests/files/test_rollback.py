@@ -81,7 +81,7 @@ async def test_scratch_and_open_unlinked_files_move_but_are_no_output(job):
     saved = await job.save(frozen)
     assert os.listdir(await job.fetch(saved)) == []
     _, b = await job.start(2, saved)
-    assert await b.shell(f"cat $TMPDIR/note ../{name}") == "kept\nbefore"
+    assert await b.shell(f"cat $TMPDIR/note /dev/fd/800/{name}") == "kept\nbefore"
 
 
 async def test_holes_and_odd_names_survive(job):

@@ -34,7 +34,7 @@ async def test_paths_and_inode_numbers_are_the_same_everywhere_and_after_a_move(
     (moved,) = await job.start(1, saved)
     assert await moved(look) == seen
     assert await moved("Path(path).read_text()", path=seen[1]) == "hi\n"
-    assert (await job.fetch(saved) / "d/link").read_text() == "hi\n"
+    assert os.readlink(await job.fetch(saved) / "d/link") == seen[1] == str(job.inputs / "d/f")
 
 
 async def test_large_inputs_are_fetched_only_where_and_as_far_as_they_are_read(job):

@@ -47,7 +47,7 @@ async def test_a_change_outside_is_stopped_and_fails_the_job(job, raw, outside, 
     (a,) = await job.start(1)
     await a.shell(f"ln -s {outside}/old link; ln -s {outside} place")
     calls = ["c X/new", "w X/old", "a X/old", "u X/old", "d X/new", "t X/old", "n X/old X/new", "s X/old X/new"]
-    for call in [*(call.replace("X", str(outside)) for call in calls), "w link", "c $PWD/place/new"]:
+    for call in [*(call.replace("X", str(outside)) for call in calls), "w link", "c /dev/fd/800/work/place/new"]:
         await a.shell(f"{raw}/{link} {call} || true")
         assert (str(outside) if kernel == "new" else "SIGSYS") in job.failures.pop(), call
 

@@ -285,10 +285,10 @@ def _entries(top):
 @decoder
 def directory_trees():
     def read(data):
-        for entry in tree.decode_tree(data):
+        for entry in tree.decode_tree(data).entries:
             assert not os.path.isabs(entry.path) and b".." not in entry.path.split(b"/")
 
-    return Decoder(read, StoreError, [tree.encode_tree(_entries(b"d"))])
+    return Decoder(read, StoreError, [tree.encode_tree(tree.Tree(_entries(b"d")))])
 
 
 @decoder

@@ -9,9 +9,20 @@ import pytest
 from tests.support.memory_store import MemoryStore
 from towline.protocol.base import Refusal
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
-from towline.store.tree import Directory, Extent, File, HardLink, Symlink, decode_tree, encode_tree, get_tree
+from towline.store.tree import (
+    Directory,
+    Extent,
+    File,
+    HardLink,
+    Symlink,
+    Tree,
+    decode_tree,
+    encode_tree,
+    get_tree,
+    read_tree,
+)
 from towline.store.tree_in import TreeUploader
-from towline.store.tree_out import changed_entries, write_tree
+from towline.store.tree_out import write_tree
 
 
 def describe(root):
@@ -54,34 +65,33 @@ async def test_a_random_directory_comes_back_the_same(tmp_path, seed):
     assert describe(tmp_path / "out") == describe(directories[0])
 
 
-async def test_links_that_lead_out_are_followed_and_read_once(tmp_path):
-    shared = tmp_path / "shared"
-    shared.mkdir()
+async def test_links_stay_links_and_their_targets_are_read_once(tmp_path):
+    (shared := tmp_path / "shared").mkdir()
     (shared / "grid").write_bytes(grid := os.urandom(1 << 20))
     (shared / "loop").symlink_to(".")
+    (tmp_path / "current").symlink_to("shared")
     store = MemoryStore()
     uploader = TreeUploader(store)
     for name in ("one", "two"):
         (member := tmp_path / name).mkdir()
-        (member / "grid").symlink_to("../shared/grid")
-        (member / "forcing").symlink_to(shared)
-        (member / "absolute").symlink_to(member / "grid")
-        (member / "own").write_text(name)
-        (member / "to own").symlink_to(member / "own")
-        (member / "quiet").symlink_to("/dev/null")
-        await write_tree(
-            store, await get_tree(store, await uploader.put_directory(member)), out := tmp_path / "out" / name
-        )
-        assert [(out / path).read_bytes() for path in ("grid", "absolute", "forcing/loop/loop/grid")] == [grid] * 3
-        assert not (out / "grid").is_symlink()
-        assert [os.readlink(out / link) for link in ("to own", "quiet")] == ["own", "/dev/null"]
-    assert store.put_bytes == len(grid) + 6
+        links = {"grid": "../current/grid", "forcing": str(shared), "quiet": "/dev/null", "up": "..", "new": "../new"}
+        for link, text in links.items():
+            (member / link).symlink_to(text)
+        tree = await read_tree(store, await uploader.put_directory(member))
+        assert {entry.path.decode(): entry.target.decode() for entry in tree.inside} == links
+        assert tree.paths.targets == [bytes(tmp_path / "new"), bytes(shared)]
+        assert tree.paths.links_on_the_way == [bytes(tmp_path / "current")]
+        assert [entry.path for entry in tree.entries if isinstance(entry, File)] == [bytes(shared / "grid")]
+    assert store.put_bytes == len(grid)
 
 
-async def test_a_link_to_an_enclosing_directory_is_refused(tmp_path):
-    (tmp_path / "in").mkdir()
-    (tmp_path / "in" / "up").symlink_to("..")
-    with pytest.raises(Refusal, match="contains the input directory"):
+@pytest.mark.parametrize("place", ["in/fort.20", "shared/fort.20"])
+async def test_a_named_pipe_is_refused_by_name(tmp_path, place):
+    for name in ("in", "shared"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "in/shared").symlink_to("../shared")
+    os.mkfifo(tmp_path / place)
+    with pytest.raises(Refusal, match=f"{place} is a named pipe"):
         await copy(tmp_path / "in", tmp_path / "out")
 
 
@@ -136,22 +146,18 @@ async def test_a_tree_that_breaks_a_rule_is_refused(entries, tmp_path):
     assert list(tmp_path.iterdir()) == []
 
 
-def test_changed_entries_bring_their_directories_and_link_targets():
-    base = [Directory(b"d"), File(b"d/a"), File(b"d/b"), Directory(b"e"), File(b"e/c")]
-    now = [*base, HardLink(b"h", b"d/a")]
-    assert changed_entries(now, base) == [base[0], base[1], now[-1]]
-
-
 async def test_a_mutated_tree_is_refused_or_stays_in_its_directory(tmp_path):
     rng, store = random.Random(1), MemoryStore()
     file = File(b"d/e/f", size_bytes=4, extents=[Extent(0, 4, await store.put(b"data"))])
-    good = encode_tree([Directory(b"d"), Directory(b"d/e"), file, Symlink(b"d/s", b"../.."), HardLink(b"h", file.path)])
-    with pytest.raises(StoreError, match="version 2"):
-        decode_tree(msgspec.msgpack.encode({"version": 2}))
+    good = encode_tree(
+        Tree([Directory(b"d"), Directory(b"d/e"), file, Symlink(b"d/s", b"../.."), HardLink(b"h", file.path)])
+    )
+    with pytest.raises(StoreError, match="version 3"):
+        decode_tree(msgspec.msgpack.encode({"version": 3}))
     for number in range(2000):
         payload = bytearray(good)
         for _ in range(rng.randint(1, 3)):
             payload[rng.randrange(len(payload))] = rng.choice([*b"./sde", rng.randrange(256)])
         with contextlib.suppress(StoreError, OSError):
-            await write_tree(store, decode_tree(payload), tmp_path / str(number) / "out")
+            await write_tree(store, decode_tree(payload).inside, tmp_path / str(number) / "out")
     assert {path.name for path in tmp_path.glob("*/*")} == {"out"}

@@ -13,7 +13,7 @@ TOWLINE = Path(sys.executable).with_name("towline")
 class Command:
     def __init__(self, home, cwd, program=TOWLINE):
         self.home, self.cwd, self.program = home, cwd, program
-        self.env = {**os.environ, "TOWLINE_HOME": str(home)}
+        self.env = {**os.environ, "TOWLINE_HOME": str(home), "XDG_STATE_HOME": str(cwd.parent / "state")}
 
     def __call__(self, *words, status=0, input="", **env):
         done = subprocess.run(

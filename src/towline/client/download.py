@@ -2,24 +2,25 @@
 
 import asyncio
 import contextlib
-import itertools
 import os
-import stat
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
 import msgspec
 
+from towline.client.fetching.destination import Fetch, write_job
+from towline.client.fetching.record import prune_records
 from towline.client.session import Session
+from towline.host.tasks import for_each
 from towline.protocol.api import Pin
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobStatus
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Snapshot
 from towline.store.api import Reader
-from towline.store.tree import Directory, Entry, File, HardLink, Progress, Symlink, get_tree
-from towline.store.tree_out import changed_entries, write_tree
+from towline.store.tree import Progress, Tree, read_tree
 
 _PIN_S = 120.0
+_JOBS_AT_ONCE = 8
 
 
 @contextlib.asynccontextmanager
@@ -47,98 +48,44 @@ async def open_snapshot(session: Session, job: JobStatus) -> AsyncIterator[tuple
 
 
 async def fetch(session: Session, job: JobStatus, directory: Path, progress: Progress | None) -> None:
-    """Before the first checkpoint, what is committed is the inputs."""
-    if job.snapshot:
-        async with open_snapshot(session, job) as (reader, snapshot):
-            await write_tree(reader, await get_tree(reader, snapshot.files), directory, progress)
-    elif job.inputs:
-        reader = session.store.reader(job.inputs.sites)
-        await write_tree(reader, await get_tree(reader, job.inputs.root), directory, progress)
+    await fetch_all(session, [(job, directory)], progress)
+
+
+async def fetch_all(
+    session: Session, places: Sequence[tuple[JobStatus, Path]], progress: Progress | None, results: Path | None = None
+) -> list[Path]:
+    """Writes each job's files to its directory, and returns the user's files that were set aside.
+
+    `results` is the directory that holds them all. What it held at submission is not copied into it again.
+    """
+    directories = [directory for _, directory in places] + ([results] if results else [])
+    shared = Fetch(progress, results={os.path.realpath(os.fsencode(directory)) for directory in directories})
+    set_aside: list[Path] = []
+
+    async def fetch_one(place: tuple[JobStatus, Path]) -> None:
+        set_aside.extend(await _write(session, shared, *place))
+
+    await for_each(places, fetch_one, _JOBS_AT_ONCE)
+    await asyncio.to_thread(prune_records)
+    return set_aside
 
 
 async def update_inputs(session: Session, job: JobStatus, directory: Path, progress: Progress | None) -> list[Path]:
     """Does to the input directory what the job did to its copy. Returns the files that were set aside."""
-    if not (job.snapshot and job.inputs):
+    return await _write(session, Fetch(progress, mirrors=True), job, directory) if job.snapshot else []
+
+
+async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Path) -> list[Path]:
+    """Before the first checkpoint, what is committed is the inputs."""
+    if not job.inputs:
         return []
-    async with open_snapshot(session, job) as (reader, snapshot):
-        before, after = await asyncio.gather(get_tree(reader, job.inputs.root), get_tree(reader, snapshot.files))
-        changes = changed_entries(after, before)
-        set_aside = _set_aside_edits(changes, before, directory)
-        await _write_changes(reader, changes, before, directory, progress)
-        _remove_deleted(before, after, directory)
-    return set_aside
-
-
-def _is_as_sent(status: os.stat_result, sent: File | None) -> bool:
-    return sent is not None and (status.st_size, status.st_mtime_ns) == (sent.size_bytes, sent.mtime_ns)
-
-
-def _files_by_path(entries: Sequence[Entry]) -> dict[bytes, File]:
-    files = {entry.path: entry for entry in entries if isinstance(entry, File)}
-    return files | {entry.path: files[entry.target] for entry in entries if isinstance(entry, HardLink)}
-
-
-def _set_aside_edits(changes: Sequence[Entry], before: Sequence[Entry], directory: Path) -> list[Path]:
-    """Renames each file that was changed or made here during the run, and that the job's own would replace."""
-    sent, set_aside = _files_by_path(before), []
-    links = {entry.path for entry in before if isinstance(entry, Symlink)}  # these are replaced, not written through
-    for entry in changes:
-        if entry.path in links or os.path.dirname(entry.path) in links:
-            links.add(entry.path)
-            continue
-        real = (directory / os.fsdecode(entry.path)).resolve()
-        if real.is_file() and not _is_as_sent(real.stat(), sent.get(entry.path)):
-            names = (real.with_name(f"{real.name}.yours{number or ''}") for number in itertools.count())
-            set_aside.append(real.rename(next(name for name in names if not os.path.lexists(name))))
-    return set_aside
-
-
-async def _write_changes(
-    reader: Reader, changes: Sequence[Entry], before: Sequence[Entry], directory: Path, progress: Progress | None
-) -> None:
-    """A link out of the input directory was sent as what it leads to, so changes go back through it."""
-    kinds = {entry.path: type(entry) for entry in before}
-    files = {entry.path: entry for entry in changes if isinstance(entry, File)}
-    places: dict[bytes, tuple[Path, bytes]] = {b"": (directory, b"")}  # a real directory, and the path below it
-    trees: dict[Path, list[Entry]] = {}
-    for entry in changes:
-        parent, name = os.path.split(entry.path)
-        top, path = places[parent][0], os.path.join(places[parent][1], name)
-        real = top / os.fsdecode(path)
-        if not isinstance(entry, Symlink) and kinds.get(entry.path) is type(entry) and real.is_symlink():
-            top, path = real.resolve(), b""
-            if isinstance(entry, File):
-                top, path = top.parent, os.fsencode(top.name)
-        places[entry.path] = top, path
-        if isinstance(entry, HardLink):
-            target_top, target = places[entry.target]
-            entry = HardLink(path, target) if target_top == top else files[entry.target]
-        if path:
-            trees.setdefault(top, []).append(msgspec.structs.replace(entry, path=path))
-    for top, entries in trees.items():
-        await write_tree(reader, entries, top, progress)
-
-
-def _remove_deleted(before: Sequence[Entry], after: Sequence[Entry], directory: Path) -> None:
-    """Spares whatever has been changed here since it was sent."""
-    kept = {entry.path for entry in after}
-    kinds = {entry.path: type(entry) for entry in after}
-    sent = _files_by_path(before)
-    unlinked: list[bytes] = []
-    for entry in before:
-        real = directory / os.fsdecode(entry.path)
-        if entry.path in kept or entry.path.startswith(tuple(unlinked)):
-            continue
-        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
-            status = real.lstat()
-            if kinds.get(os.path.dirname(entry.path), Directory) is not Directory:
-                unlinked.append(entry.path + b"/")  # its parent has become something else
-            elif stat.S_ISLNK(status.st_mode):
-                real.unlink()
-                unlinked.append(entry.path + b"/")
-            elif _is_as_sent(status, sent.get(entry.path)):
-                real.unlink()
-    for entry in reversed(before):
-        if isinstance(entry, Directory) and entry.path not in kept and not entry.path.startswith(tuple(unlinked)):
-            with contextlib.suppress(OSError):  # not empty
-                (directory / os.fsdecode(entry.path)).rmdir()
+    identity = f"{job.id} {job.submitted_at} {job.inputs.root}"
+    reader = session.store.reader(job.inputs.sites)
+    if not job.snapshot:
+        inputs = await read_tree(reader, job.inputs.root)
+        return await write_job(shared, reader, identity, inputs, inputs, directory)
+    async with open_snapshot(session, job) as (output_reader, snapshot):
+        output = await read_tree(output_reader, snapshot.files)
+        # Only a tree that names the submitter's paths can be told apart from its inputs, so no other needs them.
+        inputs = await read_tree(reader, job.inputs.root) if output.paths or shared.mirrors else Tree([])
+        return await write_job(shared, output_reader, identity, inputs, output, directory)

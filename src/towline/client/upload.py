@@ -1,5 +1,6 @@
 """Stores the members' files, and submits them."""
 
+import asyncio
 import os
 import stat
 from collections.abc import Sequence
@@ -16,6 +17,7 @@ from towline.protocol.store import Hold
 from towline.store.api import StoreError, Writer
 from towline.store.tree import Progress
 from towline.store.tree_in import TreeUploader
+from towline.store.tree_scan import Scanned, Scanner, mark_shared
 
 
 async def check(session: Session, members: Sequence[Member], key: str) -> None:
@@ -26,12 +28,13 @@ async def check(session: Session, members: Sequence[Member], key: str) -> None:
 
 async def submit(session: Session, members: Sequence[Member], key: str, progress: Progress | None) -> list[JobId]:
     await check(session, members, key)
+    scans = await asyncio.to_thread(_scan, members, _private_paths(session))
     plan = await session.leader.call(BeginUpload(key=key, sites=members[0].spec.sites), UploadPlan)
     problems = []
     for site in await session.store.answering_first(plan.sites):
         writer = session.store.writer(site, Hold.of_upload(plan.hold))
         try:
-            specs = await _store(writer, members, _private_paths(session), progress)
+            specs = await _store(writer, members, scans, progress)
         except StoreError as error:
             problems.append(f"{site}: {error}")
         else:
@@ -39,8 +42,15 @@ async def submit(session: Session, members: Sequence[Member], key: str, progress
     raise Refusal(f"no site's store took the inputs, so nothing was submitted ({'; '.join(problems)})")
 
 
+def _scan(members: Sequence[Member], exclude: list[Path]) -> dict[Path, Scanned]:
+    scanner = Scanner(exclude)
+    scans = {directory: scanner.scan(directory) for directory in dict.fromkeys(each.directory for each in members)}
+    mark_shared([scans[member.directory].paths for member in members])
+    return scans
+
+
 async def _store(
-    writer: Writer, members: Sequence[Member], exclude: list[Path], progress: Progress | None
+    writer: Writer, members: Sequence[Member], scans: dict[Path, Scanned], progress: Progress | None
 ) -> list[JobSpec]:
     uploader = TreeUploader(writer)
     inputs: dict[Path, Digest] = {}
@@ -60,7 +70,7 @@ async def _store(
             bundles[bundle] = await uploader.put_files(member.bundle, advance)
         if member.directory not in inputs:
             earlier_bytes, current_bytes = earlier_bytes + current_bytes, 0
-            inputs[member.directory] = await uploader.put_directory(member.directory, advance, exclude)
+            inputs[member.directory] = await uploader.put_inputs(scans[member.directory], advance)
         specs.append(msgspec.structs.replace(member.spec, inputs=inputs[member.directory], bundle=bundles[bundle]))
     await writer.sync()
     return specs

@@ -18,7 +18,7 @@ import msgspec
 from towline.host.elf import ELF_MAGIC, Linkage, read_linkage
 from towline.net.sockets import short_path
 from towline.protocol.base import Refusal
-from towline.protocol.software import BUNDLE_PATH, JOB_PATH, SOFTWARE_FILE, SOFTWARE_VERSION, Software
+from towline.protocol.software import BUNDLE_PATH, JOB_PATH, SOFTWARE_FILE, SOFTWARE_VERSION, WORK_PATH, Software
 
 _SOCKET_NAME = "software.sock"
 _PROGRAM_VARIABLE = "TOWLINE_PROGRAM"
@@ -53,6 +53,8 @@ class Starter:
         self._software, self._stable = software, stable
         self._bundle = roots["bundle"]
         self._roots = [(path.resolve(), path, _SHOWN_ROOTS[name]) for name, path in roots.items()]
+        if job := roots.get("job"):  # a link leads to the working directory
+            self._roots.insert(0, ((job / "work").resolve(), job / "work", WORK_PATH))
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         with short_path(run_dir / _SOCKET_NAME) as address:
             self._socket.bind(address)
@@ -65,7 +67,9 @@ class Starter:
     def _answer(self) -> None:
         with contextlib.suppress(OSError):  # the process may have been killed meanwhile
             question, sender = self._socket.recvfrom(_MAX_QUESTION_BYTES)
-            real, name, argv0, library_path, _ = os.fsdecode(question).split("\0")
+            real, name, argv0, library_path, link, *_ = os.fsdecode(question).split("\0")
+            if (own := self._own_file(link, "")) and own.is_relative_to(self._bundle) and link != real:
+                real = link  # such as the Python of an environment in the input directory
             start = self.start(real, name, argv0, library_path)
             words = [*(f"{key}={value}" for key, value in start.env.items()), "", start.file, *start.words, ""]
             self._socket.sendto(os.fsencode("\0".join(words)), sender)

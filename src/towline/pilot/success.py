@@ -14,7 +14,7 @@ from towline.pilot.words import WordSearch
 from towline.protocol.gang import Failure, Search
 from towline.protocol.jobs import SuccessCheck
 from towline.store.api import Reader
-from towline.store.tree import File, HardLink, cut_extent, get_tree
+from towline.store.tree import File, HardLink, cut_extent, read_tree
 
 _READ_BYTES = 1 << 20
 
@@ -36,12 +36,12 @@ async def _search_files(text: str, pattern: str, nodes: Gang) -> str | None:
     paths = [path.resolve() for path in matches if path.is_file()]
     if not paths:
         return f"no file matches {pattern}"
-    inputs = await _input_files(reader, nodes.launch.spec.inputs)
+    inputs = await _input_files(reader, nodes.launch.spec.inputs, files.shown_path(bytes(files.cwd.resolve())))
     as_sent = {(file.size_bytes, file.mtime_ns) for file in inputs.values()}  # renaming an input changes neither
     written = [path for path in paths if (path.stat().st_size, path.stat().st_mtime_ns) not in as_sent]
     for path in written:
         await files.materialize(path)
-        sent = inputs.get(os.fsencode(os.path.relpath(path, files.cwd)))
+        sent = inputs.get(files.shown_path(bytes(path)))
         start = sent.size_bytes if sent and await _was_appended_to(path, sent, reader) else 0
         if await asyncio.to_thread(_holds, path, start, text):
             return None
@@ -50,10 +50,12 @@ async def _search_files(text: str, pattern: str, nodes: Gang) -> str | None:
     return f"{text!r} is not in {pattern}, as whole words that the job wrote"
 
 
-async def _input_files(reader: Reader, tree: str) -> dict[bytes, File]:
-    entries = await get_tree(reader, tree)
+async def _input_files(reader: Reader, tree: str, directory: bytes) -> dict[bytes, File]:
+    """By the absolute paths that the job knows them by."""
+    entries = (await read_tree(reader, tree)).entries
     files = {entry.path: entry for entry in entries if isinstance(entry, File)}
-    return files | {entry.path: files[entry.target] for entry in entries if isinstance(entry, HardLink)}
+    files |= {entry.path: files[entry.target] for entry in entries if isinstance(entry, HardLink)}
+    return {os.path.join(directory, path): file for path, file in files.items()}
 
 
 async def _was_appended_to(path: Path, sent: File, reader: Reader) -> bool:

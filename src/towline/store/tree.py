@@ -1,7 +1,9 @@
 """The stored form of a directory: one manifest whose payload lists every entry.
 
 Rules, checked whenever a tree is stored or loaded:
-- A path is relative, and has no empty, `.` or `..` component. No path appears twice.
+- A path has no empty, `.` or `..` component. No path appears twice.
+- A path is relative. Only a job's tree, which has `SubmitterPaths`, may go on with absolute ones: what the links of the
+  input directory lead to on the submitter's machine, and the directories and links on the way there.
 - An entry's parent is the root or an earlier Directory, so no path leads through a symbolic link.
 - A HardLink names an earlier File.
 - A file's extents are in order, do not overlap, and end within its size. What they leave out reads as zeros.
@@ -10,18 +12,20 @@ Rules, checked whenever a tree is stored or loaded:
 """
 
 import asyncio
-from collections.abc import Callable, Iterable
+import itertools
+from collections.abc import Callable, Iterable, Iterator
 from typing import Annotated
 
 import msgspec
 
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Reader, StoreError, Writer
-from towline.store.versioned import Versioned, decode_versioned
+from towline.store.versioned import decode_versioned
 
-TREE_VERSION = 1
+TREE_VERSION = 2  # 1 had no `SubmitterPaths`, and is still written for a tree without them
 MAX_PATH_BYTES = 4095
 MAX_NAME_BYTES = 255
+MAX_LINKS = 40  # that one path may lead through, as in Linux
 
 Progress = Callable[[int, int], None]  # bytes done, bytes in all
 
@@ -67,8 +71,38 @@ class HardLink(msgspec.Struct, array_like=True, tag="h"):
 Entry = Directory | File | Symlink | HardLink
 
 
-class _Tree(Versioned):
+class SubmitterPaths(msgspec.Struct):
+    """Where a job's files were on the submitter's machine. All are absolute, and only the second has links in it."""
+
+    directory: bytes
+    logical_directory: bytes  # as the submitter's shell called it
+    mode: _Mode = 0o755  # of that directory
+    targets: list[bytes] = []  # of links that lead out. One that did not exist has no entry. None lies in another
+    shared_targets: list[bytes] = []  # those that other members have too
+    directories_on_the_way: list[bytes] = []
+    links_on_the_way: list[bytes] = []
+
+
+class Tree(msgspec.Struct):
     entries: list[Entry]
+    paths: SubmitterPaths | None = None
+    # In a job's output only:
+    origins: list[int] = []  # for each entry, the index of the same inode in the job's inputs, or -1
+    rewritten: list[int] = []  # indexes of the files that the job renamed, or changed other than by appending
+
+    @property
+    def inside(self) -> list[Entry]:
+        return [entry for entry in self.entries if not entry.path.startswith(b"/")]
+
+
+def is_within(path: bytes, directory: bytes) -> bool:
+    return path == directory or path.startswith(directory + b"/")
+
+
+def parents_of(path: bytes) -> Iterator[bytes]:
+    """The nearest first, and without the root."""
+    while path := path.rpartition(b"/")[0]:
+        yield path
 
 
 def _check_file(file: File) -> str | None:
@@ -80,11 +114,11 @@ def _check_file(file: File) -> str | None:
     return "has data past its end" if end > file.size_bytes else None
 
 
-def _check_entry(entry: Entry, earlier: dict[bytes, Entry]) -> str | None:
+def _check_entry(entry: Entry, earlier: dict[bytes, Entry], may_be_absolute: bool) -> str | None:
     parent, slash, name = entry.path.rpartition(b"/")
     if name in (b"", b".", b"..") or b"\0" in name or len(name) > MAX_NAME_BYTES or len(entry.path) > MAX_PATH_BYTES:
         return "is not a valid path"
-    if slash and not isinstance(earlier.get(parent), Directory):
+    if (parent or (slash and not may_be_absolute)) and not isinstance(earlier.get(parent), Directory):
         return "is not in a directory of the tree"
     if entry.path in earlier:
         return "appears twice"
@@ -95,34 +129,60 @@ def _check_entry(entry: Entry, earlier: dict[bytes, Entry]) -> str | None:
     return _check_file(entry) if isinstance(entry, File) else None
 
 
-def check_tree(entries: Iterable[Entry]) -> None:
+def check_tree(entries: Iterable[Entry], *, may_be_absolute: bool = False) -> None:
     earlier: dict[bytes, Entry] = {}
+    was_absolute = False
     for entry in entries:
-        if fault := _check_entry(entry, earlier):
+        fault = _check_entry(entry, earlier, may_be_absolute)
+        if was_absolute and not entry.path.startswith(b"/"):
+            fault = "comes after an absolute path"
+        if fault:
             raise StoreError(f"invalid tree: {entry.path[:200]!r} {fault}", "invalid")
-        earlier[entry.path] = entry
+        earlier[entry.path], was_absolute = entry, entry.path.startswith(b"/")
 
 
-def encode_tree(entries: list[Entry]) -> bytes:
-    check_tree(entries)
-    return msgspec.msgpack.encode(_Tree(TREE_VERSION, entries))
+def check_paths(paths: SubmitterPaths) -> None:
+    listed = (paths.targets, paths.shared_targets, paths.directories_on_the_way, paths.links_on_the_way)
+    for path in itertools.chain([paths.directory, paths.logical_directory], *listed):
+        first, *names = path.split(b"/")
+        if first or not names or {b"", b".", b".."}.intersection(names) or b"\0" in path:
+            raise StoreError(f"invalid tree: {path[:200]!r} is not a plain absolute path", "invalid")
 
 
-def decode_tree(payload: bytes) -> list[Entry]:
-    entries = decode_versioned(payload, _Tree, TREE_VERSION, name="tree", it_has="a tree has").entries
-    check_tree(entries)
-    return entries
+def _check(tree: Tree) -> None:
+    check_tree(tree.entries, may_be_absolute=tree.paths is not None)
+    if tree.paths:
+        check_paths(tree.paths)
+    if len(tree.origins) not in (0, len(tree.entries)) or not all(0 <= at < len(tree.entries) for at in tree.rewritten):
+        raise StoreError("invalid tree: it describes entries that it does not have", "invalid")
 
 
-async def put_tree(writer: Writer, entries: list[Entry]) -> Digest:
+def encode_tree(tree: Tree) -> bytes:
+    _check(tree)
+    fields = {name: value for name, value in msgspec.structs.asdict(tree).items() if value or name == "entries"}
+    return msgspec.msgpack.encode({"version": TREE_VERSION if tree.paths else 1, **fields})
+
+
+def decode_tree(payload: bytes) -> Tree:
+    tree = decode_versioned(payload, Tree, TREE_VERSION, name="tree", it_has="a tree has", oldest=1)
+    _check(tree)
+    return tree
+
+
+async def put_tree(writer: Writer, tree: Tree) -> Digest:
     """The caller has put the chunks, and syncs the writer."""
-    payload = await asyncio.to_thread(encode_tree, entries)
-    chunks = {extent.chunk: None for entry in entries if isinstance(entry, File) for extent in entry.extents}
+    payload = await asyncio.to_thread(encode_tree, tree)
+    chunks = {extent.chunk: None for entry in tree.entries if isinstance(entry, File) for extent in entry.extents}
     return await writer.put_manifest(payload, chunks)
 
 
-async def get_tree(reader: Reader, tree: Digest) -> list[Entry]:
+async def read_tree(reader: Reader, tree: Digest) -> Tree:
     return await asyncio.to_thread(decode_tree, await reader.get_manifest(tree))
+
+
+async def get_tree(reader: Reader, tree: Digest) -> list[Entry]:
+    """The entries of the directory itself."""
+    return (await read_tree(reader, tree)).inside
 
 
 def cut_extent(chunk: memoryview, extent: Extent) -> memoryview:

@@ -1,8 +1,4 @@
-"""Stores a real directory as a tree.
-
-A symbolic link that stays inside the directory is kept. One that leads out is replaced by what it leads to, because
-its target does not exist at the sites. Sockets, pipes and devices are left out.
-"""
+"""Stores real files as a tree: a job's input directory as `tree_scan.py` has listed it, or the files of a bundle."""
 
 import asyncio
 import os
@@ -14,10 +10,10 @@ from pathlib import Path
 from towline.host.tasks import for_each
 from towline.protocol.base import Digest, Refusal
 from towline.store.api import MAX_CHUNK_BYTES, Writer
-from towline.store.tree import Directory, Entry, Extent, File, HardLink, Progress, Symlink, put_tree
+from towline.store.tree import Directory, Entry, Extent, File, HardLink, Progress, Symlink, Tree, put_tree
+from towline.store.tree_scan import MAX_ENTRIES, Scanned, Scanner
 
 PACKED_BELOW_BYTES = 256 << 10  # smaller files share chunks
-MAX_ENTRIES = 2_000_000
 _READS_AT_ONCE = 4
 
 _Version = tuple[int, int, int, int, int]
@@ -37,11 +33,14 @@ class _Source:
     def read(self, offset: int, length: int) -> bytes:
         if self.data is not None:
             return self.data[offset : offset + length]
-        with open(self.path, "rb") as file:
-            file.seek(offset)
-            data = file.read(length)
-            if len(data) != length or _version(os.fstat(file.fileno())) != self.version:
-                raise Refusal(f"{os.fsdecode(self.path)} changed while it was being read")
+        try:
+            with open(self.path, "rb") as file:
+                file.seek(offset)
+                data, version = file.read(length), _version(os.fstat(file.fileno()))
+        except OSError as error:
+            raise Refusal(f"cannot read {os.fsdecode(self.path)}: {error.strerror}") from None
+        if len(data) != length or version != self.version:
+            raise Refusal(f"{os.fsdecode(self.path)} changed while it was being read")
         return data
 
 
@@ -50,8 +49,9 @@ _Piece = tuple[_Source, int, int]  # offset and length
 
 @dataclass
 class _Scan:
+    """A tree's entries, and where their content is. In a bundle, a link that leads out is replaced by its target."""
+
     root: bytes = b""
-    exclude: Collection[bytes] = ()
     mount: bytes = b""  # where `root` goes in the tree, with a slash after it
     given: Collection[bytes] = ()  # paths in the tree that are filled in later
     entries: list[Entry] = field(default_factory=list)
@@ -65,6 +65,20 @@ class _Scan:
         file = File(path, stat.S_IMODE(status.st_mode), status.st_mtime_ns, status.st_size)
         self.entries.append(file)
         self.sources.append(_Source(real, _version(status), file))
+
+    def add_inputs(self, scanned: Scanned) -> None:
+        start = len(scanned.paths.directory) + 1
+        outside = {**dict.fromkeys(scanned.paths.directories_on_the_way), **scanned.outside}
+        listed = [(real, real[start:], found) for real, found in scanned.inside.items()]
+        for real, path, found in [*listed, *((real, real, outside[real]) for real in sorted(outside))]:
+            if found is None:
+                self.entries.append(Directory(path))
+            elif found.text:
+                self.entries.append(Symlink(path, found.text, found.status.st_mtime_ns))
+            elif stat.S_ISDIR(found.status.st_mode):
+                self.entries.append(Directory(path, stat.S_IMODE(found.status.st_mode), found.status.st_mtime_ns))
+            else:
+                self.add_file(real, path, found.status, may_link=True)
 
     def add_given(self, path: bytes, source: Path | bytes) -> None:
         if isinstance(source, bytes):
@@ -87,8 +101,6 @@ class _Scan:
 
     def add(self, real: bytes, path: bytes, parents: dict[bytes, bytes]) -> None:
         status = os.lstat(real)
-        if real in self.exclude:
-            return
         if stat.S_ISLNK(status.st_mode):
             self.add_link(real, path, status, parents)
         elif stat.S_ISDIR(status.st_mode):
@@ -109,7 +121,7 @@ class _Scan:
                 text = os.path.relpath(b"/" + inside, b"/" + here)
             self.entries.append(Symlink(path, text, status.st_mtime_ns))
         elif (self.root + b"/").startswith(target.rstrip(b"/") + b"/"):
-            raise Refusal(f"{os.fsdecode(real)} links to {os.fsdecode(target)}, which contains the input directory")
+            raise Refusal(f"{os.fsdecode(real)} links to {os.fsdecode(target)}, which contains it")
         elif os.path.isfile(target) or os.path.isdir(target):
             self.add(target, path, parents)
         else:  # dangling, or a device such as /dev/null
@@ -146,17 +158,15 @@ class TreeUploader:
         self._writer = writer
         self._known: dict[_Version, list[Extent]] = {}
 
-    async def put_directory(
-        self, directory: Path, progress: Progress | None = None, exclude: Collection[Path] = ()
-    ) -> Digest:
+    async def put_directory(self, directory: Path, progress: Progress | None = None) -> Digest:
+        return await self.put_inputs(await asyncio.to_thread(Scanner().scan, directory), progress)
+
+    async def put_inputs(self, scanned: Scanned, progress: Progress | None = None) -> Digest:
         """Raises Refusal, with the file's name, if something cannot be read."""
-        root = os.path.realpath(os.fsencode(directory))
-        scan = _Scan(root, {os.path.realpath(os.fsencode(path)) for path in exclude})
-        try:
-            await asyncio.to_thread(scan.add_children, root, b"", {root: b"."})
-            return await self._put(scan, progress)
-        except OSError as error:
-            raise Refusal(f"cannot read {os.fsdecode(error.filename or root)}: {error.strerror}") from None
+        scan = _Scan()
+        scan.add_inputs(scanned)
+        await self._put_content(scan, progress)
+        return await put_tree(self._writer, Tree(scan.entries, scanned.paths))
 
     async def put_files(self, files: Mapping[str, Path | bytes], progress: Progress | None = None) -> Digest:
         """A tree with each of these files, directories or contents at the given path, in the place of any there."""
@@ -173,11 +183,12 @@ class TreeUploader:
 
         try:
             await asyncio.to_thread(add_all)
-            return await self._put(scan, progress)
         except OSError as error:
             raise Refusal(f"cannot read {os.fsdecode(error.filename or '')}: {error.strerror}") from None
+        await self._put_content(scan, progress)
+        return await put_tree(self._writer, Tree(scan.entries))
 
-    async def _put(self, scan: _Scan, progress: Progress | None) -> Digest:
+    async def _put_content(self, scan: _Scan, progress: Progress | None) -> None:
         fresh = {source.version: source for source in scan.sources if source.version not in self._known}
         total_bytes, done_bytes = sum(source.file.size_bytes for source in fresh.values()), 0
 
@@ -200,4 +211,3 @@ class TreeUploader:
         for source in scan.sources:
             twin = fresh.get(source.version)
             source.file.extents = twin.file.extents if twin else self._known[source.version]
-        return await put_tree(self._writer, scan.entries)

@@ -1,4 +1,4 @@
-"""Writes a tree into a real directory.
+"""Writes a tree into a directory of Towline's own. `client/fetching/` writes into a user's.
 
 Nothing is written through a symbolic link: one that stands in the way is replaced. A file that is already there is
 replaced only once all the new data has arrived. Whatever the tree does not name is left alone.
@@ -18,21 +18,14 @@ from towline.protocol.base import Digest
 from towline.store.api import Reader
 from towline.store.tree import Directory, Entry, Extent, File, HardLink, Progress, Symlink, check_tree, cut_extent
 
-_CHUNKS_AT_ONCE = 16
-_MODE_BITS = 0o1777  # never set-user-ID or set-group-ID
+CHUNKS_AT_ONCE = 16
+FILE_MODE_BITS = 0o1777  # never set-user-ID or set-group-ID
 
 
-def changed_entries(entries: Sequence[Entry], base: Sequence[Entry]) -> list[Entry]:
-    """The part of a tree that differs from `base`, with the directories and link targets that it needs."""
-    before = {entry.path: entry for entry in base}
-    needed = {entry.path for entry in entries if before.get(entry.path) != entry}
-    links = [entry for entry in entries if isinstance(entry, HardLink)]
-    needed.update([link.target for link in links if link.path in needed])
-    needed.update([link.path for link in links if link.target in needed])
-    for entry in reversed(entries):
-        if entry.path in needed:
-            needed.add(os.path.dirname(entry.path))
-    return [entry for entry in entries if entry.path in needed]
+def write_all(fd: int, data: memoryview, offset: int) -> None:
+    while data:
+        written = os.pwrite(fd, data, offset)
+        data, offset = data[written:], offset + written
 
 
 class _Output:
@@ -73,12 +66,9 @@ class _Output:
 
     def fill(self, chunk: memoryview, uses: list[tuple[bytes, Extent]]) -> None:
         for draft, extent in uses:
-            data, offset = cut_extent(chunk, extent), extent.offset
             fd = os.open(draft, os.O_WRONLY | os.O_NOFOLLOW)
             try:
-                while data:
-                    written = os.pwrite(fd, data, offset)
-                    data, offset = data[written:], offset + written
+                write_all(fd, cut_extent(chunk, extent), extent.offset)
             finally:
                 os.close(fd)
 
@@ -92,7 +82,7 @@ class _Output:
                 if isinstance(entry, Symlink):
                     os.symlink(entry.target, self.draft_beside(entry.path))
                 else:
-                    os.chmod(self.drafts[entry.path], entry.mode & _MODE_BITS)
+                    os.chmod(self.drafts[entry.path], entry.mode & FILE_MODE_BITS)
                 os.utime(self.drafts[entry.path], ns=(entry.mtime_ns, entry.mtime_ns), follow_symlinks=False)
             real = self.root + entry.path
             try:
@@ -104,7 +94,7 @@ class _Output:
         for entry in reversed(self.entries):
             if isinstance(entry, Directory):
                 os.utime(self.root + entry.path, ns=(entry.mtime_ns, entry.mtime_ns))
-                os.chmod(self.root + entry.path, entry.mode & _MODE_BITS)
+                os.chmod(self.root + entry.path, entry.mode & FILE_MODE_BITS)
 
     def discard_drafts(self) -> None:
         for draft in list(self.drafts.values()):
@@ -134,7 +124,7 @@ async def write_tree(
                 for extent in entry.extents:
                     uses[extent.chunk].append((output.drafts[entry.path], extent))
                     total_bytes += extent.length
-        await for_each(uses, fill, _CHUNKS_AT_ONCE)
+        await for_each(uses, fill, CHUNKS_AT_ONCE)
         await asyncio.to_thread(output.finish)
     finally:
         output.discard_drafts()

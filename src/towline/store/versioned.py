@@ -13,11 +13,14 @@ class Versioned(msgspec.Struct):
     version: int
 
 
-def decode_versioned(data: Data, shape: type[T], version: int, *, name: str, it_has: str) -> T:
-    """`name` and `it_has` word the errors, as "tree" and "a tree has" do."""
+def decode_versioned(data: Data, shape: type[T], version: int, *, name: str, it_has: str, oldest: int = 0) -> T:
+    """`shape` also fits the versions back to `oldest`, if that is given.
+
+    `name` and `it_has` go into error messages: "invalid NAME", and "IT_HAS version 9".
+    """
     try:
         found = msgspec.msgpack.decode(data, type=Versioned).version
-        if found != version:
+        if not (oldest or version) <= found <= version:
             raise StoreError(f"{it_has} version {found}; this Towline reads {version}", "invalid")
         return msgspec.msgpack.decode(data, type=shape)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:

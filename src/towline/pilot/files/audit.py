@@ -6,6 +6,7 @@ import os
 import stat
 
 from towline.pilot.files.errors import Unseen
+from towline.pilot.files.mounts import COPY
 from towline.pilot.files.replica import Replica
 
 _FILES_PER_TURN = 128
@@ -62,6 +63,8 @@ async def _check_names(replica: Replica, directory: int) -> None:
             return
         except (FileNotFoundError, NotADirectoryError):
             raise Unseen(path, "removed") from None
+        if (paths := replica.mounts.paths) and path == COPY + paths.directory.rpartition(b"/")[0]:
+            listed.discard(os.path.basename(paths.directory))  # in the model, that is the top called "work"
         for name in listed.symmetric_difference(replica.model.inodes[directory].children):
             if name not in listed:
                 raise Unseen(path + b"/" + name, "removed")

@@ -39,6 +39,7 @@ class Wrote(_Change):
     end: int
     mtime_ns: int
     data: bytes = b""  # all of them or none: a small file costs less to send along than to fetch
+    appended: bool = False  # with O_APPEND
 
 
 class Resized(_Change):

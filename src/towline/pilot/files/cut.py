@@ -164,10 +164,12 @@ class FrozenFiles:
             if self._cuts.leads:
                 part.ids.append(inode.id)
                 part.entries.append(_entry(path, first_path, inode))
+                part.rewritten += [inode.id] * inode.is_rewritten
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
         part.fingerprint = fingerprint.digest()
         part.outside = self._cuts.outside if self._cuts.leads else {}
+        part.paths = self._replica.mounts.paths if self._cuts.leads else None
         return part, fresh
 
     async def _put(self, ranges: list[tuple[int, int, int]], writer: Writer) -> list[tuple[int, Extent]]:

@@ -2,7 +2,10 @@
 
 
 def readable(path: bytes) -> str:
-    return "the working directory" if path == b"work" else path.removeprefix(b"work/").decode(errors="backslashreplace")
+    if path == b"work":
+        return "the working directory"
+    name = path.removeprefix(b"submitter") if path.startswith(b"submitter/") else path.removeprefix(b"work/")
+    return name.decode(errors="backslashreplace")
 
 
 class CannotFollow(Exception):
@@ -14,4 +17,13 @@ class Unseen(CannotFollow):
         super().__init__(
             f"{readable(path)} was {deed} without going through the C library, so Towline could not follow it."
             " The usual causes are a statically linked or Go program, a cleared LD_PRELOAD, and raw system calls."
+        )
+
+
+class Unmapped(CannotFollow):
+    def __init__(self, shown: bytes) -> None:
+        super().__init__(
+            f"a process used {readable(shown)} by its absolute path without going through the C library, so Towline"
+            " could not lead it to the job's copy. The usual causes are a statically linked or Go program, and raw"
+            " system calls. Give that program a relative path."
         )

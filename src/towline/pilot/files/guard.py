@@ -16,8 +16,9 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from ctypes import c_int
 
 from towline.host.tasks import Tasks
-from towline.pilot.files.errors import Unseen
+from towline.pilot.files.errors import Unmapped, Unseen
 from towline.pilot.files.filters import READS, WRITES, Call
+from towline.pilot.files.mounts import Mounts
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.replica import Replica
 
@@ -91,7 +92,10 @@ class Guard:
         if call in READS or call in WRITES:
             await self._judge_transfer(thread, call, arguments)
             return 0
-        for path, certain in _changed_paths(thread, call, arguments):
+        mounts = self._replica.mounts
+        for path, certain in _changed_paths(thread, call, arguments, mounts):
+            if mounts.is_stand_in(path):
+                return self._outside.judge(mounts.shown_path(path), certain=certain) or errno.EROFS
             # What such calls do to names in the job's directory is found by `audit.py`, unless they undo it in time.
             if not self._outside.is_inside(path) and (error := self._outside.judge(path, certain=certain)):
                 return error
@@ -121,13 +125,14 @@ def _respond(listener: int, response: bytes) -> None:
                 return
 
 
-def _changed_paths(thread: int, call: Call, arguments: Sequence[int]) -> Iterator[tuple[bytes, bool]]:
+def _changed_paths(thread: int, call: Call, arguments: Sequence[int], mounts: Mounts) -> Iterator[tuple[bytes, bool]]:
     """The real paths that a call would change, and whether that is certain: a file that is opened may only be read."""
 
     def find(where: _Path, *, follow: bool = False) -> bytes:
         at = _AT_CWD if where[0] is None else c_int(arguments[where[0]]).value
         start = b"cwd" if at == _AT_CWD else b"fd/%d" % at
-        return _resolve(thread, os.path.join(b"/proc/self", start, _text_at(thread, arguments[where[1]])), follow)
+        path = os.path.join(b"/proc/self", start, _text_at(thread, arguments[where[1]]))
+        return _resolve(thread, path, follow, mounts)
 
     def may_change_name(path: bytes) -> bool:
         return os.access(os.path.dirname(path), os.W_OK)
@@ -158,11 +163,13 @@ def _text_at(thread: int, address: int) -> bytes:
         os.close(fd)
 
 
-def _resolve(thread: int, path: bytes, follow: bool) -> bytes:
+def _resolve(thread: int, path: bytes, follow: bool, mounts: Mounts) -> bytes:
     """Like `realpath`, but /proc/self, through which /dev/fd leads, is the thread's."""
     real, names, links = b"/", [name for name in path.split(b"/") if name], 0
     while names:
         real = os.path.normpath(os.path.join(real, names.pop(0)))
+        if mounts.is_mounted(real) and not mounts.leads_to_own(real):
+            raise Unmapped(real)
         if real in (b"/proc/self", b"/proc/thread-self"):
             real = b"/proc/%d" % thread
         elif (names or follow) and os.path.islink(real) and (links := links + 1) <= _MOST_LINKS:

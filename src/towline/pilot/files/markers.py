@@ -18,6 +18,7 @@ from towline.host.tasks import Tasks
 from towline.pilot.files.changes import Marked
 from towline.pilot.files.disk import is_in_use
 from towline.pilot.files.exchange import Exchange
+from towline.pilot.files.linked_names import LinkedNames
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.restart_sets import Rule, Shares
 from towline.pilot.parts import NodeContext
@@ -45,7 +46,7 @@ class _Misses:
 class Markers:
     def __init__(self, context: NodeContext, replica: Replica, exchange: Exchange, tasks: Tasks) -> None:
         self._context, self._replica, self._exchange, self._tasks = context, replica, exchange, tasks
-        self._rule = Rule(context.launch.spec)
+        self._rule = Rule(context.launch.spec, LinkedNames(replica).of)
         self._shares = Shares(self._rule, replica.model, context.fail)
         self._everywhere: Counter[int] = Counter()  # finished shares, by rank
         self._ordered = exchange.nodes > 1 and self._rule.writers > 1

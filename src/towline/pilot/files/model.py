@@ -10,7 +10,8 @@ from towline.pilot.files.spans import Spans
 from towline.protocol.base import Digest
 
 WORK, SCRATCH, UNLINKED = 1, 2, 3
-TOPS = {WORK: b"work", SCRATCH: b"scratch", UNLINKED: b"unlinked"}
+SUBMITTER = 4  # what the input directory's links lead to, by its path on the submitter's machine (`mounts.py`)
+TOPS = {WORK: b"work", SUBMITTER: b"submitter", SCRATCH: b"scratch", UNLINKED: b"unlinked"}
 
 
 class AtNode(msgspec.Struct, frozen=True, gc=False):
@@ -47,6 +48,7 @@ class Inode(msgspec.Struct, gc=False):
     links: tuple[tuple[int, bytes], ...] = ()
     children: dict[bytes, int] = {}
     sources: Spans[Source] = msgspec.field(default_factory=Spans)  # what has none reads as zeros
+    is_rewritten: bool = False  # the job has renamed it, or changed its content other than by appending
 
     def copy(self) -> "Inode":
         return msgspec.structs.replace(self, children=dict(self.children), sources=self.sources.copy())
@@ -117,6 +119,7 @@ class Model:
                 self._displace(change.new_parent, change.new_name)
             self._unlink(change.parent, change.name)
             self._link(change.id, change.new_parent, change.new_name)
+            self.to_change(change.id).is_rewritten = True
 
     def change_content(self, change: ContentChange, source: Source) -> None:
         inode = self.to_change(change.id)
@@ -124,9 +127,10 @@ class Model:
         if isinstance(change, Wrote):
             inode.sources.set(change.start, change.end, source)
             inode.size = max(inode.size, change.end)
+            inode.is_rewritten |= not change.appended
         elif isinstance(change, Resized):
             inode.sources.clear(change.size)
-            inode.size = change.size
+            inode.size, inode.is_rewritten = change.size, True
         else:
             inode.mode = stat.S_IFMT(inode.mode) | change.permissions
 

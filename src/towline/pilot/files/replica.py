@@ -29,6 +29,7 @@ from towline.pilot.files.changes import (
 from towline.pilot.files.disk import open_if_same, write_now
 from towline.pilot.files.errors import Unseen
 from towline.pilot.files.model import UNLINKED, AtNode, Fresh, Inode, Model, unlinked_name
+from towline.pilot.files.mounts import Mounts
 from towline.pilot.files.spans import END, Spans
 
 UNASKED = 0  # in `missing`; any other value is the number of the fetch that is under way
@@ -39,6 +40,7 @@ class Replica:
     def __init__(self, root: Path, board: Board) -> None:
         self.root, self.board, self.model = root, board, Model()
         self.root_fd = os.open(root, os.O_RDONLY | os.O_DIRECTORY)
+        self.mounts = Mounts(root)  # until `lay_out` knows the submitter's paths
         self.slots: dict[int, int] = {}
         self.missing: dict[int, Spans[int]] = {}  # where the disk does not hold the file's content
         self.pins: Counter[int] = Counter()
@@ -78,9 +80,10 @@ class Replica:
                 written[file_id] = kind == records.APPENDED
                 if (write := last_write.get(file_id)) and write.end == a:
                     write.end, write.mtime_ns = b, mtime_ns
+                    write.appended &= kind == records.APPENDED
                     write.data = write.data + second if write.data and second else b""
                 else:
-                    last_write[file_id] = Wrote(file_id, a, b, mtime_ns, second)
+                    last_write[file_id] = Wrote(file_id, a, b, mtime_ns, second, kind == records.APPENDED)
                     changes.append(last_write[file_id])
             elif kind == records.CREATED:
                 self.slots[file_id] = slot
@@ -181,15 +184,15 @@ class Replica:
         if stat.S_ISDIR(inode.mode):
             os.mkdir(path, dir_fd=at)
         else:
-            os.symlink(inode.target, path, dir_fd=at)
+            os.symlink(self.mounts.link_on_disk(inode.target), path, dir_fd=at)
         self.set_attributes(inode, path)
         self.slots[inode.id] = self.board.add(os.lstat(path, dir_fd=at), inode.id)
 
     def set_attributes(self, inode: Inode, path: bytes) -> None:
         """Of a directory or a symbolic link."""
-        if stat.S_ISDIR(inode.mode):
+        if is_directory := stat.S_ISDIR(inode.mode):  # the working directory is reached through a link
             os.chmod(path, stat.S_IMODE(inode.mode), dir_fd=self.root_fd)
-        os.utime(path, ns=(inode.mtime_ns, inode.mtime_ns), dir_fd=self.root_fd, follow_symlinks=False)
+        os.utime(path, ns=(inode.mtime_ns, inode.mtime_ns), dir_fd=self.root_fd, follow_symlinks=is_directory)
 
     async def apply_content(self, change: ContentChange, origin: int) -> None:
         inode = self.model.inodes.get(change.id)

@@ -7,35 +7,34 @@ has finished equally many shares, and none has gone on to harm its latest one. d
 import fnmatch
 import os
 from collections import Counter, defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 from towline.pilot.files.changes import Change, Created, Linked, Removed, Renamed, Resized, Touched, Wrote
 from towline.pilot.files.errors import readable
-from towline.pilot.files.model import TOPS, WORK, Model
+from towline.pilot.files.model import Model
 from towline.protocol.jobs import JobSpec
-
-_WORK = TOPS[WORK] + b"/"
 
 
 class Rule:
-    def __init__(self, spec: JobSpec) -> None:
+    def __init__(self, spec: JobSpec, names_of: Callable[[bytes], Iterable[bytes]]) -> None:
+        """`names_of` gives the paths from the working directory that lead to a path in the model."""
+        self._names_of = names_of
         self.markers_per_rank = spec.markers_per_rank or 1
         self.writers = spec.marker_ranks or (spec.ranks if spec.markers_per_rank else 1)
         self._marker, self._files = spec.restart_marker or "", spec.restart_files or "*"
 
     def is_marker(self, path: bytes) -> bool:
-        return _matches(path, self._marker)
+        return self._matches(path, self._marker)
 
     def may_belong(self, path: bytes) -> bool:
-        return _matches(path, self._files) or self.is_marker(path)
+        return self._matches(path, self._files) or self.is_marker(path)
 
     def is_whole(self, shares: Mapping[int, int]) -> bool:
         """`shares`: how many each rank has finished."""
         return len(shares) == self.writers and len(set(shares.values())) == 1
 
-
-def _matches(path: bytes, pattern: str) -> bool:
-    return path.startswith(_WORK) and fnmatch.fnmatchcase(path[len(_WORK) :], os.fsencode(os.path.normpath(pattern)))
+    def _matches(self, path: bytes, pattern: str) -> bool:
+        return any(fnmatch.fnmatchcase(name, os.fsencode(os.path.normpath(pattern))) for name in self._names_of(path))
 
 
 class Shares:

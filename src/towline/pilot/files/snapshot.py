@@ -1,20 +1,37 @@
 """What a cut stores of the files. Each node stores the bytes that it wrote, and the first one also the listing."""
 
 import asyncio
-import os
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 
-from towline.pilot.files.model import TOPS, WORK
+import msgspec
+
+from towline.pilot.files.model import SUBMITTER, TOPS, WORK
+from towline.pilot.files.mounts import SHOWN_ROOT
 from towline.protocol.base import Digest
 from towline.store.api import Reader, StoreError, Writer
-from towline.store.tree import Directory, Entry, Extent, File, HardLink, Symlink, check_tree, get_tree, put_tree
+from towline.store.tree import (
+    Directory,
+    Entry,
+    Extent,
+    File,
+    HardLink,
+    SubmitterPaths,
+    Symlink,
+    Tree,
+    check_paths,
+    check_tree,
+    put_tree,
+    read_tree,
+)
 from towline.store.versioned import Versioned, decode_versioned
 
-PART_VERSION = 3
-SHOWN_ROOT = "/dev/fd/800"  # ROOT_PATH in native/files/call.h
+PART_VERSION = 4  # 3 lacked the top called "submitter", and the fields from `paths` on
 
 _WORK = TOPS[WORK] + b"/"
-_FIRST_ID = 16
+_SUBMITTER = TOPS[SUBMITTER]
+_FIRST_ID = 16  # the inputs are numbered from here, in the order of their tree
+_MOST_INPUTS = 1 << 24  # a file that the job makes has a random id of 63 bits
 
 
 class Part(Versioned):
@@ -26,16 +43,26 @@ class Part(Versioned):
     entries: list[Entry] = []  # paths start with one of TOPS; files have no extents here
     ids: list[int] = []  # of the entries
     outside: dict[bytes, bytes] = {}  # by path: the fingerprints of what the job has read from elsewhere
+    paths: SubmitterPaths | None = None
+    rewritten: list[int] = []  # ids, as in `Inode.is_rewritten`
 
 
 Listing = list[tuple[int, Entry]]
 
 
+@dataclass
+class SavedFiles:
+    listing: Listing
+    paths: SubmitterPaths | None
+    rewritten: Sequence[int] = ()
+    outside: dict[bytes, bytes] = field(default_factory=dict)
+
+
 def decode_part(payload: bytes) -> Part:
-    return decode_versioned(payload, Part, PART_VERSION, name="saved files", it_has="saved files have")
+    return decode_versioned(payload, Part, PART_VERSION, name="saved files", it_has="saved files have", oldest=3)
 
 
-def combine(payloads: Sequence[bytes]) -> Listing:
+def combine(payloads: Sequence[bytes]) -> SavedFiles:
     parts = [decode_part(payload) for payload in payloads]
     lead = next((part for part in parts if part.entries), None)
     if (
@@ -45,6 +72,8 @@ def combine(payloads: Sequence[bytes]) -> Listing:
     ):
         raise StoreError("invalid saved files: the nodes disagree about the directory", "invalid")
     listing = list(zip(lead.ids, lead.entries, strict=True))
+    if lead.version == 3:
+        listing.append((SUBMITTER, Directory(_SUBMITTER)))
     data_bytes = 0
     for file_id, entry in listing:
         if isinstance(entry, File):
@@ -52,46 +81,62 @@ def combine(payloads: Sequence[bytes]) -> Listing:
             entry.extents.sort(key=lambda extent: extent.offset)
             data_bytes += sum(extent.length for extent in entry.extents)
     check_tree(lead.entries)
+    if lead.paths:
+        check_paths(lead.paths)
     tops = {
         entry.path: file_id for file_id, entry in listing if b"/" not in entry.path and isinstance(entry, Directory)
     }
     if data_bytes != lead.data_bytes or tops != {name: top for top, name in TOPS.items()}:
         raise StoreError("invalid saved files: a node's part is missing", "invalid")
-    return listing
+    return SavedFiles(listing, lead.paths, lead.rewritten, lead.outside)
 
 
-async def _get_parts(parts: Sequence[Digest], reader: Reader) -> Listing:
+async def _get_parts(parts: Sequence[Digest], reader: Reader) -> SavedFiles:
     payloads = await asyncio.gather(*(reader.get_manifest(part) for part in parts))
     return await asyncio.to_thread(combine, payloads)
 
 
-async def get_listing(saved: Sequence[Digest], reader: Reader) -> Listing:
+def _path_in_job(path_in_tree: bytes) -> bytes:
+    return (_SUBMITTER if path_in_tree.startswith(b"/") else _WORK) + path_in_tree
+
+
+def _path_in_tree(path_in_job: bytes) -> bytes:
+    return path_in_job.removeprefix(_WORK if path_in_job.startswith(_WORK) else _SUBMITTER)
+
+
+async def get_saved(saved: Sequence[Digest], reader: Reader) -> SavedFiles:
     """`saved` is a tree, then the parts that it was merged from, if it was."""
     if len(saved) > 1:
         return await _get_parts(saved[1:], reader)
-    listing: Listing = [(top, Directory(name)) for top, name in TOPS.items()]
-    for file_id, entry in enumerate(await get_tree(reader, saved[0]), _FIRST_ID):
-        entry.path = _WORK + entry.path
+    tree = await read_tree(reader, saved[0])
+    work_mode = tree.paths.mode if tree.paths else 0o755
+    listing: Listing = [(top, Directory(name, work_mode if top == WORK else 0o755)) for top, name in TOPS.items()]
+    for file_id, entry in enumerate(tree.entries, _FIRST_ID):
+        entry.path = _path_in_job(entry.path)
         if isinstance(entry, HardLink):
-            entry.target = _WORK + entry.target
+            entry.target = _path_in_job(entry.target)
         listing.append((file_id, entry))
-    return listing
-
-
-async def get_outside(saved: Sequence[Digest], reader: Reader) -> dict[bytes, bytes]:
-    """The first node's part has them."""
-    return decode_part(await reader.get_manifest(saved[1])).outside if len(saved) > 1 else {}
+    return SavedFiles(listing, tree.paths)
 
 
 async def merge(parts: Sequence[Digest], reader: Reader, writer: Writer) -> Digest:
-    """The working directory as one tree, from what every node stored at one cut."""
-    entries = [entry for _, entry in await _get_parts(parts, reader) if entry.path.startswith(_WORK)]
-    shown_work = os.fsencode(SHOWN_ROOT) + b"/" + _WORK
-    for entry in entries:
-        entry.path = entry.path.removeprefix(_WORK)
+    """The working directory and its links' targets as one tree, from what every node stored at one cut."""
+    saved = await _get_parts(parts, reader)
+    tree, rewritten, shown_work = Tree([], saved.paths), set(saved.rewritten), SHOWN_ROOT + b"/" + _WORK
+    for file_id, entry in saved.listing:
+        if file_id == WORK and saved.paths and isinstance(entry, Directory):
+            tree.paths = msgspec.structs.replace(saved.paths, mode=entry.mode)
+        if not entry.path.startswith((_WORK, _SUBMITTER + b"/")):
+            continue
+        entry.path = _path_in_tree(entry.path)
         if isinstance(entry, HardLink):
-            entry.target = entry.target.removeprefix(_WORK)
+            entry.target = _path_in_tree(entry.target)
         elif isinstance(entry, Symlink) and (entry.target + b"/").startswith(shown_work):
             # That path means nothing outside the job.
-            entry.target = b"../" * entry.path.count(b"/") + entry.target[len(shown_work) :] or b"."
-    return await put_tree(writer, entries)
+            top = saved.paths.directory + b"/" if saved.paths else b"../" * entry.path.count(b"/")
+            entry.target = top + entry.target[len(shown_work) :] or b"."
+        if saved.paths:
+            tree.rewritten += [len(tree.entries)] * (file_id in rewritten)
+            tree.origins.append(file_id - _FIRST_ID if file_id < _MOST_INPUTS else -1)
+        tree.entries.append(entry)
+    return await put_tree(writer, tree)

@@ -40,7 +40,7 @@ from towline.pilot.files.outside import Outside
 from towline.pilot.files.outside_inputs import NOT_DATA, OutsideInputs
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
-from towline.pilot.files.snapshot import SHOWN_ROOT, get_listing, get_outside
+from towline.pilot.files.snapshot import get_saved
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.unlinked import Unlinked
 from towline.pilot.parts import Frozen, NodeContext, RankSetup
@@ -111,10 +111,11 @@ class Workspace:
         spec, replica = self._context.launch.spec, self._replica
         if self._own_restarts and not spec.restart_marker:  # from a client that did not check
             self._context.fail("--checkpoint files needs --restart-marker: submit the job again with one")
-        saved, reader = saved or [spec.inputs], self._context.reader
-        listing, outside = await asyncio.gather(get_listing(saved, reader), get_outside(saved, reader))
-        self._inputs.fingerprints |= outside
-        self._laying_out = asyncio.get_running_loop().run_in_executor(None, lay_out, replica, listing)
+        context = self._context
+        files = await get_saved(saved or [spec.inputs], context.reader)
+        self._inputs.fingerprints |= files.outside
+        own = (context.run_dir, context.data_dir, context.cache_dir, NATIVE_DIR)
+        self._laying_out = asyncio.get_running_loop().run_in_executor(None, lay_out, replica, files, own)
         try:
             await asyncio.shield(self._laying_out)
         except CannotFollow as error:
@@ -134,14 +135,21 @@ class Workspace:
                 await self.materialize(self.cwd / program.executable)
 
     def rank_setup(self, rank: int) -> RankSetup:
-        scratch = f"{SHOWN_ROOT}/scratch"
+        scratch = self._replica.mounts.scratch
         env = {
             "TOWLINE_FILES": str(self._replica.root),
-            "PWD": f"{SHOWN_ROOT}/work",
+            "PWD": self._replica.mounts.working_directory,
             "TMPDIR": scratch,
             "TOWLINE_SCRATCH": scratch,
         }
         return RankSetup(env=env, preload=[NATIVE_DIR / "libtowline-files.so"])
+
+    def real_path(self, shown: bytes) -> Path | None:
+        """Where an absolute path of the submitter's leads on this node, if that is among the job's files."""
+        return self._replica.mounts.real_path(shown)
+
+    def shown_path(self, real: bytes) -> bytes:
+        return self._replica.mounts.shown_path(real)
 
     async def materialize(self, path: Path) -> None:
         """Brings a file to this node and keeps it current, for a reader that does not ask, such as a mapping."""

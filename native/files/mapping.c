@@ -1,0 +1,170 @@
+/* Walks a path through `..` and symbolic links as the submitter's kernel would, and finds where it ends on this node.
+ *
+ * The walk keeps its place as a shown path, which is the submitter's. It asks the disk only whether a name is a link.
+ * Where it cannot go on, it leaves the rest of the path to the kernel, which then gives the right error. */
+#include "mapping.h"
+#include "mounts.h"
+#include <unistd.h>
+
+enum { MAX_LINKS = 40 };
+
+struct walk {
+    char *shown; /* where the walk is; empty for the root */
+    long length;
+    char *rest, *rest_start; /* what is left of the path. It lies at the end of a buffer, so links can go before it */
+    char *out;
+    long room;                    /* of each of the three buffers */
+    const struct mount *mount;    /* that holds `shown` */
+    const struct mount *own_row;  /* of `shown` itself */
+    int differs;                  /* the kernel, given the path as it is, would have gone another way */
+};
+
+static int is_at(struct walk *walk, uint32_t kind) { return walk->own_row && walk->own_row->kind == kind; }
+
+static int is_on_the_way(struct walk *walk) { return !walk->mount && is_at(walk, ON_THE_WAY); }
+
+static void move_to(struct walk *walk, long length) {
+    const struct mount *before = walk->mount;
+    walk->length = length;
+    walk->mount = find_mount(walk->shown, length, &walk->own_row);
+    walk->differs |= walk->mount != before;
+}
+
+/* Puts the walk's place into `out`, as it lies in `mount` or on the node, and then `suffix`. */
+static int put_real(struct walk *walk, const struct mount *mount, const char *suffix) {
+    long skipped = mount ? mount->shown_bytes : 0, prefix = mount ? mount->real_bytes : 0;
+    if (prefix + walk->length - skipped + (long)strlen(suffix) + 2 > walk->room) return -ENAMETOOLONG;
+    char *end = mount ? mempcpy(walk->out, real_of(mount), prefix) : walk->out;
+    end = mempcpy(end, walk->shown + skipped, walk->length - skipped);
+    strcpy(end, end == walk->out && !*suffix ? "/" : suffix);
+    return 0;
+}
+
+/* Reads the link at `out` into `out`. Going by the descriptor spares the kernel a detour through /proc. */
+static long read_link(struct walk *walk) {
+    int in_root = !strncmp(walk->out, ROOT_PATH "/", sizeof ROOT_PATH);
+    long length = SYS(readlinkat, ROOT_FD, walk->out + (in_root ? sizeof ROOT_PATH : 0), walk->out, walk->room);
+    return length < 0 || length == walk->room ? length : show_path(walk->out, length, walk->out, walk->room);
+}
+
+static long find_start(struct walk *walk, int at) {
+    char link[32] = "/proc/self/fd/";
+    long length;
+    if (at == AT_FDCWD) {
+        length = SYS(getcwd, walk->out, walk->room);
+        if (length > 0) length--;
+    } else {
+        put_number(link + strlen(link), (unsigned)at, 10);
+        length = SYS(readlink, link, walk->out, walk->room);
+    }
+    if (length == -ERANGE || length == walk->room) return -ENAMETOOLONG;
+    if (length <= 0 || *walk->out != '/') return -ENOENT;
+    long shown = show_path(walk->out, length, walk->shown, walk->room);
+    if (shown >= walk->room) return -ENAMETOOLONG;
+    int was_mapped = shown != length || memcmp(walk->out, walk->shown, length);
+    move_to(walk, shown == 1 ? 0 : shown);
+    walk->differs = walk->mount ? !was_mapped : was_mapped;
+    return 0;
+}
+
+static void go_up(struct walk *walk) {
+    const char *slash = memrchr(walk->shown, '/', walk->length);
+    move_to(walk, slash ? slash - walk->shown : 0);
+}
+
+/* The walk stands on a link, whose text is the first `length` bytes of `out`. */
+static long follow_link(struct walk *walk, long length) {
+    if (length >= walk->rest - walk->rest_start) return -ENAMETOOLONG;
+    walk->rest = memcpy(walk->rest - length, walk->out, length);
+    if (*walk->rest == '/') move_to(walk, 0);
+    else go_up(walk);
+    return 0;
+}
+
+/* Links there, such as those to open files, hold no path that could be followed. */
+static int is_kernels(struct walk *walk) {
+    return !walk->mount && ((walk->length > 6 && !memcmp(walk->shown, "/proc/", 6)) ||
+                            (walk->length > 8 && !memcmp(walk->shown, "/dev/fd/", 8)));
+}
+
+/* Goes as far as it can. What is left in `rest` is empty or starts with a slash. */
+static long take_steps(struct walk *walk, enum use use) {
+    for (int links = 0;;) {
+        char *name = walk->rest + strspn(walk->rest, "/"), *end = strchrnul(name, '/');
+        int is_last = !end[strspn(end, "/")];
+        if (name == end || (end - name == 1 && *name == '.' && is_last)) return 0;
+        if (end - name == 1 && *name == '.') {
+            walk->rest = end;
+            continue;
+        }
+        if (end - name == 2 && name[0] == '.' && name[1] == '.') {
+            if (put_real(walk, walk->mount, "/.")) return -ENAMETOOLONG;
+            if (!is_on_the_way(walk) && SYS(faccessat, AT_FDCWD, walk->out, F_OK)) return 0;
+            go_up(walk);
+            walk->rest = end;
+            if (!is_last) continue;
+            walk->rest = memcpy(walk->rest - 2, "/.", 2); /* it stays a name that cannot be removed */
+            return 0;
+        }
+        if (walk->length + (end - name) + 2 > walk->room) return -ENAMETOOLONG;
+        walk->shown[walk->length] = '/';
+        memcpy(walk->shown + walk->length + 1, name, end - name);
+        move_to(walk, walk->length + 1 + (end - name));
+        walk->rest = end;
+        if (is_last && (use == NAMES || (use == LOOKS && !*end))) return 0;
+        if (is_on_the_way(walk)) continue;
+        int is_submitters = is_at(walk, LINK_ON_THE_WAY);
+        if (!is_submitters && is_kernels(walk)) return 0;
+        if (put_real(walk, is_submitters ? walk->own_row : walk->mount, "")) return -ENAMETOOLONG;
+        long length = read_link(walk);
+        if (length == -EINVAL || (length < 0 && is_at(walk, ON_THE_WAY))) continue;
+        if (length < 0 || ++links > MAX_LINKS) return 0;
+        if (follow_link(walk, length)) return -ENAMETOOLONG;
+    }
+}
+
+/* The walk has ended on a directory or a link that only leads to a mount. The node's own is used if there is one, since
+ * it may hold more. The current directory must be one that every node has. A last `/.` keeps the name from changing. */
+static long end_on_the_way(struct walk *walk, enum use use) {
+    struct stat status;
+    int is_link = is_at(walk, LINK_ON_THE_WAY);
+    const char *suffix = is_link ? walk->rest : "/.";
+    if (put_real(walk, 0, suffix)) return -ENAMETOOLONG;
+    if (!walk->own_row->real_bytes || (is_link && use == NAMES)) return 0;
+    int has_own = !SYS(newfstatat, AT_FDCWD, walk->out, &status, AT_SYMLINK_NOFOLLOW) && !S_ISLNK(status.st_mode);
+    return has_own && use != ENTERS ? 0 : put_real(walk, walk->own_row, suffix);
+}
+
+static int map(struct walk *walk, int at, int is_relative, enum use use) {
+    long error = is_relative ? find_start(walk, at) : 0;
+    if (error) return error == -ENAMETOOLONG ? error : 0;
+    if ((error = take_steps(walk, use))) return error;
+    int has_arrived = !walk->rest[strspn(walk->rest, "/.")] && !strstr(walk->rest, "..");
+    if (has_arrived && !walk->mount && (is_at(walk, ON_THE_WAY) || is_at(walk, LINK_ON_THE_WAY)))
+        return end_on_the_way(walk, use) ?: REWRITTEN | RESOLVED;
+    int is_whole_directory = walk->mount && walk->mount == walk->own_row && walk->mount->is_fixed && use == NAMES;
+    if ((error = put_real(walk, walk->mount, has_arrived && is_whole_directory ? "/." : walk->rest))) return error;
+    return RESOLVED | (walk->mount ? IN_MOUNT : 0) | (walk->differs ? REWRITTEN : 0);
+}
+
+int map_path(int at, const char *path, enum use use, char *out, long room) {
+    if (!has_mounts() || !path || !*path) return 0;
+    long length = strnlen(path, room);
+    if (length + 4 > room) return -ENAMETOOLONG;
+    char shown[room], rest[room];
+    struct walk walk = {.shown = shown, .rest = rest + room - length - 2, .rest_start = rest, .out = out, .room = room};
+    *walk.rest = '/';
+    memcpy(walk.rest + 1, path, length + 1);
+    shim_enter(); /* what the kernel reports holds only on this node */
+    int result = map(&walk, at, *path != '/', use);
+    shim_leave();
+    return result;
+}
+
+const char *link_on_disk(const char *text, char room[PATH_MAX]) {
+    static const char copy[] = "/submitter";
+    if (!has_mounts() || *text != '/' || !starts_in_copy(text)) return text;
+    if (strlen(board->root) + sizeof copy + strlen(text) > PATH_MAX) return text;
+    stpcpy(stpcpy(stpcpy(room, board->root), copy), text);
+    return room;
+}

@@ -1,0 +1,29 @@
+/* Gives a path the meaning that it has on the submitter's machine. */
+#ifndef TOWLINE_MAPPING_H
+#define TOWLINE_MAPPING_H
+#include "call.h"
+
+/* What a call does with the last component of its path. */
+enum use {
+    FOLLOWS, /* a link there */
+    ENTERS,  /* the same, to make it the current directory */
+    LOOKS,   /* at the link itself, unless the path ends in a slash */
+    NAMES    /* it makes, moves or removes the name */
+};
+
+enum mapped {
+    IN_MOUNT = 1,  /* the path leads into a mount. If not, it is this node's own */
+    REWRITTEN = 2, /* the kernel would take it to the wrong place, so the call must use `out` */
+    RESOLVED = 4   /* `out` holds an absolute path for it. That is valid on every node, so a cut may come at any time */
+};
+
+/* Returns the bits of `enum mapped`, or -ENAMETOOLONG if the walk needs more than `room` bytes. */
+int map_path(int at, const char *path, enum use use, char *out, long room);
+/* What a new symbolic link must hold on this node's disk for the kernel to follow it rightly: `text` or `room`. */
+const char *link_on_disk(const char *text, char room[PATH_MAX]);
+/* Maps the call's paths, if it has any, and makes it with `make`. */
+long with_mapped_paths(struct call *call, long (*make)(struct call *));
+/* Makes an execve, with the directories of its LD_LIBRARY_PATH mapped. */
+long execute_with_libraries(struct call *call, long (*make)(struct call *));
+
+#endif

@@ -1,0 +1,36 @@
+/* Where the submitter's paths lie on this node. pilot/files/mounts.py writes the table, and says what it means. */
+#ifndef TOWLINE_MOUNTS_H
+#define TOWLINE_MOUNTS_H
+#include <stdint.h>
+
+enum { MOUNTS_BYTES = 1 << 26 }; /* of address space */
+enum { MOUNTED, ON_THE_WAY, LINK_ON_THE_WAY, NODES_OWN };
+
+/* The file starts with a header. Rows follow, and then their strings, each with a zero byte after it. */
+struct mounts_header {
+    uint32_t count;         /* rows that lead from a shown path to a real one, sorted by the shown one */
+    uint32_t reverse_count; /* rows after those, whose `real` is a path as this node's kernel reports it */
+};
+
+struct mount {
+    uint16_t kind;
+    uint16_t is_fixed; /* the mounted directory itself cannot be removed or renamed */
+    uint32_t shown_at, shown_bytes; /* offsets are from the start of the file */
+    uint32_t real_at, real_bytes;
+};
+_Static_assert(sizeof(struct mounts_header) == 8 && sizeof(struct mount) == 20, "as in mounts.py");
+
+/* At the start of a process, and after each restore. A job that has no table sees the node's own paths. */
+void load_mounts(void);
+int has_mounts(void);
+const char *real_of(const struct mount *mount);
+/* For an absolute path with no `.`, `..` or empty component: the deepest MOUNTED row that holds it, or null.
+ * `*own_row` is set to the row of the path itself, or null. */
+const struct mount *find_mount(const char *path, long length, const struct mount **own_row);
+/* Whether an absolute path starts with a mount or a link that lies in the job's copy of the submitter's files. */
+int starts_in_copy(const char *path);
+/* Rewrites a path of `length` bytes that the kernel gave into at most `room` bytes of `out`, which may be the same
+ * buffer. Returns its whole length. */
+long show_path(const char *path, long length, char *out, long room);
+
+#endif

@@ -1,0 +1,122 @@
+"""Takes one job's files through the steps of this package."""
+
+import asyncio
+import os
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+
+from towline.client.fetching.commit import Commit
+from towline.client.fetching.plan import Plan, Planner, Way
+from towline.client.fetching.record import Record, Written, drop_record, load_record, save_record, taking_turns
+from towline.client.fetching.transfer import LocalCopies, Transfer, naming
+from towline.client.fetching.view import View
+from towline.host.tasks import uninterrupted
+from towline.protocol.base import Refusal
+from towline.store.api import Reader
+from towline.store.tree import Directory, Progress, Tree
+
+_ATTEMPTS = 5
+
+
+@dataclass
+class Fetch:
+    """What the jobs of one fetch have in common."""
+
+    progress: Progress | None = None
+    mirrors: bool = False  # does to the directory all that the job did to its copy, and restores nothing
+    results: set[bytes] = field(default_factory=set)  # the real paths of the directories that the fetch fills
+    copies: LocalCopies = field(default_factory=LocalCopies)
+    done_bytes: int = 0
+    total_bytes: int = 0
+
+    def advance(self, done_bytes: int) -> None:
+        self.done_bytes += done_bytes
+        if self.progress and self.total_bytes:
+            self.progress(self.done_bytes, self.total_bytes)
+
+
+async def write_job(fetch: Fetch, reader: Reader, job: str, inputs: Tree, output: Tree, directory: Path) -> list[Path]:
+    """`job` tells it from every other job. Returns the new names of the user's files that were in the way."""
+    root = os.path.realpath(os.fsencode(directory))
+    with naming(root):
+        os.makedirs(root, exist_ok=True)
+    async with taking_turns(root):
+        attempts = 0
+        while True:
+            try:
+                return await _attempt(fetch, reader, lambda: _plan(fetch, job, inputs, output, root))
+            except Refusal as refusal:
+                if refusal.code != "changed_meanwhile" or (attempts := attempts + 1) == _ATTEMPTS:
+                    raise
+
+
+def _plan(fetch: Fetch, job: str, inputs: Tree, output: Tree, root: bytes) -> tuple[Planner, Plan]:
+    view = View(inputs, output, root)
+    updates = fetch.mirrors or view.is_submitted_directory
+    try:
+        sent, wanted = view.for_update() if updates else ({}, view.for_copy({root, *fetch.results}))
+        planner = Planner(root, wanted, sent, load_record(root), job, updates, fetch.mirrors)
+        if updates and inputs.paths and output.paths and inputs.paths.mode != output.paths.mode:
+            os.chmod(root, output.paths.mode)
+        return planner, planner.plan()
+    except OSError as error:
+        raise Refusal(f"cannot write {os.fsdecode(error.filename or root)}: {error.strerror}") from None
+
+
+async def _attempt(fetch: Fetch, reader: Reader, make_plan: Callable[[], tuple[Planner, Plan]]) -> list[Path]:
+    planner, plan = await asyncio.to_thread(make_plan)
+    commit, transfer, record = Commit(planner, plan), Transfer(reader, fetch.copies, fetch.advance), planner.record
+    fetch.total_bytes += sum(extent.length for step in plan.files for extent in step.needed)
+    for file in (*plan.present, *(step.old for step in plan.files if step.old)):
+        if status := plan.found[file.path]:
+            fetch.copies.add(file, file.path, status.st_mtime_ns)
+
+    def prepare() -> None:
+        commit.prepare()
+        directories = {real for real, item in planner.wanted.items() if isinstance(item.entry, Directory)}
+        swept = {planner.root, *record.draft_directories, *(() if fetch.mirrors else directories)}
+        commit.remove_drafts(swept, keep_own=True)
+        record.draft_directories = sorted(commit.draft_directories)
+        if record.draft_directories:
+            save_record(record)
+
+    def finish() -> None:
+        _save_intentions(record, planner.job, plan)
+        commit.run()
+        commit.drop_carried()
+        record.draft_directories, record.being_written, record.being_changed_in_place = [], {}, []
+        if fetch.mirrors and all(written.job == planner.job for written in record.written.values()):
+            drop_record(planner.root)  # nothing fetches that job here again
+        else:
+            save_record(record)
+
+    try:
+        await asyncio.to_thread(prepare)
+        await transfer.fill(plan)
+        await uninterrupted(asyncio.to_thread(finish))
+        for step in plan.files:
+            if step.way is not Way.APPEND:
+                fetch.copies.add(step.file, step.names[0], record.written[step.names[0]].mtime_ns)
+    except Refusal:  # such as a full disk. After an interruption or a failure of the store, the drafts are of use
+        commit.remove_drafts(commit.draft_directories, keep_own=False)
+        raise
+    finally:
+        transfer.done.set()
+        commit.relock()
+    return commit.set_aside
+
+
+def _save_intentions(record: Record, job: str, plan: Plan) -> None:
+    """If the commit is killed, the next fetch must not take what it wrote for the user's."""
+    steps = [step for step in plan.files if step.way is not Way.APPEND]
+    record.being_written = {link.path: Written(link, job, 0) for link in plan.links} | {
+        name: Written(msgspec.structs.replace(step.file, path=name), job, step.file.mtime_ns)
+        for step in steps
+        for name in step.names
+    }
+    record.being_changed_in_place = [step.old.path for step in steps if step.way is Way.IN_PLACE and step.old]
+    if record.being_written:
+        save_record(record)

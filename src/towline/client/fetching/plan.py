@@ -1,0 +1,220 @@
+"""Compares what a directory holds with what it is to hold, and decides what to do. It changes nothing."""
+
+import enum
+import os
+import stat
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+import msgspec
+from blake3 import blake3
+
+from towline.client.fetching.record import Record, is_as
+from towline.client.fetching.view import Item, Items
+from towline.protocol.base import Refusal
+from towline.store.tree import Directory, Extent, File, Symlink, parents_of
+
+
+class Way(enum.Enum):
+    NEW = enum.auto()  # the draft has all the content, and becomes the file
+    IN_PLACE = enum.auto()  # the draft has the ranges that differ from `old`, which are copied into that inode
+    APPEND = enum.auto()  # the draft has the job's lines, which follow whatever the file holds now
+
+
+@dataclass
+class FileStep:
+    """One inode."""
+
+    file: File
+    names: list[bytes]
+    way: Way
+    draft: bytes
+    needed: list[Extent]
+    old: File | None = None  # a file here whose content is known, under its real path
+    append_from: int = 0
+
+
+@dataclass
+class Plan:
+    removals: list[bytes] = field(default_factory=list)  # children first
+    directories: list[Directory] = field(default_factory=list)  # those in which anything happens, parents first
+    files: list[FileStep] = field(default_factory=list)
+    links: list[Symlink] = field(default_factory=list)
+    present: list[File] = field(default_factory=list)  # already here, under these paths
+    found: dict[bytes, os.stat_result | None] = field(default_factory=dict)  # what was here when the plan was made
+
+
+def draft_name(*parts: object) -> bytes:
+    """The same for the same content, so that a fetch that is repeated goes on with its drafts."""
+    return b".towline-" + blake3(msgspec.msgpack.encode(parts)).hexdigest(8).encode()
+
+
+def differing_extents(new: File, old: File) -> list[Extent]:
+    held: dict[tuple[str, int], list[Extent]] = defaultdict(list)
+    for extent in old.extents:
+        held[extent.chunk, extent.offset - extent.chunk_offset].append(extent)
+    return [
+        extent
+        for extent in new.extents
+        if not any(
+            other.offset <= extent.offset and extent.offset + extent.length <= other.offset + other.length
+            for other in held.get((extent.chunk, extent.offset - extent.chunk_offset), ())
+        )
+    ]
+
+
+def _extents_from(file: File, start: int) -> list[Extent]:
+    return [
+        Extent(extent.offset + cut, extent.length - cut, extent.chunk, extent.chunk_offset + cut)
+        for extent in file.extents
+        if (cut := max(0, start - extent.offset)) < extent.length
+    ]
+
+
+@dataclass
+class Planner:
+    root: bytes
+    wanted: Items
+    sent: Items  # empty unless it `updates`
+    record: Record
+    job: str
+    updates: bool  # it is the submitted directory
+    mirrors: bool  # what the job removed is removed here, and what the user removed stays so
+
+    def __post_init__(self) -> None:
+        self._plan = Plan()
+        self._sent_names: dict[int, list[bytes]] = defaultdict(list)
+        for real, item in self.sent.items():
+            if isinstance(item.entry, File):
+                self._sent_names[item.inode].append(real)
+
+    def known(self, real: bytes, status: os.stat_result | None) -> File | Symlink | None:
+        """What lies there, if that is as it was sent or as a fetch left it."""
+        written, sent = self.record.written.get(real), self.sent.get(real)
+        if status and written and not written.is_merged and is_as(written.entry, written.mtime_ns, status, real):
+            return written.entry
+        if status and sent and not isinstance(sent.entry, Directory):
+            return sent.entry if is_as(sent.entry, sent.entry.mtime_ns, status, real) else None
+        return None
+
+    def plan(self) -> Plan:
+        plan, inodes = self._plan, defaultdict(list)
+        for real, item in self.wanted.items():
+            self._look(real)
+            if isinstance(item.entry, File):
+                inodes[item.inode].append(item)
+            elif isinstance(item.entry, Symlink) and self._needs_link(item, item.entry):
+                plan.links.append(item.entry)
+        for names in inodes.values():
+            self._plan_file(names)
+        for real, item in self.sent.items():
+            now, status = self.wanted.get(real), self._look(real)
+            if status and (type(now.entry) is not type(item.entry) if now else self._goes(real)):
+                plan.removals.append(real)
+        plan.removals.reverse()
+        self._plan_directories()
+        return plan
+
+    def _goes(self, real: bytes) -> bool:
+        """For what the job removed. It goes in any case if it is in the way of what replaces its directory."""
+        kept = (self.wanted[parent].entry for parent in parents_of(real) if parent in self.wanted)
+        return self.mirrors or not isinstance(next(kept, Directory(b"")), Directory)
+
+    def _look(self, real: bytes) -> os.stat_result | None:
+        """Nothing is seen through a link that stands in the place of a directory. Parents are looked at first."""
+        found, parent = self._plan.found, real.rpartition(b"/")[0]
+        if real not in found:
+            try:
+                found[real] = os.lstat(real) if parent not in found or self._is_directory(parent) else None
+            except FileNotFoundError:
+                found[real] = None
+        return found[real]
+
+    def _is_directory(self, real: bytes) -> bool:
+        status = self._plan.found[real]
+        return status is not None and stat.S_ISDIR(status.st_mode)
+
+    def _is_untouched(self, item: Item) -> bool:
+        """Whether the job has done nothing there since the submission, or since it was last fetched to here."""
+        real = item.entry.path
+        if not self.updates or not (self.mirrors or self._plan.found[real]):
+            return False
+        written = self.record.written.get(real)
+        return written.entry == item.entry if written and written.job == self.job else item.is_same(self.sent.get(real))
+
+    def _needs_link(self, item: Item, link: Symlink) -> bool:
+        status = self._plan.found[link.path]
+        return not self._is_untouched(item) and not (status and is_as(link, 0, status, link.path))
+
+    def _plan_file(self, items: list[Item]) -> None:
+        found, first = self._plan.found, items[0]
+        items = [item for item in items if not self._is_untouched(item)]
+        if not items:
+            return
+        file, names = items[0].entry, [item.entry.path for item in items]
+        assert isinstance(file, File)
+        knowns = [self.known(name, found[name]) for name in names]
+        if not self.updates and all(known == item.entry for known, item in zip(knowns, items, strict=True)):
+            self._plan.present.append(file)
+            return
+        for name in names:
+            if not self.updates and self._is_directory(name) and os.listdir(name) and not self.holds_only_fetched(name):
+                raise Refusal(f"cannot write the file {os.fsdecode(name)}: a directory is there. Move it away")
+        directory = next((each for each in parents_of(names[0]) if each not in found or self._is_directory(each)), b"")
+        draft = directory + b"/" + draft_name(file)
+        if old := self._same_inode(first, names):
+            step = FileStep(file, names, Way.IN_PLACE, draft, differing_extents(file, old), old)
+        elif (start := self._appends_from(items[0])) is not None:
+            step = FileStep(file, names, Way.APPEND, draft, _extents_from(file, start), append_from=start)
+        else:
+            old = knowns[0] if isinstance(knowns[0], File) else None
+            step = FileStep(file, names, Way.NEW, draft, file.extents, old)
+        self._plan.files.append(step)
+
+    def holds_only_fetched(self, directory: bytes) -> bool:
+        """An earlier fetch made it, and the job has since put a file in its place."""
+        for top, directories, files in os.walk(directory):
+            paths = [top + b"/" + name for name in files + directories]
+            if any(not stat.S_ISDIR((each := os.lstat(path)).st_mode) and not self.known(path, each) for path in paths):
+                return False
+        return any(path.startswith(directory + b"/") for path in self.record.written)
+
+    def _same_inode(self, item: Item, names: list[bytes]) -> File | None:
+        """A file here that the job's is a later state of: as it was sent, or as a fetch of the same job left it."""
+        for real in sorted(self._sent_names.get(item.inode, ()), key=lambda real: real not in names):
+            sent, status = self.sent[real].entry, self._look(real)
+            if isinstance(sent, File) and status and is_as(sent, sent.mtime_ns, status, real):
+                return sent
+        written, status = self.record.written.get(names[0]), self._plan.found[names[0]]
+        if written and written.job == self.job and status and status.st_nlink <= len(names):
+            return (
+                written.entry
+                if self.known(names[0], status) is written.entry and isinstance(written.entry, File)
+                else None
+            )
+        return None
+
+    def _appends_from(self, item: Item) -> int | None:
+        """Where the job's own lines begin, if it only appended to a file that has also changed here."""
+        real = item.entry.path
+        status, sent, written = self._plan.found[real], self.sent.get(real), self.record.written.get(real)
+        if not (self.updates and item.was_only_appended_to and status and stat.S_ISREG(status.st_mode)):
+            return None
+        if sent.inode != item.inode if sent else item.inode >= 0:
+            return None
+        earlier = written.entry if written and written.job == self.job else sent and sent.entry
+        return earlier.size_bytes if isinstance(earlier, File) else 0
+
+    def _plan_directories(self) -> None:
+        plan = self._plan
+        busy = {*plan.removals, *(link.path for link in plan.links), *(n for step in plan.files for n in step.names)}
+        busy = {path.rpartition(b"/")[0] for path in busy}
+        for real, item in reversed(self.wanted.items()):
+            if not isinstance(item.entry, Directory):
+                continue
+            sent = self.sent.get(real)
+            is_missing = not self.mirrors and not plan.found[real]
+            if real in busy or is_missing or not sent or sent.entry != item.entry:
+                plan.directories.append(item.entry)
+                busy.add(real.rpartition(b"/")[0])
+        plan.directories.reverse()

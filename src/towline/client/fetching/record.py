@@ -1,0 +1,127 @@
+"""Remembers what fetches have written to a directory. It is kept apart, so the directory holds nothing of Towline's.
+
+Losing a record loses no data: a file that no record knows counts as the user's.
+"""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+import random
+import stat
+import struct
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+
+from towline.store.api import StoreError
+from towline.store.tree import File, Symlink
+from towline.store.versioned import decode_versioned
+
+RECORD_VERSION = 1
+_CHECKED_FOR_PRUNING = 8
+_LOCK_POLL_S = 0.02
+
+
+class Written(msgspec.Struct, array_like=True):
+    entry: File | Symlink  # under its real path
+    job: str
+    mtime_ns: int  # as the disk shows it, which may be coarser
+    is_merged: bool = False  # the job's lines were appended to others, so the file is not `entry`
+
+
+class Record(msgspec.Struct):
+    version: int
+    directory: bytes
+    written: dict[bytes, Written] = {}
+    # Saved before the work, for the next fetch to clear up if this one is killed:
+    draft_directories: list[bytes] = []
+    being_written: dict[bytes, Written] = {}
+    being_changed_in_place: list[bytes] = []
+
+
+def is_as(entry: File | Symlink, mtime_ns: int, status: os.stat_result, real: bytes) -> bool:
+    """Whether what lies at `real` is this entry, as far as that shows without reading it."""
+    if isinstance(entry, Symlink):
+        return stat.S_ISLNK(status.st_mode) and os.readlink(real) == entry.target
+    return stat.S_ISREG(status.st_mode) and (status.st_size, status.st_mtime_ns) == (entry.size_bytes, mtime_ns)
+
+
+def _folder() -> Path:
+    return Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"), "towline", "fetched")
+
+
+def _file_of(directory: bytes) -> Path:
+    return _folder() / blake3(directory).hexdigest(16)
+
+
+def _read(path: Path) -> Record:
+    return decode_versioned(path.read_bytes(), Record, RECORD_VERSION, name="record", it_has="a record has")
+
+
+@contextlib.asynccontextmanager
+async def taking_turns(directory: bytes) -> AsyncIterator[None]:
+    """For runs that end together. The lock is not on the directory, which the caller's own script may have locked."""
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(OSError):  # no place for records, or no locks there
+            _folder().mkdir(0o700, parents=True, exist_ok=True)
+            locks = stack.enter_context((_folder() / "locks").open("ab"))
+            byte = int.from_bytes(blake3(directory).digest(7))
+            while not _try_lock(locks.fileno(), byte):
+                await asyncio.sleep(_LOCK_POLL_S)
+        yield
+
+
+def _try_lock(fd: int, byte: int) -> bool:
+    """A lock of the open file, not of the process, so that it also keeps out another client in this one."""
+    try:
+        fcntl.fcntl(fd, fcntl.F_OFD_SETLK, struct.pack("hhqqi", fcntl.F_WRLCK, os.SEEK_SET, byte, 1, 0))
+    except (BlockingIOError, PermissionError):
+        return False
+    return True
+
+
+def load_record(directory: bytes) -> Record:
+    try:
+        record = _read(_file_of(directory))
+    except (OSError, StoreError):
+        return Record(RECORD_VERSION, directory)
+    for real, written in record.being_written.items():
+        with contextlib.suppress(OSError):
+            if is_as(written.entry, written.mtime_ns, os.lstat(real), real):
+                record.written[real] = written
+    for real in record.being_changed_in_place:
+        with contextlib.suppress(OSError):
+            status, known = os.lstat(real), record.written.get(real)
+            if not (known and is_as(known.entry, known.mtime_ns, status, real)):  # ours, with content that is unknown
+                record.written[real] = Written(File(real, 0, 0, status.st_size), "", status.st_mtime_ns)
+    record.being_written, record.being_changed_in_place = {}, []
+    return record
+
+
+def save_record(record: Record) -> None:
+    with contextlib.suppress(OSError):  # such as a home that is full or read-only
+        _folder().mkdir(0o700, parents=True, exist_ok=True)
+        draft = _file_of(record.directory).with_suffix(".draft")  # fetches to one directory take turns
+        draft.write_bytes(msgspec.msgpack.encode(record))
+        draft.replace(_file_of(record.directory))
+
+
+def drop_record(directory: bytes) -> None:
+    with contextlib.suppress(OSError):
+        _file_of(directory).unlink()
+
+
+def prune_records() -> None:
+    """Drops a few whose directory is gone from a parent that is still there, and so is not merely unmounted."""
+    with contextlib.suppress(OSError):
+        files = list(_folder().iterdir())
+        for file in random.sample(files, min(len(files), _CHECKED_FOR_PRUNING)):
+            with contextlib.suppress(OSError, StoreError):
+                existing = directory = _read(file).directory
+                while not os.path.lexists(existing):
+                    existing = os.path.dirname(existing)
+                if existing != directory and os.listdir(existing):
+                    file.unlink()

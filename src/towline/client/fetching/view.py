@@ -1,0 +1,247 @@
+"""Decides which entries a directory is to hold.
+
+A job's tree has the submitter's links as they were, and their targets under absolute paths. A target is written only
+when the submitted directory is updated, and only if it is this job's alone. Any other link that leads out stays a link
+if its target here still has what the job saw. If not, the job's version takes the place of the link.
+"""
+
+import os
+import stat
+from collections import defaultdict
+from collections.abc import Collection
+from dataclasses import dataclass
+
+import msgspec
+
+from towline.client.fetching.record import is_as
+from towline.store.tree import MAX_LINKS, Directory, File, HardLink, Symlink, Tree, is_within, parents_of
+
+UNREACHED = b"outside"  # the folder for what the job wrote to a target that none of its links leads to any more
+
+
+@dataclass
+class Item:
+    """An entry, in which a hard link has become the file that it names."""
+
+    entry: Directory | File | Symlink
+    inode: int  # from 0, the index of the same inode in the job's inputs. Below 0 if the job made it
+    was_only_appended_to: bool = False
+
+    def at(self, path: bytes) -> "Item":
+        return Item(msgspec.structs.replace(self.entry, path=path), self.inode, self.was_only_appended_to)
+
+    def is_same(self, other: "Item | None") -> bool:
+        """Of two items of one path. A directory's time does not count."""
+        if other is None or type(self.entry) is not type(other.entry):
+            return False
+        if isinstance(self.entry, File):
+            return self.entry == other.entry and self.inode == other.inode
+        if isinstance(self.entry, Symlink):
+            return isinstance(other.entry, Symlink) and self.entry.target == other.entry.target
+        return isinstance(other.entry, Directory) and self.entry.mode == other.entry.mode
+
+
+Items = dict[bytes, Item]  # by absolute path, parents first
+
+
+def items_of(tree: Tree, directory: bytes, inputs: Items | None = None) -> Items:
+    """Give `inputs` for a job's output. In one that the first release wrote, each changed file is a new inode."""
+    items: Items = {}
+    rewritten = set(tree.rewritten)
+
+    def absolute(path: bytes) -> bytes:
+        return path if path.startswith(b"/") else directory + b"/" + path
+
+    for index, entry in enumerate(tree.entries):
+        path = absolute(entry.path)
+        if isinstance(entry, HardLink):
+            items[path] = items[absolute(entry.target)].at(path)
+            continue
+        inode = index
+        if inputs is not None and tree.origins:
+            inode = tree.origins[index] if tree.origins[index] >= 0 else -1 - index
+        elif inputs is not None:
+            sent = inputs.get(path)
+            inode = sent.inode if sent and sent.entry == msgspec.structs.replace(entry, path=path) else -1 - index
+        items[path] = Item(entry, inode, bool(tree.origins) and isinstance(entry, File) and index not in rewritten).at(
+            path
+        )
+    return items
+
+
+class View:
+    def __init__(self, inputs: Tree, output: Tree, destination: bytes) -> None:
+        paths = inputs.paths
+        self.directory = paths.directory if paths else destination
+        self.is_submitted_directory = paths is not None and paths.directory == destination
+        self._destination, self._paths = destination, paths
+        self._targets = set(paths.targets if paths else ())
+        self.before = items_of(inputs, self.directory)
+        self.after = self.before if output is inputs else items_of(output, self.directory, self.before)
+        self._children: dict[bytes, list[bytes]] = defaultdict(list)
+        for path in self.after if self._targets else ():
+            self._children[path.rpartition(b"/")[0]].append(path)
+
+    def for_update(self) -> tuple[Items, Items]:
+        """What the destination held at submission and what it is to hold, each with the targets that may be written."""
+        writable = {target for target in self._targets if self._may_write(target)}
+        sent, wanted = (
+            {self._moved(path): item.at(self._moved(path)) for path, item in items.items() if self._is_inside(path)}
+            | {path: item for path, item in items.items() if self._target_of(path) in writable}
+            for items in (self.before, self.after)
+        )
+        changed = self._changed([path for path in self._outside() if self._target_of(path) not in writable])
+        if changed:
+            self._replace_links(wanted, changed, keep_text=True)
+        return sent, wanted
+
+    def for_copy(self, leave_out: Collection[bytes]) -> Items:
+        """Inputs that lie in the directories to `leave_out`, and are unchanged, are earlier results."""
+        dropped = self._earlier_results({path for path in leave_out if not is_within(self.directory, path)})
+        self.after = {path: item for path, item in self.after.items() if path not in dropped}
+        wanted = {
+            self._moved(path): item.at(self._moved(path)) for path, item in self.after.items() if self._is_inside(path)
+        }
+        if self._paths:
+            outside = self._outside()
+            differing = {path for path in outside if path in self.before and not self._is_as_sent(path)}
+            self._replace_links(wanted, self._changed(outside, differing), keep_text=False)
+        return wanted
+
+    def _is_inside(self, path: bytes) -> bool:
+        return path.startswith(self.directory + b"/")
+
+    def _moved(self, path: bytes) -> bytes:
+        return self._destination + path[len(self.directory) :]
+
+    def _target_of(self, path: bytes) -> bytes | None:
+        return next((top for top in (path, *parents_of(path)) if top in self._targets), None) if self._targets else None
+
+    def _outside(self) -> list[bytes]:
+        return [path for path in self.before | self.after if not self._is_inside(path) and self._target_of(path)]
+
+    def _is_as_sent(self, path: bytes) -> bool:
+        sent = self.before.get(path)
+        try:
+            status = os.lstat(path)
+        except OSError:
+            return sent is None
+        if sent is None or isinstance(sent.entry, Directory):
+            return sent is not None and stat.S_ISDIR(status.st_mode)
+        return is_as(sent.entry, sent.entry.mtime_ns, status, path)
+
+    def _may_write(self, target: bytes) -> bool:
+        """Lines may be appended to a target that has changed, as that loses nothing."""
+        assert self._paths
+        parent, item = os.path.dirname(target), self.after.get(target)
+        if not self.is_submitted_directory or target in self._paths.shared_targets:
+            return False
+        if os.path.realpath(parent) != parent or not os.path.isdir(parent):
+            return False
+        appends = item and item.was_only_appended_to and os.path.isfile(target) and not os.path.islink(target)
+        return bool(appends) or self._is_as_sent(target)
+
+    def _earlier_results(self, tops: set[bytes]) -> set[bytes]:
+        dropped, needed = set(), set()
+        for path, item in reversed(self.after.items()):
+            within = path in tops or not tops.isdisjoint(parents_of(path))
+            if within and path not in needed and item.is_same(self.before.get(path)):
+                dropped.add(path)
+            else:
+                needed.add(path.rpartition(b"/")[0])
+        return dropped
+
+    def _changed(self, outside: list[bytes], also: Collection[bytes] = ()) -> set[bytes]:
+        """Those of the paths that a link to this machine's own would not show as the job left them."""
+        changed: set[bytes] = set()
+        links = {path: self._resolve(path) for path in outside if self._link_at(path)}
+        fresh = [
+            path for path in outside if path not in self.after or not self.after[path].is_same(self.before.get(path))
+        ]
+        if not self.is_submitted_directory:
+            fresh += [path for path, end in links.items() if is_within(end, self.directory)]
+        fresh += also
+        while fresh:
+            changed.update(each for path in fresh for each in (path, *parents_of(path)) if self._target_of(each))
+            fresh = [path for path, end in links.items() if end in changed and path not in changed]
+        return changed
+
+    def _link_at(self, path: bytes) -> Symlink | None:
+        item = self.after.get(path)
+        return item.entry if item and isinstance(item.entry, Symlink) else None
+
+    def _resolve(self, path: bytes) -> bytes:
+        """Where the path led when the job ended."""
+        place, names, links = b"", path.split(b"/")[::-1], 0
+        while names:
+            name = names.pop()
+            if name in (b"", b".", b".."):
+                place = place.rpartition(b"/")[0] if name == b".." else place
+            elif (link := self._link_at(place + b"/" + name)) and (links := links + 1) <= MAX_LINKS:
+                place = b"" if link.target.startswith(b"/") else place
+                names += link.target.split(b"/")[::-1]
+            else:
+                place += b"/" + name
+        return place
+
+    def _stays_inside(self, path: bytes, text: bytes) -> bool:
+        """Whether the text means the same in a copy of the directory."""
+        names = [name for name in text.split(b"/") if name not in (b"", b".")]
+        ups = names.count(b"..")
+        is_plain = not text.startswith(b"/") and names[:ups] == [b".."] * ups
+        return is_plain and self._is_inside(path) and ups < path.count(b"/", len(self.directory))
+
+    def _replace_links(self, wanted: Items, changed: set[bytes], *, keep_text: bool) -> None:
+        """Puts what has `changed` in the place of the first link to it. Other links to it then lead there."""
+        placed = {self.directory: self._destination}
+        todo = [(self._moved(path), path) for path in self.after if self._is_inside(path) and self._link_at(path)]
+        todo.sort(key=lambda pair: self._resolve(pair[1]).count(b"/"), reverse=True)  # a directory before what it holds
+
+        def place_of(end: bytes) -> bytes | None:
+            top = next((top for top in (end, *parents_of(end)) if top in placed), None)
+            return None if top is None else placed[top] + end[len(top) :]
+
+        def copy(source: bytes, to: bytes) -> None:
+            placed[source], pending = to, [(source, to)]
+            while pending:
+                source, to = pending.pop()
+                item = self.after[source]
+                wanted[to] = item.at(to)
+                if source not in changed:
+                    wanted[to] = Item(Symlink(to, source, item.entry.mtime_ns), -1)
+                elif isinstance(item.entry, Symlink):
+                    copied_links.append((to, source))
+                else:
+                    below = [child for child in self._children[source] if child in self.after]
+                    pending += [(child, to + child[len(source) :]) for child in below]
+
+        copied_links: list[tuple[bytes, bytes]] = []
+        while todo or copied_links:
+            real, path = (todo or copied_links).pop()
+            link, end = self._link_at(path), self._resolve(path)
+            assert link
+            if self._stays_inside(path, link.target) or (keep_text and self._is_inside(path) and end not in changed):
+                continue
+            if (place := place_of(end)) is not None:
+                text = os.path.relpath(place, os.path.dirname(real))
+            elif end in changed and end in self.after:
+                copy(end, real)
+                continue
+            elif end in self.before and end not in self.after:  # the job removed it, but it is still here
+                del wanted[real]
+                continue
+            else:
+                text = (end or b"/") if end in self.after or self._target_of(end) else link.target
+            wanted[real] = Item(Symlink(real, text, link.mtime_ns), -1)
+        self._add_unreached(wanted, [path for path in self.after if path in changed and place_of(path) is None])
+
+    def _add_unreached(self, wanted: Items, paths: list[bytes]) -> None:
+        top = self._destination + b"/" + UNREACHED
+        while top in wanted:
+            top += b"_"
+        for path in paths:
+            item = self.after[path]
+            if isinstance(item.entry, File) and not item.is_same(self.before.get(path)):
+                for parent in reversed([*parents_of(path), b""]):
+                    wanted.setdefault(top + parent, Item(Directory(top + parent, 0o755, item.entry.mtime_ns), -1))
+                wanted[top + path] = item.at(top + path)

@@ -1,0 +1,145 @@
+"""Shows a job the submitter's paths. native/files/mapping.c follows the table that is written here.
+
+The input directory, and whatever its links lead to, lie on a node at ROOT/submitter/PATH, where PATH is their absolute
+path on the submitter's machine. So the kernel follows `..` and relative links rightly by itself, also for the loader
+and for static programs. ROOT/work is a link to the input directory there.
+"""
+
+import enum
+import os
+import struct
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+from towline.pilot.files.errors import CannotFollow
+from towline.store.tree import MAX_LINKS, MAX_PATH_BYTES, SubmitterPaths, is_within, parents_of
+
+SHOWN_ROOT = b"/dev/fd/800"  # ROOT_PATH in native/files/call.h
+# GNU awk takes every path that starts with /dev/fd/800 for that descriptor, so scratch is shown by another way there.
+SHOWN_SCRATCH = b"/proc/thread-self/fd/800/scratch"
+COPY = b"submitter"
+
+_HEADER, _ROW = struct.Struct("II"), struct.Struct("HHIIII")  # native/files/mounts.h
+_MOST_BYTES = 1 << 26
+
+
+class Kind(enum.IntEnum):
+    MOUNTED = 0  # this path, and all below it, lie at `real`
+    ON_THE_WAY = 1  # a directory above another row. `real` stands in for it on a node that lacks it
+    LINK_ON_THE_WAY = 2  # a link of the submitter's that leads to a mount. `real` is a copy of it
+    NODES_OWN = 3  # not mapped, though it lies in a mount
+
+
+@dataclass(frozen=True)
+class _Row:
+    kind: Kind
+    real: bytes = b""
+    is_fixed: bool = False
+
+
+class Mounts:
+    """With no `paths`, as for a job that the first release submitted, nothing is mapped."""
+
+    def __init__(self, root: Path, paths: SubmitterPaths | None = None, own: Iterable[Path] = ()) -> None:
+        """`own` are Towline's directories on this node, which may lie in the submitter's."""
+        self._root, self.paths = bytes(root), paths
+        self._copy = self._root + b"/" + COPY
+        self._rows: dict[bytes, _Row] = {}
+        self._own: list[bytes] = []
+        if paths is None:
+            return
+        rows, copy = self._rows, SHOWN_ROOT + b"/" + COPY
+        rows |= {path: _Row(Kind.ON_THE_WAY, copy + path) for path in paths.directories_on_the_way}
+        rows |= {path: _Row(Kind.LINK_ON_THE_WAY, copy + path) for path in paths.links_on_the_way}
+        rows |= {path: _Row(Kind.MOUNTED, copy + path) for path in paths.targets}
+        rows[paths.directory] = _Row(Kind.MOUNTED, copy + paths.directory, is_fixed=True)
+        for path in {os.fsencode(name(each)) for each in own for name in (os.path.abspath, os.path.realpath)}:
+            if path not in rows and self.is_mounted(path):
+                rows[path] = _Row(Kind.NODES_OWN)
+                self._own.append(path)
+        rows[SHOWN_ROOT + b"/work"] = _Row(Kind.LINK_ON_THE_WAY, SHOWN_ROOT + b"/work")
+        rows[SHOWN_SCRATCH] = rows[SHOWN_ROOT + b"/scratch"] = _Row(Kind.MOUNTED, SHOWN_ROOT + b"/scratch")
+        for path in list(rows):
+            for parent in parents_of(path):
+                rows.setdefault(parent, _Row(Kind.ON_THE_WAY))
+
+    @property
+    def working_directory(self) -> str:
+        """As $PWD has it."""
+        return os.fsdecode(self.paths.logical_directory if self.paths else SHOWN_ROOT + b"/work")
+
+    @property
+    def scratch(self) -> str:
+        return os.fsdecode(SHOWN_SCRATCH if self.paths else SHOWN_ROOT + b"/scratch")
+
+    def write_table(self) -> None:
+        if not self.paths:
+            return
+        rows = sorted(self._rows.items(), key=lambda item: item[0])
+        reverse = [(b"", _Row(Kind.MOUNTED, self._copy)), (SHOWN_SCRATCH, _Row(Kind.MOUNTED, self._root + b"/scratch"))]
+        table, strings = bytearray(_HEADER.pack(len(rows), len(reverse))), bytearray()
+        start = _HEADER.size + _ROW.size * (len(rows) + len(reverse))
+        for shown, row in rows + reverse:
+            at = start + len(strings)
+            table += _ROW.pack(row.kind, row.is_fixed, at, len(shown), at + len(shown) + 1, len(row.real))
+            strings += shown + b"\0" + row.real + b"\0"
+        if len(table) + len(strings) > _MOST_BYTES:
+            raise CannotFollow(
+                f"the input directory has links to {len(self.paths.targets):,} files outside it, which is too many."
+                " Link to their directories instead."
+            )
+        with open(self._root + b"/.mounts", "xb") as file:
+            file.write(table + strings)
+
+    def is_mounted(self, shown: bytes) -> bool:
+        """Whether the path lies in the job's copy of the submitter's files. Links and `..` are not resolved."""
+        for path in (shown, *parents_of(shown)):
+            if (row := self._rows.get(path)) and row.kind in (Kind.MOUNTED, Kind.NODES_OWN):
+                return row.real.startswith(SHOWN_ROOT + b"/" + COPY)
+        return False
+
+    def link_on_disk(self, text: bytes) -> bytes:
+        """What a link must hold on this node's disk. `link_on_disk` in mapping.c does this for the job's own links."""
+        rows = (self._rows.get(path) for path in (text, *parents_of(text)))
+        deepest = next((row for row in rows if row and row.kind is not Kind.ON_THE_WAY), _Row(Kind.NODES_OWN))
+        is_copied = deepest.real.startswith(SHOWN_ROOT + b"/" + COPY)
+        return self._copy + text if is_copied and len(self._copy + text) <= MAX_PATH_BYTES else text
+
+    def real_path(self, shown: bytes) -> Path | None:
+        """Where an absolute path of the submitter's leads on this node, if that is in a mount. Follows a last link."""
+        place, names, links = b"", shown.split(b"/"), 0
+        while names:
+            name = names.pop(0)
+            if name in (b"", b".", b".."):
+                place = place.rpartition(b"/")[0] if name == b".." else place
+                continue
+            parent, place = place, place + b"/" + name
+            row = self._rows.get(place)
+            if row and row.kind is Kind.LINK_ON_THE_WAY:
+                real = self._root + row.real.removeprefix(SHOWN_ROOT)
+            elif self.is_mounted(place):
+                real = self._copy + place
+            else:
+                continue
+            if os.path.islink(real) and (links := links + 1) <= MAX_LINKS:
+                text = self.shown_path(os.readlink(real))
+                place = b"" if text.startswith(b"/") else parent
+                names[:0] = text.split(b"/")
+        return Path(os.fsdecode(self._copy + place)) if self.is_mounted(place) else None
+
+    def leads_to_own(self, shown: bytes) -> bool:
+        """Whether one of Towline's own directories lies below the path."""
+        return any(is_within(path, shown) for path in self._own)
+
+    def is_stand_in(self, real: bytes) -> bool:
+        """Whether a path on this node lies beside the mounts, where only calls that bypass the C library arrive."""
+        return is_within(real, self._copy) and not self.is_mounted(real.removeprefix(self._copy))
+
+    def shown_path(self, real: bytes) -> bytes:
+        """A path on this node, as the job's processes are shown it."""
+        if self.paths and is_within(real, self._copy):
+            return real.removeprefix(self._copy)
+        if is_within(real, self._root + b"/scratch"):
+            return os.fsencode(self.scratch) + real.removeprefix(self._root + b"/scratch")
+        return SHOWN_ROOT + real.removeprefix(self._root) if is_within(real, self._root) else real

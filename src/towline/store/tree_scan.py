@@ -1,0 +1,188 @@
+"""Lists an input directory, and whatever its links lead to. No content is read here."""
+
+import os
+import re
+import stat
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+from towline.protocol.base import Refusal
+from towline.store.tree import MAX_LINKS, SubmitterPaths, is_within, parents_of
+
+MAX_ENTRIES = 2_000_000
+DRAFT_NAME = re.compile(rb"\.towline-[0-9a-f]{16}")  # what a fetch that was killed leaves behind
+
+_KERNELS = (b"/dev", b"/proc", b"/sys")
+_REFUSED = {stat.S_IFIFO: "a named pipe", stat.S_IFBLK: "a device", stat.S_IFCHR: "a device"}
+
+
+class Found(NamedTuple):
+    status: os.stat_result
+    text: bytes = b""  # of a link
+
+
+@dataclass
+class Scanned:
+    paths: SubmitterPaths
+    inside: dict[bytes, Found]  # by real path, parents first
+    outside: dict[bytes, Found]  # in no order: the targets, all that they hold, and the links on the way
+
+
+@dataclass
+class _Way:
+    """How a path was resolved."""
+
+    directories: set[bytes]
+    links: dict[bytes, Found]
+    end: bytes | None = None  # None: the way breaks off, or leads among the kernel's files
+
+
+def logical_path(directory: Path) -> bytes:
+    """The absolute path as the user's shell would write it, which may lead through links."""
+    name, real = os.fsencode(directory), os.path.realpath(os.fsencode(directory))
+    shells = os.environb.get(b"PWD", b"/")
+    if name == real:
+        name = os.path.relpath(real, os.path.realpath(shells))
+    logical = b"/" + os.path.normpath(os.path.join(shells, name)).lstrip(b"/")
+    return logical if os.path.realpath(logical) == real and not _is_kernels(logical) else real
+
+
+def _is_kernels(path: bytes) -> bool:
+    return any(is_within(path, top) for top in _KERNELS) and path != b"/dev" and not is_within(path, b"/dev/shm")
+
+
+class Scanner:
+    """One serves all the members of a submission, so that what they share is listed once."""
+
+    def __init__(self, exclude: Collection[Path] = ()) -> None:
+        self._exclude = {os.path.realpath(os.fsencode(path)) for path in exclude}
+        self._seen: dict[bytes, Found] = {}
+        self._targets: dict[bytes, dict[bytes, Found]] = {}
+
+    def scan(self, directory: Path) -> Scanned:
+        """Raises Refusal, with the file's name, if something cannot be read or cannot travel."""
+        try:
+            return self._scan(logical_path(directory))
+        except OSError as error:
+            name = os.fsdecode(error.filename or directory)
+            name = name if len(name) < 400 else f"{name[:200]}...{name[-100:]}"
+            raise Refusal(f"cannot read {name}: {error.strerror}") from None
+
+    def _scan(self, logical: bytes) -> Scanned:
+        root, way = os.path.realpath(logical), _Way(set(), {})
+        if root == b"/":
+            raise Refusal("the input directory is /, which would send the whole machine: choose one with --input")
+        self._resolve(logical, way)
+        inside = self._list(root)
+        mode = stat.S_IMODE(inside.pop(root).status.st_mode) | 0o700
+        outside: dict[bytes, Found] = {}
+        tops, links = {root}, [path for path, found in inside.items() if found.text]
+
+        def is_held(path: bytes) -> bool:
+            return not tops.isdisjoint((path, *parents_of(path)))
+
+        while links:
+            self._resolve(links.pop(), way)
+            if way.end is None or is_held(way.end):
+                continue
+            if is_within(root, way.end):  # a directory above: it is reached like `..`, and is not brought
+                way.directories.add(way.end)
+            elif (held := self._list_target(way.end)) is not None:
+                tops.add(way.end)
+                links += [path for path, found in held.items() if found.text and path not in outside]
+                outside |= held
+                _check_count(len(inside) + len(outside), root)
+        targets = sorted(top for top in tops - {root} if tops.isdisjoint(parents_of(top)))
+        links_on_the_way = {path: found for path, found in way.links.items() if not is_held(path)}
+        directories = sorted(path for path in way.directories if path and not is_held(path))
+        paths = SubmitterPaths(root, logical, mode, targets, [], directories, sorted(links_on_the_way))
+        return Scanned(paths, inside, outside | links_on_the_way)
+
+    def _look(self, path: bytes) -> Found:
+        if path not in self._seen:
+            self._seen[path] = _found(path, os.lstat(path))
+        return self._seen[path]
+
+    def _resolve(self, path: bytes, way: _Way) -> None:
+        """Adds to `way` what the path leads through. Its last name need not exist, since the job may make it."""
+        place, names, links, way.end = b"", path.split(b"/")[::-1], 0, None
+        while names:
+            name = names.pop()
+            if name in (b"", b".", b".."):
+                place = place.rpartition(b"/")[0] if name == b".." else place
+                continue
+            parent, place = place, place + b"/" + name
+            if _is_kernels(place) or place in self._exclude:
+                return
+            try:
+                found = self._look(place)
+            except OSError as error:
+                way.end = place if isinstance(error, FileNotFoundError) and not any(names) else None
+                return
+            if found.text:
+                if (links := links + 1) > MAX_LINKS:
+                    return
+                way.links[place] = found
+                place = b"" if found.text.startswith(b"/") else parent
+                names += found.text.split(b"/")[::-1]
+            elif stat.S_ISDIR(found.status.st_mode):
+                way.directories.add(place)
+            elif names:
+                return
+        way.end = place
+
+    def _list_target(self, target: bytes) -> dict[bytes, Found] | None:
+        """None for a socket, a device or /dev, which are each node's own."""
+        if not os.path.lexists(target):
+            return {}
+        if target == b"/dev" or stat.S_IFMT(self._look(target).status.st_mode) in (stat.S_IFSOCK, stat.S_IFCHR):
+            return None
+        if target not in self._targets:
+            self._targets[target] = self._list(target)
+        return self._targets[target]
+
+    def _list(self, top: bytes) -> dict[bytes, Found]:
+        listed, todo = {}, [top]
+        while todo:
+            status = os.lstat(path := todo.pop())
+            if kind := _REFUSED.get(stat.S_IFMT(status.st_mode)):
+                raise Refusal(
+                    f"{os.fsdecode(path)} is {kind}, which can neither travel with the job nor move between nodes."
+                    " Remove it, and have the program use a file or an ordinary pipe"
+                )
+            if stat.S_ISSOCK(status.st_mode):
+                continue
+            listed[path] = _found(path, status)
+            if stat.S_ISDIR(status.st_mode):
+                todo += sorted(self._children(path), reverse=True)
+                _check_count(len(listed) + len(todo), top)
+        return listed
+
+    def _children(self, directory: bytes) -> Iterator[bytes]:
+        for name in os.listdir(directory):
+            if (path := directory + b"/" + name) not in self._exclude and not DRAFT_NAME.fullmatch(name):
+                yield path
+
+
+def _found(path: bytes, status: os.stat_result) -> Found:
+    return Found(status, os.readlink(path) if stat.S_ISLNK(status.st_mode) else b"")
+
+
+def _check_count(count: int, directory: bytes) -> None:
+    if count > MAX_ENTRIES:
+        raise Refusal(f"{os.fsdecode(directory)} holds more than {MAX_ENTRIES:,} files")
+
+
+def mark_shared(members: Sequence[SubmitterPaths]) -> None:
+    """Notes the targets that overlap another member's target or directory. There is an item for each member."""
+    tops = Counter(top for paths in members for top in (paths.directory, *paths.targets))
+    above_some = {parent for top in tops for parent in parents_of(top)}
+    for paths in members:
+        paths.shared_targets = [
+            target
+            for target in paths.targets
+            if tops[target] > 1 or target in above_some or any(parent in tops for parent in parents_of(target))
+        ]
