@@ -89,14 +89,15 @@ def describe_local(
         )
 
     home = Home(path)
-    home.save(
-        Deployment(
-            version=DEPLOYMENT_VERSION,
-            name=name,
-            coordinators=[CoordinatorConfig(site=sites[0], address="unix:run/coordinator", path="coordinator")],
-            sites={each: site(each) for each in sites},
-            timing=timing or Timing(),
-        )
+    home.deployment = Deployment(
+        version=DEPLOYMENT_VERSION,
+        name=name,
+        coordinators=[CoordinatorConfig(site=sites[0], address="unix:run/coordinator", path="coordinator")],
+        sites={each: site(each) for each in sites},
+        timing=timing or Timing(),
     )
+    path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    home.make_private("sites")
     issue_all(home, getpass.getuser())
+    home.save(home.deployment)  # last, since other processes take the file to mean that the home is ready
     return home

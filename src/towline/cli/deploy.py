@@ -114,7 +114,7 @@ def up(sites: tuple[str, ...], foreground: bool) -> None:
         return note("the daemons already run. After an edit, restart them: towline down, then towline up")
     if foreground:
         os.execv(sys.executable, supervisor.command(home, chosen))
-    deploy.start_services(home, chosen)
+    deploy.start_services(home, chosen, lambda late: note(f"waiting for {late.name}, which is slow to start"))
     note(f"started {', '.join(service.name for service in chosen)}. Their logs are in {home.path / 'logs'}")
 
 

@@ -2,7 +2,8 @@
 
 import asyncio
 import socket
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
 
 from towline.host import supervisor
 from towline.host.clock import now_s
@@ -11,7 +12,7 @@ from towline.host.services import Service, services
 from towline.net import sockets
 from towline.protocol.base import Refusal
 
-_START_LIMIT_S = 20.0
+_USUAL_START_S, _WAIT_LIMIT_S = 10.0, 900.0
 
 
 def services_here(home: Home, sites: Sequence[str]) -> list[Service]:
@@ -27,27 +28,43 @@ def services_here(home: Home, sites: Sequence[str]) -> list[Service]:
     return here
 
 
-def start_services(home: Home, chosen: Sequence[Service]) -> None:
-    """Returns once each listens, except agents, which may be standing by."""
+def start_services(home: Home, chosen: Sequence[Service], on_delay: Callable[[Service], object]) -> None:
+    """Returns once each listens, except agents, which may be standing by.
+
+    If one exits, all are stopped. One that is only slow, as after a power loss, is never stopped.
+    """
     for service in chosen:
         try:
             sockets.bind(service.address, home.path).close()
         except OSError as error:
             raise Refusal(f"{service.name} cannot listen on {service.address}: {error.strerror}") from None
-    starter = supervisor.start(home, chosen)
+    with supervisor.log_file(home).open("a+", errors="replace") as supervisor_log:
+        starter, began_s = supervisor.start(home, chosen), now_s()
+        for service in [service for service in chosen if service.kind != "agent"]:
+            is_late = False
+            while not asyncio.run(_listens(home, service)):
+                news = supervisor_log.read()
+                ended = next((each for each in chosen if supervisor.end_notice(each) in news), None)
+                if ended or starter.poll() is not None:
+                    starter.terminate()
+                    raise Refusal(f"{(ended or service).name} did not start. {_last_words(home, ended or service)}")
+                if now_s() > began_s + _WAIT_LIMIT_S:
+                    raise Refusal(f"{service.name} is still starting, and is left to. {_last_words(home, service)}")
+                if now_s() > began_s + _USUAL_START_S and not is_late:
+                    is_late = True
+                    on_delay(service)
+                time.sleep(0.05)
 
-    async def listening(service: Service) -> None:
-        deadline_s = now_s() + _START_LIMIT_S
-        while starter.poll() is None and now_s() < deadline_s:
-            try:
-                return (await sockets.connect(service.address, home.path)).close()
-            except OSError:
-                await asyncio.sleep(0.05)
-        starter.terminate()
-        log = service.log(home)
-        last_words = log.read_text(errors="replace").strip().rpartition("\n")[2] if log.exists() else ""
-        raise Refusal(f"{service.name} did not start. {log} ends: {last_words}")
 
-    for service in chosen:
-        if service.kind != "agent":
-            asyncio.run(listening(service))
+async def _listens(home: Home, service: Service) -> bool:
+    try:
+        (await sockets.connect(service.address, home.path)).close()
+    except OSError:
+        return False
+    return True
+
+
+def _last_words(home: Home, service: Service) -> str:
+    log = service.log(home)
+    lines = log.read_text(errors="replace").splitlines() if log.exists() else []
+    return f"{log} ends: {lines[-1]}" if lines else f"{log} is empty"

@@ -32,6 +32,12 @@ class Home:
         replace_file(self.file, msgspec.toml.encode(deployment))
         self.deployment = deployment
 
+    def make_private(self, name: str) -> Path:
+        """A folder in the home that no other account can enter, even if the home itself is open to them."""
+        (directory := self.path / name).mkdir(mode=0o700, exist_ok=True)
+        directory.chmod(0o700)
+        return directory
+
     def credential(self, identity: Identity) -> Path:
         """The file with this identity's key and certificate."""
         return self.credentials / f"{identity}.pem"

@@ -46,7 +46,7 @@ class Service:
         self, home: Home, prefix: Sequence[str] = (), prepare: Callable[[], object] | None = None
     ) -> subprocess.Popen[bytes]:
         """In a session of its own. `prepare` runs in the new process first."""
-        self.log(home).parent.mkdir(exist_ok=True)
+        home.make_private("logs")
         with open(self.log(home), "ab") as log:
             return subprocess.Popen(
                 [*prefix, *self.command(home)],

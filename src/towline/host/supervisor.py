@@ -33,6 +33,15 @@ def _pid_file(home: Home) -> Path:
     return home.path / "run" / f"supervisor-{socket.gethostname()}.pid"
 
 
+def log_file(home: Home) -> Path:
+    return home.make_private("logs") / "supervisor.log"
+
+
+def end_notice(service: Service) -> str:
+    """What the log says when that daemon has exited."""
+    return f"{service.name} ended with status"
+
+
 def keep_marker(home: Home) -> Path:
     """If this file exists, a temporary home is not deleted."""
     return home.path / "keep"
@@ -53,8 +62,7 @@ def command(home: Home, chosen: Sequence[Service]) -> list[str]:
 
 def start(home: Home, chosen: Sequence[Service], *, temporary: bool = False) -> subprocess.Popen[bytes]:
     """A `temporary` supervisor ends when its stdin closes, however its starter ends, and deletes the home."""
-    (home.path / "logs").mkdir(exist_ok=True)
-    with open(home.path / "logs" / "supervisor.log", "ab") as log:
+    with open(log_file(home), "ab") as log:
         return subprocess.Popen(
             [*command(home, chosen), *(["--temporary"] if temporary else [])],
             stdin=subprocess.PIPE if temporary else subprocess.DEVNULL,
@@ -97,7 +105,7 @@ def _supervise(home: Home, chosen: Sequence[Service], temporary: bool) -> None:
         for pid, status in _reap():
             if service_ended := running.pop(pid, None):
                 handles[service_ended].returncode = status
-                print(f"{time.ctime()}: {service_ended.name} ended with status {status}", flush=True)
+                print(f"{time.ctime()}: {end_notice(service_ended)} {status}", flush=True)
                 due_s[service_ended] = now_s() + _RESTART_AFTER_S
     _end_descendants(set(running))
 
@@ -136,7 +144,7 @@ def main() -> None:
     parser.add_argument("--temporary", action="store_true")
     args = parser.parse_args()
     home = Home(args.home)
-    _pid_file(home).parent.mkdir(exist_ok=True)
+    home.make_private("run")
     with _pid_file(home).open("a") as pid_file:
         for _ in range(20):  # `running_pid` takes the lock for a moment
             with contextlib.suppress(BlockingIOError):

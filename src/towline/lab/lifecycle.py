@@ -16,6 +16,7 @@ from pathlib import Path
 
 import msgspec
 
+from towline.host.descriptors import pidfd_open, pidfd_send_signal
 from towline.host.home import Home
 from towline.host.services import services
 from towline.lab import control
@@ -80,9 +81,9 @@ def down(home: Path) -> bool:
     while _is_claimed(lab.files):
         was_running = True
         with contextlib.suppress(Refusal, ProcessLookupError):  # it is just starting, or just ending
-            pidfd = os.pidfd_open(lab.pid())
+            pidfd = pidfd_open(lab.pid())
             try:
-                signal.pidfd_send_signal(pidfd, signal.SIGKILL)
+                pidfd_send_signal(pidfd, signal.SIGKILL)
                 watch = select.poll()
                 watch.register(pidfd, select.POLLIN)
                 watch.poll()  # the first process of a PID namespace ends last
@@ -172,7 +173,7 @@ def _write_home(files: Files, deployment: Deployment, plan: Plan) -> None:
 
 def _launch(files: Files, unshare: list[str], lock_fd: int, tied: bool) -> None:
     command = [sys.executable, "-P", "-m", "towline.lab", "--home", str(files.home)]
-    owner = [os.pidfd_open(os.getpid())] if tied else []
+    owner = [pidfd_open(os.getpid())] if tied else []
     with files.log.open("wb") as log:
         # The shell's child becomes the first process of the PID namespace, and no parent of it stays behind.
         subprocess.run(

@@ -14,6 +14,7 @@ from concurrent.futures import Executor
 from pathlib import Path
 
 from towline.host.clock import now_s
+from towline.host.descriptors import memfd_create
 from towline.pilot.memory import family, own_bytes
 from towline.store import pool
 
@@ -27,7 +28,7 @@ class Buffer:
     """Goes only with its last reference, since the thread of a cancelled cut may still be using it."""
 
     def __init__(self) -> None:
-        self.fd = os.memfd_create("towline-image")
+        self.fd = memfd_create("towline-image")
         weakref.finalize(self, os.close, self.fd)
 
     @property

@@ -12,6 +12,7 @@ import sys
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
+from towline.host.descriptors import memfd_create
 from towline.pilot.image import layout
 from towline.protocol.settings import ProcessSettings
 
@@ -77,7 +78,7 @@ class Keeper:
         async with self._one_spawn:
             if self._spawned:  # the answer to a spawn that was cancelled may be outstanding
                 await asyncio.shield(self._spawned)
-            with open(os.memfd_create("request"), "wb") as file:
+            with open(memfd_create("request"), "wb") as file:
                 file.write(marshal.dumps(request))
                 file.flush()
                 socket.send_fds(self._channel, [b"."], [file.fileno(), *stdio])

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import BinaryIO, TypeVar, TypeVarTuple
 
 from towline.host.cpu import missing_flags
+from towline.host.descriptors import memfd_create
 from towline.host.tasks import together
 from towline.pilot.image import layout, rebuild
 from towline.pilot.image.copies import Copies, get_file
@@ -109,7 +110,7 @@ class Restoration:
         views = [mapping for state in states for mapping in state.mappings if mapping.unnamed == number]
         file: BinaryIO
         if views:
-            file = stack.enter_context(os.fdopen(os.memfd_create("shared"), "r+b"))
+            file = stack.enter_context(os.fdopen(memfd_create("shared"), "r+b"))
         else:
             file = stack.enter_context(tempfile.TemporaryFile(dir=self.context.data_dir))  # noqa: SIM115
         if (chunks := image.unnamed[number]) is None:

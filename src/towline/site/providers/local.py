@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from towline.host.clock import now_s
+from towline.host.descriptors import pidfd_open, pidfd_send_signal
 from towline.protocol.base import PilotId
 from towline.protocol.providers import Listed, PilotRequest
 from towline.site.providers.base import QueueRefusal, Site
@@ -31,7 +32,7 @@ class _Proxy:
 
     def signal(self, signum: int) -> None:
         with contextlib.suppress(ProcessLookupError):
-            signal.pidfd_send_signal(self.pidfd, signum)
+            pidfd_send_signal(self.pidfd, signum)
 
     def close(self) -> None:
         if self.child:
@@ -60,7 +61,7 @@ class LocalProvider:
                 pid = int(entry.name)
                 # A proxy leads its own session, which tells it from a child that it has forked.
                 if words[1 : 1 + len(ours)] == ours and os.getsid(pid) == pid and entry.stat().st_uid == os.getuid():
-                    proxy = _Proxy(os.pidfd_open(pid))
+                    proxy = _Proxy(pidfd_open(pid))
                     pilots.setdefault(os.fsdecode(words[1 + len(ours)]), _Pilot()).proxies.append(proxy)
         return pilots
 
@@ -82,7 +83,7 @@ class LocalProvider:
                     cwd="/",
                     start_new_session=True,
                 )
-                pilot.proxies.append(_Proxy(os.pidfd_open(child.pid), child))
+                pilot.proxies.append(_Proxy(pidfd_open(child.pid), child))
 
     async def poll(self) -> list[Listed]:
         return [self._describe(id, pilot) for id, pilot in self._pilots.items()]

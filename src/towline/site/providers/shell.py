@@ -13,6 +13,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
+from towline.host.descriptors import memfd_create
 from towline.protocol.base import PilotId
 from towline.protocol.providers import ScriptSettings
 from towline.site.providers.base import QueueError, QueueRefusal, Site
@@ -51,7 +52,7 @@ async def run(command: list[str], env: Mapping[str, str], stdin: str = "") -> Fi
     Its streams are files, because a helper that it leaves behind, as qsub does, would hold a pipe open.
     """
     with contextlib.ExitStack() as stack:
-        given, out, err = (stack.enter_context(open(os.memfd_create("stream"), "w+b")) for _ in range(3))
+        given, out, err = (stack.enter_context(open(memfd_create("stream"), "w+b")) for _ in range(3))
         given.write(stdin.encode())
         given.seek(0)
         try:

@@ -1,0 +1,79 @@
+"""Starting a deployment on one machine: in a race, in an open folder, slowly, and on a Python that lacks some calls."""
+
+import concurrent.futures
+import os
+import stat
+
+import pytest
+
+from towline.deploy import daemons
+from towline.embedded import describe_local
+from towline.host import supervisor
+from towline.host.services import services
+from towline.protocol.base import Refusal
+
+
+def test_first_submissions_at_once_all_succeed(towline):
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        for submitted in [pool.submit(towline, "submit", "-n", "1", "--", "true") for _ in range(6)]:
+            submitted.result()
+    towline("wait", "1-6")
+
+
+def test_the_description_of_a_home_appears_after_its_credentials(tmp_path):
+    home = describe_local(tmp_path / "home")
+    assert home.file.stat().st_ctime_ns >= max(each.stat().st_ctime_ns for each in home.credentials.iterdir())
+
+
+def test_a_home_that_was_open_shows_other_accounts_nothing(towline):
+    (towline.home / "logs").mkdir(parents=True)
+    for directory in (towline.home, towline.home / "logs"):
+        directory.chmod(0o755)
+    towline("submit", "-n", "1", "--", "true")
+    towline("wait", "last")
+    assert [path.name for path in towline.home.iterdir() if stat.S_IMODE(path.stat().st_mode) & 0o077] == []
+
+
+def customised(tmp_path, code):
+    """A PYTHONPATH on which every Python runs that first."""
+    (tmp_path / "custom").mkdir()
+    (tmp_path / "custom" / "sitecustomize.py").write_text(code)
+    return str(tmp_path / "custom")
+
+
+def test_a_python_built_against_old_headers_runs_jobs(towline, tmp_path):
+    old = customised(tmp_path, "import os, signal\ndel os.pidfd_open, os.memfd_create, signal.pidfd_send_signal\n")
+    done = towline("run", "-n", "2", "--checkpoint-every", "1s", "--", "sh", "-c", "sleep 3; echo hi", PYTHONPATH=old)
+    assert done.stdout == "hi\nhi\n"
+
+
+@pytest.fixture
+def home(tmp_path):
+    home = describe_local(tmp_path / "home")
+    yield home
+    supervisor.stop(home)
+
+
+def test_a_daemon_that_is_slow_to_start_is_waited_for_and_never_stopped(home, tmp_path, monkeypatch):
+    gate = tmp_path / "gate"
+    slow = f"import os, sys, time\nwhile 'towline.store' in sys.orig_argv and not os.path.exists({str(gate)!r}):"
+    monkeypatch.setenv("PYTHONPATH", customised(tmp_path, f"{slow} time.sleep(0.05)\n"))
+    monkeypatch.setattr(daemons, "_USUAL_START_S", 0.0)
+    late = []
+
+    def on_delay(service):
+        late.append(service.kind)
+        if service.kind == "store":
+            monkeypatch.setattr(daemons, "_WAIT_LIMIT_S", 0.0)
+
+    with pytest.raises(Refusal, match="store-local-0 is still starting"):
+        daemons.start_services(home, services(home.deployment), on_delay)
+    assert late[-1] == "store"
+    os.kill(supervisor.running_pid(home), 0)
+
+
+def test_a_daemon_that_exits_as_it_starts_is_named_with_its_last_words(home):
+    home.resolve(home.deployment.sites["local"].stores[0].path).parent.mkdir()
+    home.resolve(home.deployment.sites["local"].stores[0].path).write_text("a file in its folder's place")
+    with pytest.raises(Refusal, match=r"store-local-0 did not start.*cannot open its storage"):
+        daemons.start_services(home, services(home.deployment), lambda _: None)
