@@ -70,3 +70,9 @@ lost none of 3,281 acknowledged writes (real processes; `churn_with_absences` in
   failed at once. The replica took that for a cluster with no leader, stopped a healthy member, and could not read its own disk out.
   It looked like a fault in re-admission, because another replica crashed in the same second; the clue was that the member stopped
   exactly 30 s after the step. Calls are now limited with asyncio's timers.
+
+## A pair that stops twice
+
+A cold start erases both claims, and the pair was recorded again only once both replicas missed the third. One that has just booted gives a silent
+third the whole of `patience_s`, so for 90 s after each restart a second stop needed all three (2 runs of 2). The founder of a pair now records the
+pair with the seed, and promoting the partner keeps it. The claim is true from the start, since no term begins with one voter.

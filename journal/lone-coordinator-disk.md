@@ -58,3 +58,27 @@ or fence could tell from the live gang.
 Skipping epochs only after a catch-up misses an old disk that happens to equal the witness. Skipping by term fails too, since two unproven
 terms can share a number, and the record of a skip can itself be lost. The Unix time needs no record, so after any restart new epochs count from
 it. It repeats one only if the clock is also set back to the very second. The cost is ten-digit epochs.
+
+## Epochs from no clock
+
+"The very second" was wrong. The floor was set once, at the restart, and epochs counted up from it by one. So a clock that is set back by *any*
+amount to before that restart gives a floor that is no higher, and the stored floor then wins: the same epoch again. Reproduced 3 times in 3,
+with two gangs running side by side, because the agent also leased to any node that named the job and epoch.
+
+| Option | Verdict |
+|---|---|
+| A random number in every launch, checked by leases | Tells launches apart, but the stores' fences and the files' stamps need an *order* too, so both would be carried everywhere. |
+| Raise the floor by a million at each restart, and launch only once a witness has it | Sound, but the files' stamps hold an epoch in 32 bits, and released deployments are already at 1.8 billion. That leaves 2,400 restarts, or eight minutes of a coordinator that fails every 0.2 s. |
+| Blocks of 10,000, whose end is enforced (chosen) | The same argument, and 240,000 restarts. A million was only "more than anyone will use"; here a job that reaches the end of its block waits for the next, so the size is not a guess. |
+
+A block is taken a quarter of a lease after the start, or sooner if a job needs it. At once would burn blocks in a crash loop. Only on
+demand would leave a coordinator that restarted last week unable to move a job during today's partition.
+
+The wait has a mark of its own (`awaited_revision`). Reusing `promised` was shorter, but agents treat a lost promise as a restore from backup,
+and collection waits for every promise.
+
+The price: a coordinator that restarts *during* a partition from every witness renews leases, but places nothing until one answers.
+
+Accepting a loss skips a million epochs, which is only 100 blocks. So the highest epoch that an agent shows as evidence also raises the floor.
+
+As a second line, a lease now lists its nodes. Any other node that names the incarnation is told to stop, and its reports are dropped.
