@@ -91,3 +91,19 @@ def test_down_ends_a_pilot_that_an_earlier_supervisor_left(towline):
     wait_until(lambda: not running_pid(Home(towline.home)))
     towline("down")
     assert not pilot.is_running() or pilot.status() == psutil.STATUS_ZOMBIE
+
+
+def test_run_fails_with_the_remedy_when_its_temporary_disk_stays_full(towline, tmp_path):
+    """One job fills the disk itself. The other leaves no room for the store's copy of its output."""
+    script = 'mount -t tmpfs -o size=100m none "$TMPDIR" && exec "$0" run -n 1 -- sh -c "head -c $1 /dev/urandom > out"'
+    runs = []
+    for size in ("150M", "70M"):
+        (small := tmp_path / size).mkdir()
+        command, env = ["unshare", "--mount", "sh", "-c", script, TOWLINE, size], {**towline.env, "TMPDIR": str(small)}
+        runs.append(
+            subprocess.Popen(command, cwd=towline.cwd, env=env, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE)
+        )
+    for run in runs:
+        said = run.communicate(timeout=150)[1].decode()
+        assert run.returncode == 1 and "Traceback" not in said
+        assert "set TMPDIR to a larger one" in said or "No space left on device" in said, said

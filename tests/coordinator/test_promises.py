@@ -11,6 +11,7 @@ from towline.protocol.base import Refusal
 from towline.protocol.deployment import Timing
 from towline.sim.deterministic import parts, ranks
 from towline.sim.deterministic.crew import Crew
+from towline.sim.deterministic.disks import Disk
 from towline.sim.deterministic.world import TIMING
 from towline.site.leases import Leases
 from towline.store.api import StoreError
@@ -494,3 +495,14 @@ def test_a_job_restarts_if_the_cuts_that_it_takes_after_a_loss_are_lost_too(monk
     monkeypatch.setattr(Roots, "make_durable", make_durable)
     scene.until(lambda: scene.record(job).checkpoints, limit_s=120)
     assert scene.record(job).epoch == 2 and "wrote everything again was destroyed" in scene.story(job)
+
+
+def test_the_story_gives_each_checkpoints_size_pause_and_time_to_count():
+    scene = Scene()
+    job = scene.submit()
+    scene.until_checkpoints(job, 6)
+    figures = [line.figures for line in scene.ask(api.GetStory(id=job)) if line.kind == "checkpointed"]
+    assert len(figures) >= 6 and all(each["pause_s"] > 0 and each["count_s"] > 0 for each in figures)
+    # Rank 0's file has one block, which changes only every tenth step.
+    assert {each["size_bytes"] for each in figures} == {Disk.inline_below_bytes}
+    assert {each["written_bytes"] for each in figures} == {0, Disk.inline_below_bytes}

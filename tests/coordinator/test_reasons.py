@@ -77,3 +77,16 @@ def test_a_step_of_the_wall_clock_leaves_the_goodput_below_one(step_s):
     scene.until_checkpoints(job, 10)
     (site,) = [site for site in scene.ask(api.GetSites()) if site.name == "b"]
     assert 0.2 < site.useful_slot_s / site.granted_slot_s <= 1
+
+
+def test_a_job_whose_output_finds_no_room_waits_with_it_and_is_not_run_again():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=10, checkpoint_every_s=1000)
+    scene.until(lambda: scene.gangs)
+    for site in "ab":
+        scene.faults.strike("storage_full", site, 6 * TIMING.patience_s)
+    scene.wait(4 * TIMING.patience_s)
+    status = scene.status(job)
+    assert status.state == "paused" and "its output cannot be stored" in status.reason
+    scene.settle()
+    assert (scene.status(job).state, len(scene.status(job).incarnations)) == ("completed", 1)

@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 from towline.protocol.jobs import Program, SuccessCheck
-from towline.protocol.orders import Broken, Exited, Signal, Started
+from towline.protocol.orders import Broken, CutFailed, CutStored, Exited, Signal, Started, TakeCut
 
 
 async def outcome(rig, spec, nodes):
@@ -127,3 +127,20 @@ async def test_a_signal_reaches_the_ranks_once_whichever_checkpoint_they_resume_
         await cut_once(run, "up\ngot it\n" * 2)
         send(run, signal.SIGUSR1, signal.SIGUSR2)
         assert await rig.printed(await run.report(Exited)) == "up\ngot it\n" * 2
+
+
+async def test_a_move_does_not_wait_for_a_periodic_cut_that_is_being_written(two_sites):
+    rig = two_sites
+    run = rig.launch(await rig.spec(2, "sleep", "600"), await rig.add_nodes("a", "a"))
+    await run.report(Started)
+    await run.cut(copy_to=["b"])
+    (store := rig.daemons["store-b-0"]).send_signal(signal.SIGSTOP)
+    try:
+        run.nodes[0].order(TakeCut(incarnation=run.incarnation, cut=2, copy_to=["b"]))
+        await asyncio.sleep(0.3)
+        run.nodes[0].order(TakeCut(incarnation=run.incarnation, cut=3, copy_to=["a"], stay_parked=True))
+        stored = await run.report(CutStored, lambda report: report.cut == 3)
+    finally:
+        store.send_signal(signal.SIGCONT)
+    assert stored.sites == ["a"]
+    assert [report.cut for report in run.reports(CutStored | CutFailed)] == [1, 3]

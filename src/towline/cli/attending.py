@@ -6,20 +6,30 @@ is a second Ctrl-C, for a user who will not wait.
 
 import contextlib
 import functools
+import math
 import queue
+import shutil
 import signal
+import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
 
 from towline.cli.common import as_ranges, note, show_live
 from towline.client import Client
+from towline.client.session import default_home
 from towline.embedded import EMBEDDED
 from towline.host import supervisor
+from towline.host.clock import now_s
+from towline.host.home import Home
 from towline.protocol.base import JobId, Refusal
+from towline.protocol.jobs import ENDED, JobStatus
 
 _STOPPING = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, signal.SIGALRM, signal.SIGXCPU)
 _PASSED_ON = (signal.SIGUSR1, signal.SIGUSR2)
 _WATCH_S = 0.5
+_TELL_AFTER_S = 5.0  # a shorter wait needs no explanation
+_FULL_BELOW_BYTES = 1 << 20
+_FULL_LIMIT_S = 20.0
 _LAST_LINES_S = 5.0  # once the jobs are cancelled, a reader that has stalled is not waited for
 
 
@@ -28,6 +38,10 @@ class Attendant:
         self._client, self._ids = client, ids
         self._events: queue.SimpleQueue[int | Callable[[], None]] = queue.SimpleQueue()  # safe inside a handler
         self._interrupted = self._cancelled = self._ended = False
+        self._jobs: list[JobStatus] = []
+        self._waits: dict[JobId, tuple[str, float]] = {}  # each job that has a reason: its state, and since when
+        self._told: dict[str, float] = {}  # when each state was last explained
+        self._full_since_s: float | None = None
         self._showing = threading.Thread(target=self._show_output, daemon=True)
 
     @contextlib.contextmanager
@@ -51,11 +65,15 @@ class Attendant:
     def wait(self) -> None:
         """Returns once the jobs have ended."""
         self._showing.start()
+        self._in_background(self._watch_jobs)
         while not self._ended:
             try:
                 event = self._events.get(timeout=_WATCH_S)
             except queue.Empty:
-                self._require_daemons()
+                self._explain_waits()
+                if self._client.home.deployment.name == EMBEDDED:
+                    self._require_daemons()
+                    self._require_room()
                 continue
             if callable(event):
                 event()
@@ -114,8 +132,38 @@ class Attendant:
         if missed:
             note(f"{name} was not passed on to job{'s' * (len(missed) > 1)} {as_ranges(missed)}: no ranks run")
 
+    def _watch_jobs(self) -> None:
+        for jobs in self._client.watch(self._ids):
+            self._jobs = jobs
+
+    def _explain_waits(self) -> None:
+        """Once for each wait. Members of an array that begin to wait within a minute of one another get one line."""
+        waits = {job.id: job for job in self._jobs if job.reason and job.state not in ENDED}
+        self._waits = {id: wait for id, wait in self._waits.items() if id in waits and waits[id].state == wait[0]}
+        for job in waits.values():
+            state, since_s = self._waits.setdefault(job.id, (job.state, now_s()))
+            if now_s() > since_s + _TELL_AFTER_S:
+                self._waits[job.id] = state, math.inf
+                if now_s() > self._told.get(state, -math.inf) + 60:
+                    self._told[state] = now_s()
+                    note(f"job {job.id} is {state}: {job.reason}")
+
+    def _require_room(self) -> None:
+        """An embedded deployment has no other disk to turn to. Only a person who is watching can make room."""
+        path = self._client.home.path
+        store_is_full = any(job.state == "paused" and " is full" in (job.reason or "") for job in self._jobs)
+        if not store_is_full and shutil.disk_usage(path).free >= _FULL_BELOW_BYTES:
+            self._full_since_s = None
+        elif self._full_since_s is None:
+            self._full_since_s = now_s()
+            note(f"the disk of {path} is full, so the job cannot go on until there is room")
+        elif now_s() > self._full_since_s + _FULL_LIMIT_S and not sys.stderr.isatty():
+            variable = "TOWLINE_HOME" if path == Home(default_home()).path else "TMPDIR"
+            raise Refusal(
+                f"the disk of {path} is full. It needs room for the job's files twice: set {variable} to a larger one"
+            )
+
     def _require_daemons(self) -> None:
         """Nobody else would start an embedded deployment again. Any other may only be restarting."""
-        home = self._client.home
-        if home.deployment.name == EMBEDDED and not supervisor.running_pid(home):
+        if not supervisor.running_pid(self._client.home):
             raise Refusal("the deployment on this machine has been stopped")

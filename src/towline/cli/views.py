@@ -137,8 +137,16 @@ def job_details(job: JobStatus) -> RenderableType:
 
 
 def story(lines: Sequence[StoryLine]) -> Table:
-    rows = [(_clock(line.at), line.epoch or "", line.kind, line.text) for line in lines]
+    rows = [(_clock(line.at), line.epoch or "", line.kind, line.text + _figures(line)) for line in lines]
     return table(("WHEN", "EPOCH", "WHAT", ""), rows)
+
+
+def _figures(line: StoryLine) -> str:
+    if line.kind != "checkpointed" or not (figures := line.figures):
+        return ""
+    new = f" ({size(figures['written_bytes'])} new)" if figures["written_bytes"] < figures["size_bytes"] else ""
+    times = f"paused {figures['pause_s']:.2f} s, counted {figures['count_s']:.2f} s later"
+    return f": {size(figures['size_bytes'])}{new}, {times}"
 
 
 def site_list(sites: Sequence[SiteStatus]) -> Table:

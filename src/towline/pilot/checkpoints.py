@@ -1,9 +1,11 @@
 """When the lead cuts: on the coordinator's order, at a restart marker, or to find out whether it can."""
 
+import asyncio
 import logging
 from collections.abc import Callable
 
 from towline.host.clock import now_s
+from towline.host.tasks import cancel_all
 from towline.pilot.changes import Changes
 from towline.pilot.cutter import Capture, Cutter
 from towline.pilot.parts import CannotCut
@@ -23,6 +25,7 @@ class Checkpoints:
         self._answered = -1
         self._answer: Report | None = None
         self._unparked = -1
+        self._is_writing = False
         self._trials_s: list[float] = []
 
     def order(self, order: TakeCut | Unpark) -> None:
@@ -55,7 +58,7 @@ class Checkpoints:
             wait_s = planned[0] - now_s() if planned else None
             await self._changes.until(lambda: self._waiting() or self._trials_s is not planned, wait_s)  # noqa: B023
             if order := self._waiting():
-                await self._take(order)
+                await self._take_unless_overtaken(order)
             elif self._trials_s is planned:
                 del planned[0]
                 if reason := await self._try_cut():
@@ -71,6 +74,25 @@ class Checkpoints:
             if not self._trials_s:  # it is not settled yet whether this obstacle will pass
                 self._trials_s.append(now_s() + TRIAL_AGAIN_S)
         return None
+
+    async def _take_unless_overtaken(self, order: TakeCut) -> None:
+        """A move may be racing its pilot's end, so it does not wait for a periodic cut to be written."""
+        if order.stay_parked:
+            return await self._take(order)
+
+        def is_overtaken() -> bool:
+            return self._is_writing and self._ordered is not None and self._ordered.stay_parked
+
+        taking = asyncio.ensure_future(self._take(order))
+        taking.add_done_callback(lambda _: self._changes.announce())
+        try:
+            await self._changes.until(lambda: taking.done() or is_overtaken())
+        finally:
+            await cancel_all([taking])
+        if taking.cancelled():
+            await self._cutter.end()
+        else:
+            taking.result()
 
     async def _take(self, order: TakeCut) -> None:
         try:
@@ -106,18 +128,32 @@ class Checkpoints:
 
     async def _store(self, capture: Capture, order: TakeCut) -> None:
         started_s = now_s()
-        stored, size_bytes = await self._cutter.store(capture, order.cut, order.copy_to, order.heirs)
+        self._is_writing = True
+        self._changes.announce()
+        try:
+            written = await self._cutter.store(capture, order.cut, order.copy_to, order.heirs, order.urgency)
+        finally:
+            self._is_writing = False
         self._reply(
             CutStored(
                 incarnation=order.incarnation,
                 cut=order.cut,
-                root=stored.root,
-                sites=stored.sites,
-                size_bytes=size_bytes,
+                root=written.stored.root,
+                sites=written.stored.sites,
+                size_bytes=written.size_bytes,
+                written_bytes=written.written_bytes,
                 pause_s=capture.pause_s,
                 store_s=now_s() - started_s,
             )
         )
 
     def _refuse(self, order: TakeCut, error: CannotCut) -> None:
-        self._reply(CutFailed(incarnation=order.incarnation, cut=order.cut, reason=str(error), lasting=error.lasting))
+        self._reply(
+            CutFailed(
+                incarnation=order.incarnation,
+                cut=order.cut,
+                reason=str(error),
+                lasting=error.lasting,
+                no_room=error.no_room,
+            )
+        )

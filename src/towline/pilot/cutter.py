@@ -19,6 +19,7 @@ from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.jobs import Stored
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Phase, Snapshot
 from towline.protocol.store import Hold
+from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
 from towline.store.client import StoreClient
 
@@ -36,6 +37,13 @@ class Capture:
     final: bool
     pause_s: float
     signals: int
+
+
+@dataclass(frozen=True)
+class Written:
+    stored: Stored
+    size_bytes: int  # all that it reaches
+    written_bytes: int  # of that, what is new
 
 
 class Cutter:
@@ -113,24 +121,31 @@ class Cutter:
         return Capture(attempt, self._phase, final, pause_s, self._gang.own.signals)
 
     async def store(
-        self, capture: Capture, cut: int, copy_to: Sequence[str] = (), heirs: Sequence[Endpoint] = ()
-    ) -> tuple[Stored, int]:
-        """Also returns the bytes that were written. Raises CannotCut with the ranks running."""
+        self,
+        capture: Capture,
+        cut: int,
+        copy_to: Sequence[str] = (),
+        heirs: Sequence[Endpoint] = (),
+        urgency: Urgency = Urgency.RESTART,
+    ) -> Written:
+        """Raises CannotCut with the ranks running."""
         try:
             async with self._ended_on_refusal():
-                request = gang.Store(attempt=capture.attempt, cut=cut, copy_to=list(copy_to), heirs=list(heirs))
+                request = gang.Store(
+                    attempt=capture.attempt, cut=cut, copy_to=list(copy_to), heirs=list(heirs), urgency=urgency
+                )
                 return await self._write(capture, request)
         except BaseException:
             self.start_afresh()  # some nodes may have stored their share, which nobody will copy
             raise
 
-    async def _write(self, capture: Capture, request: gang.Store) -> tuple[Stored, int]:
+    async def _write(self, capture: Capture, request: gang.Store) -> Written:
         cut, copy_to = request.cut, request.copy_to
         nodes: list[gang.NodeStored] = await self._gang.ask_all(request, gang.NodeStored)
         site = site_to_write(self._store, copy_to)
         sites = sorted({site, *(node.site for node in nodes)})
         self._written_at.update(sites)
-        writer = self._store.writer(site, Hold.of_cut(self._gang.launch.incarnation, cut), copy_to)
+        writer = self._store.writer(site, Hold.of_cut(self._gang.launch.incarnation, cut), copy_to, request.urgency)
         parts = {name: [node.parts[name] for node in nodes] for name in nodes[0].parts}
         snapshot = Snapshot(
             version=SNAPSHOT_VERSION,
@@ -145,7 +160,8 @@ class Cutter:
         await writer.sync()
         if len(self._written_at) > len(sites):  # so that later cuts do not depend on a site that they no longer use
             self.start_afresh()
-        return Stored(root=root, sites=sorted(self._written_at)), sum(node.size_bytes for node in nodes)
+        stored = Stored(root=root, sites=sorted(self._written_at))
+        return Written(stored, sum(node.size_bytes for node in nodes), sum(node.written_bytes for node in nodes))
 
     async def end(self) -> None:
         await self._gang.ask_all(gang.EndCut(attempt=self._attempt))
@@ -158,5 +174,6 @@ class Cutter:
             await self.end()
             if isinstance(error, CannotCut):
                 raise
-            lasting = isinstance(error, Refusal) and error.code == gang.LASTING
-            raise CannotCut(str(error) or "the nodes did not come to rest in time", lasting=lasting) from None
+            code = None if isinstance(error, TimeoutError) else error.code
+            reason = str(error) or "the nodes did not come to rest in time"
+            raise CannotCut(reason, lasting=code == gang.LASTING, no_room=code in (gang.NO_ROOM, "full")) from None

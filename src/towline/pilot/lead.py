@@ -1,6 +1,7 @@
 """What an incarnation's first node does for all: it starts each phase, hears of its end, and stores the output."""
 
 import asyncio
+import collections
 import contextlib
 import itertools
 import logging
@@ -161,17 +162,20 @@ class Lead:
         give_up_s = now_s() + self._timing.patience_s
         sites = self._gang.own.context.home.deployment.storage_sites
         choices = itertools.cycle([[], *([site] for site in sites)])  # each node's nearest, then one site for all
+        lacks_room: collections.deque[bool] = collections.deque(maxlen=len(sites) + 1)  # for each choice
         while True:
             try:
                 capture = await self._cutter.capture(final=True)
-                stored, _ = await self._cutter.store(capture, FINAL_CUT, next(choices))
+                stored = (await self._cutter.store(capture, FINAL_CUT, next(choices))).stored
             except CannotCut as error:
                 log.warning("the output is not stored yet: %s", error, extra=self._gang.own.facts)
                 if error.lasting:
                     self._fail(Failure(text=str(error)))
                 if error.lasting or (self._failure and now_s() > give_up_s):
                     return None
-                self._report(Stalled(incarnation=self._incarnation, reason=f"its output cannot be stored: {error}"))
+                lacks_room.append(error.no_room)
+                reason = f"its output cannot be stored: {error}"
+                self._report(Stalled(incarnation=self._incarnation, reason=reason, for_room=any(lacks_room)))
                 await asyncio.sleep(_FINAL_RETRY_S)
             else:
                 # A part may have found fault with the job only now, and the watchers may not have heard yet.

@@ -29,15 +29,21 @@ def site_to_write(store: StoreClient, copy_to: Sequence[str]) -> str:
 
 
 class CountingWriter:
-    """Counts what is put, and lets the heir hear of it."""
+    """Counts what is put and what the manifests name, and tells the job's next node of each chunk.
 
-    def __init__(self, writer: Writer, announcer: Announcer | None = None) -> None:
-        self._writer, self._announcer = writer, announcer
-        self.size_bytes = 0
+    `earlier` gives the sizes of the chunks that the cut before named, which this one may name without putting them.
+    """
+
+    def __init__(self, writer: Writer, earlier: Mapping[Digest, int], announcer: Announcer | None = None) -> None:
+        self._writer, self._earlier, self._announcer = writer, earlier, announcer
+        self.sizes: dict[Digest, int] = {}
+        self.written_bytes = 0
 
     async def put(self, data: Data) -> Digest:
         digest, size_bytes = await self._writer.put(data), memoryview(data).nbytes
-        self.size_bytes += size_bytes
+        if digest not in self.sizes and digest not in self._earlier:
+            self.written_bytes += size_bytes
+        self.sizes[digest] = size_bytes
         if self._announcer:
             self._announcer.note(digest, size_bytes)
         return digest
@@ -45,6 +51,8 @@ class CountingWriter:
     async def put_manifest(
         self, payload: bytes, chunks: Iterable[Digest] = (), manifests: Iterable[Digest] = ()
     ) -> Digest:
+        chunks = list(chunks)
+        self.sizes.update((chunk, self._earlier[chunk]) for chunk in chunks if chunk in self._earlier)
         return await self._writer.put_manifest(payload, chunks, manifests)
 
     async def sync(self) -> None:
@@ -88,12 +96,14 @@ class NodeCut:
             if self._crew:
                 self._crew.release()
 
-    async def store(self, site: str, writer: Writer, announcer: Announcer | None = None) -> gang.NodeStored:
-        counting = CountingWriter(writer, announcer)
-        digests = await together(frozen.store(counting) for frozen in self._frozen.values())
+    async def store(self, site: str, writer: CountingWriter) -> gang.NodeStored:
+        digests = await together(frozen.store(writer) for frozen in self._frozen.values())
         await writer.sync()
         parts = dict(zip(self._frozen, digests, strict=True))
-        return gang.NodeStored(site=site, output=parts.pop(_OUTPUT), parts=parts, size_bytes=counting.size_bytes)
+        output, size_bytes = parts.pop(_OUTPUT), sum(writer.sizes.values())
+        return gang.NodeStored(
+            site=site, output=output, parts=parts, size_bytes=size_bytes, written_bytes=writer.written_bytes
+        )
 
     def discard(self) -> None:
         while self._frozen:
@@ -116,6 +126,7 @@ class NodeCuts:
         self._cut: NodeCut | None = None
         self._steps: dict[type, asyncio.Task[Any]] = {}
         self._changing = asyncio.Lock()
+        self._sizes: dict[Digest, int] = {}  # of the chunks that the last stored cut names
 
     @property
     def busy(self) -> bool:
@@ -142,7 +153,8 @@ class NodeCuts:
         except CannotCut as error:
             raise Refusal(str(error), gang.LASTING if error.lasting else gang.PASSING) from None
         except (StoreError, OSError) as error:
-            raise Refusal(str(error), gang.PASSING) from None
+            no_room = isinstance(error, StoreError) and error.code == "full"
+            raise Refusal(str(error), gang.NO_ROOM if no_room else gang.PASSING) from None
 
     async def _start(self, step: gang.CutStep) -> asyncio.Task[Any] | None:
         async with self._changing:
@@ -168,13 +180,17 @@ class NodeCuts:
                 await cut.freeze(stay_parked=stay_parked)
             case gang.Thaw():
                 cut.thaw()
-            case gang.Store(cut=number, copy_to=copy_to, heirs=heirs):
-                site = site_to_write(self._store, copy_to)
-                writer = self._store.writer(site, Hold.of_cut(self._incarnation, number), copy_to)
-                if not heirs:
-                    return await cut.store(site, writer)
-                with contextlib.closing(Announcer(site, lambda: self._dial_heir(heirs))) as announcer:
-                    return await cut.store(site, writer, announcer)
+            case gang.Store():
+                return await self._write(cut, step)
+
+    async def _write(self, cut: NodeCut, step: gang.Store) -> gang.NodeStored:
+        site = site_to_write(self._store, step.copy_to)
+        writer = self._store.writer(site, Hold.of_cut(self._incarnation, step.cut), step.copy_to, step.urgency)
+        with contextlib.closing(Announcer(site, lambda: self._dial_heir(step.heirs))) as announcer:
+            counting = CountingWriter(writer, self._sizes, announcer if step.heirs else None)
+            stored = await cut.store(site, counting)
+        self._sizes = counting.sizes
+        return stored
 
     async def close(self) -> None:
         async with self._changing:

@@ -30,9 +30,9 @@ from towline.store.api import Reader, Writer
 class CannotCut(Exception):
     """This cut cannot be taken. `lasting`: nor can a later one; the text then gives the cause and the remedy."""
 
-    def __init__(self, reason: str, *, lasting: bool = False) -> None:
+    def __init__(self, reason: str, *, lasting: bool = False, no_room: bool = False) -> None:
         super().__init__(reason)
-        self.lasting = lasting
+        self.lasting, self.no_room = lasting, no_room
 
 
 class Peers(Protocol):

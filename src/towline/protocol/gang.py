@@ -11,6 +11,7 @@ from towline.protocol.transfers import Urgency
 
 PASSING = "passing"  # the codes with which a node refuses a step of a cut
 LASTING = "lasting"
+NO_ROOM = "no_room"
 PURPOSE = "lead"
 HEIR_PURPOSE = "heir"  # the one purpose for which a proxy outside the incarnation is called
 
@@ -143,7 +144,8 @@ class NodeStored(Record):
     site: str
     output: Digest
     parts: dict[str, Digest]
-    size_bytes: int
+    size_bytes: int  # all that the node's share reaches
+    written_bytes: int
 
 
 class EndCut(Message):

@@ -109,3 +109,4 @@ class StoryLine(Record):
     kind: str  # submitted, placed, started, checkpointed, stopped, completed, ...
     text: str
     epoch: int | None = None
+    figures: dict[str, float] = {}  # of a checkpoint: size_bytes, written_bytes, pause_s and count_s

@@ -37,7 +37,10 @@ class Launch(Message):
 
 
 class TakeCut(Message):
-    """For the lead. `cut` counts up within the incarnation, and a proxy runs one cut at a time."""
+    """For the lead. `cut` counts up within the incarnation, and a proxy runs one cut at a time.
+
+    One that stays parked breaks off an earlier one that does not, which then gets no answer.
+    """
 
     incarnation: Incarnation
     cut: int
@@ -94,6 +97,7 @@ class Stalled(Message):
 
     incarnation: Incarnation
     reason: str | None
+    for_room: bool = False  # the program has ended, and the stores are too full for its output
 
 
 class Profile(Message):
@@ -114,7 +118,8 @@ class CutStored(Message):
     cut: int
     root: Digest
     sites: list[str]
-    size_bytes: int = 0
+    size_bytes: int = 0  # all that it reaches
+    written_bytes: int | None = None  # of that, what no earlier cut had written; None: all
     pause_s: float = 0.0
     store_s: float = 0.0
 
@@ -126,6 +131,7 @@ class CutFailed(Message):
     cut: int
     reason: str
     lasting: bool = False
+    no_room: bool = False  # a store was too full for it
 
 
 class Exited(Message):

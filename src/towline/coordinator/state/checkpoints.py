@@ -5,9 +5,13 @@ them all in the same commit, so none counts afterwards.
 
 A cut may name chunks of earlier ones. So once one is stuck or lost, later cuts are asked to write everything again.
 Only if such a cut meets the same fate is the job restarted.
+
+A candidate whose copy is stuck or called off is kept, since it may be asked for again. It goes when a newer one is
+stored.
 """
 
 from dataclasses import dataclass
+from math import inf
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Copying, Custody
@@ -17,6 +21,7 @@ from towline.coordinator.state.traffic import Traffic
 from towline.protocol.base import JobId
 from towline.protocol.jobs import CheckpointStatus
 from towline.protocol.orders import CutFailed, CutStored
+from towline.protocol.transfers import Urgency
 from towline.scheduler import events
 from towline.scheduler.instructions import CopyCut, CutJob
 
@@ -28,9 +33,19 @@ MAX_CANDIDATES = 4
 class _Progress:
     """What only this leader knows of a candidate."""
 
-    announced: bool = False  # this leader's scheduler knows of it, and has had no verdict
+    announced: bool = False  # this leader's scheduler knows of it
     overdue: bool = False  # stuck for so long that nobody waits for it any more
+    asked_s: float = -inf  # when the scheduler last asked for its copy
     copying: Copying | None = None
+
+
+@dataclass(frozen=True)
+class _Request:
+    """A cut that this leader's scheduler waits for."""
+
+    epoch: int
+    cut: int
+    id: int
 
 
 class Checkpoints:
@@ -39,30 +54,54 @@ class Checkpoints:
         self._custody = custody
         self._runs = runs
         self._traffic = traffic
-        self._asked: dict[JobId, tuple[int, int]] = {}  # the epoch and cut that this leader's scheduler waits for
+        self._asked: dict[JobId, _Request] = {}
         self._progress: dict[tuple[JobId, int], _Progress] = {}
 
     def ask(self, job: Job, order: CutJob) -> None:
         if (run := job.run) and run.is_live:
             run.asked_cut += 1
             run.copy_to, run.stay_parked, run.whole = order.copy_to, order.stay_parked, run.troubled_cut > 0
-            self._asked[job.id] = (job.epoch, run.asked_cut)
+            run.urgency = order.urgency
+            self._asked[job.id] = _Request(job.epoch, run.asked_cut, order.request)
             self._context.save(job)
             self._runs.send_soon(job)
 
     def copy(self, job: Job, order: CopyCut) -> None:
         for candidate in job.candidates:
             if candidate.cut == order.cut:
-                candidate.copy_to = order.copy_to or candidate.sources
-                self._context.save(job)
-                return
+                progress = self._progress_of(job, candidate)
+                progress.announced, progress.overdue, progress.asked_s = True, False, self._context.now_s
+                return self._aim(job, candidate, order.copy_to or candidate.sources, order.urgency)
         self._context.tell(events.CutFailed(job=job.id, cut=order.cut))
+
+    def cancel_copy(self, job: Job, cut: int) -> None:
+        for candidate in job.candidates:
+            progress = self._progress_of(job, candidate)
+            if candidate.cut == cut and not (progress.copying and progress.copying.durable):
+                if progress.copying:
+                    self._custody.end(progress.copying)
+                candidate.copy_to, progress.copying = [], None
+                self._context.save(job)
+
+    def announce_found(self, job: Job, candidate: Candidate) -> None:
+        """Tells the scheduler of a cut that it did not ask for. A copy that is under way goes on without it."""
+        if not candidate.copy_to:
+            self._progress_of(job, candidate).announced = True
+            found = events.CutFound(job=job.id, cut=candidate.cut, sites=candidate.sources)
+            found.size_bytes, found.progress_s = candidate.size_bytes, candidate.progress_s
+            self._context.tell(found)
+
+    def _aim(self, job: Job, candidate: Candidate, copy_to: list[str], urgency: Urgency) -> None:
+        candidate.copy_to, candidate.urgency = copy_to, urgency
+        if copying := self._progress_of(job, candidate).copying:
+            self._custody.redirect(copying, copy_to, urgency)
+        self._context.save(job)
 
     def stored(self, job: Job, run: Run, report: CutStored) -> None:
         if run.closed or not run.stored_cut < report.cut <= run.asked_cut:
             return
         context = self._context
-        announced = self._answered(job, run, report.cut)
+        request = self._answered(job, run, report.cut)
         if active := self._runs.active.get(job.id):
             active.cut_problem = None
         run.stored_cut, run.stored_root, run.stored_sites = report.cut, report.root, report.sites
@@ -71,19 +110,25 @@ class Checkpoints:
                 self._drop(job, candidate, superseded=True)
         if len(job.candidates) >= MAX_CANDIDATES:  # the oldest is nearest to counting
             self._drop(job, job.candidates[-1])
+        copy_to = run.copy_to if report.cut == run.asked_cut else []  # else a newer one is being taken
         candidate = Candidate(
             cut=report.cut,
             root=report.root,
             sources=report.sites,
-            copy_to=run.copy_to or (report.sites if context.deployment.copies == 1 else []),
+            copy_to=copy_to or (report.sites if context.deployment.copies == 1 else []),
             size_bytes=report.size_bytes,
             taken_at=context.unix_s - report.store_s,
             whole=run.whole and report.cut == run.asked_cut,
+            urgency=run.urgency,
+            written_bytes=report.written_bytes,
+            pause_s=report.pause_s,
         )
         job.candidates.append(candidate)
-        self._progress_of(job, candidate).announced = announced
         context.save(job)
-        if announced:
+        if request is None:
+            self.announce_found(job, candidate)
+        else:
+            self._progress_of(job, candidate).announced = True
             context.tell(
                 events.CutStored(
                     job=job.id,
@@ -92,13 +137,18 @@ class Checkpoints:
                     pause_s=report.pause_s,
                     store_s=report.store_s,
                     size_bytes=report.size_bytes,
+                    written_bytes=report.written_bytes,
+                    request=request.id,
                 )
             )
+            candidate.progress_s = context.scheduler.cut_progress_s(job.id, candidate.cut)
 
     def failed(self, job: Job, run: Run, report: CutFailed) -> None:
         if run.is_live and run.answered_cut < report.cut <= run.asked_cut:
-            if self._answered(job, run, report.cut):
-                self._context.tell(events.CutFailed(job=job.id, lasting=report.lasting))
+            if request := self._answered(job, run, report.cut):
+                event = events.CutFailed(job=job.id, lasting=report.lasting, no_room=report.no_room, request=request.id)
+                self._context.tell(event)
+            self._context.garbage_marks += 1
             run.stay_parked &= report.cut < run.asked_cut
             active = self._runs.active[job.id]
             if active.cut_problem != report.reason:
@@ -107,10 +157,13 @@ class Checkpoints:
             self._context.save(job)
 
     def save_newest(self, job: Job) -> None:
-        """Has the newest cut copied, if it was meant to stay at its site."""
-        if job.candidates and not (newest := job.candidates[-1]).copy_to:
-            newest.copy_to = newest.sources
-            self._context.save(job)
+        """Has the newest cut copied at once, even if it was meant to stay at its site."""
+        for newest in job.candidates[-1:]:
+            if not newest.copy_to or newest.urgency > Urgency.RESTART:
+                self._aim(job, newest, newest.copy_to or newest.sources, Urgency.RESTART)
+
+    def give_up(self, job: Job, candidate: Candidate) -> None:
+        self._drop(job, candidate)
 
     def drop_candidates(self, job: Job) -> None:
         self._asked.pop(job.id, None)
@@ -133,10 +186,15 @@ class Checkpoints:
             context.narrate(job, "lost", f"every copy of checkpoint {checkpoint.number} has been destroyed")
         for candidate in list(job.candidates):
             progress = self._progress_of(job, candidate)
-            orphaned = not progress.announced and not job.holds_slots
-            if progress.copying is None and (candidate.copy_to or orphaned):
+            if not (progress.announced or job.holds_slots or progress.overdue) and candidate.urgency > Urgency.RESTART:
+                self._aim(job, candidate, candidate.copy_to or candidate.sources, Urgency.RESTART)  # a restart waits
+            if progress.copying is None and candidate.copy_to:
                 progress.copying = self._custody.begin(
-                    candidate.root, candidate.sources, candidate.copy_to, lambda: context.touch(job.id)
+                    candidate.root,
+                    candidate.sources,
+                    candidate.copy_to,
+                    lambda: context.touch(job.id),
+                    urgency=candidate.urgency,
                 )
             if (copying := progress.copying) is None:
                 continue
@@ -149,13 +207,25 @@ class Checkpoints:
                 self._drop(job, candidate)
                 context.narrate(job, "lost", f"a cut was destroyed before it could count: {copying.lost}")
                 self._judge_loss(job, candidate)
-            elif not progress.overdue and copying.stuck_for_s(context.now_s) > context.timing.patience_s:
+            elif not progress.overdue and self._is_overdue(job, progress, copying):
                 progress.overdue = True
-                self._give_verdict(progress, events.CutFailed(job=job.id, cut=candidate.cut))
+                if progress.announced and job.run and job.run.is_live:
+                    context.tell(events.CopyFailed(job=job.id, cut=candidate.cut))
+                elif progress.announced:  # the job restarts from the checkpoint before
+                    progress.announced = False
+                    context.tell(events.CutFailed(job=job.id, cut=candidate.cut))
                 context.narrate(job, "not counted", f"a cut cannot be made durable: {copying.trouble}")
             if candidate.whole and candidate in job.candidates and self._custody.is_stranded(copying):
                 self._give_up_on_later(job, candidate)
                 return
+
+    def _is_overdue(self, job: Job, progress: _Progress, copying: Copying) -> bool:
+        """Asking again gives a copy its time anew, unless a restart waits for it."""
+        now_s = self._context.now_s
+        stuck_s = copying.stuck_for_s(now_s)
+        if job.run and job.run.is_live:
+            stuck_s = min(stuck_s, now_s - progress.asked_s)
+        return stuck_s > self._context.timing.patience_s
 
     def _judge_loss(self, job: Job, lost: Candidate) -> None:
         """One wipe may destroy several cuts, so only a cut that began after it shows that writing again is no help."""
@@ -196,35 +266,35 @@ class Checkpoints:
         for older in [older for older in job.candidates if older.cut <= candidate.cut]:
             self._drop(job, older, superseded=True)
         alone = " (this deployment has one site, and keeps one copy)" if context.deployment.copies == 1 else ""
-        context.narrate(job, "checkpointed", f"checkpoint {number} is durable at {' and '.join(sites)}{alone}")
+        figures = {
+            "size_bytes": candidate.size_bytes,
+            "written_bytes": candidate.size_bytes if candidate.written_bytes is None else candidate.written_bytes,
+            "pause_s": round(candidate.pause_s, 4),
+            "count_s": round(context.unix_s - candidate.taken_at, 4),
+        }
+        text = f"checkpoint {number} is durable at {' and '.join(sites)}{alone}"
+        context.narrate(job, "checkpointed", text, figures)
 
-    def _answered(self, job: Job, run: Run, cut: int) -> bool:
-        """Returns whether the scheduler was waiting for this answer."""
+    def _answered(self, job: Job, run: Run, cut: int) -> _Request | None:
+        """Returns the scheduler's request, if it was waiting for this answer."""
         run.answered_cut = max(run.answered_cut, cut)
         if cut > run.unpark_cut:
             run.unpark_cut = 0
         elif cut == run.unpark_cut and run.is_live:  # an Unpark that came during the cut may have done nothing
             self._runs.send_soon(job)
-        if self._asked.get(job.id) != (job.epoch, cut):
-            return False
-        del self._asked[job.id]
-        return True
+        request = self._asked.get(job.id)
+        return self._asked.pop(job.id) if request and (request.epoch, request.cut) == (job.epoch, cut) else None
 
     def _drop(self, job: Job, candidate: Candidate, *, superseded: bool = False) -> None:
         """The scheduler needs no word on a cut that a newer one has `superseded`."""
         progress = self._progress.pop((job.id, candidate.cut), _Progress())
         if progress.copying:
             self._custody.end(progress.copying)
-        if not superseded:
-            self._give_verdict(progress, events.CutFailed(job=job.id, cut=candidate.cut))
+        if not superseded and progress.announced:
+            self._context.tell(events.CutFailed(job=job.id, cut=candidate.cut))
         job.candidates.remove(candidate)
         self._context.garbage_marks += 1
         self._context.save(job)
-
-    def _give_verdict(self, progress: _Progress, verdict: events.CutFailed) -> None:
-        if progress.announced:
-            progress.announced = False
-            self._context.tell(verdict)
 
     def _progress_of(self, job: Job, candidate: Candidate) -> _Progress:
         return self._progress.setdefault((job.id, candidate.cut), _Progress())

@@ -68,10 +68,11 @@ class Context:
             self.ledger.meta.promised = self.ledger.meta.revision + 1
             self._promised_jobs.add(job)
 
-    def narrate(self, job: Job, kind: str, text: str) -> None:
+    def narrate(self, job: Job, kind: str, text: str, figures: dict[str, float] | None = None) -> None:
         """Adds a line to the job's story, and saves the job."""
         epoch = job.epoch or None
-        append_line(self.ledger, job, StoryLine(at=self.unix_s, kind=kind, text=text, epoch=epoch))
+        line = StoryLine(at=self.unix_s, kind=kind, text=text, epoch=epoch, figures=figures or {})
+        append_line(self.ledger, job, line)
         self.instruct(Log(kind, text, job.id, epoch))
         self.save(job)
 

@@ -33,7 +33,7 @@ class Dispatch:
             context.order(lead_site, Unpark(incarnation=incarnation, cut=run.unpark_cut))
         if run.asked_cut > run.answered_cut:
             cut = TakeCut(incarnation=incarnation, cut=run.asked_cut, copy_to=run.copy_to, whole=run.whole)
-            cut.stay_parked = run.stay_parked
+            cut.stay_parked, cut.urgency = run.stay_parked, run.urgency
             cut.heirs = self._likely_heirs(run) if run.stay_parked else []
             context.order(lead_site, cut)
 

@@ -20,7 +20,16 @@ from towline.scheduler import instructions as plans
 
 FREE_FALSE_STARTS = 2
 
-JobPlan = plans.PlaceJob | plans.CutJob | plans.CopyCut | plans.UnparkJob | plans.StopJob | plans.RefuseJob
+JobPlan = (
+    plans.PlaceJob
+    | plans.PrepareJob
+    | plans.CutJob
+    | plans.CopyCut
+    | plans.CancelCopy
+    | plans.UnparkJob
+    | plans.StopJob
+    | plans.RefuseJob
+)
 
 
 def describe(job: JobId, user: str, spec: JobSpec) -> events.JobSubmitted:
@@ -78,6 +87,8 @@ class Lifecycle:
                 self.runs.inherit(job, job.run)
             if job.halting and job.outcome is None:
                 context.tell(events.JobEnded(job=job.id))
+            elif job.candidates:
+                self.checkpoints.announce_found(job, job.candidates[-1])
 
     def report(self, site: str, agent: str, report: orders.Report) -> None:
         """Only a site that the job's newest incarnation was placed at can speak for it."""
@@ -92,7 +103,7 @@ class Lifecycle:
             case orders.Started():
                 self.runs.started(job, report.launch_s)
             case orders.Stalled():
-                self.runs.stalled(job, report.reason)
+                self.runs.stalled(job, report)
             case orders.Profile():
                 self.runs.profiled(job, report)
             case orders.CutStored():
@@ -124,6 +135,8 @@ class Lifecycle:
                 self.checkpoints.ask(job, plan)
             case plans.CopyCut():
                 self.checkpoints.copy(job, plan)
+            case plans.CancelCopy() if job.halting is None:
+                self.checkpoints.cancel_copy(job, plan.cut)
             case plans.UnparkJob():
                 self.runs.unpark(job)
             case plans.StopJob() if job.halting is None:

@@ -7,6 +7,7 @@ from towline.protocol.jobs import CheckpointStatus, IncarnationStatus
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.orders import Assignment
 from towline.protocol.site import PilotNews
+from towline.protocol.transfers import Urgency
 
 RECORDS_VERSION = 1
 
@@ -45,7 +46,8 @@ class Run(Record, omit_defaults=True):
     closed: bool = False  # no further cut or exit of it is taken
     asked_cut: int = 0
     answered_cut: int = 0
-    copy_to: list[str] = []  # these three go with `asked_cut`
+    copy_to: list[str] = []  # these four go with `asked_cut`
+    urgency: Urgency = Urgency.PERIODIC
     stay_parked: bool = False
     whole: bool = False
     troubled_cut: int = 0  # the newest that was stuck or lost; until one as new counts, cuts write everything again
@@ -89,6 +91,10 @@ class Candidate(Record):
     size_bytes: int
     taken_at: float
     whole: bool = False  # it was asked to build on no earlier cut
+    urgency: Urgency = Urgency.RESTART  # of its copy
+    written_bytes: int | None = None  # None: all of it
+    pause_s: float = 0.0
+    progress_s: float | None = None  # the scheduler's estimate of the run time that it holds
 
 
 class Checkpoint(Record):

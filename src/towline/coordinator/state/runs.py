@@ -16,7 +16,7 @@ from towline.coordinator.state.records import Job, Pilot, Run
 from towline.protocol.base import Incarnation, JobId, PilotId
 from towline.protocol.jobs import IncarnationStatus
 from towline.protocol.levels import LEVEL
-from towline.protocol.orders import Assignment, Profile, Stop
+from towline.protocol.orders import Assignment, Profile, Stalled, Stop
 from towline.protocol.site import PILOT_END_WORDS
 from towline.protocol.timeline import RunSpan
 from towline.scheduler import events
@@ -39,6 +39,7 @@ class Active:
     fences: Fences = field(default_factory=dict)
     stalled: str | None = None
     stalled_s: float = 0.0
+    awaits_room: bool = False  # for its output, so that running it again would gain nothing
     silent_site: str | None = None
     missing_pilot: PilotId | None = None
     profile: Profile | None = None
@@ -143,8 +144,10 @@ class Runs:
             self._context.narrate(job, "started", "all ranks run")
             self._context.tell(events.JobStarted(job=job.id, launch_s=launch_s))
 
-    def stalled(self, job: Job, reason: str | None) -> None:
-        active = self.active.get(job.id)
+    def stalled(self, job: Job, report: Stalled) -> None:
+        active, reason = self.active.get(job.id), report.reason
+        if active:
+            active.awaits_room = report.for_room
         if active and active.run.is_live and reason != active.stalled:
             if active.stalled is None or reason is None:
                 active.stalled_s = self._context.now_s
@@ -224,7 +227,7 @@ class Runs:
         elif active.run.phase == "starting" and active.awaited and context.now_s > active.awaited_s + timing.patience_s:
             where = " and ".join(active.awaited)
             self._disturb(active, f"its launch was not acknowledged at {where} within {timing.patience_s:g} s")
-        elif active.stalled and context.now_s > active.stalled_s + timing.patience_s:
+        elif active.stalled and not active.awaits_room and context.now_s > active.stalled_s + timing.patience_s:
             self._disturb(active, f"it stood still for over {timing.patience_s:g} s: {active.stalled}")
 
     def _is_long_missing(self, pilot: PilotId) -> bool:
