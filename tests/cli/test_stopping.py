@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 
@@ -107,3 +108,18 @@ def test_run_fails_with_the_remedy_when_its_temporary_disk_stays_full(towline, t
         said = run.communicate(timeout=150)[1].decode()
         assert run.returncode == 1 and "Traceback" not in said
         assert "set TMPDIR to a larger one" in said or "No space left on device" in said, said
+
+
+def test_a_job_whose_input_does_not_fit_the_nodes_disk_fails_with_the_cause(towline, tmp_path):
+    (small := tmp_path / "small").mkdir()
+    (towline.cwd / "input").write_bytes(os.urandom(1 << 20) * 30)
+    towline("init")
+    file = towline.home / "deployment.toml"
+    file.write_text(re.sub(r"(?m)^node_path = .*$", f'node_path = "{small}"', file.read_text()))
+    subprocess.run(
+        ["unshare", "--mount", "sh", "-c", f'mount -t tmpfs -o size=20m none "{small}" && "$0" up', TOWLINE],
+        env=towline.env,
+        check=True,
+    )
+    said = towline("run", "-n", 1, "--", "cksum", "input", status=1).stderr
+    assert "3 times in a row" in said and "No space left on device" in said

@@ -58,7 +58,7 @@ async def test_text_is_found_across_chunks_and_stderr_is_cut_short(tmp_path, mon
     os.write(stdout, "run ended normally ✓\n".encode())
     os.write(stderr, b"".join(b"line %d\n" % number for number in range(5000)) + b"\xff\n")
     assert await output.contains("normally ✓")
-    assert not await output.contains("line")
+    assert await output.contains("line 499") and not await output.contains("normal")
     assert output.stderr_tail(0).splitlines()[-2:] == ["line 4999", "�"]
     assert len(output.stderr_tail(0).splitlines()) == output_module.TAIL_LINES
     os.close(stdout)

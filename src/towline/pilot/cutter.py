@@ -26,6 +26,7 @@ from towline.store.client import StoreClient
 FINAL_CUT = 1 << 31
 _MOST_ALLOCATING_S = 2.0  # by which a cut may come late, so that its pause is shorter
 _FIRST_RETRY_S, _LAST_RETRY_S = 0.02, 1.0
+_REFUSALS = {FILES: "the restart set is not whole", FABRIC: "a rank has called MPI_Abort"}
 
 
 @dataclass(frozen=True)
@@ -112,7 +113,7 @@ class Cutter:
             parts: dict[str, Part] = {FILES: self._gang.own.files, FABRIC: self._gang.own.fabric}
             for name in standings[0].parts:
                 if not final and not parts[name].may_cut([node.parts[name] for node in standings]):
-                    raise CannotCut("the set is not whole" if name == FILES else "some ranks are starting or finishing")
+                    raise CannotCut(_REFUSALS[name])
             await self._gang.ask_all(gang.Settle(attempt=attempt))
         await self._gang.ask_all(gang.Freeze(attempt=attempt, stay_parked=stay_parked))
         pause_s = now_s() - started_s
