@@ -153,7 +153,7 @@ def _refuse_stray_text(rows: list[_Row]) -> None:
     has_number = [any(_NUMBER.fullmatch(cell) for cell in row.cells) for row in rows]
     if len(rows) > 2 and all(has_number[1:-1]) and sum(has_number) > 1:
         for index in (0, -1):
-            if not has_number[index]:
+            if not has_number[index] and (index == 0 or len(rows[-1].cells) < len(rows[1].cells)):
                 raise _Mistake(
                     rows[index].line,
                     "this row alone has no number, like a row of units or a note. Delete it, or if it is a member,"
