@@ -16,6 +16,7 @@ from tests.promises.machines.layout import Layout
 from tests.promises.machines.pulse import Pulse
 from tests.promises.record import Recorder, now_s
 from tests.promises.workload import ranks_in
+from tests.support.processes import children, family
 from towline.host.home import Home
 from towline.site.providers.base import Site
 
@@ -95,7 +96,7 @@ class Machine:
         if self._name not in self._layout.hosts:
             return "pilot", self._child and self._child.pid
         with contextlib.suppress(OSError, IndexError):
-            pid = luck.choice(_children(self._child.pid))
+            pid = luck.choice(children(self._child.pid))
             return Path(f"/proc/{pid}/cmdline").read_text().split("\0")[2].rpartition(".")[2], pid
         return "", None
 
@@ -105,7 +106,7 @@ class Machine:
 
     def _freeze(self, luck):
         name, pid = self._victim(luck)
-        if pid and _signal(pids := _family(pid), signal.SIGSTOP):
+        if pid and _signal(pids := family(pid), signal.SIGSTOP):
             time.sleep(self._site.home.deployment.timing.lease_s * luck.uniform(0.2, 3.5))
             _signal(pids, signal.SIGCONT)
             return f"freeze {name}"
@@ -114,9 +115,9 @@ class Machine:
         """As a queue does: to every process, and then the kill."""
         config, (_, pid) = self._site.config, self._victim(luck)
         number, grace_s = luck.choice([(signal.SIGTERM, config.kill_after_term_s), (signal.SIGUSR1, config.notice_s)])
-        if pid and _signal(_family(pid), number):
+        if pid and _signal(family(pid), number):
             time.sleep(grace_s)
-            _signal(_family(pid), signal.SIGKILL)
+            _signal(family(pid), signal.SIGKILL)
             return f"{number.name} and kill pilot"
 
     def _step_clock(self, luck):
@@ -136,16 +137,6 @@ def _put_in_disk(state, older, disk):
     state.mkdir(parents=True, exist_ok=True)
     if disk != "kept":
         os.sync()
-
-
-def _children(pid):
-    with contextlib.suppress(OSError):
-        return [int(word) for path in Path(f"/proc/{pid}/task").glob("*/children") for word in path.read_text().split()]
-    return []
-
-
-def _family(pid):
-    return [pid, *(each for child in _children(pid) for each in _family(child))]
 
 
 def _signal(pids, number):
