@@ -1,1 +1,1 @@
-from tests.support.command import towline  # noqa: F401
+from tests.support.command import shared_home, towline  # noqa: F401

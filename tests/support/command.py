@@ -41,3 +41,21 @@ def towline(tmp_path):
     command = Command(tmp_path / "home", tmp_path / "work")
     yield command
     command("down")
+
+
+@pytest.fixture(scope="module")
+def shared_home(tmp_path_factory):
+    """A deployment on this machine, for tests that only run jobs on it."""
+    top = tmp_path_factory.mktemp("deployment")
+    (top / "empty").mkdir()
+    command = Command(top / "home", top / "empty")
+    command("submit", "-n", 1, "true")
+    yield command.home
+    command("down")
+
+
+def run_stock(directory, ranks, argv):
+    """What the program prints under stock mpiexec."""
+    command = ["mpiexec.mpich", "-hosts", "127.0.0.1", "-iface", "lo", "-n", str(ranks), *argv]
+    env = {**os.environ, "PWD": str(directory), "UCX_TLS": "self,sm"}
+    return subprocess.check_output(command, cwd=directory, env=env, stdin=subprocess.DEVNULL, text=True, timeout=100)

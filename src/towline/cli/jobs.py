@@ -2,7 +2,6 @@
 
 import sys
 import time
-from pathlib import Path
 
 import click
 
@@ -14,12 +13,10 @@ from towline.cli.common import (
     job_ids,
     json_option,
     note,
-    progress_bar,
     show_live,
 )
 from towline.cli.launch import show_submitted
 from towline.protocol.base import JobId, Refusal
-from towline.protocol.jobs import ENDED
 
 _TIMED_OUT = 124
 _ids = click.argument("ids", nargs=-1, required=True, callback=job_ids, metavar="ID...")
@@ -50,30 +47,6 @@ def logs(job: JobId, stderr: bool, follow: bool) -> None:
         else:
             sys.stdout.buffer.writelines(client.logs(job, stderr=stderr))
             sys.stdout.buffer.flush()
-
-
-@click.command()
-@_ids
-@click.argument("directory", type=click.Path(file_okay=False, path_type=Path), metavar="DIR")
-def fetch(ids: list[JobId], directory: Path) -> None:
-    """Write a job's working directory to DIR.
-
-    For a job that still runs, it is that of the last checkpoint. Several jobs get a folder each, named after the
-    member, or after the id if members do not tell them apart.
-    """
-    with connect() as client:
-        jobs = client.jobs(ids)
-        by_member = len({job.member for job in jobs} - {None}) == len(jobs)
-        for job in jobs:
-            target = directory / str(job.member if by_member else job.id) if len(jobs) > 1 else directory
-            with progress_bar(f"Fetching job {job.id}") as progress:
-                job = client.fetch(job.id, target, progress)
-            if job.state not in ENDED or not job.snapshot:
-                what = f"checkpoint {job.checkpoints[-1].number}" if job.snapshot and job.checkpoints else "its inputs"
-                note(f"job {job.id} is {job.state}: {target} holds {what}")
-            elif job.state != "completed":
-                what = "its files as they stood" if job.partial else f"checkpoint {job.checkpoints[-1].number}"
-                note(f"job {job.id} {job.state}: {target} holds {what}")
 
 
 @click.command()

@@ -22,6 +22,7 @@ from towline.cli.common import (
     print_json,
     progress_bar,
 )
+from towline.cli.files import note_set_aside
 from towline.cli.job_options import build_job, job_options
 from towline.cli.stdin import refuse_late_stdin, saved_stdin
 from towline.client import Client, Job
@@ -67,8 +68,7 @@ def run(output: str | None, **options: Any) -> None:
         if takes_stdin:
             refuse_late_stdin()
         with _keeping_the_work(client, ids, ended=True):
-            for job_id, destination in zip(ids, destinations, strict=True):
-                _bring_back(client, job_id, destination, whole=bool(output))
+            _bring_back(client, dict(zip(ids, destinations, strict=True)), whole=bool(output))
         exit_by_outcome(client.jobs(ids))
 
 
@@ -143,13 +143,13 @@ def _destinations(members: Sequence[Member], output: str | None) -> list[Path]:
     return paths
 
 
-def _bring_back(client: Client, job: JobId, destination: Path, *, whole: bool) -> None:
+def _bring_back(client: Client, destinations: dict[JobId, Path], *, whole: bool) -> None:
     with progress_bar("Fetching") as progress:
         if whole:
-            client.fetch(job, destination, progress)
+            set_aside = client.fetch_all(destinations, progress).set_aside
         else:
-            for path in client.update_inputs(job, destination, progress):
-                note(f"you and the job both changed a file. Your version is now {path}")
+            set_aside = [path for job, to in destinations.items() for path in client.update_inputs(job, to, progress)]
+    note_set_aside(set_aside)
 
 
 @contextlib.contextmanager

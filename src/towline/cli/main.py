@@ -11,7 +11,8 @@ from towline.protocol.base import Refusal
 
 # Each module is imported only when one of its commands is used, which keeps the start quick.
 _SECTIONS = {
-    "Running jobs": {"launch": ["run", "submit"], "jobs": ["wait", "logs", "fetch", "cancel", "rerun", "remove"]},
+    "Running jobs": {"launch": ["run", "submit"], "jobs": ["wait", "logs", "cancel", "rerun", "remove"]},
+    "Their files": {"files": ["fetch"]},
     "Looking at them": {"inspect": ["status", "history", "why", "sites", "pilots", "web"]},
     "Running a deployment": {
         "deploy": ["init", "export", "add-user", "revoke", "up", "down", "drain", "accept-loss", "completion"],

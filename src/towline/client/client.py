@@ -5,7 +5,7 @@ import concurrent.futures
 import contextlib
 import secrets
 import threading
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -25,6 +25,7 @@ from towline.protocol.jobs import ENDED, JobSpec, JobStatus, StoryLine
 from towline.protocol.timeline import Timeline
 from towline.store.api import StoreError
 from towline.store.tree import Progress
+from towline.store.tree_patterns import Patterns
 
 if TYPE_CHECKING:
     from towline.web.server import WebServer
@@ -121,11 +122,34 @@ class Client:
         """All output from the start, then as it comes, until the jobs have ended. A restart repeats no line."""
         return self._iterate(output.follow(self._session, ids))
 
-    def fetch(self, job: JobId, directory: Path | str, progress: Progress | None = None) -> JobStatus:
-        """Writes the committed working directory: the final one, or that of the last checkpoint."""
-        status = self.status(job)
-        self._run(download.fetch(self._session, status, Path(directory), progress))
-        return status
+    def fetch(
+        self,
+        job: JobId,
+        directory: Path | str,
+        progress: Progress | None = None,
+        *,
+        include: Sequence[str] = (),
+        exclude: Sequence[str] = (),
+    ) -> JobStatus:
+        """Writes the committed working directory: the final one, or that of the last checkpoint.
+
+        Only what `directory` lacks is sent. A file of yours that is in the way is first renamed to NAME.yours.
+        """
+        return self.fetch_all({job: directory}, progress, include=include, exclude=exclude).jobs[0]
+
+    def fetch_all(
+        self,
+        directories: Mapping[JobId, Path | str],
+        progress: Progress | None = None,
+        *,
+        include: Sequence[str] = (),
+        exclude: Sequence[str] = (),
+    ) -> download.Fetched:
+        """Fetches each job to its directory. A file that they share is sent once."""
+        patterns = Patterns(include, exclude)
+        jobs = self.jobs(list(directories)) if directories else []
+        places = list(zip(jobs, map(Path, directories.values()), strict=True))
+        return self._run(download.fetch(self._session, places, patterns, progress))
 
     def update_inputs(self, job: JobId, directory: Path | str, progress: Progress | None = None) -> list[Path]:
         """Does to the directory that was submitted what the job did to its copy.

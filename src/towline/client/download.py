@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 from collections.abc import AsyncIterator, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
@@ -14,10 +15,11 @@ from towline.client.session import Session
 from towline.host.tasks import for_each
 from towline.protocol.api import Pin
 from towline.protocol.base import Refusal
-from towline.protocol.jobs import JobStatus
+from towline.protocol.jobs import ENDED, JobStatus
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Snapshot
 from towline.store.api import Reader
 from towline.store.tree import Progress, Tree, read_tree
+from towline.store.tree_patterns import Patterns
 
 _PIN_S = 120.0
 _JOBS_AT_ONCE = 8
@@ -47,27 +49,32 @@ async def open_snapshot(session: Session, job: JobStatus) -> AsyncIterator[tuple
         pinning.cancel()
 
 
-async def fetch(session: Session, job: JobStatus, directory: Path, progress: Progress | None) -> None:
-    await fetch_all(session, [(job, directory)], progress)
+@dataclass
+class Fetched:
+    jobs: list[JobStatus]  # each as it was when its files were read
+    set_aside: list[Path]  # the new names of your files that were in the way
+    written_files: int
+    present_files: int  # that were there already
+    downloaded_bytes: int
 
 
-async def fetch_all(
-    session: Session, places: Sequence[tuple[JobStatus, Path]], progress: Progress | None, results: Path | None = None
-) -> list[Path]:
-    """Writes each job's files to its directory, and returns the user's files that were set aside.
+async def fetch(
+    session: Session, places: Sequence[tuple[JobStatus, Path]], patterns: Patterns, progress: Progress | None
+) -> Fetched:
+    """Writes each job's files to its directory."""
+    roots = {os.path.realpath(os.fsencode(directory)) for _, directory in places}
+    parents = {os.path.dirname(root) for root in roots}
+    shared = Fetch(progress, results=roots | (parents if len(roots) > len(parents) == 1 else set()), patterns=patterns)
+    jobs, set_aside = [job for job, _ in places], []
 
-    `results` is the directory that holds them all. What it held at submission is not copied into it again.
-    """
-    directories = [directory for _, directory in places] + ([results] if results else [])
-    shared = Fetch(progress, results={os.path.realpath(os.fsencode(directory)) for directory in directories})
-    set_aside: list[Path] = []
+    async def fetch_one(index: int) -> None:
+        if jobs[index].state not in ENDED:  # its checkpoint may have been replaced while the others were fetched
+            jobs[index] = await session.job(jobs[index].id)
+        set_aside.extend(await _write(session, shared, jobs[index], places[index][1]))
 
-    async def fetch_one(place: tuple[JobStatus, Path]) -> None:
-        set_aside.extend(await _write(session, shared, *place))
-
-    await for_each(places, fetch_one, _JOBS_AT_ONCE)
+    await for_each(range(len(places)), fetch_one, _JOBS_AT_ONCE)
     await asyncio.to_thread(prune_records)
-    return set_aside
+    return Fetched(jobs, set_aside, shared.written_files, shared.present_files, shared.copies.downloaded_bytes)
 
 
 async def update_inputs(session: Session, job: JobStatus, directory: Path, progress: Progress | None) -> list[Path]:
@@ -86,6 +93,6 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
         return await write_job(shared, reader, identity, inputs, inputs, directory)
     async with open_snapshot(session, job) as (output_reader, snapshot):
         output = await read_tree(output_reader, snapshot.files)
-        # Only a tree that names the submitter's paths can be told apart from its inputs, so no other needs them.
+        # The first release's trees do not say which directory was submitted, so a fetch has no use for their inputs.
         inputs = await read_tree(reader, job.inputs.root) if output.paths or shared.mirrors else Tree([])
         return await write_job(shared, output_reader, identity, inputs, output, directory)

@@ -30,6 +30,7 @@ class Member:
     spec: JobSpec  # its `inputs` and `bundle` are set once these two are stored:
     directory: Path
     bundle: dict[str, Path | bytes]
+    named: Path | None = None  # the directory as the user named it, perhaps through links
 
 
 def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
@@ -69,7 +70,7 @@ def _member(
     def optional(text: str | None, *, shell: bool = False) -> str | None:
         return fill(text, values, shell=shell) if text else None
 
-    directory = Path(fill(job.input, values))
+    directory = named = Path(fill(job.input, values))
     if not directory.is_dir():
         raise Refusal(f"the input directory {directory} does not exist")
     directory = directory.resolve()
@@ -124,7 +125,7 @@ def _member(
         after=after,
         success=SuccessCheck(text=success, file=optional(job.success_file)) if success else None,
     )
-    return Member(spec, directory, files)
+    return Member(spec, directory, files, named)
 
 
 def _refuse_empty_cells(parameters: Values, texts: list[str], code: set[Path]) -> None:

@@ -44,7 +44,8 @@ async def submit(session: Session, members: Sequence[Member], key: str, progress
 
 def _scan(members: Sequence[Member], exclude: list[Path]) -> dict[Path, Scanned]:
     scanner = Scanner(exclude)
-    scans = {directory: scanner.scan(directory) for directory in dict.fromkeys(each.directory for each in members)}
+    names = {member.directory: member.named or member.directory for member in members}
+    scans = {directory: scanner.scan(name) for directory, name in names.items()}
     mark_shared([scans[member.directory].paths for member in members])
     return scans
 

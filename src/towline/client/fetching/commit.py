@@ -159,6 +159,7 @@ class Commit:
         self._record.written.pop(real, None)
         os.mkdir(real, 0o700)
         self._made.add(real)
+        self._record.directories.add(real)
 
     def _finish_directory(self, directory: Directory) -> None:
         """What the job did not change of a submitted directory stays as it is here."""

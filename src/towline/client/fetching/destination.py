@@ -10,13 +10,22 @@ import msgspec
 
 from towline.client.fetching.commit import Commit
 from towline.client.fetching.plan import Plan, Planner, Way
-from towline.client.fetching.record import Record, Written, drop_record, load_record, save_record, taking_turns
+from towline.client.fetching.record import (
+    Record,
+    Written,
+    drop_record,
+    has_record,
+    load_record,
+    save_record,
+    taking_turns,
+)
 from towline.client.fetching.transfer import LocalCopies, Transfer, naming
-from towline.client.fetching.view import View
+from towline.client.fetching.view import View, chosen
 from towline.host.tasks import uninterrupted
 from towline.protocol.base import Refusal
 from towline.store.api import Reader
 from towline.store.tree import Directory, Progress, Tree
+from towline.store.tree_patterns import Patterns
 
 _ATTEMPTS = 5
 
@@ -28,9 +37,12 @@ class Fetch:
     progress: Progress | None = None
     mirrors: bool = False  # does to the directory all that the job did to its copy, and restores nothing
     results: set[bytes] = field(default_factory=set)  # the real paths of the directories that the fetch fills
+    patterns: Patterns = field(default_factory=Patterns)
     copies: LocalCopies = field(default_factory=LocalCopies)
     done_bytes: int = 0
     total_bytes: int = 0
+    written_files: int = 0
+    present_files: int = 0  # that were there already
 
     def advance(self, done_bytes: int) -> None:
         self.done_bytes += done_bytes
@@ -57,13 +69,27 @@ def _plan(fetch: Fetch, job: str, inputs: Tree, output: Tree, root: bytes) -> tu
     view = View(inputs, output, root)
     updates = fetch.mirrors or view.is_submitted_directory
     try:
-        sent, wanted = view.for_update() if updates else ({}, view.for_copy({root, *fetch.results}))
+        if updates:
+            sent, wanted = view.for_update()
+        else:
+            results = {root, *fetch.results, *_fetched_beside(root, view)}
+            sent, wanted = {}, view.for_copy(results, file_by_file=bool(fetch.patterns.include))
+        if fetch.patterns:
+            sent, wanted = chosen(sent, root, fetch.patterns), chosen(wanted, root, fetch.patterns)
         planner = Planner(root, wanted, sent, load_record(root), job, updates, fetch.mirrors)
         if updates and inputs.paths and output.paths and inputs.paths.mode != output.paths.mode:
             os.chmod(root, output.paths.mode)
         return planner, planner.plan()
     except OSError as error:
         raise Refusal(f"cannot write {os.fsdecode(error.filename or root)}: {error.strerror}") from None
+
+
+def _fetched_beside(root: bytes, view: View) -> list[bytes]:
+    """Inputs that earlier fetches wrote into the same folder of results, as for other members."""
+    parent = os.path.dirname(root)
+    if not parent.startswith(view.directory + b"/"):
+        return []
+    return [path for path in view.before if path.rpartition(b"/")[0] == parent and has_record(path)]
 
 
 async def _attempt(fetch: Fetch, reader: Reader, make_plan: Callable[[], tuple[Planner, Plan]]) -> list[Path]:
@@ -97,6 +123,8 @@ async def _attempt(fetch: Fetch, reader: Reader, make_plan: Callable[[], tuple[P
         await asyncio.to_thread(prepare)
         await transfer.fill(plan)
         await uninterrupted(asyncio.to_thread(finish))
+        fetch.written_files += len(plan.files)
+        fetch.present_files += len(plan.present)
         for step in plan.files:
             if step.way is not Way.APPEND:
                 fetch.copies.add(step.file, step.names[0], record.written[step.names[0]].mtime_ns)

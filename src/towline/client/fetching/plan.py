@@ -173,11 +173,13 @@ class Planner:
 
     def holds_only_fetched(self, directory: bytes) -> bool:
         """An earlier fetch made it, and the job has since put a file in its place."""
-        for top, directories, files in os.walk(directory):
-            paths = [top + b"/" + name for name in files + directories]
-            if any(not stat.S_ISDIR((each := os.lstat(path)).st_mode) and not self.known(path, each) for path in paths):
+        todo = [directory]
+        while todo:
+            if stat.S_ISDIR((status := os.lstat(real := todo.pop())).st_mode) and real in self.record.directories:
+                todo += [real + b"/" + name for name in os.listdir(real)]
+            elif not self.known(real, status):
                 return False
-        return any(path.startswith(directory + b"/") for path in self.record.written)
+        return True
 
     def _same_inode(self, item: Item, names: list[bytes]) -> File | None:
         """A file here that the job's is a later state of: as it was sent, or as a fetch of the same job left it."""

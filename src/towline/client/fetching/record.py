@@ -36,6 +36,7 @@ class Record(msgspec.Struct):
     version: int
     directory: bytes
     written: dict[bytes, Written] = {}
+    directories: set[bytes] = set()  # that fetches have made
     # Saved before the work, for the next fetch to clear up if this one is killed:
     draft_directories: list[bytes] = []
     being_written: dict[bytes, Written] = {}
@@ -81,6 +82,10 @@ def _try_lock(fd: int, byte: int) -> bool:
     except (BlockingIOError, PermissionError):
         return False
     return True
+
+
+def has_record(directory: bytes) -> bool:
+    return os.path.exists(_file_of(directory))
 
 
 def load_record(directory: bytes) -> Record:

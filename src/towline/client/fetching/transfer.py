@@ -72,6 +72,7 @@ class LocalCopies:
     def __init__(self) -> None:
         self._copies: dict[_Piece, _Copy] = {}
         self._coming: dict[_Piece, asyncio.Event] = {}
+        self.downloaded_bytes = 0
 
     def add(self, file: File, real: bytes, mtime_ns: int) -> None:
         version = file.size_bytes, mtime_ns
@@ -127,15 +128,20 @@ class Transfer:
         """Returns those that could not be copied."""
         failed = []
 
-        def copy(batch: list[_Use]) -> None:
+        def copy(batch: list[_Use]) -> int:
+            copied_bytes = 0
             for step, extent in batch:
                 with naming(step.names[0]), opened(step.draft, os.O_WRONLY) as fd:
                     if self._copies.copy_to(extent, fd):
-                        self._advance(extent.length)
+                        copied_bytes += extent.length
                     else:
                         failed.append((step, extent))
+            return copied_bytes
 
-        await for_each(_by_chunk(uses).values(), lambda batch: asyncio.to_thread(copy, batch), CHUNKS_AT_ONCE)
+        async def copy_aside(batch: list[_Use]) -> None:
+            self._advance(await asyncio.to_thread(copy, batch))
+
+        await for_each(_by_chunk(uses).values(), copy_aside, CHUNKS_AT_ONCE)
         return failed
 
     async def _download(self, uses: list[_Use]) -> None:
@@ -147,7 +153,9 @@ class Transfer:
                     write_all(fd, cut_extent(data, extent), extent.offset)
 
         async def bring(chunk: Digest) -> None:
-            await asyncio.to_thread(write, memoryview(await self._reader.get(chunk)), by_chunk[chunk])
+            data = memoryview(await self._reader.get(chunk))
+            self._copies.downloaded_bytes += len(data)
+            await asyncio.to_thread(write, data, by_chunk[chunk])
             self._advance(sum(extent.length for _, extent in by_chunk[chunk]))
 
         await for_each(by_chunk, bring, CHUNKS_AT_ONCE)

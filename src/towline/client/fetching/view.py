@@ -15,6 +15,7 @@ import msgspec
 
 from towline.client.fetching.record import is_as
 from towline.store.tree import MAX_LINKS, Directory, File, HardLink, Symlink, Tree, is_within, parents_of
+from towline.store.tree_patterns import Patterns
 
 UNREACHED = b"outside"  # the folder for what the job wrote to a target that none of its links leads to any more
 
@@ -95,8 +96,11 @@ class View:
             self._replace_links(wanted, changed, keep_text=True)
         return sent, wanted
 
-    def for_copy(self, leave_out: Collection[bytes]) -> Items:
-        """Inputs that lie in the directories to `leave_out`, and are unchanged, are earlier results."""
+    def for_copy(self, leave_out: Collection[bytes], *, file_by_file: bool = False) -> Items:
+        """Inputs that lie in the directories to `leave_out`, and are unchanged, are earlier results.
+
+        With `file_by_file`, a link to a directory becomes a directory, so that files can be chosen from it.
+        """
         dropped = self._earlier_results({path for path in leave_out if not is_within(self.directory, path)})
         self.after = {path: item for path, item in self.after.items() if path not in dropped}
         wanted = {
@@ -105,6 +109,7 @@ class View:
         if self._paths:
             outside = self._outside()
             differing = {path for path in outside if path in self.before and not self._is_as_sent(path)}
+            differing.update(path for path in outside if file_by_file and path in self._children)
             self._replace_links(wanted, self._changed(outside, differing), keep_text=False)
         return wanted
 
@@ -245,3 +250,12 @@ class View:
                 for parent in reversed([*parents_of(path), b""]):
                     wanted.setdefault(top + parent, Item(Directory(top + parent, 0o755, item.entry.mtime_ns), -1))
                 wanted[top + path] = item.at(top + path)
+
+
+def chosen(items: Items, root: bytes, patterns: Patterns) -> Items:
+    """Those below `root` that the patterns choose, and the directories that hold them."""
+    kept: set[bytes] = set()
+    for path in reversed(items):
+        if path in kept or (is_within(path, root) and patterns.choose(path[len(root) + 1 :])):
+            kept.update((path, path.rpartition(b"/")[0]))
+    return {path: item for path, item in items.items() if path in kept}

@@ -1,0 +1,279 @@
+"""A job sees the submitter's paths as the submitter does, and its results overwrite nothing of the user's."""
+
+import os
+import stat
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tests.support.command import TOWLINE, Command
+
+
+@pytest.fixture
+def user(shared_home, tmp_path):
+    (tmp_path / "run").mkdir()
+    return Command(shared_home, tmp_path / "run")
+
+
+def prepare(user, script):
+    subprocess.run(["bash", "-ec", script], cwd=user.cwd, check=True)
+
+
+def run(user, script, *options, **keywords):
+    return user("run", "-n", 1, *options, "--", "bash", "-ec", script, **keywords)
+
+
+def submit(user, script, *options):
+    ids = user("submit", "-n", 1, *options, "--", "bash", "-ec", script).stdout.split()
+    user("wait", *ids)
+    return ids
+
+
+def files_in(top):
+    """Their contents, or for a link its text."""
+    paths = [path for path in top.rglob("*") if path.is_symlink() or path.is_file()]
+    return {str(p.relative_to(top)): f"-> {os.readlink(p)}" if p.is_symlink() else p.read_text().strip() for p in paths}
+
+
+class Paused:
+    """A run whose job has started, and goes on with its script when the block ends."""
+
+    def __init__(self, user, script, *options):
+        self._user = user
+        self._command = [TOWLINE, "run", "-n", "1", *options, "--", "bash", "-c"]
+        self._command.append(f"trap 'go=1' USR1; echo started; until [ $go ]; do sleep 0.1; done; {script}")
+
+    def __enter__(self):
+        pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        self._run = subprocess.Popen(self._command, cwd=self._user.cwd, env=self._user.env, text=True, **pipes)
+        assert self._run.stdout.readline() == "started\n"
+        return self
+
+    def __exit__(self, *_):
+        subprocess.run(["kill", "-USR1", str(self._run.pid)], check=True)
+        self.stdout, self.stderr = self._run.communicate()
+        assert self._run.returncode == 0, self.stderr
+
+
+@pytest.mark.parametrize(
+    "script", ["echo new >t; mv t restart", "sed -i s/old/new/ restart", "rm restart; echo new >restart"]
+)
+def test_replacing_a_link_spares_its_target(user, tmp_path, script):
+    prepare(user, "mkdir ../archive; echo old > ../archive/spinup; ln -s ../archive/spinup restart")
+    run(user, script)
+    assert files_in(tmp_path / "archive") == {"spinup": "old"}
+    assert files_in(user.cwd) == {"restart": "new"}
+
+
+def test_removing_a_link_spares_the_directory(user, tmp_path):
+    prepare(user, "mkdir ../shared; echo grid > ../shared/grid; ln -s ../shared INPUT")
+    run(user, "rm -rf INPUT; mkdir INPUT; echo own > INPUT/grid")
+    assert files_in(tmp_path / "shared") == {"grid": "grid"}
+    assert files_in(user.cwd) == {"INPUT/grid": "own"}
+
+
+def test_a_link_can_be_pointed_elsewhere(user, tmp_path):
+    prepare(
+        user,
+        "for y in 1990 1991; do mkdir ../$y; echo $y > ../$y/wind; done; ln -s ../1990 forcing; ln -s ../1991 y1991",
+    )
+    script = "ln -sfn y1991 forcing; cat forcing/wind"
+    [job] = submit(user, script)
+    assert user("logs", job).stdout == run(user, script).stdout == "1991\n"
+    assert files_in(user.cwd) == {"forcing": "-> y1991", "y1991": "-> ../1991"}
+    user("fetch", job, tmp_path / "far/away")
+    assert files_in(tmp_path / "far/away") == {"forcing": "-> y1991", "y1991": f"-> {tmp_path}/1991"}
+
+
+def test_two_links_to_one_target_are_one_file(user, tmp_path):
+    prepare(user, f"echo old > ../target; ln -s ../target a; ln -s {tmp_path}/target b")
+    script = "echo new > a; cat b ../target"
+    [job] = submit(user, script)
+    user("fetch", job, tmp_path / "out")
+    assert (tmp_path / "target").read_text() == "old\n"
+    assert sorted(files_in(tmp_path / "out").values()) in (["-> a", "new"], ["-> b", "new"])
+    assert run(user, script).stdout == "new\nnew\n"
+    assert (tmp_path / "target").read_text() == "new\n" and (user.cwd / "a").is_symlink()
+
+
+def test_a_fetch_has_what_the_job_read_though_the_target_has_changed(user, tmp_path):
+    prepare(user, "mkdir ../shared; echo 1 > ../shared/kept; echo 1 > ../shared/edited; ln -s ../shared INPUT")
+    [job] = submit(user, "true")
+    prepare(user, "echo 22 > ../shared/edited")
+    user("fetch", job, tmp_path / "out")
+    assert files_in(tmp_path / "out") == {"INPUT/edited": "1", "INPUT/kept": f"-> {tmp_path}/shared/kept"}
+
+
+def test_what_was_written_through_a_link_that_is_gone_is_in_the_output(user, tmp_path):
+    prepare(user, "echo old > ../target; ln -s ../target a")
+    user("fetch", *submit(user, "echo new > a; rm a"), tmp_path / "out")
+    assert files_in(tmp_path / "out") == {f"outside{tmp_path}/target": "new"}
+
+
+def test_a_target_that_members_share_is_never_written(user, tmp_path):
+    prepare(
+        user,
+        "echo 0 > shared; for m in 1 2; do mkdir $m; echo 0 > own$m; ln -s ../shared $m/s; ln -s ../own$m $m/o; done",
+    )
+    run(user, "echo {member} | tee s o", "--array", "1-2", "--input", "{member}")
+    expected = {
+        "shared": "0",
+        "own1": "1",
+        "own2": "2",
+        "1/s": "1",
+        "2/s": "2",
+        "1/o": "-> ../own1",
+        "2/o": "-> ../own2",
+    }
+    assert files_in(user.cwd) == expected
+
+
+def test_a_target_that_has_changed_since_is_not_written(user, tmp_path):
+    prepare(user, "echo old > ../target; ln -s ../target a")
+    with Paused(user, "echo job > a"):
+        prepare(user, "echo mine > ../target")
+    assert (tmp_path / "target").read_text() == "mine\n"
+    assert files_in(user.cwd) == {"a": "job"}
+
+
+def test_a_link_that_the_job_made_writes_no_target(user, tmp_path):
+    prepare(user, "echo precious > ../other")
+    assert f"{tmp_path}/other" in run(user, "ln -s ../other a; echo job > a", status=1).stderr
+    assert (tmp_path / "other").read_text() == "precious\n"
+
+
+def test_the_directory_has_its_own_path_under_both_names(user, tmp_path):
+    (tmp_path / "logical").symlink_to("run")
+    prepare(user, "echo 600 > data; printf '#!/bin/sh\\necho $0\\n' > me; chmod +x me")
+    real, logical = user.cwd, tmp_path / "logical"
+    script = f"sed -i s/600/300/ data; cat {real}/data {logical}/data; echo 1 > $PWD/new"
+    script += "; pwd; pwd -P; $PWD/me; cd ..; ls run"
+    stdout = run(user, script, PWD=str(logical)).stdout
+    assert stdout.split() == ["300", "300", str(logical), str(real), f"{logical}/me", "data", "me", "new"]
+
+
+def test_the_old_path_of_the_directory_still_works(user):
+    prepare(user, "echo 1 > ../target; ln -s ../target a")
+    assert run(user, "cd /; cat /dev/fd/800/work/a; echo 2 > /dev/fd/800/scratch/b; cat $TMPDIR/b").stdout == "1\n2\n"
+
+
+def test_a_mapped_path_never_reaches_the_real_directory(user):
+    prepare(user, "echo sent > data; echo sent > gone")
+    looks = (
+        "cat $PWD/data; test -e $PWD/gone; echo $?; test -r $PWD/late; echo $?; cd $PWD/dir; echo $?; stat -f $PWD/dir"
+    )
+    with Paused(user, f"rm gone; {{ {looks}; }} 2> /dev/null; echo $?") as paused:
+        prepare(user, "echo edited > data; touch late; mkdir dir")
+    assert paused.stdout.split() == ["sent", "1", "1", "1", "1"]
+
+
+def test_gnu_awk_reads_by_full_paths(user):
+    script = "echo 1 > a; echo 2 > $TMPDIR/b; cd $TMPDIR; gawk '{ print }' $OLDPWD/a $TMPDIR/b $(pwd -P)/b"
+    assert run(user, script).stdout == "1\n2\n2\n"
+
+
+def test_each_member_knows_its_folders_name(user):
+    prepare(user, "mkdir member_17 member_18")
+    run(user, "basename $PWD > seed; realpath seed > index", "--array", "17-18", "--input", "member_{member}")
+    for name in ("member_17", "member_18"):
+        assert files_in(user.cwd / name) == {"seed": name, "index": f"{user.cwd}/{name}/seed"}
+
+
+def test_a_socket_is_bound_in_the_jobs_copy(user):
+    code = "import os, socket as s; p = os.getcwd() + '/s'; a = s.socket(s.AF_UNIX); a.bind(p); a.listen()"
+    assert run(user, f'/usr/bin/python3 -c "{code}; s.socket(s.AF_UNIX).connect(p)"; ls').stdout == "s\n"
+    assert os.listdir(user.cwd) == []
+
+
+def test_a_named_pipe_among_the_inputs_is_refused(user):
+    os.mkfifo(user.cwd / "fort.20")
+    assert "fort.20 is a named pipe" in run(user, "true", status=1).stderr
+
+
+def test_an_input_that_is_1100_folders_deep(user, tmp_path):
+    deep = "d/" * 1100
+    prepare(user, f"mkdir -p {deep}; echo in > {deep}f")
+    try:
+        assert run(user, f"cat {deep}f $PWD/{deep}f; echo out > {deep}g").stdout == "in\nin\n"
+        user("fetch", "last", tmp_path / "out")
+        assert Path(user.cwd, deep, "g").read_text() == Path(tmp_path, "out", deep, "g").read_text() == "out\n"
+    finally:
+        subprocess.run(["rm", "-rf", user.cwd, tmp_path / "out"], check=True)
+
+
+def test_an_edit_to_a_file_that_the_job_left_alone_survives(user):
+    prepare(user, "echo 1 > notes; echo 1 > lost")
+    [job] = submit(user, "echo a > result")
+    prepare(user, "echo edited > notes; rm lost")
+    user("fetch", job, ".")
+    assert files_in(user.cwd) == {"notes": "edited", "lost": "1", "result": "a"}
+    with Paused(user, "echo b > result", "--output", "."):
+        prepare(user, "echo again > notes")
+    assert files_in(user.cwd) == {"notes": "again", "lost": "1", "result": "b"}
+
+
+def test_a_fetch_replaces_earlier_results_but_sets_the_users_files_aside(user, tmp_path):
+    out = tmp_path / "out"
+    user("fetch", *submit(user, "echo 1 | tee a b"), out)
+    prepare(user, "echo edited > ../out/b; echo mine > ../out/c; echo 2 > ../out/d")
+    assert f"{out}/b.yours" in user("fetch", *submit(user, "echo 2 | tee a b c d"), out).stderr
+    assert files_in(out) == {"a": "2", "b": "2", "c": "2", "d": "2", "b.yours": "edited", "c.yours": "mine"}
+
+
+def test_what_the_user_changed_is_not_removed(user):
+    prepare(user, "mkdir d; echo 1 | tee d/a d/b moved")
+    with Paused(user, "rm -r d; mv moved there"):
+        prepare(user, "echo edited | tee d/a moved")
+    assert files_in(user.cwd) == {"d/a": "edited", "moved": "edited", "there": "1"}
+
+
+def test_earlier_results_do_not_pile_up(user):
+    for _ in range(3):
+        run(user, "echo $RANDOM > out", "--array", "1-3", "--output", "results")
+        assert sorted(files_in(user.cwd)) == [f"results/{member}/out" for member in "123"]
+    for member, job in enumerate(submit(user, "echo $RANDOM > out", "--array", "1-3"), 1):
+        user("fetch", job, f"results/{member}")
+    assert sorted(files_in(user.cwd)) == [f"results/{member}/out" for member in "123"]
+
+
+def test_a_log_that_the_caller_holds_open_keeps_every_line(user):
+    with (user.cwd / "job.log").open("a", buffering=1) as log:
+        log.write("start\n")
+        run(user, "echo model ran >> job.log")
+        log.write("archived\n")
+    assert files_in(user.cwd) == {"job.log": "start\nmodel ran\narchived"}
+
+
+@pytest.mark.parametrize("setup", [": > table", "true", ": > ../table; ln -s ../table ."])
+def test_runs_side_by_side_all_append_to_one_table(user, setup):
+    prepare(user, setup)
+    with Paused(user, "echo 1 >> table"), Paused(user, "echo 2 >> table; echo 3 >> table"):
+        pass
+    assert os.listdir(user.cwd) == ["table"]
+    assert sorted((user.cwd / "table").read_text().split()) == ["1", "2", "3"]
+
+
+def test_runs_side_by_side_that_write_one_file_lose_neither_version(user):
+    with Paused(user, "echo 1 > result"), Paused(user, "echo 2 > result"):
+        pass
+    assert files_in(user.cwd) == {"result": "1", "result.yours": "2"}
+
+
+def test_what_belongs_to_an_inode_is_kept(user):
+    prepare(user, "mkdir output; chmod 2775 output .; echo 1 | tee edited renamed replaced")
+    before = {name: (user.cwd / name).stat().st_ino for name in ("edited", "renamed", "replaced")}
+    with (user.cwd / "replaced").open() as held:
+        run(user, "umask 002; mkdir output/day1 new; echo 2 > edited; mv renamed there; echo 2 > t; mv t replaced")
+        assert held.read() == "1\n"
+    assert [(user.cwd / name).stat().st_ino for name in ("edited", "there")] == [before["edited"], before["renamed"]]
+    assert {stat.S_IMODE((user.cwd / name).stat().st_mode) for name in ("output", "output/day1", "new")} == {0o2775}
+
+
+def test_restart_files_and_the_success_file_may_lie_behind_a_link(user, tmp_path):
+    prepare(user, "mkdir ../scratch; echo NORMAL END > ../scratch/log; ln -s ../scratch out")
+    options = ["--checkpoint", "files", "--restart-marker", "out/done", "--checkpoint-every", "1s"]
+    options += ["--success-text", "NORMAL END", "--success-file", "out/log"]
+    script = "for i in 1 2 3; do echo $i > out/done; sleep 2.2; done; echo END >> out/log"
+    assert "NORMAL END" in run(user, script, *options, status=1).stderr
+    assert '"checkpoints":[{' in user("status", "last", "--json").stdout

@@ -1,0 +1,221 @@
+"""What a fetch sends, and what it leaves behind when it cannot finish."""
+
+import asyncio
+import os
+import random
+import subprocess
+import sys
+
+import pytest
+
+from tests.support.memory_store import MemoryStore
+from towline.client.fetching.destination import Fetch, write_job
+from towline.protocol.base import Refusal
+from towline.store.api import MAX_CHUNK_BYTES, StoreError
+from towline.store.tree import Directory, Extent, File, Tree, read_tree
+from towline.store.tree_in import TreeUploader
+from towline.store.tree_patterns import Patterns
+
+
+@pytest.fixture(autouse=True)
+def state(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+
+
+class Store(MemoryStore):
+    sent_bytes, fails_after_bytes = 0, float("inf")
+
+    async def get(self, chunk):
+        data = await super().get(chunk)
+        if self.sent_bytes >= self.fails_after_bytes:
+            await asyncio.sleep(0.2)
+            raise StoreError("the link is down")
+        self.sent_bytes += len(data)
+        return data
+
+    async def file(self, path, *pieces):
+        extents, size = [], 0
+        for piece in pieces:
+            extents.append(Extent(size, len(piece), await self.put(piece)))
+            size += len(piece)
+        return File(path, 0o644, 10**18 + size, size, extents)
+
+    async def fetch(self, entries, directory, job="1", fetch=None):
+        """Returns the bytes that were sent."""
+        before = self.sent_bytes
+        await write_job(fetch or Fetch(), self, job, Tree([]), Tree(entries), directory)
+        return self.sent_bytes - before
+
+
+def contents(top):
+    return {str(path.relative_to(top)): path.read_bytes() for path in top.rglob("*") if path.is_file()}
+
+
+async def test_only_what_is_missing_is_sent(tmp_path):
+    store, out, old, new = Store(), tmp_path / "out", os.urandom(5000), os.urandom(300)
+    first = [await store.file(b"history", old), await store.file(b"grid", b"g" * 70)]
+    assert await store.fetch(first, out) == 5070
+    assert await store.fetch(first, out) == 0
+    (out / "grid").unlink()
+    with (out / "history").open("rb") as followed:
+        assert await store.fetch([await store.file(b"history", old, new), first[1]], out) == 370
+        assert followed.read() == old + new
+    assert contents(out) == {"history": old + new, "grid": b"g" * 70}
+
+
+async def test_a_file_that_jobs_share_is_sent_once(tmp_path):
+    store, grid = Store(), os.urandom(5000)
+    trees = [[await store.file(b"grid", grid), await store.file(b"own", b"%d" % job)] for job in range(6)]
+
+    async def fetch_all(jobs):
+        shared, before = Fetch(), store.sent_bytes
+        await asyncio.gather(*(store.fetch(trees[job], tmp_path / str(job), str(job), shared) for job in jobs))
+        return store.sent_bytes - before
+
+    assert await fetch_all(range(6)) == 5006
+    assert [contents(tmp_path / str(job)) for job in range(6)] == [{"grid": grid, "own": b"%d" % n} for n in range(6)]
+    assert (tmp_path / "0/grid").stat().st_nlink == 1
+
+
+async def test_a_fetch_that_breaks_off_goes_on_where_it_was(tmp_path):
+    store, out, pieces = Store(), tmp_path / "out", [os.urandom(1000) for _ in range(40)]
+    await store.fetch([await store.file(b"big", b"earlier")], out, job="0")
+    entries = [await store.file(b"big", *pieces)]
+    store.fails_after_bytes = store.sent_bytes + 30_000
+    with pytest.raises(StoreError):
+        await store.fetch(entries, out)
+    assert (out / "big").read_bytes() == b"earlier"
+    store.fails_after_bytes = float("inf")
+    assert await store.fetch(entries, out) == 10_000
+    assert contents(out) == {"big": b"".join(pieces)}
+
+
+KILLED = """
+import asyncio, os, sys
+from pathlib import Path
+from tests.client.test_fetching import Store, versions
+
+async def main():
+    store, calls = Store(), int(sys.argv[2])
+    entries = (await versions(store))[1]
+
+    def die(event, _):
+        nonlocal calls
+        calls -= event in ("open", "os.rename", "os.remove", "os.utime", "os.truncate", "os.chmod")
+        if calls == 0 and event != "os.kill":
+            os.kill(os.getpid(), 9)
+
+    sys.addaudithook(die)
+    await store.fetch(entries, Path(sys.argv[1]))
+asyncio.run(main())
+"""
+
+
+async def versions(store):
+    """Three checkpoints of one job."""
+    logs = [await store.file(b"log", *[b"a", b"b", b"c"][:count]) for count in (1, 2, 3)]
+    return [
+        [logs[0]],
+        [logs[1], Directory(b"gone"), await store.file(b"gone/f", b"f"), await store.file(b"new", b"1")],
+        [logs[2], await store.file(b"new", b"22")],
+    ]
+
+
+async def test_a_fetch_that_is_killed_at_any_step_leaves_nothing_that_a_retry_does_not_remove(tmp_path):
+    store = Store()
+    first, _, last = await versions(store)
+    for calls in range(1, 200, 2):
+        await store.fetch(first, out := tmp_path / str(calls))
+        done = await asyncio.to_thread(subprocess.run, [sys.executable, "-c", KILLED, out, str(calls)])
+        await store.fetch(last, out)
+        assert {"gone/f": b"f"} | contents(out) == {"log": b"abc", "new": b"22", "gone/f": b"f"}, calls
+        if done.returncode != -9:
+            break
+    assert done.returncode == 0 and calls > 10
+
+
+async def test_drafts_of_the_first_release_are_removed(tmp_path):
+    (tmp_path / "out/d").mkdir(parents=True)
+    (tmp_path / "out/d/.towline-0123456789abcdef").touch()
+    await Store().fetch([Directory(b"d")], tmp_path / "out")
+    assert contents(tmp_path / "out") == {}
+
+
+async def test_a_full_disk_is_named_and_the_old_files_stay(tmp_path):
+    store, out = Store(), tmp_path / "out"
+    out.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", out], check=True)
+    try:
+        await store.fetch([await store.file(b"big", b"old")], out)
+        with pytest.raises(Refusal, match=f"cannot write {out}/big: No space left"):
+            await store.fetch([await store.file(b"big", os.urandom(MAX_CHUNK_BYTES))], out, job="2")
+        assert contents(out) == {"big": b"old"}
+    finally:
+        subprocess.run(["umount", "-l", out], check=True)
+
+
+async def test_nothing_is_written_through_a_link_of_the_users(tmp_path):
+    store, out, elsewhere = Store(), tmp_path / "out", tmp_path / "elsewhere"
+    for directory in (out, elsewhere):
+        directory.mkdir()
+    (elsewhere / "kept").write_text("kept")
+    (out / "d").symlink_to(elsewhere)
+    (out / "f").symlink_to(elsewhere / "kept")
+    await store.fetch([Directory(b"d"), await store.file(b"d/kept", b"1"), await store.file(b"f", b"2")], out)
+    assert contents(elsewhere) == {"kept": b"kept"}
+    assert sorted(os.listdir(out)) == ["d", "d.yours", "f", "f.yours"]
+
+
+@pytest.mark.parametrize("seed", range(5))
+async def test_one_random_directory_after_another_is_fetched_into_the_same_place(tmp_path, seed):
+    rng, store, out = random.Random(seed), Store(), tmp_path / "out"
+    for job in range(6):
+        (source := tmp_path / f"in{job}").mkdir()
+        directories, files = [source], []
+        for _ in range(25):
+            if os.path.lexists(path := rng.choice(directories) / rng.choice("abcd")):
+                continue
+            kind = rng.choice("ddffhs" if files else "df")
+            if kind == "d":
+                path.mkdir()
+                directories.append(path)
+            elif kind == "f":
+                path.write_bytes(rng.randbytes(rng.choice([0, 9, 300_000])))
+                files.append(path)
+            elif kind == "h":
+                path.hardlink_to(rng.choice(files))
+            else:
+                path.symlink_to("nowhere")
+        tree = await read_tree(store, await TreeUploader(store).put_directory(source))
+        assert await write_job(Fetch(), store, str(job), tree, tree, out) == []
+        assert contents(out).items() >= contents(source).items()
+        assert not list(out.rglob(".towline-*"))
+
+
+@pytest.mark.parametrize(
+    ("include", "exclude", "expected"),
+    [
+        (["*.nc"], [], "a.nc h/1.nc h/old/2.nc"),
+        (["h/*.nc"], [], "h/1.nc"),
+        (["./*.nc"], [], "a.nc"),
+        (["h/**/*.nc", "log"], [], "h/1.nc h/old/2.nc log"),
+        (["h/"], ["old"], "h/1.nc"),
+        ([], ["*.nc"], "log x[1]"),
+        (["[0-1].n?", "x[[]1]"], [], "h/1.nc x[1]"),
+        (["[!a1].nc"], [], "h/old/2.nc"),
+        (["*a" * 40 + "b"], [], ""),
+    ],
+)
+async def test_patterns_choose_files(tmp_path, include, exclude, expected):
+    store = Store()
+    files = [await store.file(name, b"x") for name in (b"a.nc", b"h/1.nc", b"h/old/2.nc", b"log", b"x[1]")]
+    patterns = Patterns(include, exclude)
+    await store.fetch([Directory(b"h"), Directory(b"h/old"), *files], tmp_path / "out", fetch=Fetch(patterns=patterns))
+    assert sorted(contents(tmp_path / "out")) == expected.split()
+    assert patterns.choose(b"a" * 200) == (not include)
+
+
+@pytest.mark.parametrize("pattern", ["", "/abs/*.nc", "../x", "[z-a]", "**/a/**/b/**/c"])
+def test_a_bad_pattern_is_refused(pattern):
+    with pytest.raises(Refusal, match="pattern"):
+        Patterns([pattern])
