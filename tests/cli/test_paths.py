@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.command import TOWLINE, Command
+from tests.support.lab import wait_until
 
 
 @pytest.fixture
@@ -198,6 +199,7 @@ def test_an_input_that_is_1100_folders_deep(user, tmp_path):
         assert run(user, f"cat {deep}f $PWD/{deep}f; echo out > {deep}g").stdout == "in\nin\n"
         user("fetch", "last", tmp_path / "out")
         assert Path(user.cwd, deep, "g").read_text() == Path(tmp_path, "out", deep, "g").read_text() == "out\n"
+        wait_until(lambda: not subprocess.check_output(["find", user.home, "-name", "d"]), what="the node to clean up")
     finally:
         subprocess.run(["rm", "-rf", user.cwd, tmp_path / "out"], check=True)
 

@@ -10,7 +10,6 @@ import ctypes
 import fcntl
 import os
 import select
-import shutil
 import signal
 import socket
 import subprocess
@@ -21,6 +20,7 @@ from pathlib import Path
 
 from towline.host.clock import now_s
 from towline.host.home import Home
+from towline.host.removal import remove_tree
 from towline.host.services import Service, services
 from towline.protocol.base import Refusal
 
@@ -158,7 +158,7 @@ def main() -> None:
         ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
         _supervise(home, [each for each in services(home.deployment) if each.name in args.names], args.temporary)
         if args.temporary and not keep_marker(home).exists():
-            shutil.rmtree(home.path, ignore_errors=True)
+            remove_tree(home.path)
 
 
 if __name__ == "__main__":

@@ -11,12 +11,12 @@ import contextlib
 import fcntl
 import hashlib
 import os
-import shutil
 import socket
 import stat
 import tempfile
 from pathlib import Path
 
+from towline.host.removal import remove_tree as remove_tree
 from towline.protocol.base import Refusal
 
 MEMORY_PATH = Path("/dev/shm")
@@ -42,17 +42,6 @@ def try_lock(path: Path, flags: int = os.O_RDONLY) -> int | None:
         os.close(fd)
         return None
     return fd
-
-
-def remove_tree(path: Path) -> None:
-    """Also removes what the program has made read-only."""
-    shutil.rmtree(path, ignore_errors=True)
-    for parent, directories, _ in os.walk(path):
-        for child in (Path(parent, name) for name in directories):
-            with contextlib.suppress(OSError):
-                if not child.is_symlink():
-                    child.chmod(0o700)
-    shutil.rmtree(path, ignore_errors=True)
 
 
 def _tag(text: str) -> str:

@@ -15,6 +15,7 @@ import msgspec
 from towline.client.fetching.plan import FileStep, Plan, Planner, Way, draft_name
 from towline.client.fetching.record import Written
 from towline.client.fetching.transfer import copy_range, naming, opened
+from towline.host.removal import remove_tree
 from towline.protocol.base import Refusal
 from towline.store.tree import MAX_NAME_BYTES, Directory, File, Symlink
 from towline.store.tree_out import FILE_MODE_BITS, write_all
@@ -141,7 +142,7 @@ class Commit:
         if status is None or self._planner.known(real, status):
             return
         if stat.S_ISDIR(status.st_mode) and (not os.listdir(real) or self._planner.holds_only_fetched(real)):
-            return shutil.rmtree(real)
+            return remove_tree(os.fsdecode(real))
         directory, name = os.path.split(real)
         endings = (f".yours{number or ''}".encode() for number in itertools.count())
         names = (os.path.join(directory, name[: MAX_NAME_BYTES - len(ending)] + ending) for ending in endings)

@@ -1,0 +1,62 @@
+# Showing a job the submitter's paths
+
+## The problem
+
+The first release sent a link that led out of the input directory as its target, and showed the directory as
+`/dev/fd/800/work`. Both looked harmless, and each lost data or gave wrong answers with exit 0:
+
+- `mv t restart.nc` over a link looked, afterwards, like a write to a file, so the client wrote it through the link into the
+  archive. `rm -rf INPUT; mkdir INPUT` emptied a shared folder in the same way.
+- `ln -sfn y1991 forcing` made a link inside what had become a folder, and the model read 1990.
+- `$PWD/data`, expanded by the submitter's shell, read the real directory at one site and nothing at the others.
+- GNU awk takes any path that starts with `/dev/fd/800` for descriptor 800.
+
+No rule at write-back can repair the first: once the link is gone from the tree, "replaced" and "written through" are the same
+output. The job has to see the link.
+
+## Options for the node
+
+None of the losers was built. Each fails on a case that the tests now have.
+
+| Option | Why not, or why |
+|---|---|
+| Bind mounts in a user namespace | Namespaces may be off, so a second mechanism would be needed anyway. |
+| Keep targets in a side directory, and rewrite links on disk | A relative link that the job renames or makes needs its text rewritten again, and `readlink` needs the way back. |
+| Links as they are, targets anywhere, and every path resolved in the library | The loader and static programs do not go through the library. `./model -> ../build/model` and a static tool that reads a linked input both worked before. |
+| **Nest everything as the submitter has it, and also resolve in the library** | The kernel gets every relative path right by itself. The library is needed only where a path is absolute, or leaves the copy. |
+
+Only an absolute link's text differs on the node's disk: it gets the copy's root in front, which `readlink` strips again. I first
+planned `/dev/fd/800/...` there, as it is the same on all nodes. But the proxy follows those links too, and has no descriptor 800.
+
+The model keeps the top called `work`, and on disk that is a link into the nested copy. Making the model's root the submitter's `/`
+would have changed every message, the restart markers, and the layout that old checkpoints resume into.
+
+A directory above a mount is shown as the node's own if it has one, since `ls /home` should not shrink to one name. But `chdir`
+always enters the copy: a current directory must exist on the next node too. The answer always gets `/.` appended. Without that,
+`realpath` at a site where `/home` is a link walked off to a path that is not mapped.
+
+`$TMPDIR` is `/proc/thread-self/fd/800/scratch`. A made-up path such as `/tmp/towline` would not work for static programs.
+`/proc/self/...` makes `realpath` arrive at `/dev/fd/800` again, and hiding that link would break `readlink /proc/self`.
+
+## Writing back
+
+"In place" is not a matter of always opening the old file: `sed -i` must break a hard link, and `>` must not. The job's files
+already have ids that last through moves, and inputs are numbered in the order of their tree. So the output tree says which input
+each inode came from, at no cost to the job, and a renamed input of any size comes back without being sent.
+
+Merging appends was first planned by content: if both versions start with what was sent, join the tails. But two runs that each
+write `out.nc` from nothing pass that test, and the result is a corrupt file. So the model notes whether every write had `O_APPEND`.
+
+To replace last week's results but never an edited file, a fetch must know what it wrote. Comparing times cannot tell, and a marker
+in the directory breaks "nothing of Towline's". So the record lies in the user's state directory. Losing it costs a download.
+
+Earlier results could be left out of the inputs, or out of the output. Leaving them out of the inputs would silently hide
+`results/restart.nc` from a job that continues from it.
+
+## What the random scripts found
+
+The first 8 seeds found one difference from `mpiexec`, which stays: a job writes to a file, and then removes its only submitted
+name, while a hard link to it lies elsewhere. The write reaches nobody, since the output has no such file.
+
+Tests that already existed found what I had missed: Python loads its extension modules by absolute path through the loader, and a
+virtual environment's `python` is a link whose own name matters.
