@@ -25,5 +25,8 @@ const char *link_on_disk(const char *text, char room[PATH_MAX]);
 long with_mapped_paths(struct call *call, long (*make)(struct call *));
 /* Makes an execve, with the directories of its LD_LIBRARY_PATH mapped. */
 long execute_with_libraries(struct call *call, long (*make)(struct call *));
+/* Whether the program that is open as `fd` is static or written in Go, and the execve for such a program. */
+int makes_own_calls(int fd);
+long execute_with_real_paths(struct call *call, long (*make)(struct call *));
 
 #endif

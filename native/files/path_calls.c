@@ -71,13 +71,16 @@ static int find_path_arguments(const struct call *call, struct path_argument fou
     }
 }
 
-/* Splits a script's first line as the kernel does. Returns 0 for any other file. */
-static int read_interpreter(const char *path, char line[FIRST_LINE_BYTES], char **name, char **argument) {
+/* Returns its descriptor, or -1. It is opened through this library, which brings the content. */
+static int open_program(const char *path) {
     struct stat status;
-    if (SYS(stat, path, &status) || !S_ISREG(status.st_mode) || SYS(access, path, X_OK)) return 0;
-    int fd = open(path, O_RDONLY | O_CLOEXEC); /* through this library, which brings the content */
-    long length = fd < 0 ? 0 : read(fd, line, FIRST_LINE_BYTES - 1);
-    if (fd >= 0) close(fd);
+    if (SYS(stat, path, &status) || !S_ISREG(status.st_mode) || SYS(access, path, X_OK)) return -1;
+    return open(path, O_RDONLY | O_CLOEXEC);
+}
+
+/* Splits a script's first line as the kernel does. Returns 0 for any other file. */
+static int read_interpreter(int fd, char line[FIRST_LINE_BYTES], char **name, char **argument) {
+    long length = read(fd, line, FIRST_LINE_BYTES - 1);
     if (length < 3 || line[0] != '#' || line[1] != '!') return 0;
     line[length] = 0;
     char *end = strchrnul(line, '\n');
@@ -95,8 +98,13 @@ static long map_and_make(struct call *call, long (*make)(struct call *), int dep
 /* The kernel would look the interpreter up unmapped, and tell it the script's real path. So a script is started here
  * if either is mapped. `call` has the real path, and `given` is the program's own. */
 __attribute__((noinline)) static long execute(struct call *call, long (*make)(struct call *), char *given, int depth) {
-    char line[FIRST_LINE_BYTES], room[PATH_MAX], *name, *argument, **old = (char **)call->arg[1];
-    if (!read_interpreter((char *)call->arg[0], line, &name, &argument)) return execute_with_libraries(call, make);
+    char line[FIRST_LINE_BYTES], room[PATH_MAX], *name = 0, *argument = 0, **old = (char **)call->arg[1];
+    int fd = open_program((char *)call->arg[0]);
+    int is_script = fd >= 0 && read_interpreter(fd, line, &name, &argument);
+    int is_unobserved = fd >= 0 && !is_script && makes_own_calls(fd);
+    if (fd >= 0) close(fd);
+    if (is_unobserved) return execute_with_real_paths(call, make);
+    if (!is_script) return execute_with_libraries(call, make);
     int mapped = map_path(AT_FDCWD, name, FOLLOWS, room, sizeof room);
     if ((char *)call->arg[0] == given && !(mapped > 0 && mapped & REWRITTEN && mapped & IN_MOUNT))
         return execute_with_libraries(call, make);

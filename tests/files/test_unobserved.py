@@ -171,3 +171,13 @@ async def test_an_ioctl_that_a_signal_breaks_off_loses_no_call(job, raw, monkeyp
     (a,) = await job.start(1)
     monkeypatch.setattr(fcntl, "ioctl", interrupted)
     assert await asyncio.wait_for(a.shell(f"{raw}/static o; {raw}/dynamic o"), 30) == "xx"
+
+
+async def test_a_static_program_reads_the_jobs_copy_by_the_absolute_paths_that_it_is_given(job, raw, kernel, tmp_path):
+    (tmp_path / "target").write_text("A")
+    (job.inputs / "link").symlink_to(tmp_path / "target")
+    (job.inputs / "data").write_text("A")
+    (a,) = await job.start(1)
+    await a.shell("echo B > data; echo C > link")
+    for path, letter in (("$PWD/data", "B"), ("link", "C"), ("../target", "C"), (tmp_path / "target", "C")):
+        assert await a.shell(f"{raw}/static r {path} || echo $?") == f"{ord(letter)}\n"

@@ -1,0 +1,68 @@
+/* A static or Go program makes its own system calls, so nothing maps its paths. Those that it is given in its arguments
+ * and environment are replaced by real ones beforehand. pilot/files/guard.py stops it if it uses any other. */
+#include "mapping.h"
+#include <elf.h>
+#include <unistd.h>
+
+enum { MAX_SEGMENTS = 32, NAMES_BYTES = 1024, ROOM_BYTES = 64 << 10 };
+
+/* The sections' names give Go away. */
+static int is_go(int fd, const Elf64_Ehdr *head) {
+    Elf64_Shdr section;
+    char names[NAMES_BYTES];
+    if (pread(fd, &section, sizeof section, head->e_shoff + head->e_shstrndx * sizeof section) != sizeof section)
+        return 0;
+    long length = pread(fd, names, sizeof names, section.sh_offset);
+    return length > 0 && memmem(names, length, ".gopclntab", sizeof ".gopclntab");
+}
+
+/* A library that is run, such as the loader, has no interpreter either. But it has a name for others to link to. */
+static int has_soname(int fd, const Elf64_Phdr *dynamic) {
+    Elf64_Dyn tag;
+    for (uint64_t at = 0; at < dynamic->p_filesz; at += sizeof tag)
+        if (pread(fd, &tag, sizeof tag, dynamic->p_offset + at) != sizeof tag || tag.d_tag == DT_SONAME) return 1;
+    return 0;
+}
+
+int makes_own_calls(int fd) {
+    Elf64_Ehdr head;
+    Elf64_Phdr segments[MAX_SEGMENTS];
+    if (pread(fd, &head, sizeof head, 0) != sizeof head || memcmp(head.e_ident, ELFMAG, SELFMAG)) return 0;
+    long count = pread(fd, segments, sizeof segments, head.e_phoff) / (long)sizeof *segments;
+    for (long i = 0; i < count && i < head.e_phnum; i++)
+        if (segments[i].p_type == PT_INTERP) return is_go(fd, &head);
+    for (long i = 0; i < count && i < head.e_phnum; i++)
+        if (segments[i].p_type == PT_DYNAMIC) return !has_soname(fd, &segments[i]);
+    return 1;
+}
+
+/* A word is an absolute path, or ends in one after its first `=`. The new word is put at `*room`, which advances. */
+static char *with_real_path(char *word, char **room, const char *room_end) {
+    char real[PATH_MAX], *equals = strchr(word, '='), *path = *word != '/' && equals ? equals + 1 : word;
+    int mapped = *path == '/' ? map_path(AT_FDCWD, path, LOOKS, real, sizeof real) : 0;
+    if (mapped <= 0 || !(mapped & IN_MOUNT) || *room + (path - word) + strlen(real) >= room_end) return word;
+    char *new_word = *room;
+    *room = stpcpy(mempcpy(new_word, word, path - word), real) + 1;
+    return new_word;
+}
+
+static size_t count_words(char **words) {
+    size_t count = 0;
+    while (words && words[count]) count++;
+    return count;
+}
+
+long execute_with_real_paths(struct call *call, long (*make)(struct call *)) {
+    char **old_arguments = (char **)call->arg[1], **old_env = (char **)call->arg[2];
+    size_t arguments = count_words(old_arguments), variables = count_words(old_env), bytes = PATH_MAX;
+    for (size_t i = 0; i < arguments; i++) bytes += 2 * strlen(old_arguments[i]) + sizeof ROOT_PATH "/submitter";
+    char *new_arguments[arguments + 1], *new_env[variables + 1], text[bytes < ROOM_BYTES ? bytes : ROOM_BYTES];
+    char *room = text;
+    for (size_t i = 0; i < variables; i++) new_env[i] = with_real_path(old_env[i], &room, text + sizeof text);
+    for (size_t i = 0; i < arguments; i++)
+        new_arguments[i] = i ? with_real_path(old_arguments[i], &room, text + sizeof text) : old_arguments[i];
+    new_arguments[arguments] = new_env[variables] = 0;
+    call->arg[1] = (long)new_arguments;
+    call->arg[2] = (long)new_env;
+    return make(call);
+}
