@@ -29,9 +29,10 @@ from towline.protocol.jobs import Stored
 from towline.protocol.store import Keep
 from towline.sim.deterministic.breach import Breach
 from towline.sim.deterministic.world import World
+from towline.store.server.chunk_store import ChunkStore
+from towline.store.server.collection import Collector
 from towline.store.server.fence import Fence
 from towline.store.server.roots import Roots
-from towline.store.server.shelf import Shelf
 
 
 def after(cls, name, change):
@@ -173,6 +174,16 @@ def the_servers_with_a_root_are_down():
     scene.settle()
 
 
+def reads_fail_for_a_while():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(ranks=4, steps=100)
+    scene.until_checkpoints(job, 1)
+    for site in "ab":
+        scene.faults.strike("storage_unreadable", site, 60)
+    scene.kill_pilots()
+    scene.settle()
+
+
 def a_pilot_outlives_its_kill():
     scene, job = running(ranks=2)
     (node,) = nodes_of(scene, job)
@@ -277,22 +288,31 @@ BROKEN_BUILDS = {
         "served job",
     ),
     "sweeps what a hold has": (
-        edited(Shelf, "sweep", "row[0] not in held and ", ""),
+        edited(Collector, "sweep", "row[1] not in held and ", ""),
         random_faults,
         "collected|refused",
     ),
-    "sweeps what was touched meanwhile": (replaced(Shelf, "_touch", lambda *_: None), random_faults, "collected|whole"),
+    "sweeps what was touched meanwhile": (
+        edited(Collector, "touch", "if self._current:", "if False:"),
+        random_faults,
+        "collected|whole",
+    ),
+    "takes a failed read for damage": (
+        edited(ChunkStore, "_read_copy", "error=error", "damaged=True"),
+        reads_fail_for_a_while,
+        "collected",
+    ),
     "sweeps while a manifest is out of reach": (
         edited(Roots, "mark", "[] if blind else ", ""),
         the_servers_with_a_root_are_down,
         "collected",
     ),
     "copies only manifests": (
-        edited(Roots, "make_durable", "await self._bring_here(list(reach.digests), sources)", "0"),
+        edited(Roots, "make_durable", "await self._bring_here(list(digests), sources)", "0"),
         random_faults,
         "whole only at",
     ),
-    "syncs no blobs": (replaced(Shelf, "_settle", lambda self: None), a_store_loses_power, "collected"),
+    "syncs no blobs": (replaced(ChunkStore, "_settle", lambda self: None), a_store_loses_power, "collected"),
 }
 
 

@@ -16,8 +16,8 @@ from towline.sim.deterministic.world import TIMING
 from towline.site.memory import Memory
 from towline.store.api import StoreError, digest_of
 from towline.store.server.blobs import DiskBlobs
+from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.forwarding import Forwarder
-from towline.store.server.shelf import Shelf
 
 
 def test_a_slow_cut_with_nothing_new_to_put_does_not_stop_the_scheduler(monkeypatch):
@@ -108,15 +108,15 @@ def test_a_cut_names_the_site_at_which_an_earlier_one_left_a_chunk_that_it_needs
 
 async def test_a_late_reader_of_a_damaged_chunk_does_not_drop_the_copy_that_has_replaced_it(tmp_path):
     """Seed 62615: a small chunk's row was deleted by its digest alone."""
-    shelf, digest = Shelf(tmp_path, DiskBlobs(tmp_path / "chunks"), None), digest_of(b"small")
-    await shelf.write({digest: b"small"}, None)
-    await shelf.index.change(lambda db: db.execute("UPDATE chunks SET data = x'00'").rowcount)
-    seen_by_the_late_reader = shelf._rows([digest])
-    assert await shelf.read([digest]) == {}
-    await shelf.write({digest: b"small"}, None)
-    await shelf._drop_damaged(seen_by_the_late_reader)
-    assert await shelf.read([digest]) == {digest: b"small"}
-    await shelf.close()
+    store, digest = ChunkStore(tmp_path, DiskBlobs(tmp_path / "chunks"), None), digest_of(b"small")
+    await store.write({digest: b"small"}, None)
+    await store.index.change(lambda db: db.execute("UPDATE chunks SET data = x'00'").rowcount)
+    seen_by_the_late_reader = [store._read_copy(row) for row in store._rows([digest])]
+    assert await store.read([digest]) == {}
+    await store.write({digest: b"small"}, None)
+    await store._act_on(seen_by_the_late_reader)
+    assert await store.read([digest]) == {digest: b"small"}
+    await store.close()
 
 
 def test_a_run_is_not_over_while_a_lost_disk_hides_an_acknowledged_job():

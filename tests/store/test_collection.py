@@ -3,6 +3,7 @@ import os
 import resource
 import threading
 
+import msgspec
 import pytest
 
 from tests.store.steps import CUT, SIZES, assert_readable, failure, keeping, write
@@ -10,12 +11,12 @@ from tests.support.stores import Stores
 from towline.net.credentials import issue
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import Stored
-from towline.protocol.store import BeginCollection, Hold, Keep, Leader, Pull
+from towline.protocol.store import BeginCollection, Claim, Hold, Keep, Leader, Pull, Put
 from towline.store.api import digest_of
 from towline.store.client import StoreClient
 from towline.store.fleet import Fleet
 from towline.store.server.blobs import DiskBlobs
-from towline.store.server.shelf import Shelf
+from towline.store.server.chunk_store import ChunkStore
 
 
 async def test_collection_keeps_roots_and_live_holds_across_a_restart(site):
@@ -142,18 +143,18 @@ async def test_a_chunk_can_be_written_again_while_its_old_file_is_slow_to_go(tmp
                 may_go_on.wait(60)
             super().delete(name)
 
-    shelf, data = Shelf(tmp_path, SlowBlobs(tmp_path / "chunks"), None), os.urandom(200_000)
+    store, data = ChunkStore(tmp_path, SlowBlobs(tmp_path / "chunks"), None), os.urandom(200_000)
     chunk = {digest_of(data): data}
-    await shelf.write(chunk, CUT)
-    sweep = asyncio.create_task(shelf.sweep(shelf.begin_collection(), []))
+    await store.write(chunk, CUT)
+    sweep = asyncio.create_task(store.collector.sweep(store.collector.begin(), []))
     await asyncio.to_thread(deleting.wait)
     try:
-        await asyncio.gather(shelf.write(chunk, CUT), shelf.write(chunk, CUT))
+        await asyncio.gather(store.write(chunk, CUT), store.write(chunk, CUT))
     finally:
         may_go_on.set()
     await sweep
-    assert await shelf.read(list(chunk)) == chunk
-    await shelf.close()
+    assert await store.read(list(chunk)) == chunk
+    await store.close()
 
 
 async def spanning_cut(stores, cut, chunks):
@@ -189,7 +190,74 @@ async def test_a_root_that_another_site_has_just_collected_does_not_take_its_suc
     await assert_readable(stores.client("a"), chunks)
 
 
-async def test_a_root_that_is_lost_for_good_does_not_stop_collection(stores):
-    await write(stores.client("b"), "b")
-    await stores.admin().collect("b", keeping([Stored(root="0" * 64, sites=[])]))
+@pytest.mark.parametrize("sites", [[], ["a", "b"]])
+async def test_a_root_that_no_site_has_keeps_all_that_it_may_have_named_and_nothing_newer(stores, sites):
+    """As when its hash is damaged in the coordinator's record, or its manifest is destroyed."""
+    client, admin, keep = stores.client("b"), stores.admin(), keeping([Stored(root="0" * 64, sites=sites)])
+    _, chunks = await write(client, "b")
+    collected = await admin.collect("b", keep)
+    assert (collected.freed_bytes, collected.missed) == (0, ["0" * 64])
+    older = stores.blobs("b")
+    stores.kill("b", 0)
+    await stores.start("b", 0)
+    await write(client, "b")
+    await admin.collect("b", keep)
+    assert stores.blobs("b") == older
+    await assert_readable(client, chunks)
+    await admin.collect("b", keeping())
     assert stores.blobs("b") == []
+
+
+@pytest.mark.parametrize("change", [{"version": 2}, {"packs": b"x" * 32}], ids=["version", "field"])
+async def test_a_newer_releases_manifest_stops_collection_and_is_neither_lost_nor_durable(stores, change):
+    admin, (_, chunks) = stores.admin(), await write(stores.client("a"), "a")
+    writer = stores.client("a").writer("a", CUT)
+    root = await writer.put(msgspec.msgpack.encode({"version": 1} | change))
+    await writer.sync()
+    for site in "ab":
+        assert (await failure(admin.make_durable(root, site, ["a"]))).code == "newer"
+    for _ in range(2):
+        _, later = await write(stores.client("a"), "a")
+        collected = await admin.collect("a", keeping([Stored(root=root, sites=["a", "b"])]))
+        assert (collected.freed_bytes, collected.incomplete) == (0, []) and "upgrade" in collected.obstacle
+    await assert_readable(stores.client("a"), chunks | later)
+
+
+async def test_a_server_that_misses_a_collection_is_not_taken_for_damage(stores):
+    admin, (root, _) = stores.admin(), await write(stores.client("a"), "a", sizes=SIZES * 4)
+    await admin.make_durable(root, "b", ["a"])
+    keep = keeping([Stored(root=root, sites=["a", "b"])])
+    stores.kill("b", 0)
+    collected = await admin.collect("b", keep)
+    assert (collected.incomplete, collected.doubtful, collected.partial) == ([], [root], True)
+    await stores.start("b", 0)
+    assert (await admin.collect("b", keep)).whole == [root]
+
+
+async def test_lasting_roots_are_marked_once_and_go_when_they_are_no_longer_listed(stores):
+    client, admin = stores.client("a"), stores.admin()
+    output, chunks = await write(client, "a", sizes=SIZES * 2)
+    await admin.make_durable(output, "b", ["a"])
+
+    async def keep():
+        return Keep(roots=[Stored(root=output, sites=["a", "b"])], holds=[], lasting=[output])
+
+    assert (await admin.collect("a", keep, audit=False)).whole == [output]
+    kept, fleet = stores.blobs("a"), stores.closing(Fleet(stores.network("proxy", "a")))
+    for step in ("nothing", "repair", "nothing", "restart", "nothing"):
+        if step == "repair":  # the new file is a recent one
+            kept[0].unlink()
+            await admin.make_durable(output, "a", ["b"])
+            kept = stores.blobs("a")
+        if step == "restart":
+            stores.kill("a", 0)
+            await stores.start("a", 0)
+        for server in fleet.servers("a"):  # as when two writers race
+            for digest in await server.call(Claim(digests=list(chunks)), dict):
+                await server.call(Put(hold=CUT), list, [chunks[digest]])
+        await write(client, "a")
+        assert (await admin.collect("a", keep, audit=False)).whole == ([] if step == "nothing" else [output])
+        assert stores.blobs("a") == kept
+    await assert_readable(client, chunks)
+    await admin.collect("a", keeping(), audit=False)
+    assert stores.blobs("a") == []

@@ -134,7 +134,10 @@ async def test_damage_is_found_and_repaired(stores, damage, tmp_path):
             shutil.copytree(tmp_path / "older", stores.path("b", 0))
         await stores.start("b", 0)
     keep = keeping([Stored(root=root, sites=["a", "b"])])
-    assert (await admin.collect("b", keep)).incomplete == [root]
+    async with asyncio.timeout(60):
+        while (collected := await admin.collect("b", keep)).partial:  # no verdict until the server is back
+            assert collected.incomplete == []
+    assert collected.incomplete == [root]
     await admin.make_durable(root, "b", ["a"])
     assert (await admin.collect("b", keep)).incomplete == []
     stores.kill("a", 0)

@@ -50,9 +50,9 @@ class StoreErrands:
                 self._copies[ticket].cancel()
             case do.ProbeStorage(site, spanned):
                 self._start(lambda: admin.usage(site, spanned), lambda state, result: state.probed(site, result))
-            case do.Collect(site):
+            case do.Collect(site, audit):
                 self._start(
-                    lambda: admin.collect(site, lambda: self._keep(site)),
+                    lambda: admin.collect(site, lambda: self._keep(site), audit=audit),
                     lambda state, result: state.collected(site, result),
                 )
 

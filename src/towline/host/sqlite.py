@@ -26,11 +26,16 @@ def is_damaged(path: Path, is_sound: Callable[[Path], bool]) -> bool:
         except sqlite3.DatabaseError as error:
             if getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF not in _CODES_OF_DAMAGE:
                 raise
-        for each in filter(Path.exists, (path, _log_of(path))):
-            with each.open("rb") as file:
-                for offset in range(0, os.fstat(file.fileno()).st_size, _READ_BYTES):
-                    os.pread(file.fileno(), _READ_BYTES, offset)  # the call that SQLite makes
+        read_whole(path)
     return True
+
+
+def read_whole(path: Path) -> None:
+    """Reads the file and its log, to raise the OSError that SQLite would hide."""
+    for each in filter(Path.exists, (path, _log_of(path))):
+        with each.open("rb") as file:
+            for offset in range(0, os.fstat(file.fileno()).st_size, _READ_BYTES):
+                os.pread(file.fileno(), _READ_BYTES, offset)  # the call that SQLite makes
 
 
 def move_aside(path: Path, replacement: Path | None = None) -> Path:

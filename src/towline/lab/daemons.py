@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import random
 import resource
 import shutil
 import signal
@@ -12,6 +13,7 @@ from collections.abc import Callable
 
 from towline.host.services import Service
 from towline.lab import linux
+from towline.lab.disk_faults import FailingReads, flip_bits
 from towline.lab.machines import Machines, freeze, processes_of, send_signal
 from towline.lab.power import PowerSupply
 from towline.lab.record import Recorder
@@ -35,6 +37,8 @@ class Daemon:
         self._old_disk = machines.files.lab / "old-disks" / service.name
         self._holds = 0  # faults that keep it down
         self._fulls = 0  # faults that fill its disk
+        self._outages = 0  # faults that fail its reads
+        self._reads = FailingReads(machines.files.lab / "failing-reads" / service.name)
         self._killed = False
         self._power: PowerSupply | None = None
         self._meddling = asyncio.Lock()
@@ -52,13 +56,14 @@ class Daemon:
         else:
             self._disk.mkdir(parents=True, exist_ok=True)
             shown = {self._disk: self._disk} | ({files.queue(site): files.queue(site)} if kind == "agent" else {})
+        shown[self._reads.switch] = self._reads.switch
         arguments = self.service.command(self._machines.home)[1:]
         log_fd = self._open_log()
         try:
             identity = Identity(kind, str(index), site)
             prepare = self._power.plug_in if self._power else None
             self.pid = self._machines.run_python(
-                self.machine, arguments, identity, shown, log_fd, self._exited, prepare
+                self.machine, arguments, identity, shown, log_fd, self._exited, prepare, self._reads.environment
             )
         finally:
             os.close(log_fd)
@@ -89,8 +94,8 @@ class Daemon:
     def _exited(self, status: int) -> None:
         self.pid = None
         send_signal([self.machine], signal.SIGKILL)
-        self.unexpected_exits += not self._killed
-        self._record.note("daemon exited", daemon=self.name, status=status, expected=self._killed)
+        self.unexpected_exits += not (self._killed or self._outages)
+        self._record.note("daemon exited", daemon=self.name, status=status, expected=self._killed or self._outages > 0)
         self._record.at(self._record.now_s + (0.0 if self._killed else _RESTART_S), self.start)
 
     @property
@@ -152,6 +157,23 @@ class Daemon:
         come_back = await self.wipe()
         shutil.copytree(self._old_disk, self._disk, symlinks=True)
         return come_back
+
+    async def damage_disk(self, luck: random.Random) -> Callable[[], None]:
+        """While it is down, or it would go on from what it has in memory."""
+        async with self._meddling:
+            come_back = await self.kill()
+            files = [str(path.relative_to(self._disk)) for path in flip_bits(self._disk, luck)]
+            self._record.note("disk damaged", daemon=self.name, files=files[:20])
+        return come_back
+
+    def fail_reads(self) -> Callable[[], None]:
+        def mend() -> None:
+            self._outages -= 1
+            self._reads.set(self._disk if self._outages else None)
+
+        self._outages += 1
+        self._reads.set(self._disk)
+        return mend
 
     def fill_disk(self) -> Callable[[], None]:
         def free() -> None:

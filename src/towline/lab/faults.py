@@ -118,6 +118,10 @@ class Faults:
                 return [strike.daemon], [await self._daemon(strike).rewind()]
             case "disk_full":
                 return [strike.daemon], [self._daemon(strike).fill_disk()]
+            case "disk_damaged":
+                return [strike.daemon], [await self._daemon(strike).damage_disk(self._luck)]
+            case "disk_unreadable":
+                return [strike.daemon], [self._daemon(strike).fail_reads()]
             case "copy_disk":
                 self._daemon(strike).copy_disk()
                 return [strike.daemon], []

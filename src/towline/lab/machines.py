@@ -11,7 +11,7 @@ import signal
 import socket
 import subprocess
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -108,10 +108,12 @@ class Machines:
         log_fd: int,
         on_exit: OnExit,
         prepare: Callable[[], None] | None = None,
+        environment: Mapping[str, str] = {},
     ) -> int:
         """Of the home directory it sees the deployment, its own credential, and `shown`."""
         own = {path: path for path in (self.home.file, self.home.authority, self.home.credential(identity))}
-        return self.run(machine, [sys.executable, "-P", *arguments], own | shown, log_fd, on_exit, prepare)
+        command = [sys.executable, "-P", *arguments]
+        return self.run(machine, command, own | shown, log_fd, on_exit, prepare, environment)
 
     def run(
         self,
@@ -121,6 +123,7 @@ class Machines:
         log_fd: int = subprocess.DEVNULL,
         on_exit: OnExit | None = None,
         prepare: Callable[[], None] | None = None,
+        environment: Mapping[str, str] = {},
     ) -> int:
         """With `shown` None, the command sees the host's whole file system."""
         if machine.tmp is None:
@@ -147,7 +150,7 @@ class Machines:
                 stdin=subprocess.DEVNULL,
                 stdout=log_fd,
                 stderr=log_fd,
-                env={name: value for name, value in os.environ.items() if name not in _NOT_INHERITED},
+                env={name: value for name, value in os.environ.items() if name not in _NOT_INHERITED} | {**environment},
                 start_new_session=True,
                 preexec_fn=move_in,
             )

@@ -9,10 +9,12 @@ import msgspec
 
 from towline.protocol.base import Digest, Incarnation, Message, Record
 from towline.protocol.jobs import Stored
+from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.mirror import MirrorRequest
 from towline.protocol.transfers import Urgency
 
 MAX_DIGESTS = 4096  # in one request
+IN_DOUBT = -1  # in place of a size: the server may have the chunk, but cannot read it or cannot tell
 
 _Digest = Annotated[Digest, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 _Size = Annotated[int, msgspec.Meta(ge=0, le=4 << 20)]
@@ -43,11 +45,24 @@ class Keep(Record):
 
     roots: list[Stored]
     holds: list[Hold]
+    lasting: list[Digest] = []  # those of the roots that are whole at the site, and stay until a job is removed
 
 
 class Collected(Record):
     freed_bytes: int = 0
     incomplete: list[Digest] = []  # roots that should be whole at the site, and are not
+    doubtful: list[Digest] = []  # those with a part that is out of reach there
+    whole: list[Digest] = []  # those that were looked at, and are whole there
+    missed: list[Digest] = []  # those with a manifest that no site has; what they may have named was kept
+    obstacle: str | None = None  # why nothing was deleted
+    partial: bool = False  # some server took no part
+
+
+class DiskAge(Record):
+    """Shows that a server's disk has been replaced by an empty or an older one."""
+
+    identity: str  # drawn when its index was made
+    probes: int  # how many it has recorded
 
 
 class Usage(Record):
@@ -59,6 +74,10 @@ class Usage(Record):
     problem: str | None = None  # for a person
     highest_term: int = 0
     highest_revision: int = 0
+    disks: dict[int, DiskAge] = {}  # by server
+    unreadable: bool = False  # some of its chunks
+    failing: bool = False  # it is `full` because of an error, which freeing room would not mend
+    level: int = FIRST_LEVEL  # the lowest of its servers' releases
 
 
 class Claim(Message):
@@ -67,6 +86,7 @@ class Claim(Message):
     digests: Digests
     hold: Hold | None = None
     copy_to: Sites = []
+    with_doubts: bool = False  # the answer may hold IN_DOUBT
 
 
 class Put(Message):
@@ -124,6 +144,9 @@ class Mark(Message):
 
     ticket: str
     digests: Digests
+    lasting: bool = False  # they need no further marks until the next whole sweep
+    with_doubts: bool = False  # the answer also lists those that it cannot read, each after a "?"
+    missed_roots: Digests = []  # roots that must be kept, with a manifest that no site has
 
 
 class Leader(Record):
@@ -151,9 +174,13 @@ class CheckRoot(Message):
 
 
 class BeginCollection(Message):
-    """-> str: a ticket. From now on the server notes what is used."""
+    """-> str: a ticket. From now on the server notes what is used.
+
+    If SweepRecent may follow, the ticket ends in a slash and the first part of the ticket of the last sweep.
+    """
 
     leader: Leader
+    audit: bool = True  # it first compares its index with its disk
 
 
 class MarkRoots(Message):
@@ -162,16 +189,28 @@ class MarkRoots(Message):
     leader: Leader
     tickets: dict[int, str]
     roots: list[Stored]
+    lasting: list[Digest] = []
 
 
 class Marked(Record):
     servers: list[int]  # those that took every mark, and so may sweep
     incomplete: list[Digest]
     unread: list[Digest]  # roots with a manifest that no site has
+    doubtful: list[Digest] = []
+    whole: list[Digest] = []
+    obstacle: str | None = None
 
 
 class Sweep(Message):
     """-> int: the bytes freed."""
+
+    leader: Leader
+    ticket: str
+    holds: list[Hold]
+
+
+class SweepRecent(Message):
+    """-> int, as Sweep. It leaves alone what has been marked as lasting."""
 
     leader: Leader
     ticket: str
@@ -187,5 +226,5 @@ class GetUsage(Message):
 
 Request = (
     Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | Mark
-    | MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep | GetUsage | MirrorRequest
+    | MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep | SweepRecent | GetUsage | MirrorRequest
 )  # fmt: skip

@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from dataclasses import dataclass
 from typing import Any
 
 from towline.net.network import Network
@@ -18,6 +19,7 @@ from towline.protocol.store import (
     Marked,
     MarkRoots,
     Sweep,
+    SweepRecent,
     Usage,
 )
 from towline.store.api import StoreError
@@ -45,12 +47,27 @@ async def _ask_all(servers: Iterable[Server], request: Callable[[Server], Messag
     return answers
 
 
+@dataclass
+class _LastSweep:
+    """What the servers of a site remember, so that the next collection there can build on it."""
+
+    tickets: dict[Server, str]
+    lasting: set[Digest]  # the roots whose chunks a sweep of the recent ones would never free
+    whole: set[Digest]  # those of them that need no further marks
+
+    def is_followed_by(self, tickets: dict[Server, str]) -> bool:
+        claimed = {server: ticket.partition("/")[2] for server, ticket in tickets.items()}
+        return claimed == {server: ticket.partition("/")[0] for server, ticket in self.tickets.items()}
+
+
 class StoreAdmin:
     def __init__(self, network: Network, term: int, revision: Callable[[], int]) -> None:
         """One for each term. `revision` counts the writes that the control store has committed, in all terms."""
         self._fleet = Fleet(network)
         self._term, self._token = term, secrets.token_hex(8)
         self._revision, self._first_revision = revision, revision()
+        self._last_sweeps: dict[str, _LastSweep] = {}
+        self._copied: dict[str, set[Digest]] = {}  # by site: roots that may have new chunks, which need marks
 
     def _leader(self) -> Leader:
         return Leader(
@@ -68,7 +85,8 @@ class StoreAdmin:
                 asking = server.call(request, reply)
                 return await (server.promptly(asking) if tried <= prompt_tries else asking)
             except StoreError as error:
-                if tried == len(servers) or error.code != "unreachable" or not server.is_suspect():
+                another_may_do = error.code == "newer" or (error.code == "unreachable" and server.is_suspect())
+                if tried == len(servers) or not another_may_do:
                     raise
 
     async def make_durable(self, root: Digest, site: str, sources: Sequence[str], *, urgent: bool = False) -> int:
@@ -80,32 +98,53 @@ class StoreAdmin:
         request = MakeDurable(leader=self._leader(), root=root, sources=list(sources))
         last_resort = site in sources or len(self._fleet.search_order()) <= self._fleet.network.deployment.copies
         prompt_tries = len(self._fleet.servers(site)) - last_resort if urgent else 0
-        return int(await self._ask_any(site, root, request, int, prompt_tries))
+        try:
+            return int(await self._ask_any(site, root, request, int, prompt_tries))
+        finally:
+            self._copied.setdefault(site, set()).add(root)
 
     async def is_whole(self, root: Digest, site: str) -> bool:
         return bool(await self._ask_any(site, root, CheckRoot(leader=self._leader(), root=root), bool))
 
-    async def collect(self, site: str, keep: Callable[[], Awaitable[Keep]]) -> Collected:
+    async def collect(self, site: str, keep: Callable[[], Awaitable[Keep]], *, audit: bool = True) -> Collected:
         """Deletes what `keep` does not list, and finds the roots that need repair.
 
         `keep` is called once the servers have begun to note what is used. It must give the state at that time or
         later: whatever it then misses was started too late to have touched anything unnoticed.
+        Without `audit`, no disk is listed, and a lasting root that has been found whole is not looked at again.
         """
         servers = self._fleet.responsive(site) or self._fleet.servers(site)
-        tickets = await _ask_all(servers, lambda _: BeginCollection(leader=self._leader()), str)
+        last = self._last_sweeps.pop(site, None)
+        tickets = await _ask_all(servers, lambda _: BeginCollection(leader=self._leader(), audit=audit), str)
         kept = await keep()
-        by_index = {server.index: ticket for server, ticket in tickets.items()}
-        request = MarkRoots(leader=self._leader(), tickets=by_index, roots=kept.roots)
-        marked: Marked = await self._ask_any(site, secrets.token_hex(4), request, Marked)
-        if marked.unread and not {stored.root for stored in (await keep()).roots}.issuperset(marked.unread):
-            # Another site has collected such a root since, and a newer cut may name what it named here.
-            return Collected(incomplete=marked.incomplete)
-        freed = await _ask_all(
-            (server for server in tickets if server.index in marked.servers),
-            lambda server: Sweep(leader=self._leader(), ticket=tickets[server], holds=kept.holds),
-            int,
+        copied, lasting = self._copied.pop(site, set()), set(kept.lasting)
+        if last and (audit or not last.is_followed_by(tickets) or last.lasting - {each.root for each in kept.roots}):
+            last = None
+        settled = (last.whole & lasting) - copied if last else set()
+        request = MarkRoots(
+            leader=self._leader(),
+            tickets={server.index: ticket for server, ticket in tickets.items()},
+            roots=[stored for stored in kept.roots if stored.root not in settled],
+            lasting=[root for root in kept.lasting if root not in settled],
         )
-        return Collected(freed_bytes=sum(freed.values()), incomplete=marked.incomplete)
+        marked: Marked = await self._ask_any(site, secrets.token_hex(4), request, Marked)
+
+        def sweep(server: Server) -> Sweep | SweepRecent:
+            return (SweepRecent if last else Sweep)(leader=self._leader(), ticket=tickets[server], holds=kept.holds)
+
+        freed = await _ask_all((server for server in tickets if server.index in marked.servers), sweep, int)
+        if len(freed) == len(tickets):
+            whole = settled | lasting.intersection(marked.whole)
+            self._last_sweeps[site] = _LastSweep(tickets, lasting | (last.lasting if last else set()), whole)
+        return Collected(
+            freed_bytes=sum(freed.values()),
+            incomplete=marked.incomplete,
+            doubtful=marked.doubtful,
+            whole=marked.whole,
+            missed=marked.unread,
+            obstacle=marked.obstacle,
+            partial=len(freed) < len(self._fleet.servers(site)),
+        )
 
     async def usage(self, site: str, spanned: list[str] | None = None) -> Usage:
         return await site_usage(self._fleet, site, GetUsage(leader=self._leader(), spanned=spanned))
@@ -127,6 +166,10 @@ async def site_usage(fleet: Fleet, site: str, request: GetUsage | None = None) -
         free_bytes=sum(part.free_bytes for part in parts),
         sent_bytes=sum(part.sent_bytes for part in parts),
         full=all(part.full for part in parts),
+        unreadable=any(part.unreadable for part in parts),
+        failing=all(part.failing for part in parts),
+        disks={index: age for part in parts for index, age in part.disks.items()},
+        level=min(part.level for part in parts),
         servers_up=len(answers),
         problem="; ".join(filter(None, problems)) or None,
         highest_term=max(part.highest_term for part in parts),

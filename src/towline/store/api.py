@@ -18,13 +18,14 @@ from towline.protocol.base import Digest
 MAX_CHUNK_BYTES = 4 << 20
 
 Data = bytes | bytearray | memoryview
-ErrorCode = Literal["unreachable", "full", "lost", "invalid", "denied", "fenced", "behind"]
+ErrorCode = Literal["unreachable", "full", "lost", "invalid", "denied", "fenced", "behind", "newer"]
 
 
 class StoreError(Exception):
     """`unreachable` and `full` may pass. `lost`: every server that could have a whole copy says that it has none.
 
     `fenced`: a newer epoch or term has been seen. `behind`: the coordinator's state is older than one seen before.
+    `newer`: a later release wrote it. That never means that it is lost.
     """
 
     def __init__(self, text: str, code: ErrorCode = "unreachable") -> None:

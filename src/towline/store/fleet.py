@@ -5,6 +5,7 @@ same, so a search ends only when every server has answered. A suspect server is 
 """
 
 import asyncio
+import contextlib
 import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
@@ -16,11 +17,13 @@ from towline.host.clock import now_s
 from towline.host.tasks import Tasks, for_each
 from towline.net.network import Network
 from towline.protocol.base import Digest, Endpoint
-from towline.protocol.store import Claim
+from towline.protocol.store import IN_DOUBT, Claim
 from towline.store.api import Data, StoreError
 from towline.store.remote import Quiet, Server
+from towline.store.wire import Chunks, fit_messages
 
 _RETRY_EVERY_S = 0.25
+_ATTEMPTS_FOR_A_PERSON = 5
 MAX_PROMPT_DIGESTS = 256  # to give up wrongly on more would cost longer in copies than the wait
 
 T = TypeVar("T")
@@ -104,13 +107,18 @@ class Fleet:
         return sorted(self.servers(site), key=rank)
 
     async def patiently(self, attempt: Callable[[], Awaitable[T]]) -> T:
-        """Rides out the restart of a server or a gateway."""
+        """Rides out the restart of a server or a gateway.
+
+        A person's command has nobody to repeat it, so it also outlasts a few attempts that time out.
+        """
         give_up_at_s = now_s() + self.network.silence_s
+        attempts_owed = _ATTEMPTS_FOR_A_PERSON if self.network.identity.is_person else 1
         while True:
             try:
                 return await attempt()
             except StoreError as error:
-                if error.code != "unreachable" or now_s() > give_up_at_s:
+                attempts_owed -= 1
+                if error.code != "unreachable" or (attempts_owed <= 0 and now_s() > give_up_at_s):
                     raise
             await asyncio.sleep(_RETRY_EVERY_S)
 
@@ -161,21 +169,42 @@ class Fleet:
                 errors.append(error)
         raise not_found(digest, errors)
 
+    async def get_many(self, digests: Sequence[Digest], site: str) -> tuple[Chunks, list[StoreError]]:
+        """Those that one site has, in few requests. If there is no failure, it has none of the others."""
+        located, errors = await self.locate(digests, self.responsive(site))
+        errors += [StoreError(f"{server} is out of reach") for server in self.servers(site) if server.is_silent()]
+        held: dict[Server, dict[Digest, int]] = defaultdict(dict)
+        for digest, (server, size) in located.items():
+            held[server][digest] = size
+        found: Chunks = {}
+
+        async def fetch(server: Server) -> None:
+            with contextlib.suppress(StoreError):
+                for group in fit_messages(held[server]):
+                    found.update(await server.promptly(server.get(list(group))))
+
+        await for_each(held, fetch, len(held))
+        if len(found) < len(located):
+            errors.append(StoreError(f"the store at {site} did not send all that it has"))
+        return found, errors
+
     async def locate(
         self, digests: Sequence[Digest], servers: Sequence[Server], *, patient: bool = False
     ) -> tuple[dict[Digest, tuple[Server, int]], list[StoreError]]:
         """Asks the servers together, until each chunk is found. Gives holders and sizes, and the failures."""
         found: dict[Digest, tuple[Server, int]] = {}
         errors: list[StoreError] = []
-        request, patient = Claim(digests=list(digests)), patient or len(digests) > MAX_PROMPT_DIGESTS
+        request, patient = Claim(digests=list(digests), with_doubts=True), patient or len(digests) > MAX_PROMPT_DIGESTS
         waiting, enough = len(servers), asyncio.Event()
 
         async def ask(server: Server) -> None:
             nonlocal waiting
             try:
                 asking = server.call(request, dict[Digest, int])
-                for digest, size in (await (asking if patient else server.promptly(asking))).items():
-                    found.setdefault(digest, (server, size))
+                sizes = await (asking if patient else server.promptly(asking))
+                found.update((d, (server, size)) for d, size in sizes.items() if size != IN_DOUBT and d not in found)
+                if IN_DOUBT in sizes.values():
+                    errors.append(StoreError(f"{server} cannot read all that it holds"))
             except StoreError as error:
                 errors.append(error)
             finally:

@@ -11,7 +11,7 @@ import msgspec
 
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
-from towline.store.versioned import Versioned, decode_versioned
+from towline.store.versioned import Versioned
 
 MANIFEST_VERSION = 1
 MAX_PIECES = 256  # so a manifest holds up to 1 GiB
@@ -43,7 +43,17 @@ def _unpack(packed: bytes) -> list[Digest]:
 
 
 def _decode(data: Data) -> _Stored:
-    return decode_versioned(data, _Stored, MANIFEST_VERSION, name="manifest", it_has="a manifest has")
+    """A version or a field that this release does not know may name chunks, so it is never passed over."""
+    try:
+        fields = msgspec.msgpack.decode(data, type=dict[str, msgspec.Raw])
+        version = msgspec.msgpack.decode(data, type=Versioned).version
+        unknown = sorted(fields.keys() - set(_Stored.__struct_fields__))
+        if version != MANIFEST_VERSION or unknown:
+            what = f"the field {unknown[0][:40]!r}" if version == MANIFEST_VERSION else f"version {version}"
+            raise StoreError(f"a manifest has {what}, which this Towline does not read: upgrade it", "newer")
+        return msgspec.msgpack.decode(data, type=_Stored)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise StoreError(f"invalid manifest: {error}", "invalid") from None
 
 
 async def save_manifest(

@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks
-from towline.net.network import Network
+from towline.net.network import DIAL_LIMIT_S, Network
 from towline.protocol.base import Digest, Endpoint, Message
 from towline.protocol.store import Get
 from towline.store.api import Data, StoreError
@@ -115,7 +115,9 @@ class Server:
         if self._idle and not fresh:
             wire = self._idle.pop()[0]
         else:
-            link = await self._network.dial(self.endpoint, role="store", timeout_s=self._network.silence_s)
+            # A dial that has timed out may only have been starved, and would fare no better with the same limit.
+            limit_s = max(self._network.silence_s, DIAL_LIMIT_S if self._timed_out else 0.0)
+            link = await self._network.dial(self.endpoint, role="store", timeout_s=limit_s)
             wire = Wire(link, MAX_LEADER_HEADER_BYTES)
         try:
             answer = await wire.call(request, chunks)
@@ -144,7 +146,7 @@ class Server:
             self._probe_at_s, self._timed_out = now_s() + _PROBE_EVERY_S, isinstance(error, TimeoutError)
             self._quiet = False
             raise StoreError(f"{self} is out of reach: {error}") from None
-        self._probe_at_s, self._quiet, self._heard_at_s = None, False, now_s()
+        self._probe_at_s, self._quiet, self._timed_out, self._heard_at_s = None, False, False, now_s()
         if header.error:
             raise StoreError(decode(header.body, str), header.error)
         return header, found

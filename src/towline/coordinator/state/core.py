@@ -21,6 +21,7 @@ from towline.coordinator.state.ledger import Ledger
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.pilots import Pilots
 from towline.coordinator.state.retention import Retention
+from towline.coordinator.state.room import Room
 from towline.coordinator.state.submissions import Submissions
 from towline.coordinator.state.traffic import Traffic
 from towline.coordinator.state.upkeep import Upkeep
@@ -68,6 +69,7 @@ class Coordinator:
         self._retention = Retention(context, custody)
         self._upkeep = Upkeep(context, custody)
         self._lifecycle = Lifecycle(context, agents, custody, self._upkeep, self._traffic)
+        self._room = Room(context, custody, self._lifecycle)
         self._pilots = Pilots(context, self._lifecycle.runs.pilot_ended, self._lifecycle.runs.missing_pilots)
         self._submissions = Submissions(context, custody, self._retention)
         self.views = Views(context, agents, custody, self._lifecycle, self._traffic)
@@ -205,6 +207,7 @@ class Coordinator:
         self._pilots.tick()
         self._custody.tick()
         self._retention.tick()
+        self._room.tick()
         self._upkeep.tick(self._lifecycle.runs)
         self._submissions.tick()
         self._lifecycle.tick()
@@ -221,5 +224,7 @@ class Coordinator:
                 self._pilots.request(plan.site, plan.pilot, plan.nodes, plan.wall_s)
             case plans.ReleasePilot():
                 self._pilots.release(plan.pilot, plan.why)
+            case plans.CutJob() if not self._room.admit(plan):
+                pass
             case _:
                 self._lifecycle.follow(plan)

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.instructions import CallOff, MakeDurable
 from towline.coordinator.state.records import Copies
-from towline.protocol.base import Digest
+from towline.protocol.base import Digest, JobId
 from towline.protocol.jobs import Stored
 from towline.protocol.store import Usage
 from towline.protocol.transfers import Urgency
@@ -22,9 +22,23 @@ class Storage:
     """What the last probe of a site's storage showed."""
 
     usage: Usage = field(default_factory=Usage)
-    problem: str | None = None
+    fault: str | None = None
+    notices: dict[str, str] = field(default_factory=dict)  # by their subject
     down_since_s: float | None = None
     up_since_s: float = float("-inf")
+    probes: int = 0
+    replaced_at_s: float | None = None  # a disk has come back empty or older, and no audit has seen all of it since
+    lost_copies: bool = False  # since repair last had nothing to do
+    doubtful: set[Digest] = field(default_factory=set)  # roots with a part that is out of reach here
+    measured_since_s: float = float("-inf")  # `usage` shows the effect of a collection that began then
+    # These are set by `room.py`.
+    needs_room: bool = False  # the next collection cannot wait
+    keeps_caches: bool = True
+    freeable_bytes: int = 0
+
+    @property
+    def problem(self) -> str | None:
+        return "; ".join(filter(None, (self.fault, *self.notices.values()))) or None
 
     @property
     def reachable(self) -> bool:
@@ -58,6 +72,7 @@ class Custody:
         self._copies = context.ledger.copies
         self._needed = context.deployment.copies
         self.storage = {site: Storage() for site in context.deployment.storage_sites}
+        self.short_of_room: dict[JobId, str] = {}  # why, as `room.py` has found
         self.active: dict[Copying, None] = {}
         self._tickets: dict[int, tuple[Copying, str]] = {}
 
@@ -66,8 +81,21 @@ class Custody:
         return [site for site in copies.sites if site in self.storage] if copies else []
 
     def stored(self, root: Digest) -> Stored:
-        """Sites within reach come first."""
-        return Stored(root=root, sites=sorted(self.holders(root), key=lambda site: not self.storage[site].reachable))
+        """Sites within reach come first. One whose disk has just been replaced is named only for want of another."""
+        holders = self.holders(root)
+        holders = [site for site in holders if self.storage[site].replaced_at_s is None] or holders
+        return Stored(root=root, sites=sorted(holders, key=lambda site: not self.storage[site].reachable))
+
+    def is_safe(self, root: Digest) -> bool:
+        """Whether enough sites hold it, with nothing to suggest that one of them does not."""
+        sites = self._context.deployment.sites
+        return self._needed <= sum(
+            (storage := self.storage[site]).reachable
+            and storage.usage.servers_up >= len(sites[site].stores)
+            and storage.replaced_at_s is None
+            and root not in storage.doubtful
+            for site in self.holders(root)
+        )
 
     def is_lost(self, root: Digest) -> bool:
         return root in self._copies and self._copies[root].lost
@@ -77,7 +105,7 @@ class Custody:
 
     def hindrance(self, sources: Sequence[str]) -> str | None:
         """Why nothing written at these sites could become durable now."""
-        unfit = {site: each.problem for site, each in self.storage.items() if not each.reachable or each.usage.full}
+        unfit = {site: each.fault for site, each in self.storage.items() if not each.reachable or each.usage.full}
         if len(self.storage) - len(unfit) >= self._needed:
             unfit = {site: problem for site, problem in unfit.items() if site in sources}
         return "; ".join(filter(None, unfit.values())) or None

@@ -54,6 +54,7 @@ class Collect:
     """Answered by `Coordinator.collected`. On the way, the store asks for `Coordinator.keep`."""
 
     site: str
+    audit: bool  # it also checks that all which should be there is there
 
 
 @dataclass(slots=True)

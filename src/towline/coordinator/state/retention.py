@@ -82,6 +82,8 @@ class Retention:
 
         ended: dict[Digest, list[str]] = {}  # kept only where they are whole
         holds = [Hold.of_upload(name) for name in ledger.uploads]
+        being_read: set[Digest | None] = set(ledger.pins)
+        inputs: list[Digest] = []
         for root in ledger.pins:
             note(root)
         for copying in custody.active:
@@ -91,6 +93,7 @@ class Retention:
             if job.outcome is not None:
                 ended.update((root, custody.holders(root)) for root in counted)
                 continue
+            inputs += input_roots(ledger.specs[job.id])
             for root in counted:
                 note(root)
             for candidate in job.candidates:
@@ -98,14 +101,27 @@ class Retention:
             if job.ending:
                 note(job.ending.root, job.ending.sources)
             if (run := job.run) and not run.closed:
-                holds.append(Hold.of_cut(run.incarnation, run.stored_cut + 1 if run.stored_root else 0))
+                # A failed cut's hold has ended too. The lead builds no later cut on one that it could not store.
+                answered = max(run.stored_cut, run.answered_cut)
+                holds.append(Hold.of_cut(run.incarnation, answered + 1 if answered else 0))
+                if site in run.sites and run.phase == "starting":
+                    being_read.update([run.resume, *input_roots(ledger.specs[job.id])])
                 note(run.resume)
                 note(run.stored_root, run.stored_sites)
         for root in [root for root in ledger.copies if root not in live and root not in ended]:
             ledger.copies.drop(root)
         copies = self._context.deployment.copies  # a stray part of a damaged root may be what its repair needs
         kept = {root: sites for root, sites in ended.items() if site in sites or len(sites) < copies} | live
-        return Keep(roots=[Stored(root=root, sites=sites) for root, sites in kept.items()], holds=holds)
+        if not custody.storage[site].keeps_caches:
+            caches = {root for root, sites in live.items() if site not in sites and custody.is_safe(root)} - being_read
+            kept = {root: sites for root, sites in kept.items() if root not in caches}
+        changing = {copying.root for copying in custody.active}
+        lasting = [root for root in dict.fromkeys([*ended, *inputs]) if site in custody.holders(root)]
+        return Keep(
+            roots=[Stored(root=root, sites=sites) for root, sites in kept.items()],
+            holds=holds,
+            lasting=[root for root in lasting if root not in changing],
+        )
 
     def tick(self) -> None:
         now_s = self._context.now_s

@@ -1,23 +1,26 @@
 """Looking after the stores: probing them, collecting what is no longer needed, and rebuilding lost copies."""
 
-from dataclasses import dataclass
+import math
+from dataclasses import dataclass, field
 
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.custody import Copying, Custody
+from towline.coordinator.state.custody import Copying, Custody, Storage
 from towline.coordinator.state.instructions import Collect, Log, ProbeStorage
-from towline.coordinator.state.records import Copies
+from towline.coordinator.state.records import Copies, Job
 from towline.coordinator.state.retention import counted_roots
 from towline.coordinator.state.runs import Runs
 from towline.protocol.base import Digest
-from towline.protocol.store import Collected, Usage
+from towline.protocol.store import Collected, DiskAge, Usage
 from towline.protocol.transfers import Urgency
 from towline.scheduler.events import StorageChanged
 from towline.store.api import StoreError
 
-MAX_REPAIRS = 8
-AUDIT_LEASES = 30  # a store with no garbage is still walked this often, to find damage
+MAX_REPAIRS = 32
+LEAST_AUDIT_LEASES, MOST_AUDIT_LEASES = 30, 4320  # between two audits, which find damage: ten minutes to a day
+ROOTS_PER_AUDIT_LEASE = 20  # the more an audit costs, the rarer it is
 COLLECTION_DUTY = 0.25  # the most of its time that a store spends collecting
 GIVEN_UP_PATIENCES = 10  # copies at a site that has been away this long are made again elsewhere
+_OUTPUT_DESTROYED = "every copy of its output has since been destroyed"
 
 
 @dataclass
@@ -25,11 +28,17 @@ class _Chores:
     probe_at_s: float = 0.0
     probing: bool = False
     collecting_since_s: float | None = None
+    auditing: bool = False
+    collected_since_s: float = -math.inf  # when the last collection that has ended began
+    probing_after_s: float = -math.inf  # that time, as it was when the probe under way began
     took_s: float = 0.0  # the last collection
     rested_at_s: float = 0.0
     audit_at_s: float = 0.0
     garbage_marks: int = 0
     vanished_bytes: int = 0  # by how much more it has shrunk than collection explains
+    disks: dict[int, DiskAge] = field(default_factory=dict)
+    doubt_since_s: float | None = None
+    told: StorageChanged | None = None
 
 
 class Upkeep:
@@ -44,52 +53,121 @@ class Upkeep:
     def probed(self, site: str, result: Usage | StoreError) -> None:
         context, storage, chores = self._context, self._custody.storage[site], self._chores[site]
         chores.probing = False
-        was_reachable, before, old_problem = storage.reachable, storage.usage, storage.problem
+        storage.probes += 1
+        was_reachable, before, old_fault = storage.reachable, storage.usage, storage.fault
         if isinstance(result, Usage) and result.servers_up:
-            storage.usage, storage.down_since_s = result, None
+            storage.usage, storage.down_since_s, storage.measured_since_s = result, None, chores.probing_after_s
             storage.up_since_s = storage.up_since_s if was_reachable else context.now_s
-            storage.problem = result.problem or (f"the storage at {site} is full" if result.full else None)
+            storage.fault = result.problem or (f"the storage at {site} is full" if result.full else None)
             chores.vanished_bytes += max(0, before.stored_bytes - result.stored_bytes)
             shrunk = False
             if chores.collecting_since_s is None:
                 shrunk, chores.vanished_bytes = chores.vanished_bytes > 0, 0
-            if not was_reachable or shrunk or result.servers_up > before.servers_up:
+            replaced = self._note_disks(site, result.disks)
+            changed = result.servers_up != before.servers_up or result.unreadable != before.unreadable
+            if not was_reachable or shrunk or replaced or changed:
                 chores.audit_at_s = chores.rested_at_s = 0.0  # data may be down to one copy, which cannot wait
         else:
-            storage.problem = f"the storage at {site} is out of reach"
+            storage.fault = f"the storage at {site} is out of reach"
             storage.down_since_s = context.now_s if storage.reachable else storage.down_since_s
-        if storage.problem != old_problem:
-            context.instruct(Log("storage", storage.problem or f"the storage at {site} is well again"))
+        if storage.fault != old_fault:
+            context.instruct(Log("storage", storage.fault or f"the storage at {site} is well again"))
         if storage.reachable != was_reachable:
             self._wake_jobs()
-        if storage.reachable != was_reachable or storage.usage != before:
-            usage = storage.usage
-            writable = storage.reachable and not usage.full
-            quota_bytes = usage.stored_bytes + usage.free_bytes if usage.servers_up else None
-            context.tell(
-                StorageChanged(site=site, writable=writable, used_bytes=usage.stored_bytes, quota_bytes=quota_bytes)
-            )
+        usage = storage.usage
+        news = StorageChanged(
+            site=site,
+            writable=storage.reachable and not usage.full,
+            used_bytes=usage.stored_bytes,
+            quota_bytes=usage.stored_bytes + usage.free_bytes if usage.servers_up else None,
+            freeable_bytes=min(storage.freeable_bytes, usage.stored_bytes),
+        )
+        if news != chores.told:
+            chores.told = news
+            context.tell(news)
+
+    def _note_disks(self, site: str, disks: dict[int, DiskAge]) -> bool:
+        """Returns whether one has been replaced by an empty or an older one."""
+        known, storage = self._chores[site].disks, self._custody.storage[site]
+        replaced = [
+            index
+            for index, age in disks.items()
+            if index in known and (age.identity != known[index].identity or age.probes < known[index].probes)
+        ]
+        known.update((index, age) for index, age in disks.items() if age.probes or index in known)
+        if replaced:
+            storage.replaced_at_s = self._context.now_s
+            storage.notices["disk"] = f"store {replaced[0]} has an empty or an older disk, which is being checked"
+            self._context.instruct(Log("storage", f"at {site}, {storage.notices['disk']}"))
+        return bool(replaced)
 
     def collected(self, site: str, result: Collected | StoreError) -> None:
-        context, chores = self._context, self._chores[site]
-        took_s = context.now_s - (chores.collecting_since_s or context.now_s)
+        context, chores, storage = self._context, self._chores[site], self._custody.storage[site]
+        began_s = chores.collecting_since_s or context.now_s
         chores.collecting_since_s = None
         # One that was slow only because of an outage must not put off the next for longer still.
-        cost_s, chores.took_s = min(took_s, chores.took_s), took_s
+        cost_s, chores.took_s = min(context.now_s - began_s, chores.took_s), context.now_s - began_s
         chores.rested_at_s = context.now_s + max(context.timing.lease_s / 2, cost_s / COLLECTION_DUTY)
         if isinstance(result, StoreError):
-            chores.audit_at_s, chores.rested_at_s = 0.0, context.now_s + context.timing.lease_s / 2
+            chores.audit_at_s = 0.0 if chores.auditing else chores.audit_at_s
+            chores.garbage_marks, chores.rested_at_s = -1, context.now_s + context.timing.lease_s / 2
             context.instruct(Log("storage", f"could not collect at {site}: {result}"))
             return
         chores.vanished_bytes -= result.freed_bytes
+        chores.collected_since_s = began_s
+        if result.freed_bytes or storage.usage.full:
+            chores.probe_at_s = 0.0
+        if result.partial:  # it is tried again, since garbage is left and a server may be gone for good
+            chores.audit_at_s = min(chores.audit_at_s, context.now_s + context.timing.patience_s / 2)
+        elif chores.auditing and storage.replaced_at_s is not None and storage.replaced_at_s <= began_s:
+            storage.replaced_at_s = None
+            del storage.notices["disk"]
+        self._take_verdicts(site, result)
+        self._note_doubts(site, result)
+        self._explain_kept_garbage(storage, result)
+
+    def _take_verdicts(self, site: str, result: Collected) -> None:
+        context, custody = self._context, self._custody
         for root in result.incomplete:
-            if site in (holders := self._custody.holders(root)):
+            if site in (holders := custody.holders(root)):
                 context.instruct(Log("storage", f"the copy of {root[:12]} at {site} is damaged or gone"))
                 holders.remove(site)
+                custody.storage[site].lost_copies = True
                 context.ledger.copies.put(root, Copies(sites=holders))
                 self._survey_at_s = context.now_s
+        for root in filter(custody.is_lost, result.whole):  # as when a file system was not mounted for a while
+            context.ledger.copies.put(root, Copies(sites=[site]))
+            self._survey_at_s = context.now_s
+            for job in self._owners_of_output(root):
+                job.reason = (job.reason or "").replace(f"\n({_OUTPUT_DESTROYED})", "").replace(_OUTPUT_DESTROYED, "")
+                job.reason = job.reason or None
+                context.narrate(job, "found", f"its output is back at {site}")
         if result.incomplete:
             self._wake_jobs()
+
+    def _note_doubts(self, site: str, result: Collected) -> None:
+        """What is only out of reach is still held here. If that lasts, it is copied to where it can be read."""
+        context, chores, storage = self._context, self._chores[site], self._custody.storage[site]
+        storage.doubtful = set(result.doubtful)
+        if not storage.doubtful:
+            chores.doubt_since_s = None
+            return
+        chores.doubt_since_s = context.now_s if chores.doubt_since_s is None else chores.doubt_since_s
+        chores.audit_at_s = min(chores.audit_at_s, context.now_s + context.timing.patience_s / 2)
+
+    def _explain_kept_garbage(self, storage: Storage, result: Collected) -> None:
+        ledger, missed = self._context.ledger, set(result.missed)
+        jobs = ledger.jobs.values() if missed else ()
+        owners = [job.id for job in jobs if missed.intersection(counted_roots(job, ledger.specs[job.id]))]
+        storage.notices.pop("garbage", None)
+        if result.obstacle:
+            storage.notices["garbage"] = f"nothing is deleted while a manifest cannot be read: {result.obstacle}"
+        elif owners:
+            names = " ".join(owners[:5]) + (" ..." if len(owners) > 5 else "")
+            storage.notices["garbage"] = (
+                f"older data is not deleted, since no site has a manifest that may name it: `towline remove {names}` "
+                "gives that up"
+            )
 
     def recheck(self, root: Digest) -> None:
         """Someone could not read it. Finds out where it is whole, ahead of other repairs."""
@@ -111,6 +189,8 @@ class Upkeep:
                 self._tell_owners_of_lost_output(root)
             elif set(copying.done) - set(self._custody.holders(root)) or copying.durable:
                 self._custody.record(copying)
+            for site in copying.done:
+                self._custody.storage[site].doubtful.discard(root)
             if copying.lost or copying.durable:
                 self._custody.end(self._repairs.pop(root))
                 self._survey_at_s = min(self._survey_at_s, context.now_s)
@@ -122,15 +202,19 @@ class Upkeep:
         for site, chores in self._chores.items():
             if not chores.probing and now_s >= chores.probe_at_s:
                 chores.probing, chores.probe_at_s = True, now_s + lease_s / 4
+                chores.probing_after_s = chores.collected_since_s
                 spanning = (active.sites for active in runs.active.values() if len(active.sites) > 1)
                 context.instruct(ProbeStorage(site, sorted({name for sites in spanning for name in sites})))
-            wanted = now_s >= chores.audit_at_s or chores.garbage_marks != context.garbage_marks
-            storage = self._custody.storage[site]
+            storage, audit = self._custody.storage[site], now_s >= chores.audit_at_s
+            wanted = (audit or chores.garbage_marks != context.garbage_marks) and now_s >= chores.rested_at_s
             ready = storage.reachable and storage.usage.servers_up and chores.collecting_since_s is None
-            if wanted and ready and now_s >= chores.rested_at_s:
+            if ready and (wanted or storage.needs_room):
                 chores.collecting_since_s, chores.garbage_marks = now_s, context.garbage_marks
-                chores.audit_at_s = now_s + AUDIT_LEASES * lease_s
-                context.instruct(Collect(site))
+                chores.auditing, storage.needs_room = audit, False
+                if audit:
+                    leases = len(context.ledger.copies) / ROOTS_PER_AUDIT_LEASE
+                    chores.audit_at_s = now_s + min(max(leases, LEAST_AUDIT_LEASES), MOST_AUDIT_LEASES) * lease_s
+                context.instruct(Collect(site, audit))
         if now_s >= self._survey_at_s:
             self._survey_at_s = now_s + lease_s
             self._survey()
@@ -145,12 +229,24 @@ class Upkeep:
             for root, copies in ledger.copies.items()
             if not copies.lost and len(present.intersection(copies.sites)) < context.deployment.copies
         }
+        for site, chores in self._chores.items():
+            if chores.doubt_since_s is not None and chores.doubt_since_s < context.now_s - context.timing.patience_s:
+                short.update(root for root in custody.storage[site].doubtful if not custody.is_lost(root))
+        for storage in custody.storage.values():
+            storage.notices.pop("repair", None)
         if not short and not self._repairs:
             return
         jobs = sorted(ledger.jobs.values(), key=lambda job: job.outcome is not None)
         needed = dict.fromkeys(root for job in jobs for root in counted_roots(job, ledger.specs[job.id]))
         for root in [root for root in self._repairs if root not in needed]:
             custody.end(self._repairs.pop(root))
+        if count := len(short & needed.keys()):
+            lacking = [storage for storage in custody.storage.values() if storage.doubtful or storage.lost_copies]
+            for storage in lacking or custody.storage.values():
+                storage.notices["repair"] = f"repairing: {count:,} inputs, checkpoints or outputs lack a copy"
+        else:
+            for storage in custody.storage.values():
+                storage.lost_copies = False
         # One that is stuck stays, and tries again by itself, but must not keep the others waiting.
         stuck = sum(copying.trouble is not None for copying in self._repairs.values())
         room = min(MAX_REPAIRS + stuck, 32 * MAX_REPAIRS) - len(self._repairs)
@@ -169,8 +265,9 @@ class Upkeep:
         self._context.due.update(dict.fromkeys(job.id for job in jobs if job.outcome is None))
 
     def _tell_owners_of_lost_output(self, root: Digest) -> None:
-        for job in self._context.ledger.jobs.values():
-            if job.output == root:
-                news = "every copy of its output has since been destroyed"
-                job.reason = f"{job.reason}\n({news})" if job.reason else news
-                self._context.narrate(job, "lost", news)
+        for job in self._owners_of_output(root):
+            job.reason = f"{job.reason}\n({_OUTPUT_DESTROYED})" if job.reason else _OUTPUT_DESTROYED
+            self._context.narrate(job, "lost", _OUTPUT_DESTROYED)
+
+    def _owners_of_output(self, root: Digest) -> list[Job]:
+        return [job for job in self._context.ledger.jobs.values() if job.output == root]

@@ -51,8 +51,8 @@ class Views:
             setbacks = f"it has restarted {job.setbacks} times with no checkpoint between, last because {job.setback}"
         if active.run.phase == "starting":
             return "starting", setbacks
-        trouble = lifecycle.checkpoints.trouble(job) or self._custody.hindrance(active.sites)
-        if trouble:
+        trouble = self._custody.short_of_room.get(job.id) or lifecycle.checkpoints.trouble(job)
+        if trouble := trouble or self._custody.hindrance(active.sites):
             return "running", f"no checkpoint can count: {trouble}"
         return "running", f"its last cut failed: {active.cut_problem}" if active.cut_problem else setbacks
 

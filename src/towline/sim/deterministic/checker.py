@@ -86,9 +86,8 @@ class Checker:
     def swept(self, site: str, deleted: set[Digest]) -> None:
         stores, history = self._stores, self._commits.history
         for name, root in history.needed():
-            if site in history.holders.get(root, ()) and deleted.intersection(stores.contents[root].chunks):
-                useless = not stores.vanished.isdisjoint(stores.contents[root].manifests)
-                require(useless, f"{site} collected data of {name}")
+            if site in history.holders.get(root, ()):
+                require(deleted.isdisjoint(stores.contents[root].chunks), f"{site} collected data of {name}")
         for job in self.jobs.values():
             if job.run and job.run.resume and job.run.phase == "starting":
                 intact = not stores.missing(job.run.resume) or stores.was_destroyed(job.run.resume)
@@ -144,7 +143,9 @@ class Checker:
             whole = sum(stores.is_whole(root, site) for site in stores.servers)
             if whole < self._world.deployment.copies and not self._stores.was_destroyed(root):
                 return f"data of job {job} has {whole} whole copies"
-        for site in stores.servers:
+        roots = (root for _, root in self._commits.history.needed())
+        may_name_anything = any(stores.vanished.intersection(stores.contents[root].manifests) for root in roots)
+        for site in () if may_name_anything else stores.servers:
             if garbage := stores.chunks_at(site) - needed:
                 return f"{site} keeps {len(garbage)} chunks that nothing needs"
         for site, queue in self._world.queues.items():

@@ -109,7 +109,9 @@ class Commits:
         self.history.counted[job.id] = counted
         if job.outcome is None:
             for root in set(counted[-2:]).difference(checkpoint.root for checkpoint in job.kept):
-                require(self._stores.was_destroyed(root), f"job {job.id} let one of its newest two checkpoints go")
+                made_room = root != counted[-1] and self._stores.was_full() and self._is_durable(counted[-1])
+                let_go = not (made_room or self._stores.was_destroyed(root))
+                require(not let_go, f"job {job.id} let one of its newest two checkpoints go")
 
     def _judge_candidates(self, job: Job) -> None:
         stores = self._stores
@@ -134,8 +136,14 @@ class Commits:
         skipped = counted[counted.index(job.run.resume) + 1 :] if job.run.resume else counted
         for root in skipped:
             # One older than the newest two may have been deleted before those were destroyed.
-            require(root not in counted[-2:] or self._stores.was_destroyed(root), f"job {job.id} skipped a checkpoint")
+            may_be_kept = root in counted[-1 if self._stores.was_full() else -2 :]
+            require(not may_be_kept or self._stores.was_destroyed(root), f"job {job.id} skipped a checkpoint")
         self.history.resumes[job.id] = job.run.resume
+
+    def _is_durable(self, root: Digest) -> bool:
+        """Or it was, as far as the coordinator could know."""
+        whole = sum(self._stores.is_whole(root, site) for site in self._stores.servers)
+        return whole >= self._world.deployment.copies or self._stores.was_damaged(root)
 
     def _require_durable(self, root: Digest, what: str) -> None:
         """A fault may strike a disk between its answer and the commit."""

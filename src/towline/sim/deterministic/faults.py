@@ -55,6 +55,9 @@ class Faults:
             "store_freeze": lambda site, for_s: self._server(site).host.freeze(for_s),
             "storage_full": self._fill_storage,
             "storage_damaged": self._damage_storage,
+            "storage_rots": lambda site, for_s: world.stores.damage(site, 0.2, silently=True),
+            "storage_unreadable": self._fail_reads,
+            "store_facts_damaged": lambda site, for_s: self._server(site).damage_facts(for_s / 4),
         }
 
     def storm(self, for_s: float) -> None:
@@ -231,6 +234,12 @@ class Faults:
     def _stop_storage(self, site: str, for_s: float) -> None:
         for server in self._world.stores.servers[site]:
             server.stop(for_s)
+
+    def _fail_reads(self, site: str, for_s: float) -> None:
+        """EIO, as from a parallel file system that has lost touch with some of its servers. Nothing is damaged."""
+        for server in self._world.stores.servers[site]:
+            server.disk.failing_until_s = self._kernel.now_s + for_s
+            server.disk.failing_share = self._draw.choice([0.5, 1.0])
 
     def _fill_storage(self, site: str, for_s: float) -> None:
         for server in self._world.stores.servers[site]:

@@ -64,7 +64,7 @@ _STAND_INS: list[tuple[object, object]] = [
     (tempfile, SimpleNamespace(mkdtemp=lambda prefix, dir: dir)),
     (directories.remove_tree, _nothing),
     (disk.sync_directory, _nothing),
-    (index._connect, disks.connect),
+    (index.connect, disks.connect),
     # The ranks, and the parts of a proxy that touch them
     (cores.CoreClaim, lambda *_: SimpleNamespace(cores=[], release=_nothing)),
     (page.NodePage, ranks.Page),

@@ -7,15 +7,17 @@ from typing import TYPE_CHECKING, cast
 
 from towline.protocol.base import Digest
 from towline.protocol.identity import Identity
-from towline.protocol.store import MakeDurable, MarkRoots, Put, Request, Sweep
+from towline.protocol.store import MakeDurable, MarkRoots, Put, Request, Sweep, SweepRecent
 from towline.sim.deterministic.cuts import Contents
 from towline.sim.deterministic.disks import Disk
 from towline.sim.deterministic.fencing import Fencing
 from towline.sim.deterministic.kernel import Host
 from towline.sim.deterministic.links import Network, pause
 from towline.store.fleet import Fleet
+from towline.store.server.chunk_store import ChunkStore
+from towline.store.server.daemon import make_sure
 from towline.store.server.requests import Requests
-from towline.store.server.shelf import Shelf
+from towline.store.server.scrub import scrub
 from towline.store.wire import Chunks
 
 if TYPE_CHECKING:
@@ -23,8 +25,8 @@ if TYPE_CHECKING:
 
 
 class _WatchedRequests(Requests):
-    def __init__(self, world: "World", server: "StoreServer", fleet: Fleet, shelf: Shelf) -> None:
-        super().__init__(fleet, shelf)
+    def __init__(self, world: "World", server: "StoreServer", fleet: Fleet, store: ChunkStore) -> None:
+        super().__init__(fleet, store)
         self._world, self._server = world, server
 
     async def _answer(self, peer: Identity, request: Request, chunks: Chunks) -> object:
@@ -33,7 +35,7 @@ class _WatchedRequests(Requests):
             await pause(server.host, draw.expovariate(1 / world.copy_s))
         elif isinstance(request, MarkRoots):
             await pause(server.host, draw.expovariate(draw.choice(world.marking_rates)))
-        if isinstance(request, MakeDurable | Put | MarkRoots | Sweep):
+        if isinstance(request, MakeDurable | Put | MarkRoots | Sweep | SweepRecent):
             world.faults.tempt(server.host, 0.3)
         staleness = server.fencing.arrived(request)
         answer = await super()._answer(peer, request, chunks)
@@ -59,18 +61,25 @@ class StoreServer:
         self._down_until_s = max(self._down_until_s, kernel.now_s + for_s)
         kernel.nature.after(for_s, self._start)
 
+    def damage_facts(self, for_s: float) -> None:
+        self.stop(for_s)
+        self.disk.damage_facts()
+        self.fencing = Fencing(self.host.name)
+
     def _start(self) -> None:
         if not self.host.up and self._world.kernel.now_s >= self._down_until_s:
             self.host.start(self._serve)
 
     async def _serve(self) -> None:
         network = Network(self._world, self.host, self._identity)
-        shelf = Shelf(cast(Path, self.disk), self.disk, None)
-        await shelf.adopt_strays()
+        store = ChunkStore(cast(Path, self.disk), self.disk, self._config.quota_bytes)
+        store.index.load()
         fleet = Fleet(network)
+        fleet.background.start(make_sure(store))
+        fleet.background.start(scrub(store, self._world.deployment.timing.lease_s, metered=False))
         if self._world.stores_watch:
             fleet.watch()
-        network.serve(self._config.address, _WatchedRequests(self._world, self, fleet, shelf).serve)
+        network.serve(self._config.address, _WatchedRequests(self._world, self, fleet, store).serve)
         await asyncio.Event().wait()
 
 
@@ -99,6 +108,11 @@ class Stores:
     def is_whole(self, root: Digest, site: str) -> bool:
         return not self.missing(root, [site])
 
+    def was_full(self) -> bool:
+        """Only then may a job's older checkpoint be given up."""
+        has_quota = any(each.quota_bytes for site in self._world.deployment.sites.values() for each in site.stores)
+        return has_quota or any(server.disk.full_until_s for each in self.servers.values() for server in each)
+
     def was_damaged(self, root: Digest) -> bool:
         return not self.destroyed.keys().isdisjoint(self.contents[root].chunks)
 
@@ -108,18 +122,19 @@ class Stores:
             self.destroyed.keys() & self.missing(root) or self.vanished.intersection(self.contents[root].chunks)
         )
 
-    def damage(self, site: str, share: float) -> None:
+    def damage(self, site: str, share: float, *, silently: bool = False) -> None:
         """With a share of 1, the servers come back with empty disks."""
         for server in self.servers[site]:
-            self.destroy(server, [chunk for chunk in server.disk.chunks if self._kernel.chance(share)])
+            chunks = [chunk for chunk in server.disk.chunks if self._kernel.chance(share)]
+            self.destroy(server, chunks, silently=silently)
             if share == 1:
                 server.stop(self._kernel.random.uniform(0.1, 3))
                 server.disk.wipe()
                 server.fencing = Fencing(server.host.name)
 
-    def destroy(self, server: StoreServer, chunks: list[Digest]) -> None:
+    def destroy(self, server: StoreServer, chunks: list[Digest], *, silently: bool = False) -> None:
         for chunk in chunks:
-            server.disk.damage(chunk)
+            server.disk.damage(chunk, silently=silently)
             self.destroyed.setdefault(chunk, set()).add(server.host.site)
             if not any(chunk in other.disk.chunks for others in self.servers.values() for other in others):
                 self.vanished.add(chunk)

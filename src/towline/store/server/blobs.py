@@ -6,9 +6,10 @@ import fcntl
 import itertools
 import mmap
 import os
+import re
 import secrets
 import shutil
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Protocol
 
@@ -19,6 +20,7 @@ from towline.store.pool import borrow
 
 _FILES_PER_DIRECTORY = 4096
 _LEAST_DIRECT_BYTES = 1 << 20
+_BLOB_NAME = re.compile(r"(?:[0-9a-f]+-[0-9]+/)?([0-9a-f]{64})\.[0-9a-f]+")
 
 
 class Blobs(Protocol):
@@ -39,16 +41,29 @@ class Blobs(Protocol):
 
     def delete(self, name: str) -> None: ...
 
-    def names(self) -> Iterator[str]: ...
+    def listing(self) -> dict[str, tuple[int, str]]:
+        """The size and the stamp of every blob. The stamp is empty if they cannot be read."""
 
-    def adopt(self, name: str) -> int:
-        """Makes durable a blob that an earlier run wrote but did not index, and returns its size."""
+    def adopt(self, names: Iterable[str]) -> None:
+        """Syncs blobs that an earlier run wrote but did not index."""
 
     def free_bytes(self) -> int | None: ...
 
 
 def blob_name(digest: Digest) -> str:
     return f"{digest}.{secrets.token_hex(6)}"
+
+
+def digest_in_name(name: str) -> Digest | None:
+    return match[1] if (match := _BLOB_NAME.fullmatch(name)) else None
+
+
+def _open_unnoticed(path: str, flags: int) -> int:
+    """Leaves the access time alone: a centre may take a scrub that renews it for a way round its purge."""
+    try:
+        return os.open(path, flags | os.O_NOATIME)
+    except PermissionError:  # the file is another account's
+        return os.open(path, flags)
 
 
 def _stamp(status: os.stat_result) -> str:
@@ -116,7 +131,7 @@ class DiskBlobs:
             self._settled |= directories
 
     def read(self, name: str, *, cached: bool = True) -> Data:
-        with (self._path / name).open("rb") as file:
+        with open(self._path / name, "rb", opener=None if cached else _open_unnoticed) as file:
             if not cached:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
             if (size_bytes := os.fstat(file.fileno()).st_size) > MAX_CHUNK_BYTES:
@@ -132,15 +147,23 @@ class DiskBlobs:
     def delete(self, name: str) -> None:
         (self._path / name).unlink(missing_ok=True)
 
-    def names(self) -> Iterator[str]:
-        for directory in self._path.iterdir():
-            if directory.is_dir():
-                yield from (f"{directory.name}/{name}" for name in os.listdir(directory))
+    def listing(self) -> dict[str, tuple[int, str]]:
+        found = {}
+        for directory in filter(Path.is_dir, self._path.iterdir()):
+            for name in os.listdir(directory):
+                try:
+                    status = os.stat(f"{directory}/{name}")
+                    found[f"{directory.name}/{name}"] = status.st_size, _stamp(status)
+                except FileNotFoundError:
+                    pass
+                except OSError:
+                    found[f"{directory.name}/{name}"] = 0, ""
+        return found
 
-    def adopt(self, name: str) -> int:
-        with (self._path / name).open("rb") as file:
-            os.fsync(file.fileno())
-            return os.fstat(file.fileno()).st_size
+    def adopt(self, names: Iterable[str]) -> None:
+        for name in names:
+            with contextlib.suppress(FileNotFoundError), (self._path / name).open("rb") as file:
+                os.fsync(file.fileno())
 
     def free_bytes(self) -> int:
         """Leaves room for the index, which must be able to record deletions."""

@@ -15,7 +15,7 @@ from towline.protocol.store import Hold
 from towline.store.api import Data, StoreError
 from towline.store.fleet import Fleet, not_found
 from towline.store.remote import IDLE_S, Server
-from towline.store.server.shelf import Shelf
+from towline.store.server.chunk_store import ChunkStore
 from towline.store.wire import Chunks, fit_messages
 
 _WRITES_AT_ONCE = 16  # for each site, beside its streams
@@ -44,8 +44,8 @@ class _Inflow:
 
 
 class Puller:
-    def __init__(self, fleet: Fleet, shelf: Shelf, site: str, streams_from: Callable[[str], int]) -> None:
-        self._fleet, self._shelf, self._site = fleet, shelf, site
+    def __init__(self, fleet: Fleet, store: ChunkStore, site: str, streams_from: Callable[[str], int]) -> None:
+        self._fleet, self._store, self._site = fleet, store, site
         self._inflows = {other: _Inflow(streams_from(other)) for other in fleet.search_order()}
         self._arriving: dict[Digest, asyncio.Event] = {}
         self._keeping = asyncio.Semaphore(_WRITES_AT_ONCE)
@@ -62,12 +62,14 @@ class Puller:
             over.set()
 
     async def read_through(self, digest: Digest, sources: Sequence[str]) -> Data:
-        if found := await self._shelf.read([digest]):
-            return found[digest]
+        with contextlib.suppress(StoreError):  # another site may serve what this disk cannot
+            if found := await self._store.read([digest]):
+                return found[digest]
         while digest in self._arriving:
             await self._arriving[digest].wait()
-            if found := await self._shelf.read([digest]):
-                return found[digest]
+            with contextlib.suppress(StoreError):
+                if found := await self._store.read([digest]):
+                    return found[digest]
         with contextlib.ExitStack() as bringing:
             bringing.enter_context(self._bringing([digest]))
             with contextlib.suppress(StoreError):  # it may be at another server here, or have just arrived
@@ -84,7 +86,7 @@ class Puller:
     async def _keep(self, chunks: Chunks, bringing: contextlib.ExitStack) -> None:
         """The reader does not wait for the disk, and a full store still serves reads."""
         with bringing, contextlib.suppress(StoreError):
-            await self._shelf.write(chunks, None)
+            await self._store.write(chunks, None)
 
     def warm_up(self, site: str) -> None:
         """A connection through two gateways takes eight round trips. Probes that overlap each leave one behind."""
@@ -98,7 +100,7 @@ class Puller:
     async def take_offer(self, source: Server, sizes: dict[Digest, int], hold: Hold) -> None:
         """Returns once the fetches are in line. One that fails, or finds no place, is dropped: it only saves time."""
         if missing := await self._missing_at_site(list(sizes), hold):
-            self._shelf.require_room(sizes[missing[0]])
+            self._store.require_room(sizes[missing[0]])
             inflow = self._inflows[source.site]
             for group in fit_messages({digest: sizes[digest] for digest in missing}):
                 inflow.offered.append(((source, group), hold))
@@ -140,7 +142,7 @@ class Puller:
         return [digest for digest in missing if digest not in beside]
 
     async def _missing(self, digests: Sequence[Digest], hold: Hold | None) -> list[Digest]:
-        have = await self._shelf.claim(digests, hold)
+        have = await self._store.claim(digests, hold)
         return [digest for digest in dict.fromkeys(digests) if digest not in have]
 
     async def _plan(
@@ -177,7 +179,7 @@ class Puller:
             mine = [digest for digest in sizes if digest not in self._arriving]
             with self._bringing(mine):
                 if wanted := await self._missing(mine, None):
-                    room_bytes = self._shelf.require_room(sizes[wanted[0]])
+                    room_bytes = self._store.require_room(sizes[wanted[0]])
                     totals = itertools.accumulate(sizes[digest] for digest in wanted)
                     wanted = wanted[: sum(total <= room_bytes for total in totals)]
                     try:
@@ -186,7 +188,7 @@ class Puller:
                     except StoreError as error:
                         return error
                     # A source that sends too few has found its copies damaged, and will not offer them again.
-                    await self._shelf.write(chunks, hold)
+                    await self._store.write(chunks, hold)
         for over in others:
             await over.wait()
         return None

@@ -13,16 +13,18 @@ from towline.protocol.identity import Identity
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet
 from towline.store.server.blobs import Blobs, DiskBlobs
+from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.requests import Requests
+from towline.store.server.salvage import salvage
 from towline.store.server.scrub import scrub
-from towline.store.server.shelf import Shelf
 
 _WATCH_EVERY_S = 1.0
+_FIRST_CHECK_S = 2.0  # a server that needs longer to check its disk serves meanwhile
 
 log = logging.getLogger(__name__)
 
 
-def _open_shelf(home: Home, config: StoreConfig, name: str) -> Shelf:
+def _open_store(home: Home, config: StoreConfig, name: str, suspect: bool) -> ChunkStore:
     path = home.resolve(config.path)
     created = [directory for directory in (path, *path.parents) if not directory.exists()]
     path.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -35,36 +37,52 @@ def _open_shelf(home: Home, config: StoreConfig, name: str) -> Shelf:
         blobs = S3Blobs(config.s3_url, config.s3_endpoint, name)
     else:
         blobs = DiskBlobs(path / "chunks")
-    return Shelf(path, blobs, config.quota_bytes)
+    return ChunkStore(path, blobs, config.quota_bytes, suspect=suspect)
 
 
-async def _watch(shelf: Shelf, requests: Requests) -> None:
-    """Returns once the index is removed or damaged."""
+async def make_sure(store: ChunkStore) -> None:
+    """Goes on trying, since until then the server cannot say that it lacks a chunk, and collects nothing."""
+    while not store.is_sure and not store.index.broken:
+        try:
+            await store.index.check()
+            await salvage(store.index)
+            await store.reconcile(verify=False)
+        except StoreError as error:
+            log.warning("the disk cannot be checked yet: %s", error)
+            await asyncio.sleep(5 * _WATCH_EVERY_S)
+
+
+async def _watch(store: ChunkStore, requests: Requests) -> None:
+    """Returns once the index is removed or cannot be read."""
     noted_bytes = requests.sent_bytes
-    while not shelf.index.broken:
+    while not store.index.broken:
         await asyncio.sleep(_WATCH_EVERY_S)
         with contextlib.suppress(StoreError):
-            shelf.index.check_present()
+            store.index.check_present()
             if noted_bytes != requests.sent_bytes:
-                await shelf.index.note("sent_bytes", noted_bytes := requests.sent_bytes)
+                await store.index.note("sent_bytes", noted_bytes := requests.sent_bytes)
 
 
-async def _serve_shelf(network: Network, config: StoreConfig) -> None:
+async def _serve_store(network: Network, config: StoreConfig, *, suspect: bool) -> None:
+    """Returns once the index must be examined. Raises OSError if the storage cannot be opened."""
     async with contextlib.AsyncExitStack() as stack:
+        store = await asyncio.to_thread(_open_store, network.home, config, str(network.identity), suspect)
+        stack.push_async_callback(store.close)
         try:
-            shelf = await asyncio.to_thread(_open_shelf, network.home, config, str(network.identity))
-            stack.push_async_callback(shelf.close)
-            await shelf.adopt_strays()
-        except (OSError, StoreError) as error:
-            raise Refusal(f"{network.identity} cannot open its storage: {error}") from None
+            await asyncio.to_thread(store.index.load)
+        except StoreError:
+            return
         fleet = Fleet(network)
         stack.push_async_callback(fleet.close)
+        await asyncio.wait([fleet.background.start(make_sure(store))], timeout=_FIRST_CHECK_S)
+        if store.index.broken:
+            return
         fleet.watch()
-        requests = Requests(fleet, shelf)
+        requests = Requests(fleet, store)
         stack.callback((await network.listen(config.address, requests.serve)).close)
-        fleet.background.start(scrub(shelf, network.deployment.timing.lease_s, metered=bool(config.s3_url)))
-        log.info("serving", extra={"address": config.address, "stored_bytes": shelf.stored_bytes})
-        await _watch(shelf, requests)
+        fleet.background.start(scrub(store, network.deployment.timing.lease_s, metered=bool(config.s3_url)))
+        log.info("serving", extra={"address": config.address, "stored_bytes": store.stored_bytes})
+        await _watch(store, requests)
 
 
 async def serve(home: Home, site: str, index: int) -> None:
@@ -72,6 +90,15 @@ async def serve(home: Home, site: str, index: int) -> None:
     if not 0 <= index < len(stores):
         raise Refusal(f"{home.file} has no store {index} at {site}")
     network = Network(home, Identity("store", str(index), site))
+    try:
+        await _serve_store(network, stores[index], suspect=False)
+    except OSError as error:
+        raise Refusal(f"{network.identity} cannot open its storage: {error}") from None
     while True:
-        await _serve_shelf(network, stores[index])
-        log.error("the index was removed or damaged; starting again from what is on the disk")
+        log.error("the index was removed or cannot be read; examining what is on the disk")
+        try:
+            await _serve_store(network, stores[index], suspect=True)
+        except OSError as error:
+            log.error("the storage cannot be read; nothing is deleted: %s", error)
+            await asyncio.sleep(_WATCH_EVERY_S)
+        await asyncio.sleep(_WATCH_EVERY_S / 10)

@@ -10,7 +10,7 @@ from towline.store.server.index import Index
 class Fence:
     def __init__(self, index: Index) -> None:
         self._index = index
-        facts = dict(index.query("SELECT key, value FROM facts"))
+        facts = index.facts
         self.leader = msgspec.json.decode(facts["leader"], type=Leader) if "leader" in facts else None
         self._epochs = {key.removeprefix("epoch/"): value for key, value in facts.items() if key.startswith("epoch/")}
 

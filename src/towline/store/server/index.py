@@ -2,6 +2,9 @@
 
 Changes take effect in the order in which they were asked for. All that wait together share one commit, and so one
 fsync. Readers see only what is committed.
+
+SQLite reports a failed read as corruption, so such a report only makes the index `broken`: it serves nothing until it
+has been examined. It is replaced only on proof of damage, and what can still be read of it is kept (`salvage.py`).
 """
 
 import asyncio
@@ -10,22 +13,40 @@ import sqlite3
 import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 from typing import Any, TypeVar
 
+from blake3 import blake3
+
 from towline.host.disk import sync_directory
+from towline.host.sqlite import is_damaged, move_aside
 from towline.protocol.base import Refusal
 from towline.store.api import StoreError
 
-INDEX_VERSION = 1
-_SCHEMA = f"""
-BEGIN;
-CREATE TABLE chunks (digest TEXT PRIMARY KEY, size INTEGER NOT NULL, blob TEXT, stamp TEXT, data BLOB);
-CREATE TABLE held (name TEXT, epoch INTEGER, cut INTEGER, digest TEXT, PRIMARY KEY (name, epoch, cut, digest))
-    WITHOUT ROWID;
-CREATE TABLE facts (key TEXT PRIMARY KEY, value) WITHOUT ROWID;
-PRAGMA user_version = {INDEX_VERSION};
-COMMIT;
+INDEX_VERSION = 2
+# Each takes the index from the version at its position to the next.
+_MIGRATIONS = [
+    """
+    CREATE TABLE chunks (digest TEXT PRIMARY KEY, size INTEGER NOT NULL, blob TEXT, stamp TEXT, data BLOB);
+    CREATE TABLE held (name TEXT, epoch INTEGER, cut INTEGER, digest TEXT, PRIMARY KEY (name, epoch, cut, digest))
+        WITHOUT ROWID;
+    CREATE TABLE facts (key TEXT PRIMARY KEY, value) WITHOUT ROWID;
+    """,
+    """
+    CREATE TABLE checked_facts (key TEXT PRIMARY KEY, value, checksum BLOB) WITHOUT ROWID;
+    INSERT INTO checked_facts SELECT key, value, checksum(key, value) FROM facts;
+    CREATE TABLE totals AS SELECT coalesce(sum(size), 0) AS size_bytes, count(*) AS chunks FROM chunks;
+    CREATE TRIGGER added AFTER INSERT ON chunks
+        BEGIN UPDATE totals SET size_bytes = size_bytes + new.size, chunks = chunks + 1; END;
+    CREATE TRIGGER removed AFTER DELETE ON chunks
+        BEGIN UPDATE totals SET size_bytes = size_bytes - old.size, chunks = chunks - 1; END;
+    """,
+]
+_TOTALS = "SELECT CAST(total(size_bytes) AS INTEGER), CAST(total(chunks) AS INTEGER) FROM totals"
+_MISCOUNT = """
+SELECT CAST(total(size) AS INTEGER) - (SELECT size_bytes FROM totals), count(*) - (SELECT chunks FROM totals)
+FROM chunks
 """
 
 T = TypeVar("T")
@@ -33,77 +54,131 @@ Change = Callable[[sqlite3.Connection], T]
 log = logging.getLogger(__name__)
 
 
-def _connect(path: Path) -> sqlite3.Connection:
+def connect(path: Path) -> sqlite3.Connection:
     # unix-excl locks out other processes and needs no shared memory, which network file systems may lack.
     uri = f"{path.as_uri()}?vfs=unix-excl"
-    return sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False, timeout=5)
+    db = sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False, timeout=5)
+    db.text_factory = lambda text: text.decode(errors="replace")  # one damaged row must not fail a whole query
+    return db
 
 
-def _is_damage(error: sqlite3.Error) -> bool:
-    return getattr(error, "sqlite_errorcode", 0) & 0xFF in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+def checksum(key: object, value: object) -> bytes:
+    return blake3(repr((key, value)).encode()).digest(8)
 
 
-def _open_sound(path: Path) -> sqlite3.Connection | None:
-    db = _connect(path)
+def put_fact(db: sqlite3.Connection, key: str, value: object) -> None:
+    db.execute("REPLACE INTO checked_facts VALUES (?, ?, ?)", (key, value, checksum(key, value)))
+
+
+def _may_be_damage(error: Exception) -> bool:
+    code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
+    return code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR, sqlite3.SQLITE_IOERR)
+
+
+def _open(path: Path) -> sqlite3.Connection:
+    db = connect(path)
     try:
         db.executescript("PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")
         db.execute(f"PRAGMA journal_size_limit = {16 << 20}")
         version = db.execute("PRAGMA user_version").fetchone()[0]
-        if version not in (0, INDEX_VERSION):
+        if not 0 <= version <= INDEX_VERSION:
             raise Refusal(f"{path} has version {version}; this Towline reads {INDEX_VERSION}")
-        if version == 0:
-            db.executescript(_SCHEMA)
-        if db.execute("PRAGMA quick_check(1)").fetchone()[0] == "ok":
-            return db
-    except sqlite3.Error as error:
-        if not _is_damage(error):
-            db.close()
-            raise OSError(f"cannot open {path}: {error}") from None
-    db.close()
-    return None
+        if version < INDEX_VERSION:
+            db.create_function("checksum", 2, checksum)
+            db.executescript(f"BEGIN; {''.join(_MIGRATIONS[version:])} PRAGMA user_version = {INDEX_VERSION}; COMMIT")
+        # A damaged schema can still be a valid one, with a wrong name in it.
+        db.execute("SELECT digest, size, blob, stamp, data FROM chunks LIMIT 0")
+        db.execute("SELECT name, epoch, cut, digest FROM held LIMIT 0")
+        db.execute("SELECT key, value, checksum, size_bytes, chunks FROM checked_facts, totals LIMIT 0")
+        db.execute("EXPLAIN INSERT INTO chunks VALUES (0, 0, 0, 0, 0)")
+        db.execute("EXPLAIN DELETE FROM chunks")
+    except BaseException:
+        db.close()
+        raise
+    return db
+
+
+def _is_sound(path: Path) -> bool:
+    with closing(_open(path)) as db:
+        return db.execute("PRAGMA integrity_check(1)").fetchall() == [("ok",)] and bool(
+            db.execute("SELECT 1 FROM totals").fetchall()
+        )
+
+
+def _open_examined(path: Path, suspect: bool) -> sqlite3.Connection:
+    try:
+        if not suspect:
+            try:
+                return _open(path)
+            except (sqlite3.Error, UnicodeError) as error:
+                if not _may_be_damage(error):
+                    raise
+        if is_damaged(path, _is_sound):
+            log.error("the index is damaged; starting a new one", extra={"path": path})
+            move_aside(path)
+        return _open(path)
+    except (sqlite3.Error, UnicodeError) as error:
+        raise OSError(f"cannot open {path}: {error}") from None
 
 
 class Index:
-    def __init__(self, path: Path, before_commit: Callable[[], None]) -> None:
-        """Blocks. A damaged database is set aside: its chunks then count as lost, and are copied back."""
-        while (db := _open_sound(path)) is None:
-            log.error("the index is damaged; starting a new one", extra={"path": path})
-            path.replace(path.with_suffix(".damaged"))
-            path.with_name(f"{path.name}-wal").unlink(missing_ok=True)
+    def __init__(self, path: Path, before_commit: Callable[[], None], *, suspect: bool = False) -> None:
+        """Blocks, but reads the whole file only if it is `suspect`. OSError if it cannot be read at present."""
+        self._writer = _open_examined(path, suspect)
         sync_directory(path.parent)
-        self.broken = False  # it must be opened again
-        self._path = path
+        self.broken = False  # it must be opened again, as a suspect
+        self.path = path
         self._inode = path.stat().st_ino
         self._before_commit = before_commit
-        self._writer, self._reader = db, _connect(path)
-        self._reading = threading.Lock()
+        self._reader, self._scanner = connect(path), connect(path)
+        self._reading, self._scanning = threading.Lock(), threading.Lock()
         self._thread = ThreadPoolExecutor(1, "index")
         self._waiting: list[tuple[Change[Any], asyncio.Future[Any]]] = []  # bounded by the requests in progress
         self._committer: asyncio.Task[None] | None = None
+        self.size_bytes, self.chunk_count = 0, 0
+        self.facts: dict[str, Any] = {}
+
+    def load(self) -> None:
+        """Blocks. A damaged fact is forgotten, as if the disk were new: a wrong term would refuse every leader."""
+        [(self.size_bytes, self.chunk_count)] = self.query(_TOTALS)
+        rows = self.query("SELECT key, value, checksum FROM checked_facts")
+        self.facts = {key: value for key, value, stored in rows if stored == checksum(key, value)}
 
     def check_present(self) -> None:
         """An open database goes on working after its file is deleted, and would then promise what no disk holds."""
         try:
-            self.broken |= self._path.stat().st_ino != self._inode
+            self.broken |= self.path.stat().st_ino != self._inode
         except FileNotFoundError:
             self.broken = True
+        except OSError as error:
+            raise StoreError(f"cannot read {self.path}: {error.strerror}") from None
         if self.broken:
-            raise StoreError(f"{self._path} was removed or damaged")
+            raise StoreError(f"{self.path} was removed, or cannot be read")
 
-    def _failure(self, error: sqlite3.Error) -> StoreError:
-        self.broken |= _is_damage(error)
+    def _failure(self, error: Exception) -> StoreError:
         # SQLite reports a file system's quota as a failed write.
         if getattr(error, "sqlite_errorcode", 0) in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE):
             return StoreError(f"its disk is full, or takes no writes ({error})", "full")
-        return StoreError(f"{self._path}: {error}")
+        self.broken |= _may_be_damage(error)
+        return StoreError(f"cannot read {self.path}: {error}")
 
-    def query(self, sql: str, values: Sequence[object] = ()) -> list[Any]:
-        """Blocks."""
+    def query(self, sql: str, values: Sequence[object] = (), *, slow: bool = False) -> list[Any]:
+        """Blocks. A `slow` query holds up no ordinary one."""
+        db, lock = (self._scanner, self._scanning) if slow else (self._reader, self._reading)
         try:
-            with self._reading:
-                return self._reader.execute(sql, values).fetchall()
-        except sqlite3.Error as error:
+            with lock:
+                return db.execute(sql, values).fetchall()
+        except (sqlite3.Error, UnicodeError) as error:
             raise self._failure(error) from None
+
+    async def check(self) -> None:
+        """Reads the whole file, while it goes on serving."""
+        if await asyncio.to_thread(self.query, "PRAGMA integrity_check(1)", slow=True) != [("ok",)]:
+            self.broken = True
+        self.check_present()
+        if any(miscount := (await asyncio.to_thread(self.query, _MISCOUNT, slow=True))[0]):
+            correction = "UPDATE totals SET size_bytes = size_bytes + ?, chunks = chunks + ?"
+            await self.change(lambda db: db.execute(correction, miscount).rowcount)
 
     def change(self, change: Change[T]) -> asyncio.Future[T]:
         """Takes its place in line at once. The future is done when the change is on disk."""
@@ -113,18 +188,22 @@ class Index:
             self._committer = asyncio.create_task(self._commit_waiting())
         return future
 
-    def fact(self, key: str, default: T) -> T:
-        """Blocks."""
-        rows = self.query("SELECT value FROM facts WHERE key = ?", (key,))
-        return rows[0][0] if rows else default
+    async def put_fact(self, key: str, value: object) -> None:
+        await self.change(lambda db: put_fact(db, key, value))
+        self.facts[key] = value
 
     async def note(self, key: str, value: object) -> None:
-        """Gives up on a full disk, which must not stop the collection that would make room."""
+        """Like `put_fact`, but gives up on a full disk, which must not stop the collection that would make room."""
         try:
-            await self.change(lambda db: db.execute("REPLACE INTO facts VALUES (?, ?)", (key, value)).rowcount)
+            await self.put_fact(key, value)
         except StoreError as error:
             if error.code != "full":
                 raise
+
+    async def forget(self, keys: Sequence[str]) -> None:
+        await self.change(lambda db: db.executemany("DELETE FROM checked_facts WHERE key = ?", zip(keys)).rowcount)
+        for key in keys:
+            self.facts.pop(key, None)
 
     async def _commit_waiting(self) -> None:
         while batch := self._waiting:
@@ -146,9 +225,11 @@ class Index:
             with self._writer:
                 self._writer.execute("BEGIN")
                 results = [change(self._writer) for change in changes]
+                totals = self._writer.execute(_TOTALS).fetchone()
                 self._before_commit()
-        except sqlite3.Error as error:
+        except (sqlite3.Error, UnicodeError) as error:
             raise self._failure(error) from None
+        self.size_bytes, self.chunk_count = totals
         self.check_present()
         return results
 
@@ -156,6 +237,8 @@ class Index:
         if self._committer:
             await self._committer
         self._thread.shutdown()
-        with self._reading:
+        self._scanner.interrupt()
+        with self._scanning, self._reading:
+            self._scanner.close()
             self._reader.close()
         self._writer.close()

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import secrets
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -12,11 +13,14 @@ from towline.host.tasks import uninterrupted
 from towline.net.link import Link
 from towline.protocol.base import Digest
 from towline.protocol.identity import Identity, Role
+from towline.protocol.levels import LEVEL
 from towline.protocol.mirror import ReadMirror, RefillMirror, UpdateMirror
 from towline.protocol.store import (
+    IN_DOUBT,
     BeginCollection,
     CheckRoot,
     Claim,
+    DiskAge,
     Get,
     GetThrough,
     GetUsage,
@@ -30,19 +34,20 @@ from towline.protocol.store import (
     Request,
     Reserve,
     Sweep,
+    SweepRecent,
     Usage,
     WarmUp,
 )
-from towline.store.api import Data, StoreError
+from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 from towline.store.fleet import Fleet
 from towline.store.remote import IDLE_S, Server
+from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.copying import Puller
 from towline.store.server.fence import Fence
 from towline.store.server.forwarding import Forwarder, Fresh
 from towline.store.server.mirror import answer_mirror
 from towline.store.server.pacing import Pacer
 from towline.store.server.roots import Roots
-from towline.store.server.shelf import Collection, Shelf
 from towline.store.wire import MAX_CHUNKS, MAX_HEADER_BYTES, MAX_LEADER_HEADER_BYTES, Chunks, Header, Wire, decode
 
 _TRANSFERS_AT_ONCE = 32  # of each kind and for each site, so that one cannot starve or deadlock another
@@ -53,7 +58,7 @@ _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((Put, Claim), _WRITERS),
     ((Claim, Offer, Pull, Reserve, Mark), {"store"}),
     ((WarmUp,), {"proxy", "store"}),
-    ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, Sweep), {"coordinator"}),
+    ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, Sweep, SweepRecent), {"coordinator"}),
     ((ReadMirror, UpdateMirror, RefillMirror), {"coordinator"}),
 ]
 
@@ -76,18 +81,20 @@ def _authorise(peer: Identity, request: Request) -> None:
 
 
 class Requests:
-    def __init__(self, fleet: Fleet, shelf: Shelf) -> None:
+    def __init__(self, fleet: Fleet, store: ChunkStore) -> None:
         identity = fleet.network.identity
         self._site, self._name = identity.site, f"store {identity.name} at {identity.site}"
-        self._fleet, self._shelf = fleet, shelf
-        self._fence = Fence(shelf.index)
+        self._fleet, self._store = fleet, store
+        self._fence = Fence(store.index)
         self._pacer = Pacer(fleet, self._site)
-        self._puller = Puller(fleet, shelf, self._site, self._pacer.streams_from)
+        self._puller = Puller(fleet, store, self._site, self._pacer.streams_from)
         self._roots = Roots(fleet, self._site)
         self._forwarders = {to: Forwarder(fleet, to) for to in fleet.search_order() if to != self._site}
         self._fresh = Fresh()
+        self._new_disk_identity = secrets.token_hex(8)
+        self._retrying: asyncio.Task[None] | None = None
         self._transfers: dict[object, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(_TRANSFERS_AT_ONCE))
-        self.sent_bytes = shelf.index.fact("sent_bytes", 0)
+        self.sent_bytes = store.index.facts.get("sent_bytes", 0)
 
     async def serve(self, link: Link) -> None:
         wire = Wire(link, MAX_LEADER_HEADER_BYTES if link.peer.role == "coordinator" else MAX_HEADER_BYTES)
@@ -119,17 +126,18 @@ class Requests:
                 await wire.reply(answer)
 
     async def _answer(self, peer: Identity, request: Request, chunks: Chunks) -> object:
-        if isinstance(request, MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep):
+        if isinstance(request, MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep | SweepRecent):
             await self._fence.admit_leader(request.leader)
         if isinstance(request, Claim | Put) and request.hold:
             await self._fence.admit_hold(request.hold)
         match request:
             case Claim():
-                sizes = await self._shelf.claim(request.digests, request.hold)
+                sizes = await self._store.claim(request.digests, request.hold)
                 self._forward(sizes, request.hold, request.copy_to)
-                return sizes
+                doubts = filter(self._store.doubt, request.digests if request.with_doubts else ())
+                return dict.fromkeys(doubts, IN_DOUBT) | sizes
             case Put():
-                await self._shelf.write(chunks, request.hold)
+                await self._store.write(chunks, request.hold)
                 if request.copy_to:
                     self._fresh.keep(chunks)
                 self._forward({digest: len(data) for digest, data in chunks.items()}, request.hold, request.copy_to)
@@ -137,7 +145,10 @@ class Requests:
             case Get():
                 if peer.site != self._site and (fresh := self._fresh.take(request.digests)):
                     return await self._sending(peer, fresh)
-                return await self._sending(peer, list((await self._shelf.read(request.digests[:MAX_CHUNKS])).values()))
+                found = await self._store.read(request.digests[:MAX_CHUNKS])
+                if not found and (doubt := next(filter(None, map(self._store.doubt, request.digests)), None)):
+                    raise StoreError(doubt)
+                return await self._sending(peer, list(found.values()))
             case GetThrough():
                 return await self._sending(peer, [await self._puller.read_through(request.digest, request.sources)])
             case Pull():
@@ -160,18 +171,21 @@ class Requests:
             case CheckRoot():
                 return await self._roots.is_whole(request.root)
             case BeginCollection():
-                return self._shelf.begin_collection().ticket
+                if not self._store.is_sure:
+                    raise StoreError("it is still checking its disk")
+                if request.audit:
+                    await self._store.reconcile()
+                return self._store.collector.begin().ticket
             case MarkRoots():
-                return await self._roots.mark(request.roots, request.tickets)
+                return await self._roots.mark(request)
             case Mark():
-                present = list(await self._shelf.sizes(request.digests))
-                self._collection(request.ticket).keep.update(present)
-                return present
-            case Sweep():
+                return await self._mark(request)
+            case Sweep() | SweepRecent():
                 await asyncio.gather(*map(self._fence.learn_epoch, request.holds))
-                return await uninterrupted(self._shelf.sweep(self._collection(request.ticket), request.holds))
+                collection, recent = self._store.collector.find(request.ticket), isinstance(request, SweepRecent)
+                return await uninterrupted(self._store.collector.sweep(collection, request.holds, only_recent=recent))
             case ReadMirror() | UpdateMirror() | RefillMirror():
-                return await answer_mirror(self._shelf.index, request)
+                return await answer_mirror(self._store.index, request)
             case GetUsage():
                 if request.leader:
                     with contextlib.suppress(StoreError):
@@ -200,23 +214,45 @@ class Requests:
             self.sent_bytes += size_bytes
         return _Sending(chunks, bytes_s)
 
-    def _collection(self, ticket: str) -> Collection:
-        if not (collection := self._shelf.collection) or collection.ticket != ticket:
-            raise StoreError("it has restarted or begun another collection")
-        return collection
+    async def _mark(self, request: Mark) -> list[str]:
+        present = await self._store.indexed(request.digests)
+        unreadable = [digest for digest in request.digests if digest in self._store.unreadable]
+        collection = self._store.collector.find(request.ticket)
+        collection.keep.update(present, unreadable)
+        collection.lasting.update([*present, *unreadable] if request.lasting else ())
+        collection.missed_roots.update(request.missed_roots)
+        return [*present, *(f"?{digest}" for digest in unreadable if request.with_doubts)]
 
     async def _usage(self) -> Usage:
-        leader = self._fence.leader
+        leader, store, facts = self._fence.leader, self._store, self._store.index.facts
         usage = Usage(
-            stored_bytes=self._shelf.stored_bytes,
-            free_bytes=self._shelf.free_bytes(),
+            stored_bytes=store.stored_bytes,
+            free_bytes=store.free_bytes(),
+            level=LEVEL,
+            unreadable=bool(store.unreadable),
             sent_bytes=self.sent_bytes,
             servers_up=1,
             highest_term=leader.term if leader else 0,
             highest_revision=leader.revision if leader else 0,
         )
+        if store.unreadable:
+            if not self._retrying or self._retrying.done():
+                self._retrying = self._fleet.background.start(self._retry_unreadable())
+            error = next(iter(store.unreadable.values())).error
+            usage.problem = f"{self._name} cannot read {len(store.unreadable):,} of its chunks: {error}"
         try:
-            await self._shelf.check_writable()
-        except StoreError as error:
-            usage.full, usage.free_bytes, usage.problem = True, 0, f"{self._name}: {error}"
+            store.require_room(MAX_CHUNK_BYTES)
+            if "disk" not in facts:
+                await store.index.put_fact("disk", self._new_disk_identity)
+            # This also tries a write, because free space does not show a file system's quota.
+            await store.index.put_fact("probes", facts.get("probes", 0) + 1)
+        except StoreError as refusal:
+            usage.full, usage.free_bytes, usage.problem = True, 0, f"{self._name}: {refusal}"
+            usage.failing = refusal.code != "full"
+        age = DiskAge(identity=facts.get("disk", self._new_disk_identity), probes=facts.get("probes", 0))
+        usage.disks = {int(self._fleet.network.identity.name): age}
         return usage
+
+    async def _retry_unreadable(self) -> None:
+        with contextlib.suppress(StoreError):
+            await self._store.retry_unreadable()

@@ -1,57 +1,57 @@
 """Work on all that a root reaches, which one server does for its whole site."""
 
 import logging
-from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from towline.host.tasks import batches, for_each
 from towline.protocol.base import Digest
-from towline.protocol.jobs import Stored
-from towline.protocol.store import MAX_DIGESTS, Mark, Marked, Pull
+from towline.protocol.store import MAX_DIGESTS, Mark, Marked, MarkRoots, Pull
 from towline.store.api import Data, StoreError
-from towline.store.fleet import MAX_PROMPT_DIGESTS, Fleet
-from towline.store.manifest import load_manifest
+from towline.store.fleet import MAX_PROMPT_DIGESTS, Fleet, not_found
+from towline.store.manifest import Manifest, load_manifest
 from towline.store.remote import Server
 
-_MANIFESTS_AT_ONCE = 16
-_ROOTS_AT_ONCE = 4
+_MANIFESTS_AT_ONCE = 32
+_ROOTS_AT_ONCE = 128
 _MAX_COPY_ROUNDS = 5
 
+Manifests = dict[Digest, Manifest | StoreError]  # without their payloads
+Get = Callable[[Digest], Awaitable[Data]]
 log = logging.getLogger(__name__)
 
 
-@dataclass
-class _Reach:
-    digests: dict[Digest, None] = field(default_factory=dict)
-    gaps: list[StoreError] = field(default_factory=list)  # manifests that could not be read
-
-
-async def _walk(
-    root: Digest,
-    get: Callable[[Digest], Awaitable[Data]],
-    before_level: Callable[[Sequence[Digest]], Awaitable[object]] | None = None,
-) -> _Reach:
-    reach, walked, level = _Reach(), set[Digest](), [root]
-    children: list[Digest] = []
+async def _walk(roots: Iterable[Digest], prepare: Callable[[Sequence[Digest]], Awaitable[Get]]) -> Manifests:
+    """Reads a level at a time. `prepare` hears of each level first, and gives the way to read it."""
+    manifests: Manifests = {}
+    level = list(dict.fromkeys(roots))
 
     async def visit(digest: Digest) -> None:
         try:
             manifest = await load_manifest(get, digest)
+            manifests[digest] = Manifest(b"", manifest.chunks, manifest.manifests)
         except StoreError as error:
-            reach.gaps.append(error)
-        else:
-            reach.digests.update(dict.fromkeys(manifest.chunks))
-            children.extend(manifest.manifests)
+            manifests[digest] = error
 
     while level:
-        walked.update(level)
-        reach.digests.update(dict.fromkeys(level))
-        if before_level:
-            await before_level(level)
-        await for_each(level, visit, _MANIFESTS_AT_ONCE)
-        level = [digest for digest in dict.fromkeys(children) if digest not in walked]
-        children.clear()
-    return reach
+        for batch in batches(level, MAX_PROMPT_DIGESTS):
+            get = await prepare(batch)
+            await for_each(batch, visit, _MANIFESTS_AT_ONCE)
+        read = (each for digest in level if isinstance(each := manifests[digest], Manifest))
+        level = [child for child in dict.fromkeys(d for each in read for d in each.manifests) if child not in manifests]
+    return manifests
+
+
+def _reach(root: Digest, manifests: Manifests) -> tuple[dict[Digest, None], list[StoreError]]:
+    """All that the root is known to need, and the errors of the manifests that could not be read."""
+    digests, gaps, seen, waiting = {root: None}, [], {root}, [root]
+    while waiting:
+        if isinstance(manifest := manifests[waiting.pop()], StoreError):
+            gaps.append(manifest)
+            continue
+        digests.update(dict.fromkeys([*manifest.manifests, *manifest.chunks]))
+        waiting += [child for child in manifest.manifests if child not in seen]
+        seen.update(manifest.manifests)
+    return digests, gaps
 
 
 class Roots:
@@ -85,60 +85,99 @@ class Roots:
     async def make_durable(self, root: Digest, sources: list[str]) -> int:
         """Manifests come first, so that a collection meanwhile can see which chunks they need."""
         sites = self._fleet.search_order(sources)
-        reach = await _walk(
-            root, lambda digest: self._fleet.get(digest, sites), lambda level: self._bring_here(level, sources)
-        )
-        if reach.gaps:
-            raise reach.gaps[0]
-        return await self._bring_here(list(reach.digests), sources)
+
+        async def bring(level: Sequence[Digest]) -> Get:
+            await self._bring_here(level, sources)
+            return lambda digest: self._fleet.get(digest, sites)
+
+        digests, gaps = _reach(root, await _walk([root], bring))
+        if gaps:
+            raise gaps[0]
+        return await self._bring_here(list(digests), sources)
 
     async def is_whole(self, root: Digest) -> bool:
-        reach = await _walk(root, lambda digest: self._fleet.get(digest, [self._site]))
-        return not reach.gaps and len(await self._sizes_here(list(reach.digests))) == len(reach.digests)
+        digests, gaps = _reach(root, await _walk([root], lambda level: self._read_here(level, [])))
+        return not gaps and len(await self._sizes_here(list(digests))) == len(digests)
 
-    async def mark(self, roots: Sequence[Stored], tickets: dict[int, str]) -> Marked:
-        servers = dict.fromkeys(server for server in self._fleet.servers(self._site) if server.index in tickets)
+    async def _read_here(self, digests: Sequence[Digest], elsewhere: Sequence[str]) -> Get:
+        """Reads these from the site's servers, in few requests. What they lack is looked for `elsewhere`."""
+        found, errors = await self._fleet.get_many(digests, self._site)
+        asked = set(digests)
+
+        async def get(digest: Digest) -> Data:
+            if digest in found:
+                return found[digest]
+            if digest in asked and not errors and not elsewhere:
+                raise not_found(digest, [])
+            return await self._fleet.get(digest, elsewhere or [self._site])
+
+        return get
+
+    async def mark(self, request: MarkRoots) -> Marked:
+        """An error is no verdict: a root is `incomplete` only if every server of the site is sure to lack a part."""
+        fleet, lasting = self._fleet, set(request.lasting)
+        servers = dict.fromkeys(server for server in fleet.servers(self._site) if server.index in request.tickets)
         holders: dict[Digest, set[str]] = {}
-        for stored in roots:
+        for stored in request.roots:
             holders.setdefault(stored.root, set()).update(stored.sites)
-        incomplete: list[Digest] = []
-        unread: list[Digest] = []
+        marked = Marked(servers=[], incomplete=[], unread=[])
         blind: list[StoreError] = []
 
-        async def mark_root(root: Digest) -> None:
-            reach = await _walk(root, lambda digest: self._get_for_marking(digest, holders[root]))
-            blind.extend(gap for gap in reach.gaps if gap.code == "unreachable")
-            if reach.gaps and not self._is_only_cached(holders[root]):
-                unread.append(root)
+        async def mark_all(digests: Iterable[Digest], is_lasting: bool, missed: Sequence[Digest] = ()) -> set[Digest]:
+            """Returns those that are at the site. Adds to `doubts` those that a server cannot read."""
             present: set[Digest] = set()
 
             async def mark_at(server: Server) -> None:
+                ticket = request.tickets[server.index]
                 try:
-                    for batch in batches(list(reach.digests), MAX_DIGESTS):
-                        present.update(await server.call(Mark(ticket=tickets[server.index], digests=list(batch)), list))
+                    for batch in batches(listed, MAX_DIGESTS):
+                        mark = Mark(ticket=ticket, digests=list(batch), lasting=is_lasting, with_doubts=True)
+                        for digest in await server.call(mark, list[str]):
+                            (doubts if digest.startswith("?") else present).add(digest.removeprefix("?"))
+                    for batch in batches(missed, MAX_DIGESTS):
+                        await server.call(Mark(ticket=ticket, digests=[], missed_roots=list(batch)), list)
                 except StoreError:
                     servers.pop(server, None)
 
+            listed = list(digests)
             await for_each(list(servers), mark_at, len(servers))
-            if self._site in holders[root] and (reach.gaps or len(present) < len(reach.digests)):
-                incomplete.append(root)
+            return present
 
-        await for_each(holders, mark_root, _ROOTS_AT_ONCE)
+        def kind(root: Digest) -> tuple[bool, bool]:
+            return self._is_only_cached(holders[root]), root in lasting
+
+        for is_cached, is_lasting in dict.fromkeys(map(kind, holders)):
+            elsewhere = [] if is_cached else fleet.search_order()
+            for roots in batches([root for root in holders if kind(root) == (is_cached, is_lasting)], _ROOTS_AT_ONCE):
+                manifests = await _walk(roots, lambda level: self._read_here(level, elsewhere))  # noqa: B023
+                if is_cached and any(_is_blinding(each) for each in manifests.values()):
+                    manifests = await _walk(roots, lambda level: self._read_here(level, fleet.search_order()))
+                blind += [each for each in manifests.values() if isinstance(each, StoreError) and _is_blinding(each)]
+                reaches = {root: _reach(root, manifests) for root in roots}
+                missed = [] if is_cached else [root for root, (_, gaps) in reaches.items() if gaps]
+                doubts: set[Digest] = set()
+                present = await mark_all({d: None for each, _ in reaches.values() for d in each}, is_lasting, missed)
+                all_answered = len(servers) == len(fleet.servers(self._site))
+                marked.unread += missed
+                for root, (digests, gaps) in reaches.items():
+                    if not (absent := digests.keys() - present) and not gaps:
+                        marked.whole.append(root)
+                    elif self._site in holders[root]:
+                        (marked.incomplete if all_answered and absent - doubts else marked.doubtful).append(root)
         if blind:
-            log.warning("nothing is deleted while a manifest is out of reach: %s", blind[0])
-        return Marked(
-            servers=[] if blind else [server.index for server in servers], incomplete=incomplete, unread=unread
-        )
+            marked.obstacle = str(blind[0])
+            log.warning("nothing is deleted while a manifest cannot be read: %s", blind[0])
+        marked.servers = [] if blind else [server.index for server in servers]
+        return marked
 
     def _is_only_cached(self, holders: set[str]) -> bool:
-        """Until a root has all its copies, any site may hold the only copy of a part of it."""
+        """Such a root is kept as far as its manifests are here.
+
+        Until a root has all its copies, any site may hold the only copy of a part of it.
+        """
         return self._site not in holders and len(holders) >= self._fleet.network.deployment.copies
 
-    async def _get_for_marking(self, digest: Digest, holders: set[str]) -> Data:
-        """A root that counts elsewhere is only cached here, and is kept as far as its manifests are here."""
-        try:
-            return await self._fleet.get(digest, [self._site])
-        except StoreError as error:
-            if error.code == "lost" and self._is_only_cached(holders):
-                raise
-        return await self._fleet.get(digest, self._fleet.search_order(holders))
+
+def _is_blinding(manifest: Manifest | StoreError) -> bool:
+    """Whether it may well exist, and name anything: it is out of reach, or a newer release wrote it."""
+    return isinstance(manifest, StoreError) and manifest.code not in ("lost", "invalid")

@@ -1,7 +1,9 @@
 """Blobs in an S3 bucket. Credentials and region come from boto3's usual places."""
 
+import base64
 import contextlib
 import errno
+import hashlib
 from collections.abc import Iterable, Iterator
 from urllib.parse import urlsplit
 
@@ -40,14 +42,24 @@ class S3Blobs:
             raise Refusal(f"s3_url is {url!r}; it must read s3://BUCKET/PREFIX")
         self._bucket = parts.netloc
         self._prefix = f"{parts.path.strip('/')}/{server}/".lstrip("/")
-        config = Config(max_pool_connections=64, connect_timeout=5, read_timeout=30, retries={"mode": "standard"})
+        config = Config(
+            max_pool_connections=64,
+            connect_timeout=5,
+            read_timeout=30,
+            retries={"mode": "standard"},
+            # boto3's default sends a chunked body with a trailer, which Ceph and others refuse.
+            request_checksum_calculation="when_required",
+            response_checksum_validation="when_required",
+        )
         with _as_os_error():
             self._s3 = boto3.client("s3", endpoint_url=endpoint, config=config)
 
     def write(self, digest: Digest, data: Data) -> tuple[str, str]:
         name = blob_name(digest)
+        md5 = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()  # which the service checks
         with _as_os_error():
-            return name, self._s3.put_object(Bucket=self._bucket, Key=self._prefix + name, Body=bytes(data))["ETag"]
+            answer = self._s3.put_object(Bucket=self._bucket, Key=self._prefix + name, Body=bytes(data), ContentMD5=md5)
+        return name, answer["ETag"]
 
     def settle(self, names: Iterable[str]) -> None:
         """An object is durable once its PUT has returned."""
@@ -67,14 +79,14 @@ class S3Blobs:
         with _as_os_error():
             self._s3.delete_object(Bucket=self._bucket, Key=self._prefix + name)
 
-    def names(self) -> Iterator[str]:
+    def listing(self) -> dict[str, tuple[int, str]]:
         with _as_os_error():
-            for page in self._s3.get_paginator("list_objects_v2").paginate(Bucket=self._bucket, Prefix=self._prefix):
-                yield from (item["Key"].removeprefix(self._prefix) for item in page.get("Contents", ()))
+            pages = self._s3.get_paginator("list_objects_v2").paginate(Bucket=self._bucket, Prefix=self._prefix)
+            items = (item for page in pages for item in page.get("Contents", ()))
+            return {item["Key"].removeprefix(self._prefix): (item["Size"], item["ETag"]) for item in items}
 
-    def adopt(self, name: str) -> int:
-        with _as_os_error():
-            return int(self._s3.head_object(Bucket=self._bucket, Key=self._prefix + name)["ContentLength"])
+    def adopt(self, names: Iterable[str]) -> None:
+        """An object that is listed is durable."""
 
     def free_bytes(self) -> None:
         return None

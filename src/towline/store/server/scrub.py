@@ -4,29 +4,41 @@ import asyncio
 import logging
 
 from towline.store.api import StoreError
-from towline.store.server.shelf import Shelf
+from towline.store.server.chunk_store import ChunkStore
 
 _BYTES_S = 50e6
-_LEASES_BETWEEN_PASSES = 30  # ten minutes by default; the lab's shorter leases speed it up
+_LEAST_CHUNK_S = 0.001  # so that a disk that fails at once is not hammered
+_LEAST_REST_LEASES = 30  # ten minutes by default; the lab's shorter leases speed it up
+_MOST_REST_LEASES = 30_000  # a week
+_CHUNKS_PER_LEASE_OF_REST, _BYTES_PER_LEASE_OF_REST = 10, 100e6
 _CHUNKS_PER_STEP = 256
 
 log = logging.getLogger(__name__)
 
 
-async def scrub(shelf: Shelf, lease_s: float, *, metered: bool) -> None:
+def _rest_leases(store: ChunkStore) -> float:
+    """The more a pass costs, the rarer it is."""
+    leases = store.index.chunk_count / _CHUNKS_PER_LEASE_OF_REST + store.stored_bytes / _BYTES_PER_LEASE_OF_REST
+    return min(max(leases, _LEAST_REST_LEASES), _MOST_REST_LEASES)
+
+
+async def scrub(store: ChunkStore, lease_s: float, *, metered: bool) -> None:
     """`metered`: reads cost money, and the service checks its own disks, so passes are a week apart."""
-    rest_s = 7 * 86400 if metered else _LEASES_BETWEEN_PASSES * lease_s
-    after = shelf.index.fact("scrubbed_to", "")
+    after = store.index.facts.get("scrubbed_to", "")
     while True:
-        if not after:
-            await asyncio.sleep(rest_s)
         try:
-            digests = await shelf.digests_after(after, _CHUNKS_PER_STEP)
+            if not after:
+                rested_leases = 0
+                while rested_leases < (_MOST_REST_LEASES if metered else _rest_leases(store)):
+                    await asyncio.sleep(_LEAST_REST_LEASES * lease_s)
+                    rested_leases += _LEAST_REST_LEASES
+                await store.index.check()
+            digests = await store.digests_after(after, _CHUNKS_PER_STEP)
             for digest in digests:
-                found = await shelf.read([digest], cached=False)
-                await asyncio.sleep(len(found.get(digest, b"")) / _BYTES_S)
-            after = digests[-1] if digests else ""
-            await shelf.index.note("scrubbed_to", after)
+                found = await store.read([digest], cached=False)
+                await asyncio.sleep(max(len(found.get(digest, b"")) / _BYTES_S, _LEAST_CHUNK_S))
+            after = str(digests[-1]) if digests else ""
+            await store.index.note("scrubbed_to", after)
         except StoreError as error:
             log.warning("the scrub is held up: %s", error)
             await asyncio.sleep(lease_s)

@@ -1,0 +1,269 @@
+"""Room for cuts at sites whose storage is nearly full.
+
+A cut is ordered only if all of it fits beside the cuts and copies under way, or many half-written ones would block
+each other. Its size is only a guess, so one that seems not to fit is still tried once nothing more can be freed.
+
+Room is made a step at a time, and each step is judged by what the stores report after the next collection. So bytes
+that another root shares are never counted as freed. In order:
+
+1. Garbage, such as failed cuts.
+2. Copies that are only a cache.
+3. Cuts that are stuck, and that a newer one has overtaken.
+4. The older checkpoint, while the newest is whole at enough sites and nobody reads the older.
+5. A cut that is stored and does not count is copied, so that the checkpoint before it becomes the older one.
+
+A job's newest checkpoint never goes, nor the last stored cut that its next builds on.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.custody import Custody, Storage
+from towline.coordinator.state.lifecycle import Lifecycle
+from towline.coordinator.state.records import Job
+from towline.protocol.base import JobId
+from towline.protocol.transfers import Urgency
+from towline.scheduler import events
+from towline.scheduler.instructions import CutJob
+
+_Cut = tuple[JobId, int, int]  # with its epoch and number
+
+
+@dataclass
+class _SiteRoom:
+    reserved: dict[_Cut, int] = field(default_factory=dict)  # whatever has been under way since the last probe
+    probes: int = 0
+    acted_at_s: float | None = None  # the last step; None while there is room enough
+    is_exhausted: bool = False  # the last step found nothing to free
+
+
+@dataclass
+class _Refusal:
+    epoch: int
+    needs: dict[str, int]
+    is_urgent: bool
+    since_s: float
+
+
+def _shown(size_bytes: int) -> str:
+    return f"{size_bytes / 1e9:,.1f} GB" if size_bytes >= 1e9 else f"{size_bytes / 1e6:,.0f} MB"
+
+
+class Room:
+    def __init__(self, context: Context, custody: Custody, lifecycle: Lifecycle) -> None:
+        self._context, self._custody, self._lifecycle = context, custody, lifecycle
+        self._sites = {site: _SiteRoom() for site in custody.storage}
+        self._refused: dict[JobId, _Refusal] = {}
+        self._tried: dict[JobId, tuple[_Cut, float]] = {}  # the last cut that was ordered although it seemed too large
+        self._told: set[JobId] = set()  # their stories say that they keep one checkpoint
+
+    def admit(self, order: CutJob) -> bool:
+        """Whether to order the cut. If not, the scheduler is told."""
+        context, job = self._context, self._context.ledger.jobs[order.job]
+        if not (run := job.run) or not run.is_live:
+            return True
+        cut, needs = (job.id, job.epoch, run.asked_cut + 1), self._needs(job, order.copy_to)
+        is_urgent = order.stay_parked or order.urgency == Urgency.RESCUE
+        short = [site for site, size in needs.items() if size > self._spare_bytes(site, job.id, is_urgent)]
+        if short and not self._may_try(job, short, is_urgent):
+            since_s = self._refused[job.id].since_s if job.id in self._refused else context.now_s
+            self._refused[job.id] = _Refusal(job.epoch, needs, is_urgent, since_s)
+            context.tell(events.CutFailed(job=job.id, no_room=True, request=order.request))
+            return False
+        if short:
+            self._tried[job.id] = cut, context.now_s
+        self._refused.pop(job.id, None)
+        for site, size_bytes in needs.items():
+            self._sites[site].reserved[cut] = size_bytes
+        return True
+
+    def _spare_bytes(self, site: str, job: JobId, is_urgent: bool) -> float:
+        """An urgent cut that has been refused gets the next room that comes free."""
+        storage = self._custody.storage[site]
+        if not storage.usage.servers_up or not storage.reachable or storage.usage.failing:
+            return math.inf  # the write finds another site, or says what is wrong
+        others = (each for name, each in self._refused.items() if each.is_urgent and name != job and not is_urgent)
+        owed_bytes = sum(each.needs.get(site, 0) for each in others)
+        return storage.usage.free_bytes - sum(self._sites[site].reserved.values()) - owed_bytes
+
+    def _may_try(self, job: Job, short: list[str], is_urgent: bool) -> bool:
+        context, run = self._context, job.run
+        assert run
+        rivals = {cut for site in short for cut in self._sites[site].reserved if cut[0] != job.id}
+        if is_urgent:  # it cannot wait for room to be made, so it waits only for others of its kind
+            return not any(self._is_parked_for(cut) for cut in rivals)
+        long_ago_s = context.now_s - context.timing.patience_s
+        (_, epoch, number), tried_at_s = self._tried.get(job.id, (("", 0, 0), -math.inf))
+        has_just_failed = epoch == job.epoch and run.stored_cut < number and tried_at_s > long_ago_s
+        has_waited = job.id in self._refused and self._refused[job.id].since_s < long_ago_s
+        is_its_turn = not rivals or (has_waited and all(at_s < long_ago_s for _, at_s in self._tried.values()))
+        return all(self._sites[site].is_exhausted for site in short) and is_its_turn and not has_just_failed
+
+    def _is_parked_for(self, cut: _Cut) -> bool:
+        active = self._lifecycle.runs.active.get(cut[0])
+        return bool(active and active.run.is_live and active.run.stay_parked and active.run.answered_cut < cut[2])
+
+    def _size_bytes(self, job: Job) -> int:
+        """Of its next cut."""
+        active = self._lifecycle.runs.active.get(job.id)
+        measured = job.candidates[-1].size_bytes if job.candidates else job.state_bytes
+        return measured or (active.profile.state_bytes if active and active.profile else 0)
+
+    def _needs(self, job: Job, copy_to: list[str]) -> dict[str, int]:
+        """Each site writes its ranks' share, and those that are to hold the cut get all of it."""
+        assert job.run
+        size_bytes, ranks = self._size_bytes(job), job.run.sites
+        shares = {site: size_bytes * count // sum(ranks.values()) for site, count in ranks.items()}
+        needs = {site: share for site, share in shares.items() if site in copy_to or not copy_to}
+        needs |= dict.fromkeys(copy_to[: self._context.deployment.copies], size_bytes)
+        return {site: need for site, need in needs.items() if site in self._sites}
+
+    def _running(self) -> Iterator[Job]:
+        jobs = self._context.ledger.jobs
+        return (jobs[name] for name, active in self._lifecycle.runs.active.items() if active.run.is_live)
+
+    def _under_way(self) -> Iterator[tuple[str, _Cut, int]]:
+        copying_to = {each.root: each.flying for each in self._custody.active if each.trouble is None}
+        for job in self._context.ledger.jobs.values():
+            if job.outcome is not None or not (run := job.run):
+                continue
+            if run.is_live and run.asked_cut > run.answered_cut:
+                for site, size_bytes in self._needs(job, run.copy_to).items():
+                    yield site, (job.id, job.epoch, run.asked_cut), size_bytes
+            for candidate in job.candidates:
+                for site in copying_to.get(candidate.root, ()):
+                    if [site] != candidate.sources:
+                        yield site, (job.id, job.epoch, candidate.cut), candidate.size_bytes
+
+    def tick(self) -> None:
+        """Acts on each site that has been probed since the last time."""
+        probed = [site for site, room in self._sites.items() if room.probes != self._custody.storage[site].probes]
+        if not probed:
+            return
+        running = {job.id: job for job in self._running()}
+        self._refused = {
+            n: each for n, each in self._refused.items() if n in running and running[n].epoch == each.epoch
+        }
+        self._tried = {name: each for name, each in self._tried.items() if name in running}
+        self._told &= running.keys()
+        under_way = list(self._under_way())
+        next_needs = {name: self._next_needs(job) for name, job in running.items()}
+        for site in probed:
+            room, storage = self._sites[site], self._custody.storage[site]
+            room.probes = storage.probes
+            room.reserved = {cut: size_bytes for where, cut, size_bytes in under_way if where == site}
+            storage.freeable_bytes = sum(map(self._size_bytes, self._with_spare_checkpoint(site)))
+            self._make_room(site, self._shortage_bytes(site, next_needs))
+        self._custody.short_of_room = {
+            name: reason for name, needs in next_needs.items() if (reason := self._reason(running[name], needs))
+        }
+
+    def _next_needs(self, job: Job) -> dict[str, int]:
+        """It probably goes where the last one went."""
+        if job.id in self._refused:
+            return self._refused[job.id].needs
+        assert job.run
+        holders = self._custody.holders(job.kept[-1].root) if job.kept else []
+        own = [site for site in job.run.sites if site in self._sites]
+        roomiest = sorted(self._sites, key=lambda site: -self._custody.storage[site].usage.free_bytes)
+        return self._needs(job, list(dict.fromkeys([*own, *holders, *roomiest])))
+
+    def _shortage_bytes(self, site: str, next_needs: dict[JobId, dict[str, int]]) -> int:
+        """There should be room for what is under way, for what has been refused, and for any one other job's cut."""
+        storage, reserved = self._custody.storage[site], self._sites[site].reserved
+        if not storage.reachable or not storage.usage.servers_up or storage.usage.failing:
+            return 0
+        wanted = Counter[JobId]()
+        for (name, _, _), size_bytes in reserved.items():
+            wanted[name] += size_bytes
+        wanted |= {name: refusal.needs.get(site, 0) for name, refusal in self._refused.items()}
+        largest_other = max((needs.get(site, 0) for name, needs in next_needs.items() if name not in wanted), default=0)
+        # What is under way has been written in part, so only the cuts that have not begun are a reason to free.
+        waiting_bytes = wanted.total() - sum(reserved.values()) + largest_other
+        is_short = waiting_bytes > storage.usage.free_bytes or storage.usage.full
+        is_short |= bool(self._refused) and wanted.total() > storage.usage.free_bytes
+        return max(1, wanted.total() + largest_other - storage.usage.free_bytes) if is_short else 0
+
+    def _make_room(self, site: str, shortage_bytes: int) -> None:
+        room, storage = self._sites[site], self._custody.storage[site]
+        if not shortage_bytes:
+            room.acted_at_s, room.is_exhausted, storage.keeps_caches = None, False, True
+            return
+        if room.acted_at_s is None:
+            self._collect_soon(room, storage)
+        elif storage.measured_since_s < room.acted_at_s:
+            return
+        elif storage.keeps_caches and len(self._sites) > self._context.deployment.copies:
+            storage.keeps_caches = False
+            self._collect_soon(room, storage)
+        elif self._drop_stuck_cuts(site) or self._drop_older_checkpoints(site, shortage_bytes):
+            room.is_exhausted = False
+            self._collect_soon(room, storage)
+        else:
+            room.is_exhausted = not self._copy_stored_cuts(site)
+
+    def _collect_soon(self, room: _SiteRoom, storage: Storage) -> None:
+        room.acted_at_s, storage.needs_room = self._context.now_s, True
+
+    def _unfinished(self) -> Iterator[Job]:
+        return (job for job in self._context.ledger.jobs.values() if job.outcome is None)
+
+    def _drop_stuck_cuts(self, site: str) -> bool:
+        stuck = {each.root for each in self._custody.active if each.trouble and site in [*each.sources, *each.failures]}
+        victims = [(job, cut) for job in self._unfinished() for cut in job.candidates[:-1] if cut.root in stuck]
+        for job, candidate in victims:
+            self._lifecycle.checkpoints.give_up(job, candidate)
+        return bool(victims)
+
+    def _with_spare_checkpoint(self, site: str) -> Iterator[Job]:
+        custody, pins = self._custody, self._context.ledger.pins
+        for job in self._unfinished():
+            if len(job.kept) > 1 and site in custody.holders(older := job.kept[0].root):
+                is_read = older in pins or (job.run is not None and job.run.resume == older)
+                if not is_read and custody.is_safe(job.kept[-1].root):
+                    yield job
+
+    def _drop_older_checkpoints(self, site: str, shortage_bytes: int) -> bool:
+        """Jobs that wait for room give up their own first, and then those with the most."""
+        jobs = list(self._with_spare_checkpoint(site))
+        for job in sorted(jobs, key=lambda job: (job.id not in self._refused, -self._size_bytes(job))):
+            if shortage_bytes <= 0:
+                break
+            shortage_bytes -= self._size_bytes(job)
+            older, *job.kept = job.kept
+            self._context.garbage_marks += 1
+            if job.id not in self._told:
+                self._told.add(job.id)
+                text = f"checkpoint {older.number} makes room at {site}; while that is short, only the newest is kept"
+                self._context.narrate(job, "freed", text)
+            self._context.save(job)
+        return bool(jobs)
+
+    def _copy_stored_cuts(self, site: str) -> bool:
+        """Returns whether one is on its way to counting."""
+        hopeful = False
+        for job in self._running():
+            if job.kept and job.candidates and site in (candidate := job.candidates[-1]).sources:
+                if not candidate.copy_to:
+                    candidate.copy_to = [*candidate.sources, *self._custody.holders(job.kept[-1].root)]
+                    self._context.save(job)
+                hopeful |= self._lifecycle.checkpoints.trouble(job) is None
+        return hopeful
+
+    def _reason(self, job: Job, needs: dict[str, int]) -> str | None:
+        """A job whose last cut was stored against the guess is not short of room."""
+        assert job.run
+        (_, epoch, number), _ = self._tried.get(job.id, (("", 0, 0), 0.0))
+        if epoch == job.epoch and job.run.stored_cut >= number and job.id not in self._refused:
+            return None
+        for site, size_bytes in needs.items():
+            usage = self._custody.storage[site].usage
+            if self._sites[site].is_exhausted and size_bytes > usage.free_bytes:
+                return (
+                    f"a cut needs about {_shown(size_bytes)} at {site}, which has {_shown(usage.free_bytes)} free and "
+                    "nothing more to delete: raise its `quota_bytes`, add a server, or `towline remove` ended jobs"
+                )
+        return None

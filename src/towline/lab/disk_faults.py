@@ -1,0 +1,47 @@
+"""What a disk can do short of being lost: fail its reads for a while, or change a bit and say nothing."""
+
+import contextlib
+import os
+import random
+from pathlib import Path
+
+from towline.host.native import NATIVE_DIR
+
+_PATH_MAX = 4096
+_BYTES_PER_FLIP = 64 << 10
+_MOST_FLIPS_IN_A_FILE = 8
+
+
+class FailingReads:
+    """A switch for processes that are started with `environment`. It does not reach etcd, which uses no libc."""
+
+    def __init__(self, switch: Path) -> None:
+        self.switch = switch
+        switch.parent.mkdir(parents=True, exist_ok=True)
+        switch.write_bytes(bytes(_PATH_MAX))
+        library = NATIVE_DIR / "libtowline-failing-reads.so"
+        self.environment = {"LD_PRELOAD": str(library), "TOWLINE_FAILING_READS": str(switch)}
+
+    def set(self, under: Path | None) -> None:
+        """Reads of every file whose path begins so fail with EIO. None: they work again."""
+        path = os.fsencode(under.resolve()) if under else b"\0"
+        with self.switch.open("r+b", buffering=0) as file:
+            # The first byte turns it on, so the rest is in place before it.
+            os.pwrite(file.fileno(), b"\0" + path[1:] + b"\0", 0)
+            os.pwrite(file.fileno(), path[:1], 0)
+
+
+def flip_bits(disk: Path, luck: random.Random, share: float = 0.5) -> list[Path]:
+    """Damages that share of the files, and at least one, leaving their sizes and times. Returns them."""
+    files = sorted(path for path in disk.rglob("*") if path.is_file() and not path.is_symlink())
+    chosen = [path for path in files if luck.random() < share] or luck.sample(files, min(1, len(files)))
+    for path in chosen:
+        with contextlib.suppress(FileNotFoundError, PermissionError), path.open("r+b", buffering=0) as file:
+            status = os.fstat(fd := file.fileno())
+            # Zeros are mostly room that was only set aside.
+            used_bytes = len(os.pread(fd, min(status.st_size, 64 << 20), 0).rstrip(b"\0"))
+            for _ in range(min(-(-used_bytes // _BYTES_PER_FLIP), _MOST_FLIPS_IN_A_FILE)):
+                at = luck.randrange(used_bytes)
+                os.pwrite(fd, bytes([os.pread(fd, 1, at)[0] ^ 1 << luck.randrange(8)]), at)
+            os.utime(fd, ns=(status.st_atime_ns, status.st_mtime_ns))
+    return chosen

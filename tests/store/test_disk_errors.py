@@ -1,0 +1,217 @@
+"""Deleting needs proof: an error is not damage, and damage takes no more than it has hit."""
+
+import asyncio
+import os
+import random
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from tests.store.steps import CUT, SIZES, assert_readable, failure, keeping, write
+from tests.support.stores import Stores
+from towline.lab.disk_faults import FailingReads, flip_bits
+from towline.net.credentials import issue
+from towline.protocol.identity import Identity
+from towline.protocol.jobs import Stored
+from towline.protocol.store import Hold
+from towline.store.api import StoreError, digest_of
+from towline.store.client import StoreClient
+from towline.store.server.blobs import DiskBlobs
+from towline.store.server.chunk_store import ChunkStore
+from towline.store.server.daemon import make_sure
+
+
+@pytest.fixture
+def reads(tmp_path, monkeypatch):
+    failing = FailingReads(tmp_path / "switch")
+    for name, value in failing.environment.items():
+        monkeypatch.setenv(name, value)
+    return failing
+
+
+async def eventually(attempt):
+    async with asyncio.timeout(90):
+        while True:
+            try:
+                if (result := await attempt()) is not False:
+                    return result
+            except StoreError as error:
+                assert error.code == "unreachable", error
+            await asyncio.sleep(0.1)
+
+
+async def test_the_only_copy_outlasts_reads_that_fail(tmp_path, reads):
+    async with Stores(tmp_path / "home", "a", servers=1) as stores:
+        client, admin = stores.client("a"), stores.admin()
+        root, chunks = await write(client, "a")
+        keep, files = keeping([Stored(root=root, sites=["a"])]), stores.blobs("a")
+        reads.set(stores.path("a", 0) / "chunks")
+        error = await failure(assert_readable(client, chunks))
+        assert error.code == "unreachable" and "Input/output error" in str(error)
+        assert (await failure(admin.make_durable(root, "a", ["a"]))).code == "unreachable"
+        collected = await admin.collect("a", keep)
+        assert (collected.incomplete, collected.doubtful) == ([], [root])
+        assert "cannot read 1 of its chunks" in (await admin.usage("a")).problem
+        reads.set(None)
+
+        async def is_well():
+            return (await admin.usage("a")).problem is None
+
+        await eventually(is_well)
+        assert (await admin.collect("a", keep)).whole == [root] and stores.blobs("a") == files
+        await assert_readable(client, chunks)
+
+
+async def test_a_file_that_can_never_be_read_gives_way_to_a_whole_copy(tmp_path, reads):
+    async with Stores(tmp_path / "home", servers=1) as stores:
+        admin, (root, chunks) = stores.admin(), await write(stores.client("a"), "a")
+        size_bytes = await admin.make_durable(root, "b", ["a"])
+        reads.set(bad := stores.blobs("b")[0])
+        await assert_readable(stores.client("b"), chunks)
+        await admin.make_durable(root, "b", ["a"])
+        stores.kill("a", 0)
+        await assert_readable(stores.client("b"), chunks)
+        assert (await admin.usage("b")).stored_bytes == size_bytes and not bad.exists()
+
+
+async def test_an_index_that_cannot_be_read_for_a_while_is_kept(tmp_path, reads):
+    async with Stores(tmp_path / "home", "a", servers=1) as stores:
+        root, chunks = await write(stores.client("a"), "a", sizes=[100_000] * 60 + [1 << 20])  # more than its cache
+        reads.set(stores.path("a", 0) / "index.sqlite")
+        assert (await failure(assert_readable(stores.client("a"), chunks))).code == "unreachable"
+
+        async def has_tried_to_open_it():
+            return "nothing is deleted" in stores.log("a", 0)
+
+        await eventually(has_tried_to_open_it)
+        reads.set(None)
+        await eventually(lambda: stores.admin().collect("a", keeping([Stored(root=root, sites=["a"])])))
+        await assert_readable(stores.client("a"), chunks)
+        assert not list(stores.path("a", 0).glob("*.damaged"))
+
+
+async def opened(path, **options):
+    store = ChunkStore(path, DiskBlobs(path / "chunks"), None, **options)
+    try:
+        store.index.load()
+        await make_sure(store)
+        store.index.check_present()
+    except StoreError:
+        await store.close()
+        assert not options, "it is still broken after it was examined"
+        return await opened(path, suspect=True)
+    return store
+
+
+def some_chunks(luck):
+    return {digest_of(data): data for data in map(luck.randbytes, [50, 900, 5000] * 40 + [140_000] * 10)}
+
+
+async def test_a_damaged_page_of_the_index_costs_only_its_own_chunks(tmp_path):
+    store, chunks = await opened(tmp_path), some_chunks(random.Random(1))
+    await store.write(chunks, CUT)
+    await store.close()
+    with (tmp_path / "index.sqlite").open("r+b") as file:
+        at = file.read().index(next(data for data in chunks.values() if len(data) == 900))
+        file.seek(at - at % 4096)
+        file.write(bytes(4096))
+    store = await opened(tmp_path)
+    assert (tmp_path / "index.damaged").exists()
+    assert len(chunks) - 8 <= len(await store.sizes(list(chunks))) < len(chunks)
+    await store.close()
+
+
+@pytest.mark.parametrize("seed", range(30))
+async def test_flipped_bits_in_the_index_lose_no_file_and_stop_nothing(tmp_path, seed):
+    luck = random.Random(seed)
+    store, chunks = await opened(tmp_path), some_chunks(luck)
+    await store.write(chunks, CUT)
+    await store.index.note("epoch/1", 3)
+    await store.close()
+    index = bytearray((tmp_path / "index.sqlite").read_bytes())
+    for text in [*luck.sample(sorted(chunks), 2), luck.choice([*chunks][-10:]), "epoch/1", "CREATE"][seed % 5 :][:2]:
+        places = [at for at in range(len(index)) if index.startswith(text.encode(), at)]
+        index[luck.choice(places) + luck.randrange(-8, 100)] ^= 1 << luck.randrange(8)
+    (tmp_path / "index.sqlite").write_bytes(index)
+    store = await opened(tmp_path)
+    assert store.index.facts.get("epoch/1", 3) == 3
+    for _ in range(2):  # the first drops a damaged row, and the second takes its file back
+        await store.reconcile()
+    for digest, data in chunks.items():
+        assert bytes((await store.read([digest])).get(digest, data if len(data) < 140_000 else b"")) == data
+    await store.write(chunks, CUT)
+    assert all([await store.read([digest]) for digest in chunks])
+    await store.collector.sweep(store.collector.begin(), [])
+    assert not list(tmp_path.glob("chunks/*/*"))
+    await store.close()
+
+
+async def test_silent_damage_to_a_whole_disk_is_repaired(tmp_path):
+    async with Stores(tmp_path, servers=1) as stores:
+        admin, (root, chunks) = stores.admin(), await write(stores.client("a"), "a", sizes=SIZES * 3)
+        await admin.make_durable(root, "b", ["a"])
+        stores.kill("b", 0)
+        flip_bits(stores.path("b", 0), random.Random(1), share=1.0)
+        await stores.start("b", 0)
+        await eventually(lambda: assert_readable(stores.client("b"), chunks))
+        await eventually(lambda: admin.make_durable(root, "b", ["a"]))
+        stores.kill("a", 0)
+        await assert_readable(stores.client("b"), chunks)
+
+
+async def test_a_server_serves_before_it_has_checked_its_disk_but_calls_nothing_lost(tmp_path):
+    store, data = await opened(tmp_path), os.urandom(200_000)
+    await store.write({digest_of(data): data}, CUT)
+    await store.close()
+    store = ChunkStore(tmp_path, DiskBlobs(tmp_path / "chunks"), None)
+    store.index.load()
+    assert store.stored_bytes == len(data) and await store.read([digest_of(data)]) and store.doubt("0" * 64)
+    await make_sure(store)
+    assert store.doubt("0" * 64) is None
+    await store.close()
+
+
+async def test_the_first_releases_index_opens_whole(tmp_path):
+    with closing(sqlite3.connect(tmp_path / "index.sqlite")) as db, db:
+        db.executescript("""
+            CREATE TABLE chunks (digest TEXT PRIMARY KEY, size INTEGER NOT NULL, blob TEXT, stamp TEXT, data BLOB);
+            CREATE TABLE held (name TEXT, epoch INTEGER, cut INTEGER, digest TEXT,
+                PRIMARY KEY (name, epoch, cut, digest)) WITHOUT ROWID;
+            CREATE TABLE facts (key TEXT PRIMARY KEY, value) WITHOUT ROWID;
+            INSERT INTO facts VALUES ('epoch/7', 4), ('leader', x'7b7d');
+            PRAGMA user_version = 1;
+        """)
+        db.execute("INSERT INTO chunks VALUES (?, 5, NULL, NULL, ?)", (digest_of(b"small"), b"small"))
+        db.execute("INSERT INTO held VALUES ('7', 4, 1, ?)", (digest_of(b"small"),))
+    store = await opened(tmp_path)
+    assert (store.stored_bytes, store.index.facts) == (5, {"epoch/7": 4, "leader": b"{}"})
+    assert await store.collector.sweep(store.collector.begin(), [Hold("7", 4, 1)]) == 0
+    assert await store.read([digest_of(b"small")]) == {digest_of(b"small"): b"small"}
+    await store.close()
+
+
+def test_the_scrub_does_not_keep_a_file_from_a_purge(tmp_path):
+    blobs = DiskBlobs(tmp_path / "chunks")
+    name, _ = blobs.write("0" * 64, b"data")
+    os.utime(tmp_path / "chunks" / name, (1000, 1000))
+    assert blobs.read(name, cached=False) == b"data" and (tmp_path / "chunks" / name).stat().st_atime == 1000
+
+
+async def test_a_persons_read_outlasts_dials_that_time_out(tmp_path):
+    async with Stores(tmp_path, "a", servers=1) as stores:
+        _, chunks = await write(stores.client("a"), "a")
+        issue(stores.home, Identity("user", "guest"))
+        network, timeouts = stores.network("user"), iter(range(3))
+        dial, network.silence_s = network.dial, 1.0
+
+        async def starved_dial(*args, **options):
+            if next(timeouts, None) is not None:
+                await asyncio.sleep(1.1)
+                raise TimeoutError("no answer")
+            assert options["timeout_s"] > network.silence_s
+            network.silence_s, network.dial = 30.0, dial
+            return await dial(*args, **options)
+
+        network.dial = starved_dial
+        await assert_readable(stores.closing(StoreClient(network)), chunks)
