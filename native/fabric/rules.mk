@@ -1,7 +1,8 @@
 TARGETS += $(OUT)/libtowline-fabric.so $(OUT)/abi/libmpich.so.12
+FABRIC_SOURCES := $(filter-out fabric/abi/%,$(wildcard fabric/*.[ch] fabric/*/*.[ch]))
 
-$(OUT)/libtowline-fabric.so: $(wildcard fabric/*.c fabric/*.h) files/stamp.h $(OUT)/libtowline-image.so
-	$(CC) $(CFLAGS) $(SHARED) -flto -fvisibility=hidden -ftls-model=initial-exec -o $@ $(filter %.c,$^) \
+$(OUT)/libtowline-fabric.so: $(FABRIC_SOURCES) files/stamp.h $(OUT)/libtowline-image.so
+	$(CC) $(CFLAGS) $(SHARED) -flto=auto -fvisibility=hidden -ftls-model=initial-exec -o $@ $(filter %.c,$^) \
 		-L$(OUT) -ltowline-image -Wl,-rpath,'$$ORIGIN' -ldl -lpthread
 
 # It must name libmpi.so.12 as a dependency, which is not installed at build time: an empty library stands in.

@@ -1,4 +1,5 @@
 /* Redirects glibc's own file functions here. Interposing symbols would miss stdio, which calls them directly. */
+#include "fabric/host_name.h"
 #include "mapping.h"
 #include "mounts.h"
 #include <link.h>
@@ -141,6 +142,7 @@ __attribute__((always_inline)) static inline long make_call(struct call *call, i
     to_at_form(call);
     call->cancels = cancels != 0;
     if (call->number == SYS_read || call->number == SYS_write) return make_mapped_call(call); /* in this frame, for speed */
+    if (host_name_call && host_name_call(call->number, call->arg, &call->result)) return call->result;
     return with_mapped_paths(call, make_mapped_call);
 }
 

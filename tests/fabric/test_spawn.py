@@ -54,6 +54,18 @@ async def test_three_generations_trade_messages_and_files_across_sites_and_resta
         assert await rig.printed(exited) == "".join(f"{role} {me} 1\nsum 15\n" for me, role in enumerate(roles))
 
 
+async def test_a_spawned_process_may_send_more_small_messages_than_any_window_holds(tmp_path):
+    child = "[parent.Send(bytes(4096), 0, 1) for _ in range(20000)]; parent.Send(b'', 0, 2)"
+    script = f"""{PRELUDE}
+child, room = spawn({child!r}), bytearray(4096)
+for tag in [2] + [1] * 20000: child.Recv(room, 0, tag)
+print("all received")"""
+    async with Rig(tmp_path, ["a"]) as rig:
+        spec = await rig.spec(1, sys.executable, "-c", script)
+        exited = await rig.launch(spec, await rig.add_nodes("a")).report(Exited)
+        assert (exited.failure, await rig.printed(exited)) == (None, "all received\n")
+
+
 async def test_the_job_waits_for_a_process_that_outlives_its_parent_even_after_a_restart(tmp_path, stop):
     child = """parent.Disconnect(); print("alone", flush=True)
 while not os.path.exists(os.environ["STOP"]): time.sleep(0.01)
@@ -129,19 +141,22 @@ async def test_no_number_is_used_twice_in_a_job(tmp_path):
 
 
 def test_one_process_tells_apart_as_many_guests_as_it_may_meet_and_then_says_so(tmp_path):
-    (source := tmp_path / "meet.c").write_text(r"""#include "fabric/guests.c"
+    (source := tmp_path / "meet.c").write_text(r"""#include "fabric/transport/spawned.c"
 #include <assert.h>
 #include <stdio.h>
 #include <stdlib.h>
-struct node *node = &(struct node){.ranks = 3};
-void die(const char *cause) { printf("%d: %s", guests_met, cause), exit(1); }
+struct node *node = &(struct node){.ranks = 64};
+void die(const char *cause) { printf("%d: %s", spawned_met, cause), exit(1); }
 void messages_meet(int peer) {}
+void route_reset(int peer) {}
+struct sockaddr_un run_path(const char *name, int first, int second) { abort(); }
 void shim_exclude(void *start, size_t length) {}
-void *map_run_file(const char *name, int number, size_t *size) { return 0; }
+void *map_run_file(struct sockaddr_un path, size_t *size) { return 0; }
 int main(void) {
     for (int n = 0; n < 20000; n++) {
-        int id = FIRST_GUEST + n % 64 * GUESTS_PER_RANK + n / 64;
-        assert(peer_of(id) == 3 + n && peer_of(id) == 3 + n && id_of(3 + n) == id && peer_of(FIRST_GUEST) == 3);
+        int id = FIRST_SPAWNED_ID + n % 64 * SPAWNED_PER_RANK + n / 64;
+        assert(peer_of(id) == 64 + n && peer_of(id) == 64 + n && id_of(64 + n) == id);
+        assert(peer_of(FIRST_SPAWNED_ID) == 64);
     }
 }""")
     subprocess.run(["cc", f"-I{Path(__file__).parents[2]}/native", source, "-o", tmp_path / "meet"], check=True)

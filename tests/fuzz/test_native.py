@@ -14,12 +14,27 @@ import pytest
 from tests.fuzz.test_decoders import mutated
 
 HERE = Path(__file__).parent
-EAGER, UNTAGGED, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP = range(8)
+EAGER, UNTAGGED, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP, WRITE, READ = range(10)
 KINDS = [EAGER, UNTAGGED, OFFER, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP, EAGER, DATA, DATA, DATA]
 SIZES = [100, 0, 900, 3000, 0, 600, 0, 0, 0, 700, 4000, 4000, 4000]
 FRAMES = b"".join(struct.pack("<4QI2H", i, 1, size, 0, size // 2, KINDS[i], 0) for i, size in enumerate(SIZES))
+REGION_AT = 0x10000000
+ACCESSES = b"".join(
+    struct.pack("<4QI2H", REGION_AT + at, 0, size, 0, length, kind, 0)
+    for kind, at, size, length in [
+        (WRITE, 0, 4096, 2000),
+        (WRITE, 2000, 2096, 2096),
+        (READ, 4000, 96, 0),
+        (CREDIT, 0, 1, 0),
+    ]
+)
+SOCKETS = b"".join(bytes([rank, 0]) for rank in range(2, 48))  # more than a rank has room for
 EXAMPLES = {
-    "frames": [bytes([carrier, *rest]) + FRAMES for carrier in range(3) for rest in ([255, 255, 7], [30, 40, 0])],
+    "frames": [
+        *(bytes([carrier, *rest]) + FRAMES for carrier in range(3) for rest in ([255, 255, 7], [30, 40, 0])),
+        *(bytes([carrier, 100, 40, 0]) + ACCESSES for carrier in range(3)),
+        SOCKETS,
+    ],
     "pids": [
         b"/proc/77/status\0" + struct.pack("6i", 1, 2, 77, 4000, 78, 4001),
         b"/proc/8388700/" + b"x" * 90 + b"\0" + struct.pack("2i", 2, 0),
@@ -47,7 +62,10 @@ EXAMPLES = {
 }
 
 
-@pytest.mark.parametrize(("name", "mode"), [*((name, "RAW") for name in EXAMPLES), ("frames", "WELL_FORMED")])
+MODES = [*((name, "RAW") for name in EXAMPLES), ("frames", "WELL_FORMED"), ("frames", "DOORBELL")]
+
+
+@pytest.mark.parametrize(("name", "mode"), MODES)
 def test_damaged_input_never_leads_out_of_bounds(tmp_path, name, mode):
     sources, luck = [HERE / "native" / f"{each}.c" for each in (name, "driver")], random.Random(name)
     options = ["-g", "-D_GNU_SOURCE", f"-D{mode}", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]

@@ -55,7 +55,7 @@ BROKEN = {
     ),
     "a receive takes the newest message that fits": (
         *(3, "out of order", WIDE, leave_alone),
-        *("native/fabric/messages.c", "if (receive->flags & FI_PEEK) return peek(receive, at);"),
+        *("native/fabric/transport/receiving.c", "if (receive->flags & FI_PEEK) return peek(receive, at);"),
         "for (struct op **on = at; *on; on = &(*on)->next) if (matches(receive, *on)) at = on;",
     ),
     "one copy counts": (

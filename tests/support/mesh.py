@@ -203,14 +203,14 @@ class Mesh:
         await asyncio.sleep(0.02)  # its last output is still in a pipe
         return status
 
-    def _check_health(self):
+    def check_health(self):
         errors = "".join(self.printed(rank, "err") for rank in range(self.spec.ranks))
         assert not errors and not self.troubles, (errors, self.troubles)
 
     async def rounds(self, count):
         """Waits until rank 0 has printed `count` more dots."""
         goal = self.printed(0).count(".") + count
-        await until(lambda: self._check_health() or self.printed(0).count(".") >= goal)
+        await until(lambda: self.check_health() or self.printed(0).count(".") >= goal)
 
     async def finish(self):
         """Every rank's output, once all have ended well."""
@@ -218,7 +218,7 @@ class Mesh:
             Path(self.spec.env["STOP"]).touch()
         statuses = asyncio.gather(*map(self.status, range(self.spec.ranks)))
         try:
-            await until(lambda: self._check_health() or statuses.done())
+            await until(lambda: self.check_health() or statuses.done())
         finally:
             statuses.cancel()
         assert statuses.result() == [0] * self.spec.ranks
@@ -231,7 +231,7 @@ class Mesh:
                 return await self._cut_once(give_up)
             except CannotCut as refusal:
                 assert not refusal.lasting, refusal
-                self._check_health()
+                self.check_health()
                 await asyncio.sleep(0.01)
 
     async def _cut_once(self, give_up):

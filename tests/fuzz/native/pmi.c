@@ -5,11 +5,11 @@
 #define write shim_write
 #define mmap shim_mmap
 #define shm_open shim_shm_open
-#define gethostname shim_gethostname
 #define symlink(port, path) (strlen(port) % 2 ? -1 : 0)
 #define unlink(path) 0
 #define readlink(path, port, room) (memset(port, 'p', room), room)
-#include "fabric/pmi.c"
+#include "fabric/mpich/pmi.c"
+#include "fabric/process.c"
 
 int shim_rank(void) { return 3; }
 const char *shim_run_dir(void) { return "/run"; }

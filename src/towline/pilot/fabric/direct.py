@@ -22,7 +22,7 @@ from towline.pilot.router.node_file import Mailbox, pack_record
 _PURPOSE = "fabric-pair"
 _PAIR = struct.Struct("<II")
 _YES = b"\1"
-_MAX_SOCKETS_PER_RANK = 24  # carriers.c has room for 32
+_MAX_SOCKETS_PER_RANK = 24  # transport/carriers.h has room for 32
 _AFTER_PIECES = 64  # a socket costs a handshake, and a system call in each of the rank's polls
 _FIRST_LOOK_S, _LAST_LOOK_S = 0.01, 0.25
 _DRAIN_EVERY_S = 0.001

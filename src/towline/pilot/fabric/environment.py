@@ -12,7 +12,7 @@ from towline.pilot.parts import RankSetup
 _LIBMPI = "libmpi.so.12"
 
 _SETTINGS = {
-    "PMI_FD": "2000000001",  # no real descriptor: native/fabric/pmi.c answers
+    "PMI_FD": "2000000001",  # no real descriptor: native/fabric/mpich/pmi.c answers
     "MPIR_CVAR_PMI_VERSION": "1",
     "MPIR_CVAR_CH4_NETMOD": "ofi",
     # Each rank is a node to MPICH. Its collectives then add in an order that no placement can change.
@@ -21,6 +21,10 @@ _SETTINGS = {
     "MPIR_CVAR_CH4_RESERVE_VCIS": "0",
     # An injected send is complete before the fabric sees it, so credits could not hold back a flood of them.
     "MPIR_CVAR_CH4_OFI_ENABLE_INJECT": "0",
+    # A user's own values would bring back protocols of MPICH 5.0 that lose one-sided data or cancelled messages.
+    "MPIR_CVAR_CH4_OFI_ENABLE_RMA": "-1",
+    "MPIR_CVAR_CH4_OFI_AM_LONG_FORCE_PIPELINE": "0",
+    "MPIR_CVAR_CH4_OFI_EAGER_THRESHOLD": "-1",
     # It is measured on the wall clock, so a move in the middle of a connect or a spawn would use it up.
     "MPIR_CVAR_CH4_COMM_CONNECT_TIMEOUT": "0",
     # UCX is linked in and unused. It must not take over signals or the allocator.

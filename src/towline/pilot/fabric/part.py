@@ -24,6 +24,7 @@ _MAX_RING_BYTES, _MIN_RING_BYTES = _MIB, 16 * _KIB
 _SPIN_ON_OWN_CORE_S, _SPIN_ON_SHARED_CORE_S = 0.1, 0.002
 _SPIN_ACROSS_SITES_S = 0.0003  # a longer wait is for the link, and the router needs the core meanwhile
 _REPORTED_PAIRS_PER_RANK = 8
+_ADDRESSES, _ADDRESS_BYTES = "addresses", 256  # by rank, for native/fabric/host_name.c
 
 
 class Traffic(Record):
@@ -31,8 +32,8 @@ class Traffic(Record):
 
     sent_bytes: int = 0
     cross_site_bytes: int = 0
-    exchanges: int = 0  # by the rank with the most: times that it waited for a message after sending one
-    waited_s: float = 0.0  # by that rank, for messages; the rest of its time was computing
+    exchanges: int = 0  # by the rank that waited least: times that it waited for a message after sending one
+    waited_s: float = 0.0  # by that rank, blocked or polling. It computed for the rest, so it sets the pace
     pairs: list[tuple[int, int, int]] = []  # the heaviest (rank, rank, bytes)
 
 
@@ -47,6 +48,10 @@ def _limits(ranks: int) -> Limits:
         relief_bytes=8 * _MIB,
         busy_patience=8,
     )
+
+
+def _address_entry(host: str) -> bytes:
+    return host.encode().ljust(_ADDRESS_BYTES, b"\0")
 
 
 def _share_out(free_bytes: int, local_ranks: int, planes: int, guests: int) -> tuple[int, int]:
@@ -113,6 +118,7 @@ class Fabric:
         if context.launch.spec.before or context.launch.spec.after:
             (alone := context.run_dir / "alone").mkdir()
             NodeFile.create(alone, 0, 1, [0], _MIN_RING_BYTES, _limits(1), own_cores=False, spin_s=0)
+        (context.run_dir / _ADDRESSES).write_bytes(b"".join(map(_address_entry, self._hosts_by_rank())))
         self._listen_for_reports()
         others = set(range(len(context.launch.nodes))) - {context.node}
         if others:
@@ -126,6 +132,11 @@ class Fabric:
         self._spawned = {each.rank: each.spawned for each in receivers if each.spawned}
         if guests:
             self._file.share_cores(_SPIN_ON_SHARED_CORE_S)
+
+    def _hosts_by_rank(self) -> list[str]:
+        addresses = [node.endpoint.address for node in self._context.launch.nodes]
+        hosts = ["localhost" if each.startswith("unix:") else each.rpartition(":")[0].strip("[]") for each in addresses]
+        return [hosts[node] or "localhost" for node in self._node_of]
 
     def _no_room(self) -> str:
         return (
@@ -202,7 +213,7 @@ class Fabric:
             for peer, sent in enumerate(mailbox.sent_bytes())
             if sent
         ]
-        busiest = max(self._mailboxes.values(), key=lambda mailbox: mailbox.exchanges)
+        busiest = min((self._mailboxes[rank] for rank in self._local), key=lambda mailbox: mailbox.waited_s)
         return Traffic(
             sent_bytes=sum(sent for _, _, sent in pairs),
             cross_site_bytes=sum(sent for _, peer, sent in pairs if self._node_of[peer] in self._far),

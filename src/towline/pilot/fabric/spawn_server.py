@@ -1,4 +1,4 @@
-"""Takes the requests of MPI_Comm_spawn from this node's processes (native/fabric/pmi.c).
+"""Takes the requests of MPI_Comm_spawn from this node's processes (native/fabric/mpich/pmi.c).
 
 The caller cannot be parked until it has its answer, so a cut sees all of a spawn or none of it. So a caller that
 has to wait for other processes is told to ask again, and can be parked in between.

@@ -1,4 +1,4 @@
-"""The file `fabric.node`: the mailboxes of one node's ranks. Mirrors native/fabric/node.h.
+"""The file `fabric.node`: the mailboxes of one node's ranks. Mirrors native/fabric/transport/node.h.
 
 Each pair of ranks has a byte stream, which Python never looks into. It travels in records: (peer, bytes).
 """

@@ -1,7 +1,7 @@
 /* MPICH's start-up. It asks its launcher for the job's shape and for each rank's address (PMI 1.1, lines of text on
  * the descriptor PMI_FD). An address is just the process's id, so every answer is known in advance and is given here,
  * inside the process. No rank waits for another, and no launcher holds state that a checkpoint would miss. */
-#include "fabric.h"
+#include "mpich.h"
 #include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -16,19 +16,6 @@ static char answer[MAX_LINE_BYTES];
 
 #define ANSWER(...) (void)snprintf(answer, sizeof answer, __VA_ARGS__)
 #define IS(text) !strncmp(request, text, sizeof text - 1)
-
-bool is_alone(void) { return getenv("TOWLINE_ALONE"); }
-int own_id(void) { return is_alone() ? 0 : shim_rank(); }
-
-void complain(const char *cause) {
-    char line[512];
-    SYS(write, 2, line, snprintf(line, sizeof line, "towline: rank %d: %.400s\n", home_of(shim_rank()), cause));
-}
-
-void die(const char *cause) {
-    complain(cause);
-    for (;;) SYS(exit_group, 1);
-}
 
 static const char *variable(const char *name, const char *otherwise) { return getenv(name) ?: otherwise; }
 
@@ -72,8 +59,11 @@ static void ask_to_spawn(int tries, const char *request, size_t length, char *ve
     shim_enter();
     int fd = shim_connect("spawn.sock", SOCK_STREAM);
     SYS(sendto, fd, ((int32_t[]){shim_rank(), tries}), 2 * sizeof(int32_t), MSG_NOSIGNAL);
-    for (long sent; length && ((sent = SYS(sendto, fd, request, length, MSG_NOSIGNAL)) > 0 || sent == -EINTR);)
-        request += MAX(sent, 0), length -= MAX(sent, 0);
+    for (size_t done = 0; done < length;) {
+        long sent = SYS(sendto, fd, request + done, length - done, MSG_NOSIGNAL);
+        if (sent <= 0 && sent != -EINTR) break;
+        done += MAX(sent, 0);
+    }
     SYS(shutdown, fd, SHUT_WR);
     memset(verdict, 0, room);
     while (SYS(read, fd, verdict, room - 1) == -EINTR) continue;
@@ -84,8 +74,11 @@ static void ask_to_spawn(int tries, const char *request, size_t length, char *ve
 /* The proxy's verdict is "+" (started), "?" (ask again), or why it refuses. */
 static void answer_spawn(const char *request, size_t length) {
     char verdict[400];
-    for (int tries = 0; ask_to_spawn(tries, request, length, verdict, sizeof verdict), *verdict == '?'; tries++)
+    for (int tries = 0;; tries++) {
+        ask_to_spawn(tries, request, length, verdict, sizeof verdict);
+        if (*verdict != '?') break;
         usleep(SPAWN_RETRY_US);
+    }
     if (*verdict != '+') complain(*verdict ? verdict : "MPI_Comm_spawn failed: the proxy could not be reached");
     ANSWER("cmd=spawn_result rc=%d\n", *verdict != '+');
 }
@@ -128,34 +121,43 @@ EXPORT ssize_t read(int fd, void *bytes, size_t room) {
     return length;
 }
 
-/* Even alone on its node, a rank of MPICH 5 maps a file in /dev/shm. Nobody shares it, so make it plain memory. */
+/* Even alone on its node, a rank of MPICH 5 maps a file in /dev/shm. Nobody shares it, so make it plain memory.
+ * No cut may fall while its descriptor is open. */
 static __thread int slab_fd = -1;
 
+static bool is_in_mpich(void *address) {
+    Dl_info library;
+    return dladdr(address, &library) && strstr(library.dli_fname, "/libmpi.so");
+}
+
+/* Also called when MPI has started, in case MPICH gave up before it mapped the file. */
+void slab_is_done(void) {
+    if (slab_fd < 0) return;
+    slab_fd = -1;
+    shim_leave();
+}
+
 EXPORT int shm_open(const char *name, int flags, mode_t mode) {
-    if (strncmp(name, "/mpich_", 7)) return NEXT(shm_open)(name, flags, mode);
+    if (strncmp(name, "/mpich_", 7) || !is_in_mpich(__builtin_return_address(0))) return NEXT(shm_open)(name, flags, mode);
+    slab_is_done();
     shim_enter();
-    return slab_fd = SYS(memfd_create, "slab", MFD_CLOEXEC);
+    long fd = SYS(memfd_create, "slab", MFD_CLOEXEC);
+    if (fd >= 0) return slab_fd = fd;
+    shim_leave();
+    errno = -fd;
+    return -1;
 }
 
 EXPORT void *mmap(void *at, size_t length, int protection, int flags, int fd, off_t offset) {
     if (fd < 0) return (void *)syscall(SYS_mmap, at, length, protection, flags, fd, offset); /* dlsym may allocate */
     if (fd != slab_fd) return NEXT(mmap)(at, length, protection, flags, fd, offset);
     SYS(close, fd);
-    slab_fd = -1;
-    shim_leave();
+    slab_is_done();
     return mmap(at, length, protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 }
 
 /* A signal handler may be the first to read or write, and must not be the one to look them up. */
-__attribute__((constructor)) static void find_next(void) { (void)!read(-1, NULL, 0), (void)!write(-1, "", 0); }
-
-/* MPICH takes spawned processes with one host name to share a node, and programs group ranks by
- * MPI_Get_processor_name. Either would make the order of a sum depend on the placement, so each process is a host. */
-EXPORT int gethostname(char *name, size_t room) {
-    Dl_info caller;
-    if (!dladdr(__builtin_return_address(0), &caller) || !strstr(caller.dli_fname, "/libmpi.so"))
-        return NEXT(gethostname)(name, room);
-    int id = own_id();
-    snprintf(name, room, id < FIRST_GUEST ? "rank-%d" : "rank-%d-%d", home_of(id), id % GUESTS_PER_RANK);
-    return 0;
+__attribute__((constructor)) static void find_next(void) {
+    (void)!read(-1, NULL, 0);
+    (void)!write(-1, "", 0);
 }

@@ -1,8 +1,10 @@
 /* The file `fabric.node`, shared by the ranks of one node, their proxy and its router. The proxy lays it out and
- * chooses every limit in it. Mirrored in pilot/router/node_file.py. A change needs a new in_flight.VERSION. */
+ * chooses every limit in it. Mirrored in pilot/router/node_file.py. Restored processes of every
+ * release map it, so it must not change: new shared state goes into new files. */
 #ifndef TOWLINE_FABRIC_NODE_H
 #define TOWLINE_FABRIC_NODE_H
 #include <stdatomic.h>
+#include <stddef.h>
 #include <stdint.h>
 
 #define OWN_LINE _Alignas(128) /* two cache lines, because processors fetch them in pairs */
@@ -30,7 +32,7 @@ struct node {
     int64_t own_cores, spin_ns, planes;
     struct limits limits;
     _Alignas(256) _Atomic uint64_t router_sleeps[MAX_PLANES];
-    uint64_t guests_changed; /* counts, for the router */
+    uint64_t spawned_changes; /* tells the router that spawned processes have come or gone */
     OWN_LINE int64_t mailbox_of[]; /* by rank; -1 for a rank on another node */
 };
 
@@ -43,11 +45,11 @@ struct record {
 
 /* The node's ranks take turns at the rings from FROM_NODE on. Two that share one pass its counter's line between them. */
 enum { TO_ROUTER, FROM_ROUTER, FROM_NODE = FROM_ROUTER + MAX_PLANES, NODE_RINGS = 8, RINGS = FROM_NODE + NODE_RINGS };
-enum phase { BEFORE_MPI, IN_MPI, AFTER_MPI, ENDED /* only a guest, and the proxy writes it */ };
+enum phase { BEFORE_MPI, IN_MPI, AFTER_MPI, ENDED /* only a spawned process, and the proxy writes it */ };
 
 struct mailbox {
-    OWN_LINE _Atomic uint64_t sleeps;  /* whoever clears it rings the rank's bell */
-    _Atomic uint64_t notices;          /* counts sockets sent to the bell, and spills written */
+    OWN_LINE _Atomic uint64_t sleeps;  /* whoever clears it rings the rank's doorbell */
+    _Atomic uint64_t notices;          /* counts sockets sent to the doorbell, and spills written */
     _Atomic uint64_t router_wants_room[MAX_PLANES];
     OWN_LINE uint64_t phase;
     uint64_t exchanges, waited_ns;
@@ -56,7 +58,25 @@ struct mailbox {
         OWN_LINE _Atomic uint64_t reserved;
         OWN_LINE _Atomic uint64_t consumed;
     } rings[RINGS];
-    struct traffic { uint64_t sent_bytes, pieces; } peers[]; /* by home; pieces: to and from the router */
+    struct traffic {
+        uint64_t sent_bytes;
+        uint64_t routed_records; /* to and from the router */
+    } peers[];                   /* by rank, with the processes that it has spawned */
 };
+
+/* Python addresses these in 64-bit words. */
+#define AT_WORD(type, field, word) _Static_assert(offsetof(struct type, field) == 8 * (word), "see node_file.py")
+AT_WORD(node, own_cores, 7);
+AT_WORD(node, limits, 10);
+AT_WORD(node, router_sleeps, 32);
+AT_WORD(node, spawned_changes, 36);
+AT_WORD(node, mailbox_of, 48);
+AT_WORD(record, bytes, 2);
+AT_WORD(mailbox, router_wants_room, 2);
+AT_WORD(mailbox, phase, 16);
+AT_WORD(mailbox, plane, 19);
+AT_WORD(mailbox, rings, 32);
+AT_WORD(mailbox, rings[1].consumed, 80);
+AT_WORD(mailbox, peers, 32 + 32 * 13);
 
 #endif

@@ -14,7 +14,7 @@ static void keep(void *block, int shift) {
     free_blocks[shift] = block;
 }
 
-void *take(size_t size) {
+void *pool_alloc(size_t size) {
     int shift = shift_for(size);
     size_t each = 1UL << shift;
     struct block *block = free_blocks[shift];
@@ -29,10 +29,13 @@ void *take(size_t size) {
     return (void *)slab;
 }
 
-void give_back(void *block, size_t size) {
+void pool_free(void *block, size_t size) {
     int shift = shift_for(size);
     size_t each = 1UL << shift;
-    if (each >= SLAB_BYTES && kept_large_bytes + each > KEPT_LARGE_BYTES) return (void)SYS(munmap, block, each);
+    if (each >= SLAB_BYTES && kept_large_bytes + each > KEPT_LARGE_BYTES) {
+        SYS(munmap, block, each);
+        return;
+    }
     if (each >= SLAB_BYTES) kept_large_bytes += each;
     keep(block, shift);
 }

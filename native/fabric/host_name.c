@@ -1,0 +1,131 @@
+/* Each process of the job is a host of its own, called rank-N, or rank-N-M if it was spawned. Its children share that name.
+ *
+ * A move may separate any two ranks, so MPI is told that none shares a node, and programs that group ranks by name must
+ * find the same. A file named after the host must also be found again after a move. */
+#include "fabric.h"
+#include "host_name.h"
+#include <errno.h>
+#include <fcntl.h>
+#include <netdb.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/utsname.h>
+#include <unistd.h>
+
+/* In a job of level 0, older processes see the node's name. Only the MPI library saw this one. */
+static bool sees_own_name(void *caller) {
+    Dl_info library;
+    return shim_level() >= 1 || (dladdr(caller, &library) && strstr(library.dli_fname, "/libmpi.so"));
+}
+
+static void rename_host(struct utsname *system) {
+    int id = own_id();
+    memset(system->nodename, 0, sizeof system->nodename);
+    snprintf(system->nodename, sizeof system->nodename, id < FIRST_SPAWNED_ID ? "rank-%d" : "rank-%d-%d", rank_of(id),
+             id % SPAWNED_PER_RANK);
+}
+
+EXPORT int uname(struct utsname *system) {
+    if (NEXT(uname)(system)) return -1;
+    if (shim_level() >= 1) rename_host(system);
+    return 0;
+}
+
+EXPORT int gethostname(char *name, size_t room) {
+    struct utsname system;
+    if (!sees_own_name(__builtin_return_address(0))) return NEXT(gethostname)(name, room);
+    rename_host(&system);
+    size_t size = strlen(system.nodename) + 1;
+    memcpy(name, system.nodename, MIN(size, room));
+    if (size <= room) return 0;
+    errno = ENAMETOOLONG;
+    return -1;
+}
+
+EXPORT int __gethostname_chk(char *name, size_t room, size_t real_room) { return gethostname(name, MIN(room, real_room)); }
+
+static long open_name_as_file(int flags) {
+    struct utsname system;
+    rename_host(&system);
+    size_t length = strlen(system.nodename);
+    system.nodename[length] = '\n';
+    long fd = SYS(memfd_create, "hostname", flags & O_CLOEXEC ? MFD_CLOEXEC : 0);
+    if (fd >= 0) SYS(pwrite64, fd, system.nodename, length + 1, 0);
+    return fd;
+}
+
+bool host_name_call(long number, const long *arguments, long *result) {
+    if ((number != SYS_uname && number != SYS_openat) || shim_level() < 1) return false;
+    if (number == SYS_uname) {
+        *result = SYS(uname, arguments[0]);
+        if (!*result) rename_host((struct utsname *)arguments[0]);
+        return true;
+    }
+    const char *path = (const char *)arguments[1];
+    if (!path || arguments[2] & (O_ACCMODE | O_PATH | O_DIRECTORY)) return false;
+    if (strcmp(path, "/proc/sys/kernel/hostname") && strcmp(path, "/etc/hostname")) return false;
+    *result = open_name_as_file(arguments[2]);
+    return true;
+}
+
+/* Look-ups. Such a name leads to the node on which that process is now, as the proxy's file `addresses` gives it. */
+
+enum { ADDRESS_BYTES = 256 };
+
+/* Returns `address`, filled in, or `name` if that is no process's. */
+static const char *where_is(const char *name, char address[ADDRESS_BYTES]) {
+    char path[128];
+    unsigned rank, spawned;
+    int end = 0;
+    if (!name || shim_level() < 1 || sscanf(name, "rank-%9u%n-%9u%n", &rank, &end, &spawned, &end) < 1 || name[end]) return name;
+    snprintf(path, sizeof path, "%s/addresses", shim_run_dir());
+    shim_enter();
+    long fd = SYS(open, path, O_RDONLY | O_CLOEXEC);
+    long length = SYS(pread64, fd, address, ADDRESS_BYTES, (long)rank * ADDRESS_BYTES);
+    SYS(close, fd);
+    shim_leave();
+    return length == ADDRESS_BYTES && !address[ADDRESS_BYTES - 1] ? address : name;
+}
+
+EXPORT int getaddrinfo(const char *name, const char *service, const struct addrinfo *hints, struct addrinfo **found) {
+    char address[ADDRESS_BYTES];
+    const char *host = hints && hints->ai_flags & AI_NUMERICHOST ? name : where_is(name, address);
+    int error = NEXT(getaddrinfo)(host, service, hints, found);
+    if (!error && host != name && (*found)->ai_canonname) {
+        free((*found)->ai_canonname);
+        (*found)->ai_canonname = strdup(name);
+    }
+    return error;
+}
+
+static struct hostent *named(struct hostent *entry, const char *name) {
+    static __thread char kept[64];
+    if (!entry) return NULL;
+    snprintf(kept, sizeof kept, "%s", name);
+    entry->h_name = kept;
+    return entry;
+}
+
+EXPORT struct hostent *gethostbyname2(const char *name, int family) {
+    char address[ADDRESS_BYTES];
+    const char *host = where_is(name, address);
+    struct hostent *entry = NEXT(gethostbyname2)(host, family);
+    return host == name ? entry : named(entry, name);
+}
+
+EXPORT int gethostbyname2_r(const char *name, int family, struct hostent *entry, char *buffer, size_t room,
+                            struct hostent **found, int *cause) {
+    char address[ADDRESS_BYTES];
+    const char *host = where_is(name, address);
+    int error = NEXT(gethostbyname2_r)(host, family, entry, buffer, room, found, cause);
+    if (!error && host != name) named(*found, name);
+    return error;
+}
+
+EXPORT struct hostent *gethostbyname(const char *name) { return gethostbyname2(name, AF_INET); }
+
+EXPORT int gethostbyname_r(const char *name, struct hostent *entry, char *buffer, size_t room, struct hostent **found, int *cause) {
+    return gethostbyname2_r(name, AF_INET, entry, buffer, room, found, cause);
+}

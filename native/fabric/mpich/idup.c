@@ -1,0 +1,20 @@
+/* MPICH 5.0 ends each MPI_Comm_idup with a blocking broadcast, inside its progress loop. Two ranks that finish two such
+ * calls in opposite orders wait for each other for ever. The broadcast only spreads communicators over network
+ * channels, of which Towline has one, and it is skipped for all that descend from a world whose flag is clear.
+ *
+ * No setting clears that flag, so this does, in the one build of MPICH that Towline pins. It touches nothing unless the
+ * memory looks as it does in that build. tests/fabric/test_as_under_mpiexec.py fails with any other that has the fault. */
+#include "mpich.h"
+
+/* `MPIR_Comm_builtin` from the start of libmpi.so.12, `sizeof(MPIR_Comm)`, and the offset of `vcis_enabled`. */
+enum { BUILTIN_COMMUNICATORS_AT = 0xcb79c0, COMMUNICATOR_BYTES = 0x728, FLAG_AT = 0x1ac };
+
+void make_idup_nonblocking(void) {
+    Dl_info mpich, owner;
+    if (!dladdr(dlsym(RTLD_NEXT, "PMPIX_Stream_progress"), &mpich)) return;
+    char *world = (char *)mpich.dli_fbase + BUILTIN_COMMUNICATORS_AT;
+    char *self = world + COMMUNICATOR_BYTES;
+    if (!dladdr(self + FLAG_AT, &owner) || owner.dli_fbase != mpich.dli_fbase) return;
+    if (*(int *)world == MPI_COMM_WORLD && *(int *)self == MPI_COMM_SELF && world[FLAG_AT] == 1 && !self[FLAG_AT])
+        world[FLAG_AT] = 0;
+}

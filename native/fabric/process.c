@@ -1,0 +1,52 @@
+/* Who this process is, how it fails, and how its threads take turns. */
+#include "fabric.h"
+#include <stdio.h>
+#include <stdlib.h>
+#include <time.h>
+
+enum { SPINS_PER_YIELD = 64 };
+static bool has_threads, is_locked;
+static _Atomic unsigned next_turn, current_turn;
+
+bool is_alone(void) { return getenv("TOWLINE_ALONE"); }
+
+int own_id(void) { return is_alone() ? 0 : shim_rank(); }
+
+void complain(const char *cause) {
+    char line[512];
+    SYS(write, 2, line, snprintf(line, sizeof line, "towline: rank %d: %.400s\n", rank_of(shim_rank()), cause));
+}
+
+void die(const char *cause) {
+    complain(cause);
+    for (;;) SYS(exit_group, 1);
+}
+
+int64_t now_ns(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1000000000L + now.tv_nsec;
+}
+
+void fabric_expect_threads(void) { has_threads = true; }
+
+/* The lock is fair, since a thread that polls would starve one that sends. A thread waits where it can be parked. */
+void fabric_enter(void) {
+    if (has_threads) {
+        unsigned mine = next_turn++;
+        for (unsigned spins = 1; current_turn != mine; spins++) {
+            __builtin_ia32_pause();
+            if (spins % SPINS_PER_YIELD == 0) SYS(sched_yield);
+        }
+        is_locked = true;
+    }
+    shim_enter();
+}
+
+void fabric_leave(void) {
+    if (is_locked) {
+        is_locked = false;
+        atomic_store_explicit(&current_turn, current_turn + 1, memory_order_release);
+    }
+    shim_leave();
+}

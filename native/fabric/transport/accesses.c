@@ -1,0 +1,77 @@
+/* Reads and writes of another process's memory. Addresses stay good over a move, so a region is only a range and a key.
+ * A write is confirmed by the count in a CREDIT, and a read is answered with DATA. */
+#include "messages.h"
+
+static uint64_t finished_accesses;
+static bool has_delivered;
+
+uint64_t region_open(void *start, size_t size) {
+    return ticket_for(op_copy(&(struct op){.kind = REGION, .buffer = start, .size = size}));
+}
+
+void region_close(uint64_t key) {
+    pool_free(ticket_holder(key), sizeof(struct op));
+    ticket_end(key);
+}
+
+static void finish_access(struct op *access) {
+    finished_accesses++;
+    note_completion(2);
+    op_complete(access);
+}
+
+void access_begin(const struct op *access) {
+    if (!access->size) finish_access(op_copy(access));
+    else if (access->flags & FI_READ) send_now(access, READ, false);
+    else send_now(access, WRITE, access->flags & FI_INJECT);
+}
+
+static bool lies_in_region(const struct frame *frame) {
+    const struct op *region = ticket_holder(frame->data);
+    if (!region || region->kind != REGION || frame->tag < (uintptr_t)region->buffer) return false;
+    size_t offset = frame->tag - (uintptr_t)region->buffer;
+    return offset <= region->size && frame->size <= region->size - offset;
+}
+
+struct op *access_arrives(int peer, const struct frame *frame) {
+    if (!lies_in_region(frame)) die("another rank's one-sided call reaches outside this rank's window");
+    struct op op = {.buffer = (char *)frame->tag, .peer = peer, .ticket = frame->ticket};
+    if (frame->kind == READ) {
+        op.kind = DATA;
+        op.size = frame->size;
+        send_later(op_copy(&op));
+        return NULL;
+    }
+    op.kind = WRITE;
+    op.room = op.size = frame->length;
+    op.data = frame->length == frame->size; /* whether it is the last piece */
+    return op_copy(&op);
+}
+
+void access_filled(struct op *op) {
+    has_delivered = true;
+    if (op->kind == READ) return finish_access(op);
+    struct peer *peer = &peers[op->peer];
+    peer->writes_owed += op->data;
+    peer->owes_now |= op->data;
+    owe(op->peer, &peer->bulk_owed, op->size + OVERHEAD_BYTES);
+    op_complete(op);
+}
+
+void writes_confirmed(int peer, uint64_t count) {
+    struct queue *writes = &peers[peer].unconfirmed_writes;
+    for (; count; count--) {
+        if (!writes->head) die("a damaged message has come from another rank");
+        finish_access(pull(writes, &writes->head));
+    }
+}
+
+uint64_t accesses_finished(void) { return finished_accesses; }
+
+void accesses_restart_count(void) { finished_accesses = 0; }
+
+bool accesses_have_delivered(void) {
+    bool had = has_delivered;
+    has_delivered = false;
+    return had;
+}

@@ -1,0 +1,163 @@
+/* Joins the node in each incarnation, gives each peer a carrier, and sleeps until one of them has something.
+ * A process sleeps on its doorbell, a datagram socket. The proxy also hands it sockets through that. */
+#include "carriers.h"
+#include <pthread.h>
+#include <string.h>
+#include <sys/socket.h>
+
+enum { PAUSES_BEFORE_SLEEP = 1000, DOORBELL_BUFFER_BYTES = 1 << 20 };
+static const struct carrier *const CARRIERS[] = {&router_carrier, &node_carrier, &socket_carrier};
+enum { CARRIER_COUNT = sizeof CARRIERS / sizeof *CARRIERS };
+
+struct node *node;
+struct mailbox *own;
+struct route *routes;
+int self_id, ranks_on_node;
+static size_t node_bytes;
+static int doorbell, times_open;
+static bool may_have_saved; /* the file has not been looked for yet */
+static uint64_t notices_seen;
+
+bool is_remote(int peer) { return node->mailbox_of[rank_of(id_of(peer))] < 0; }
+
+void route_reset(int peer) {
+    routes[peer] = (struct route){is_remote(peer) ? &router_carrier : &node_carrier};
+    if (peer < node->ranks && !is_remote(peer))
+        routes[peer].mailbox = (void *)node + node->first_mailbox_at + node->mailbox_of[peer] * node->mailbox_bytes;
+}
+
+static void lay_routes(void) {
+    ranks_on_node = (node_bytes - node->first_mailbox_at) / node->mailbox_bytes;
+    if (!routes) routes = pool_alloc((node->ranks + MAX_SPAWNED_MET) * sizeof *routes);
+    for (int peer = 0; peer < node->ranks + spawned_met; peer++) route_reset(peer);
+    own = self_id < FIRST_SPAWNED_ID ? routes[peer_of(self_id)].mailbox : spawned_mailbox(peer_of(self_id));
+    if (!own) die("a spawned process may run only one MPI program");
+    notices_seen = 0;
+    doorbell = -1;
+    for (int i = 0; i < CARRIER_COUNT; i++) CARRIERS[i]->reset();
+}
+
+static void join_node(void) {
+    if (!(node = map_run_file(run_path("fabric.node", -1, -1), &node_bytes))) die("the proxy has gone");
+    shim_exclude(node, node_bytes);
+    lay_routes();
+    may_have_saved = true;
+}
+
+static void open_doorbell(void) {
+    struct sockaddr_un address = run_path("bell.", self_id, -1);
+    doorbell = shim_hide_fd(SYS(socket, AF_UNIX, SOCK_DGRAM));
+    /* What it has sent to others counts against this until they read it. */
+    SYS(setsockopt, doorbell, SOL_SOCKET, SO_SNDBUF, &(int){DOORBELL_BUFFER_BYTES}, sizeof(int));
+    if (SYS(bind, doorbell, &address, sizeof address)) die("cannot make a socket in the run directory");
+}
+
+static void join_node_again(void) {
+    if (!own) return;
+    shim_exclude(node, 0);
+    SYS(munmap, node, node_bytes);
+    spawned_unmap_all();
+    join_node();
+    open_doorbell();
+}
+
+static void forget_in_child(void) { own = NULL; }
+
+/* A process that is alone talks only to itself, so its node is ordinary memory, which its image holds. */
+static void open_alone(void) {
+    void *model = map_run_file(run_path("alone/fabric.node", -1, -1), &node_bytes);
+    if (!model) die("the proxy has gone");
+    node = memcpy(pool_alloc(node_bytes), model, node_bytes);
+    SYS(munmap, model, node_bytes);
+    lay_routes();
+}
+
+static void open_in_job(void) {
+    join_node();
+    if (own->phase != BEFORE_MPI) die("a second process called MPI_Init, and each rank may run only one MPI program");
+    open_doorbell();
+    shim_on_restore(join_node_again);
+    pthread_atfork(NULL, NULL, forget_in_child);
+}
+
+void transport_open(void) {
+    if (!node) {
+        self_id = own_id();
+        if (is_alone()) open_alone();
+        else open_in_job();
+        messages_open();
+    }
+    times_open++;
+    own->phase = IN_MPI;
+}
+
+void transport_close(void) {
+    if (!--times_open) own->phase = AFTER_MPI;
+}
+
+bool transport_was_opened(void) { return node; }
+
+/* The fence pairs with the sleeper's, so that it sees our record or we see its flag. It stalls for a cache line's round
+ * trip, so ranks with cores of their own, which rarely sleep, go without and watch their rings a little longer. */
+void ring_doorbell(_Atomic uint64_t *sleeps, bool fence, const char *name, int number) {
+    if (fence) atomic_thread_fence(memory_order_seq_cst);
+    atomic_signal_fence(memory_order_seq_cst);
+    if (!*sleeps || !atomic_exchange(sleeps, 0)) return;
+    struct sockaddr_un address = run_path(name, number, -1);
+    SYS(sendto, doorbell, "", 0, MSG_DONTWAIT, &address, sizeof address);
+}
+
+/* An empty datagram only wakes the process. Any other names a rank, and brings a socket to it. */
+static void empty_doorbell(void) {
+    for (;;) {
+        int32_t peer;
+        union { struct cmsghdr header; char room[CMSG_SPACE(sizeof(int))]; } control;
+        struct msghdr message = {NULL, 0, &(struct iovec){&peer, sizeof peer}, 1, &control, sizeof control};
+        long length = SYS(recvmsg, doorbell, &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+        if (length < 0) return;
+        if (!length) continue;
+        if (length != sizeof peer || message.msg_flags & MSG_TRUNC) die("a damaged datagram has come from the proxy");
+        int fd = -1; /* the kernel drops it if the process has too many */
+        if (message.msg_controllen >= CMSG_LEN(sizeof fd)) memcpy(&fd, CMSG_DATA(&control.header), sizeof fd);
+        socket_adopt(peer, fd);
+    }
+}
+
+size_t carrier_write(int peer, const struct iovec pieces[2]) {
+    size_t length = routes[peer].carrier->write(peer, pieces);
+    own->peers[rank_of(id_of(peer))].sent_bytes += length;
+    return length;
+}
+
+bool carriers_read(void) {
+    if (may_have_saved) {
+        may_have_saved = false;
+        if (replay_records(run_path("saved.", self_id, -1))) return true;
+    }
+    if (own->notices != notices_seen) {
+        notices_seen = own->notices;
+        empty_doorbell();
+        sockets_may_have_spills();
+    }
+    bool any = false;
+#pragma GCC unroll 4
+    for (int i = 0; i < CARRIER_COUNT; i++) any |= CARRIERS[i]->read();
+    return any;
+}
+
+void carriers_sleep(int64_t ns) {
+    struct pollfd watched[1 + MAX_SOCKETS] = {{doorbell, POLLIN}};
+    int count = 1;
+    uint64_t epoch = node->epoch;
+    own->sleeps = 1;
+    for (int i = 0; node->own_cores && i < PAUSES_BEFORE_SLEEP; i++) __builtin_ia32_pause();
+    bool may_sleep = true;
+    for (int i = 0; i < CARRIER_COUNT; i++) may_sleep &= CARRIERS[i]->may_sleep(watched, &count);
+    if (may_sleep) {
+        shim_leave();
+        SYS(ppoll, watched, count, &((struct timespec){0, ns}), NULL);
+        shim_enter();
+    }
+    own->sleeps = 0;
+    if (epoch == node->epoch && watched[0].revents) empty_doorbell();
+}

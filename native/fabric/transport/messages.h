@@ -1,0 +1,101 @@
+/* Messages over byte streams: framing, matching and credits.
+ *
+ * A reader always empties its streams, so that one message never holds up another. Credits bound what that costs:
+ * - A message that fits the receiver's window is sent at once (EAGER), and its credit returns when it is matched.
+ * - Any other is announced (OFFER), asked for when it is matched (TAKE), and sent in pieces (DATA).
+ * - DATA, WRITE and the MPI library's own UNTAGGED messages need no match by the program. They share a bulk window.
+ * An OFFER also makes the receiver widen that peer's window, so steady traffic soon needs no handshake. */
+#ifndef TOWLINE_FABRIC_MESSAGES_H
+#define TOWLINE_FABRIC_MESSAGES_H
+#include "carriers.h"
+#include "files/stamp.h"
+#include <rdma/fabric.h>
+#include <rdma/fi_errno.h>
+#include <string.h>
+
+/* Of a frame, and of the op that it belongs to. A job of level 0 knows only those up to STAMP. */
+enum kind { EAGER, UNTAGGED, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP, WRITE, READ, REGION /* never sent */ };
+enum { OVERHEAD_BYTES = 256 }; /* charged for each message, so that empty ones are bounded too */
+#define MAX_MESSAGE_BYTES (1UL << 47) /* a whole address space */
+
+/* CREDIT: `tag` and `data` are bytes of the two windows, and `size` counts writes that have been carried out.
+ * WRITE and READ: `tag` is an address, `data` its region's key, and `size` the bytes that remain from there on. */
+struct frame {
+    uint64_t tag, data, size, ticket;
+    uint32_t length; /* of the bytes that follow */
+    uint16_t kind, has_data;
+};
+_Static_assert(sizeof(struct frame) == 40, "checkpoints hold frames");
+
+struct queue { struct op *head, **tail; };
+
+struct cursor { /* the frame that is passing */
+    struct frame frame;
+    size_t done;
+    struct op *op;
+};
+
+extern struct peer {
+    struct queue sends;
+    struct cursor out, in;
+    bool writing, busy, owes_now;
+    int next_busy;
+    int64_t credit, bulk_credit; /* ours, for sending */
+    int64_t window, owed, bulk_owed;
+    int64_t unmatched, small_offers;   /* of its messages here */
+    int64_t fewest_unmatched, held_ns; /* while it has small offers */
+    struct queue unconfirmed_writes;   /* ours, oldest first */
+    uint64_t writes_owed;              /* of its writes, carried out and not yet confirmed */
+    struct files_stamp stamp;          /* the last that it was sent */
+} *peers;
+extern struct limits limits;
+
+static inline void push(struct queue *queue, struct op *op) {
+    op->next = NULL;
+    *(queue->head ? queue->tail : &queue->head) = op;
+    queue->tail = &op->next;
+}
+
+static inline struct op *pull(struct queue *queue, struct op **at) {
+    struct op *op = *at;
+    *at = op->next;
+    if (!*at) queue->tail = at;
+    return op;
+}
+
+/* messages.c */
+struct op *op_copy(const struct op *op);
+void op_own_buffer(struct op *op);
+void op_release_buffer(struct op *op);
+/* Reports the op if it has FI_COMPLETION, and otherwise frees it. */
+void op_complete(struct op *op);
+
+/* sending.c */
+/* Queues an op of the transport's own, which the next `messages_write` sends. */
+void send_later(struct op *op);
+/* Queues a copy of the caller's op, and writes what it can. */
+void send_now(const struct op *op, enum kind kind, bool copies_bytes);
+/* Adds to one of the peer's `owed` fields, and sees that a CREDIT goes when it is due. */
+void owe(int peer, int64_t *account, int64_t bytes);
+/* Writes what has been held up. True if anything moved. */
+bool messages_write(void);
+bool messages_are_held_up(void);
+
+/* receiving.c */
+/* Makes room for senders that have been held back for long. */
+void messages_relieve(void);
+
+/* accesses.c */
+/* For a frame that has just arrived. Returns the op that takes its bytes, if it has any. */
+struct op *access_arrives(int peer, const struct frame *frame);
+/* For an op that has all of its bytes: a piece of the peer's write, or a read of ours. */
+void access_filled(struct op *op);
+void writes_confirmed(int peer, uint64_t count);
+
+/* tickets.c */
+uint64_t ticket_for(struct op *op);
+/* Null if there is none. */
+struct op *ticket_holder(uint64_t ticket);
+void ticket_end(uint64_t ticket);
+
+#endif

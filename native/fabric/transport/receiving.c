@@ -1,0 +1,276 @@
+/* Reads frames from the streams, matches messages with receives, and widens senders' windows. */
+#include "messages.h"
+
+enum { REVIEWS_PER_RELIEF = 10 };
+static struct queue posted[2], unexpected[2]; /* indexed by whether they are tagged */
+static struct queue withdrawn;
+static size_t small_offers;
+static bool has_matched; /* since the last review of who is held back */
+
+static bool matches(const struct op *receive, const struct op *message) {
+    return (receive->peer == ANY_PEER || receive->peer == message->peer) &&
+           !((receive->tag ^ message->tag) & ~receive->ignore);
+}
+
+static bool is_small_offer(const struct op *message) {
+    return message->kind == OFFER && (int64_t)message->size <= limits.small_bytes;
+}
+
+static void count_offer(const struct op *message, int change) {
+    struct peer *peer = &peers[message->peer];
+    if (!is_small_offer(message)) return;
+    if (!peer->small_offers) peer->fewest_unmatched = INT64_MAX;
+    peer->small_offers += change;
+    small_offers += change;
+}
+
+static void ask_for(struct op *message) {
+    count_offer(message, -1);
+    uint64_t ticket = message->size ? ticket_for(message) : UINT64_MAX;
+    send_later(op_copy(&(struct op){.kind = TAKE, .peer = message->peer, .ticket = message->ticket, .data = ticket}));
+    message->kind = DATA;
+}
+
+static void complete_if_whole(struct op *message) {
+    if (message->moved < message->size) return;
+    if (message->kind == WRITE || message->kind == READ) return access_filled(message);
+    if (!message->matched) return;
+    if (message->size > message->room) message->error = FI_ETRUNC;
+    op_complete(message);
+}
+
+/* From here on the message's bytes go straight to the receive's buffer. */
+static void match(struct op *message, const struct op *receive) {
+    struct peer *peer = &peers[message->peer];
+    if (message->moved && receive->room) memcpy(receive->buffer, message->buffer, MIN(message->moved, receive->room));
+    op_release_buffer(message);
+    message->buffer = receive->buffer;
+    message->room = receive->room;
+    message->context = receive->context;
+    message->flags |= receive->flags | FI_COMPLETION;
+    message->matched = has_matched = true;
+    peer->unmatched--;
+    if (message->kind == EAGER) owe(message->peer, &peer->owed, message->size + OVERHEAD_BYTES);
+    if (message->kind == UNTAGGED) owe(message->peer, &peer->bulk_owed, message->size + OVERHEAD_BYTES);
+    if (message->kind == OFFER) ask_for(message);
+    complete_if_whole(message);
+}
+
+/* Windows */
+
+static bool widen_window(int index, int64_t message_bytes) {
+    struct peer *peer = &peers[index];
+    int64_t more = MAX(peer->window, 4 * message_bytes);
+    more = MIN(more, MIN(limits.max_window_bytes - peer->window, limits.growth_bytes));
+    if (peer->window + more < message_bytes) more = 0; /* it would never fit */
+    limits.growth_bytes -= more;
+    peer->window += more;
+    peer->owes_now |= peer->owed + more > 0;
+    owe(index, &peer->owed, more);
+    return more > 0;
+}
+
+static void buffer_offer(struct op *message) {
+    op_own_buffer(message);
+    ask_for(message);
+}
+
+/* Each relief is larger than the last, and only memory ends them. */
+static void relieve(void) {
+    static int64_t bytes;
+    bytes += limits.relief_bytes;
+    limits.max_window_bytes += bytes;
+    limits.growth_bytes += bytes;
+    int64_t left = bytes;
+    for (struct op *message = unexpected[true].head; message && left > 0; message = message->next) {
+        if (!is_small_offer(message)) continue;
+        left -= message->size + OVERHEAD_BYTES;
+        widen_window(message->peer, message->size);
+        buffer_offer(message);
+    }
+    for (int index = 0; index < node->ranks + spawned_met; index++) peers[index].held_ns = 0;
+}
+
+/* Under MPICH a small send never blocks, and some programs send more than any window before they receive. A sender
+ * counts as stuck while this process polls and gets no nearer to the end of what that sender has sent. */
+void messages_relieve(void) {
+    static int64_t reviewed_ns;
+    if (!small_offers) return;
+    int64_t review_ns = limits.stuck_ns / REVIEWS_PER_RELIEF;
+    if ((uint64_t)(now_ns() - reviewed_ns) < (uint64_t)review_ns) return; /* a move changes the clock */
+    int64_t held_ns = has_matched ? review_ns / limits.busy_patience : review_ns;
+    bool stuck = false;
+    has_matched = false;
+    reviewed_ns = now_ns();
+    for (struct peer *peer = peers; peer < peers + node->ranks + spawned_met; peer++) {
+        if (!peer->small_offers) continue;
+        peer->held_ns = peer->unmatched < peer->fewest_unmatched ? 0 : peer->held_ns + held_ns;
+        peer->fewest_unmatched = MIN(peer->fewest_unmatched, peer->unmatched);
+        stuck |= peer->held_ns >= limits.stuck_ns;
+    }
+    if (stuck) relieve();
+}
+
+/* Frames */
+
+/* Returns the op that takes the frame's bytes. If it has none, the op may have been freed already. */
+static struct op *message_begins(int index, const struct frame *frame) {
+    struct op *message = op_copy(&(struct op){.tag = frame->tag, .data = frame->data, .size = frame->size,
+        .ticket = frame->ticket, .peer = index, .kind = frame->kind, .flags = frame->has_data ? FI_REMOTE_CQ_DATA : 0});
+    peers[index].unmatched++;
+    count_offer(message, 1);
+    bool tagged = frame->kind != UNTAGGED;
+    bool widened = frame->kind == OFFER && widen_window(index, frame->size);
+    for (struct op **at = &posted[tagged].head; *at; at = &(*at)->next) {
+        if (!matches(*at, message)) continue;
+        struct op *receive = pull(&posted[tagged], at);
+        match(message, receive);
+        pool_free(receive, sizeof *receive);
+        return message;
+    }
+    if (frame->kind != OFFER) op_own_buffer(message);
+    else if (widened && is_small_offer(message)) buffer_offer(message);
+    push(&unexpected[tagged], message);
+    return message;
+}
+
+/* Whether that peer can have sent it. `op` holds its ticket. */
+static bool is_sound(int index, const struct frame *frame, const struct op *op) {
+    /* An op that is still being written cannot have been answered. */
+    bool is_answer = op && op->peer == index && !(peers[index].writing && peers[index].out.op == op);
+    switch (frame->kind) {
+    case EAGER:
+    case UNTAGGED: return frame->length == frame->size;
+    case OFFER: return !frame->length && frame->size <= MAX_MESSAGE_BYTES;
+    case TAKE: return !frame->length && is_answer && op->kind == OFFER;
+    case DATA: return is_answer && (op->kind == DATA || op->kind == READ) && frame->length <= op->size - op->moved;
+    case CREDIT: return !frame->length && frame->tag <= MAX_MESSAGE_BYTES && frame->data <= MAX_MESSAGE_BYTES;
+    case SOCKET_FOLLOWS:
+    case STAMP: return !frame->length;
+    case WRITE: return frame->length && frame->length <= frame->size;
+    case READ: return !frame->length && frame->size;
+    default: return false;
+    }
+}
+
+static void frame_begins(int index) {
+    struct peer *peer = &peers[index];
+    const struct frame *frame = &peer->in.frame;
+    struct op *op = ticket_holder(frame->ticket);
+    if (!is_sound(index, frame, op)) die("a damaged message has come from another rank");
+    switch (frame->kind) {
+    case CREDIT:
+        peer->credit += frame->tag;
+        peer->bulk_credit += frame->data;
+        writes_confirmed(index, frame->size);
+        break;
+    case SOCKET_FOLLOWS:
+        socket_follows(index, frame->data);
+        break;
+    case STAMP:
+        if (files_await) files_await((struct files_stamp){frame->tag, frame->data, frame->size, frame->ticket});
+        break;
+    case TAKE:
+        ticket_end(frame->ticket);
+        op->kind = DATA;
+        op->ticket = frame->data;
+        if (op->size) send_later(op);
+        else op_complete(op);
+        break;
+    case DATA:
+        if (op->moved + frame->length == op->size) ticket_end(frame->ticket);
+        owe(index, &peer->bulk_owed, frame->length + OVERHEAD_BYTES);
+        peer->in.op = op;
+        break;
+    case WRITE:
+    case READ:
+        peer->in.op = access_arrives(index, frame);
+        break;
+    default:
+        peer->in.op = message_begins(index, frame);
+    }
+}
+
+struct iovec stream_destination(int index) {
+    const struct cursor *in = &peers[index].in;
+    if (in->done < sizeof in->frame || in->op->moved >= in->op->room) return (struct iovec){NULL, 0};
+    size_t left = sizeof in->frame + in->frame.length - in->done;
+    return (struct iovec){in->op->buffer + in->op->moved, MIN(left, in->op->room - in->op->moved)};
+}
+
+void stream_read(int index, const char *bytes, size_t length) {
+    struct cursor *in = &peers[index].in;
+    while (length) {
+        size_t part;
+        if (in->done < sizeof in->frame) {
+            part = MIN(length, sizeof in->frame - in->done);
+            memcpy((char *)&in->frame + in->done, bytes, part);
+            in->done += part;
+            if (in->done < sizeof in->frame) return;
+            frame_begins(index);
+        } else {
+            struct iovec into = stream_destination(index);
+            part = MIN(length, sizeof in->frame + in->frame.length - in->done);
+            if (into.iov_len && into.iov_base != bytes) memcpy(into.iov_base, bytes, MIN(part, into.iov_len));
+            in->done += part;
+            in->op->moved += part;
+            complete_if_whole(in->op);
+        }
+        if (in->done == sizeof in->frame + in->frame.length) in->done = 0;
+        bytes += part;
+        length -= part;
+    }
+}
+
+/* Receives */
+
+/* FI_PEEK reports a message and leaves it; with FI_CLAIM it is set aside in the context, for a later FI_CLAIM. */
+static void peek(const struct op *receive, struct op **at) {
+    struct op *report = op_copy(*at ? *at : receive);
+    report->context = receive->context;
+    report->flags |= receive->flags | FI_COMPLETION;
+    report->owns_buffer = false;
+    report->room = report->size;
+    report->error = *at ? 0 : FI_ENOMSG;
+    op_complete(report);
+    if (*at && receive->flags & FI_CLAIM) *(struct op **)receive->context = pull(&unexpected[true], at);
+}
+
+void message_receive(const struct op *receive) {
+    bool tagged = receive->flags & FI_TAGGED;
+    if ((receive->flags & (FI_PEEK | FI_CLAIM)) == FI_CLAIM) {
+        match(*(struct op **)receive->context, receive);
+    } else {
+        struct op **at = &unexpected[tagged].head;
+        while (*at && !matches(receive, *at)) at = &(*at)->next;
+        if (receive->flags & FI_PEEK) return peek(receive, at);
+        if (!*at) return push(&posted[tagged], op_copy(receive));
+        match(pull(&unexpected[tagged], at), receive);
+    }
+    messages_write();
+}
+
+static struct op *pull_by_context(struct queue *queue, void *context) {
+    for (struct op **at = &queue->head; *at; at = &(*at)->next)
+        if ((*at)->context == context) return pull(queue, at);
+    return NULL;
+}
+
+static struct op *pull_unmatched(void *context) {
+    return pull_by_context(&withdrawn, context) ?: pull_by_context(&posted[true], context) ?: pull_by_context(&posted[false], context);
+}
+
+bool message_withdraw(void *context) {
+    struct op *receive = pull_unmatched(context);
+    if (receive) push(&withdrawn, receive);
+    return receive;
+}
+
+bool message_cancel(void *context) {
+    struct op *receive = pull_unmatched(context);
+    if (!receive) return false;
+    receive->error = FI_ECANCELED;
+    receive->flags |= FI_COMPLETION;
+    op_complete(receive);
+    return true;
+}

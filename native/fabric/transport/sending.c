@@ -1,0 +1,163 @@
+/* Turns each peer's queue of ops into frames, as far as credits and carriers allow. */
+#include "messages.h"
+
+enum { PIECES_PER_BULK_WINDOW = 8 };
+static int first_busy = -1; /* the peers for which something waits to be written */
+static size_t queued_copies;
+
+static void mark_busy(int index) {
+    struct peer *peer = &peers[index];
+    if (peer->busy) return;
+    peer->busy = true;
+    peer->next_busy = first_busy;
+    first_busy = index;
+}
+
+static bool owes_credit(const struct peer *peer) {
+    return peer->owes_now || peer->owed > peer->window / 4 || peer->bulk_owed > limits.bulk_bytes / 4;
+}
+
+void owe(int index, int64_t *account, int64_t bytes) {
+    *account += bytes;
+    if (owes_credit(&peers[index])) mark_busy(index);
+}
+
+static bool spend(int64_t *credit, size_t length) {
+    if ((int64_t)length + OVERHEAD_BYTES > *credit) return false;
+    *credit -= length + OVERHEAD_BYTES;
+    return true;
+}
+
+/* The frames that belong to no op, and that go before the next one. */
+static bool start_control_frame(int index) {
+    struct peer *peer = &peers[index];
+    if (owes_credit(peer)) {
+        peer->out = (struct cursor){{.kind = CREDIT, .tag = peer->owed, .data = peer->bulk_owed, .size = peer->writes_owed}};
+        peer->owed = peer->bulk_owed = peer->writes_owed = peer->owes_now = 0;
+        return true;
+    }
+    if (!peer->sends.head || routes[index].carrier == &node_carrier) return false;
+    struct files_stamp stamp = files_stamp ? files_stamp() : peer->stamp;
+    if (memcmp(&stamp, &peer->stamp, sizeof stamp)) {
+        peer->stamp = stamp;
+        peer->out = (struct cursor){{stamp.epoch, stamp.node, stamp.changes, stamp.batches, .kind = STAMP}};
+        return true;
+    }
+    if (socket_is_offered(index)) {
+        peer->out = (struct cursor){{.kind = SOCKET_FOLLOWS, .data = node->epoch}};
+        return true;
+    }
+    return false;
+}
+
+static bool start_frame(int index) {
+    if (start_control_frame(index)) return true;
+    struct peer *peer = &peers[index];
+    struct op *op = peer->sends.head;
+    if (!op) return false;
+    struct frame frame = {op->tag, op->data, op->size, op->ticket, .has_data = !!(op->flags & FI_REMOTE_CQ_DATA)};
+    switch (op->kind) {
+    case EAGER:
+        if (spend(&peer->credit, op->size)) {
+            frame.length = op->size;
+        } else if (op->flags & FI_COMPLETION) {
+            op->kind = OFFER;
+            frame.ticket = ticket_for(op);
+        } else { /* the MPI library's acknowledgements, whose receives are posted */
+            peer->credit -= op->size + OVERHEAD_BYTES;
+            frame.length = op->size;
+        }
+        break;
+    case UNTAGGED:
+        frame.length = op->size;
+        if (!spend(&peer->bulk_credit, frame.length)) return false;
+        break;
+    case WRITE:
+        frame.tag += op->moved;
+        frame.size -= op->moved;
+        /* falls through */
+    case DATA:
+        frame.length = MIN(op->size - op->moved, (size_t)limits.bulk_bytes / PIECES_PER_BULK_WINDOW);
+        if (!spend(&peer->bulk_credit, frame.length)) return false;
+        break;
+    case READ:
+        frame.ticket = ticket_for(op);
+    }
+    frame.kind = op->kind;
+    peer->out = (struct cursor){frame, 0, pull(&peer->sends, &peer->sends.head)};
+    return true;
+}
+
+static void end_frame(int index) {
+    struct peer *peer = &peers[index];
+    struct op *op = peer->out.op;
+    if (peer->out.frame.kind == SOCKET_FOLLOWS) socket_take(index, peer->out.frame.data);
+    if (!op || op->kind == OFFER || op->kind == READ) return; /* its ticket holds it */
+    op->moved += peer->out.frame.length;
+    if (op->moved < op->size) return push(&peer->sends, op); /* at the back: smaller messages pass */
+    queued_copies -= op->owns_buffer;
+    op_release_buffer(op);
+    if (op->kind == WRITE) push(&peer->unconfirmed_writes, op);
+    else op_complete(op);
+}
+
+/* Writes what it can. True if anything moved. */
+static bool write_to(int index) {
+    struct peer *peer = &peers[index];
+    struct cursor *out = &peer->out;
+    bool moved = false;
+    while (peer->writing || (peer->writing = start_frame(index))) {
+        size_t in_frame = MIN(out->done, sizeof out->frame), in_body = out->done - in_frame;
+        struct iovec pieces[] = {
+            {(char *)&out->frame + in_frame, sizeof out->frame - in_frame},
+            {out->frame.length ? out->op->buffer + out->op->moved + in_body : "", out->frame.length - in_body},
+        };
+        size_t length = carrier_write(index, pieces);
+        if (!length) break;
+        moved = true;
+        out->done += length;
+        if (out->done < sizeof out->frame + out->frame.length) continue;
+        peer->writing = false;
+        end_frame(index);
+    }
+    if (peer->writing || peer->sends.head) mark_busy(index);
+    return moved;
+}
+
+void send_later(struct op *op) {
+    push(&peers[op->peer].sends, op);
+    mark_busy(op->peer);
+}
+
+void send_now(const struct op *given, enum kind kind, bool copies_bytes) {
+    struct op *op = op_copy(given);
+    op->kind = kind;
+    if (copies_bytes) {
+        op_own_buffer(op);
+        if (op->size) memcpy(op->buffer, given->buffer, op->size);
+        queued_copies++;
+    }
+    push(&peers[op->peer].sends, op);
+    write_to(op->peer);
+}
+
+void message_send(const struct op *send) {
+    send_now(send, send->flags & FI_TAGGED ? EAGER : UNTAGGED, !(send->flags & FI_COMPLETION));
+}
+
+bool messages_write(void) {
+    bool moved = false;
+    int index = first_busy;
+    first_busy = -1;
+    while (index >= 0) {
+        int next = peers[index].next_busy;
+        peers[index].busy = false;
+        moved |= write_to(index);
+        index = next;
+    }
+    return moved;
+}
+
+bool messages_are_held_up(void) { return first_busy >= 0; }
+
+size_t messages_copied(void) { return queued_copies; }

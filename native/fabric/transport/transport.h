@@ -1,0 +1,71 @@
+/* What the transport offers: tagged messages, and reads and writes of another process's memory. All of its state is in
+ * the process's image or in its streams, so a cut may fall between any two calls. Call it only between fabric_enter
+ * and fabric_leave. A `peer` is an index: the ranks come first, and then the spawned processes as they are met. */
+#ifndef TOWLINE_FABRIC_TRANSPORT_H
+#define TOWLINE_FABRIC_TRANSPORT_H
+#include "fabric/fabric.h"
+
+enum { ANY_PEER = -1 };
+
+/* A send, a receive, an access, or a message that has begun to arrive. Callers fill in the fields up to `peer`. */
+struct op {
+    void *context;
+    uint64_t flags, tag, ignore, data; /* as in libfabric. Of an access, `tag` is the address and `data` the key */
+    char *buffer;
+    size_t room, size;
+    int peer;
+    int kind, error;
+    bool owns_buffer, matched;
+    size_t moved;
+    uint64_t ticket; /* the op at the other end */
+    struct op *next;
+};
+
+/* The proxy fails a job if one of its processes exits between these two. They may be called again, and nest. */
+void transport_open(void);
+void transport_close(void);
+bool transport_was_opened(void);
+
+/* spawned.c */
+/* Ends the process if the job can have no such id. */
+int peer_of(int id);
+int id_of(int peer);
+
+/* sending.c, receiving.c. They copy the op. A send without FI_COMPLETION also has its bytes copied. */
+void message_send(const struct op *send);
+void message_receive(const struct op *receive);
+/* Completes a receive with FI_ECANCELED. False if it has been matched, and so completes as usual. */
+bool message_cancel(void *context);
+/* Keeps a receive from being matched, so that a later message_cancel is sure to succeed. False if it is too late. */
+bool message_withdraw(void *context);
+/* How many sends and writes that their callers take for done have not left yet. */
+size_t messages_copied(void);
+struct op *completion_peek(void);
+void completion_drop(void);
+
+/* accesses.c. Only in a job of level 1 or more. An access is carried out when its target next calls `progress`. */
+/* Returns the key with which peers may read and write this memory. */
+uint64_t region_open(void *start, size_t size);
+void region_close(uint64_t key);
+/* `flags` has FI_READ or FI_WRITE, and FI_INJECT to copy the bytes at once. Only FI_COMPLETION gives a completion. */
+void access_begin(const struct op *access);
+/* How many of this process's accesses have been carried out. */
+uint64_t accesses_finished(void);
+void accesses_restart_count(void);
+/* True if accesses have changed this process's memory since the last call. */
+bool accesses_have_delivered(void);
+
+/* waiting.c */
+/* One round of reading and writing. If rounds keep finding nothing, it yields the core or sleeps. */
+void progress(void);
+void note_send(void);
+/* `crossings`: how often a message crossed between two processes for it. 0 for a send, and 2 for a request's answer. */
+void note_completion(int crossings);
+/* Put these around an MPI call that blocks, since only there may `progress` sleep. They nest, and need no fabric_enter. */
+void blocking_call_begins(void);
+void blocking_call_ends(void);
+
+/* run_dir.c */
+void tell_proxy(const char *what, long number);
+
+#endif

@@ -1,0 +1,100 @@
+/* What a process does while nothing arrives. An MPI library polls in the same way whether the program waits or only
+ * tests, so a process sleeps only inside a call that is known to block. It holds the library's lock meanwhile, so it
+ * also never sleeps once a second thread has used MPI. In all other cases it polls, and offers its core to others. */
+#include "messages.h"
+
+enum { POLLS_PER_LOOK = 16, LOOKS_PER_YIELD_ON_OWN_CORE = 16 };
+enum { SHORTEST_NAP_NS = 2000000, LONGEST_NAP_NS = 50000000, SHORTEST_RETRY_NS = 20000, LONGEST_RETRY_NS = 2000000 };
+
+/* Between two polls that are nearer than this the program is taken to wait, and otherwise to compute. */
+enum { LONGEST_POLLING_GAP_NS = 20000 };
+
+static __thread struct {
+    int blocking_calls; /* that it is inside */
+    bool counted;
+    unsigned empty_polls;
+    int64_t idle_since_ns;    /* 0 outside a blocking call */
+    int64_t counted_until_ns; /* of its present wait. 0 if it is not waiting */
+} thread;
+static int threads;
+
+/* An exchange is a send and then a wait for a message. The scheduler charges each with a crossing between sites. */
+static bool has_sent;
+static int crossings;      /* of the exchange that is under way. 0 until something has come */
+static uint64_t exchanges; /* not yet in the mailbox */
+
+static void count_thread(void) {
+    if (!thread.counted) threads++;
+    thread.counted = true;
+}
+
+static int64_t count_waiting(bool in_transport) {
+    int64_t now = now_ns(), gap_ns = now - thread.counted_until_ns;
+    if (thread.counted_until_ns && (in_transport || gap_ns < LONGEST_POLLING_GAP_NS)) own->waited_ns += gap_ns;
+    return thread.counted_until_ns = now;
+}
+
+static void end_idling(void) {
+    count_thread();
+    if (thread.counted_until_ns) count_waiting(thread.idle_since_ns);
+    thread.empty_polls = thread.idle_since_ns = thread.counted_until_ns = 0;
+}
+
+static void end_exchange(void) {
+    if (!crossings) return;
+    exchanges += crossings;
+    crossings = has_sent = 0;
+}
+
+void note_send(void) {
+    if (!thread.blocking_calls) end_exchange();
+    own->exchanges += exchanges;
+    exchanges = 0;
+    has_sent = true;
+    end_idling();
+}
+
+void note_completion(int its_crossings) {
+    if (has_sent) crossings = MAX(crossings, its_crossings);
+    end_idling();
+}
+
+/* A collective counts as one exchange however many rounds it has, since few of them would cross between sites. */
+void blocking_call_begins(void) {
+    if (!thread.blocking_calls++) end_exchange();
+}
+
+/* Some calls poll and return though nothing has arrived, as a fence on a window of one rank does. They are not idle. */
+void blocking_call_ends(void) {
+    if (--thread.blocking_calls) return;
+    thread.idle_since_ns = 0;
+    end_exchange();
+}
+
+/* MPICH yields after every poll of some waits, which adds a system call to each message's latency. */
+EXPORT int sched_yield(void) { return thread.blocking_calls && threads == 1 ? 0 : SYS(sched_yield); }
+
+static void idle(void) {
+    if (!thread.blocking_calls) count_waiting(false);
+    if (++thread.empty_polls % POLLS_PER_LOOK) return;
+    count_thread();
+    int64_t now = count_waiting(thread.idle_since_ns);
+    if (thread.blocking_calls && !thread.idle_since_ns) thread.idle_since_ns = now;
+    int64_t idle_ns = thread.idle_since_ns ? now - thread.idle_since_ns : 0;
+    if (idle_ns <= node->spin_ns || threads > 1) {
+        if (node->own_cores && thread.empty_polls % (POLLS_PER_LOOK * LOOKS_PER_YIELD_ON_OWN_CORE)) return;
+        SYS(sched_yield);
+    } else if (messages_are_held_up()) { /* nobody rings when a ring has room again */
+        carriers_sleep(MIN(MAX(idle_ns / 4, SHORTEST_RETRY_NS), LONGEST_RETRY_NS));
+    } else {
+        carriers_sleep(MIN(MAX(idle_ns, SHORTEST_NAP_NS), LONGEST_NAP_NS));
+    }
+    count_waiting(true);
+}
+
+void progress(void) {
+    bool moved = carriers_read();
+    messages_relieve();
+    if (messages_write() || moved) end_idling();
+    else idle();
+}
