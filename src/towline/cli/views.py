@@ -12,6 +12,7 @@ from rich.text import Text
 
 from towline.cli.common import as_ranges, harmless, placement
 from towline.protocol.api import PilotStatus, SiteStatus
+from towline.protocol.ensembles import by_submission, summarise
 from towline.protocol.jobs import ENDED, JobState, JobStatus, StoryLine
 
 _LOOKS: dict[JobState, tuple[str, str]] = {
@@ -64,12 +65,14 @@ def where(job: JobStatus) -> str:
 
 
 def job_list(jobs: Sequence[JobStatus], *, every_row: bool = False) -> RenderableType:
+    submissions = by_submission(jobs)
     if every_row or len(jobs) <= _MOST_ROWS:
-        return _rows(jobs)
+        going = [members for members in submissions if len(members) > 1 and not {job.state for job in members} <= ENDED]
+        return Group(_rows(jobs), *(plain(f"{_title(members)}: ") + _tally(members) for members in going))
     blocks: list[RenderableType] = []
     singles: list[JobStatus] = []
-    for _, group in itertools.groupby(jobs, lambda job: (job.user, job.submitted_at)):
-        if len(members := list(group)) > 1:
+    for members in submissions:
+        if len(members) > 1:
             blocks += [_array(members), Text()]
         else:
             singles += members
@@ -98,12 +101,26 @@ def _rows(jobs: Sequence[JobStatus]) -> Table:
     return table(headers, rows)
 
 
-def _array(jobs: Sequence[JobStatus]) -> RenderableType:
-    first, counts = jobs[0], collections.Counter(job.state for job in jobs)
+def _title(jobs: Sequence[JobStatus]) -> str:
+    first = jobs[0]
     ranks = f"{first.ranks} rank{'s' * (first.ranks > 1)}"
-    title = f"Jobs {as_ranges(job.id for job in jobs)}: {first.name} ({first.user}), {ranks} each"
-    tally = Text(", ").join(Text(f"{counts[name]} {name}", look[1]) for name, look in _LOOKS.items() if counts[name])
-    lines = [plain(title, "bold"), Text("  ") + tally]
+    return f"Jobs {as_ranges(job.id for job in jobs)}: {first.name} ({first.user}), {ranks} each"
+
+
+def _tally(jobs: Sequence[JobStatus]) -> Text:
+    ensemble = summarise(jobs, time.time())
+    counts = [Text(f"{count} {name}", look[1]) for name, look in _LOOKS.items() if (count := ensemble.counts.get(name))]
+    return Text(", ").join(counts) + Text(_estimate(ensemble.ends_in_s, "; should end"))
+
+
+def _estimate(ends_in_s: float | None, lead_in: str) -> str:
+    return (
+        "" if ends_in_s is None else f"{lead_in} in about {span(ends_in_s)}, at {_clock(time.time() + ends_in_s)[:-3]}"
+    )
+
+
+def _array(jobs: Sequence[JobStatus]) -> RenderableType:
+    lines = [plain(_title(jobs), "bold"), Text("  ") + _tally(jobs)]
     for start in range(0, len(jobs), _MEMBERS_PER_LINE):
         line = Text(f"  {jobs[start].id:>5}")
         for index, job in enumerate(jobs[start : start + _MEMBERS_PER_LINE]):
@@ -128,6 +145,8 @@ def job_details(job: JobStatus) -> RenderableType:
     ]
     if job.ended_at:
         rows.append(("Ended", f"{_clock(job.ended_at)}, after {span(job.ended_at - job.submitted_at)}"))
+    if estimate := _estimate(summarise([job], time.time()).ends_in_s, "Should end"):
+        rows.append(("Estimate", estimate))
     if job.checkpoints:
         rows.append(("Checkpoint", f"{job.checkpoints[-1].number}, at {' and '.join(job.checkpoints[-1].sites)}"))
     for each in job.incarnations[-10:]:
@@ -149,12 +168,18 @@ def _figures(line: StoryLine) -> str:
     return f": {size(figures['size_bytes'])}{new}, {times}"
 
 
+def _site_state(site: SiteStatus) -> Text:
+    if site.reachable:
+        return Text("draining" if site.draining else "up", "green")
+    return Text("reconnecting", "yellow") if site.awaited else Text("unreachable", "red")
+
+
 def site_list(sites: Sequence[SiteStatus]) -> Table:
     headers = ("SITE", "STATE", "PILOTS", "QUEUED", "BUSY", "SLOT-HOURS", "GOODPUT", "STORED", "SENT", "")
     rows = [
         (
             site.name,
-            Text("draining" if site.draining else "up", "green") if site.reachable else Text("unreachable", "red"),
+            _site_state(site),
             site.pilots_running,
             site.pilots_queued,
             f"{site.slots_busy}/{site.slots}",

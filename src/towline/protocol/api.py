@@ -152,6 +152,7 @@ Request = (
 class SiteStatus(Record):
     name: str
     reachable: bool
+    awaited: bool = False  # not `reachable` only because the leader is new, as far as anyone knows
     draining: bool = False
     problem: str | None = None
     pilots_queued: int = 0

@@ -101,6 +101,9 @@ class JobStatus(Record):
     snapshot: Stored | None = None  # the final output, else the newest checkpoint
     partial: bool = False  # `snapshot` holds the files as they stood when the job failed or was cancelled
     checkpoint: Stored | None = None  # the newest, unless the job has completed
+    time_s: float | None = None  # the user's estimate of the run time
+    saved_s: float = 0.0  # about how much of the run time its newest checkpoint holds
+    running_since_at: float | None = None  # since when it has been adding to that
     lead: Endpoint | None = None  # the proxy to ask for live output, while there is one
 
 

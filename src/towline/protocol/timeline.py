@@ -4,6 +4,7 @@ Times are seconds since `Timeline.origin`. An end of None means that it still go
 """
 
 from towline.protocol.base import JobId, PilotId, Record
+from towline.protocol.ensembles import Ensemble
 from towline.protocol.site import PilotEnd
 
 TIMELINE_VERSION = 1
@@ -43,6 +44,16 @@ class JobSpan(Record, kw_only=True):
     state: str
     submitted_s: float
     ended_s: float | None = None
+    member: int | None = None
+    reason: str | None = None
+
+
+class Outage(Record, kw_only=True):
+    """A time in which a site was out of reach."""
+
+    site: str
+    start_s: float
+    end_s: float | None = None
 
 
 class LinkTraffic(Record, kw_only=True):
@@ -64,3 +75,5 @@ class Timeline(Record, kw_only=True):
     jobs: list[JobSpan] = []
     runs: list[RunSpan] = []
     links: list[LinkTraffic] = []
+    outages: list[Outage] = []
+    ensembles: list[Ensemble] = []

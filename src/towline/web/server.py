@@ -79,6 +79,9 @@ def _application(admit: Callable[[web.Request], Identity], ask: Ask, prefix: str
     async def page(request: web.Request) -> web.Response:
         return web.Response(text=html, content_type="text/html")
 
+    async def add_slash(request: web.Request) -> web.Response:
+        return web.Response(status=307, headers={"Location": f"{request.path}/"})
+
     async def overview(request: web.Request) -> web.Response:
         person = request[_PERSON]
         return _json({"timeline": await ask(person, api.GetTimeline()), "sites": await ask(person, api.GetSites())})
@@ -92,6 +95,8 @@ def _application(admit: Callable[[web.Request], Identity], ask: Ask, prefix: str
     app.add_routes(
         [web.get(f"{prefix}/", page), web.get(f"{prefix}/overview", overview), web.get(f"{prefix}/jobs/{{id}}", job)]
     )
+    if prefix:
+        app.router.add_get(prefix, add_slash)
     return app
 
 

@@ -7,6 +7,7 @@ from towline.coordinator.state.instructions import Log
 from towline.scheduler.events import SiteChanged
 
 CLOCK_DRIFT = 1.01  # an agent's clock may run this much slower than the leader's
+MAX_OUTAGES = 20  # that the timeline shows of each site
 
 Fences = dict[tuple[str, str], float]  # by site and agent: until when ranks may run under its leases
 
@@ -87,8 +88,25 @@ class Agents:
             self._context.ledger.meta.outlast_leases = False
             self._context.ledger.meta.lease_s = self._context.timing.lease_s
 
+    def is_awaited(self, site: str) -> bool:
+        """This leader is so new that a healthy agent may have yet to find it."""
+        return not self.sites[site].greeted and self.silent_for_s(site) < self._context.timing.lease_s
+
+    def _record_outage(self, site: str) -> None:
+        context = self._context
+        outages = stored.outages if (stored := context.ledger.sites.get(site)) else []
+        is_open, is_silent = bool(outages) and outages[-1][1] is None, self.silent_for_s(site) > context.timing.lease_s
+        if is_silent and not is_open:
+            context.edit_site(site).outages = [
+                *outages[1 - MAX_OUTAGES :],
+                (context.unix_s - self.silent_for_s(site), None),
+            ]
+        elif is_open and not is_silent and self.sites[site].greeted:
+            context.edit_site(site).outages = [*outages[:-1], (outages[-1][0], context.unix_s)]
+
     def _judge(self, site: str) -> None:
         presence = self.sites[site]
+        self._record_outage(site)
         reachable = presence.connected and self.silent_for_s(site) < self._context.timing.lease_s
         if reachable != presence.reachable:
             presence.reachable = reachable

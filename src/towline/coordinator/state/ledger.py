@@ -5,7 +5,18 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
-from towline.coordinator.state.records import RECORDS_VERSION, Copies, Job, Meta, Pilot, Pin, Site, Submission, Upload
+from towline.coordinator.state.records import (
+    RECORDS_VERSION,
+    Copies,
+    Job,
+    Meta,
+    Pilot,
+    Pin,
+    Site,
+    Submission,
+    TrafficSample,
+    Upload,
+)
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec
 from towline.protocol.timeline import RunSpan
@@ -49,6 +60,7 @@ class Ledger:
         self.pilots = Table("pilot", Pilot)
         self.past_pilots = Table("past_pilot", Pilot)
         self.sites = Table("site", Site)
+        self.traffic = Table("traffic", TrafficSample)
         self.notes = Table("note", bytes)  # opaque, and versioned by whoever writes them
         self._tables: dict[str, Table[Any]] = {
             table.name: table for table in vars(self).values() if isinstance(table, Table)

@@ -206,3 +206,10 @@ class Site(Record):
     granted_slot_s: float = 0.0  # by pilots that have ended
     useful_slot_s: float = 0.0
     used_slot_hours: float = 0.0  # the count against the budget, of pilots that have ended
+    outages: list[tuple[float, float | None]] = []  # the newest times in which its agent was silent: from, until
+
+
+class TrafficSample(Record):
+    ended_at: float
+    length_s: float
+    bytes_s: list[tuple[str, str, float]]  # from a site, to a site, at what mean rate

@@ -1,13 +1,14 @@
-"""An estimate of the traffic on each link, for the timeline. It is kept in memory only.
+"""An estimate of the traffic on each link, for the timeline. Each interval that had any is stored.
 
 It adds the size of each checkpoint to the links that its copies crossed, and spreads what a spanning job reports
 evenly over the pairs of its sites.
 """
 
-from collections import defaultdict, deque
+from collections import defaultdict
 from itertools import permutations
 
 from towline.coordinator.state.context import Context
+from towline.coordinator.state.records import TrafficSample
 from towline.protocol.timeline import LinkTraffic
 
 MAX_SAMPLES = 4000
@@ -18,7 +19,6 @@ class Traffic:
         self._context = context
         self._since_s = context.now_s
         self._bytes: defaultdict[tuple[str, str], float] = defaultdict(float)
-        self._samples: dict[tuple[str, str], deque[tuple[float, float]]] = {}
 
     def add_copy(self, sources: list[str], holders: list[str], size_bytes: int) -> None:
         for source in sources:
@@ -32,23 +32,25 @@ class Traffic:
             self._bytes[pair] += size_bytes / len(pairs)
 
     def tick(self) -> None:
-        elapsed_s = self._context.now_s - self._since_s
-        if elapsed_s < 3 * self._context.timing.lease_s:
+        context, samples = self._context, self._context.ledger.traffic
+        elapsed_s = context.now_s - self._since_s
+        if elapsed_s < 3 * context.timing.lease_s:
             return
-        self._since_s = self._context.now_s
-        for pair, size_bytes in self._bytes.items():
-            samples = self._samples.setdefault(pair, deque(maxlen=MAX_SAMPLES))
-            samples.append((self._context.unix_s, size_bytes / elapsed_s))
-            self._bytes[pair] = 0.0
+        self._since_s = context.now_s
+        if rates := [(source, target, size / elapsed_s) for (source, target), size in self._bytes.items() if size]:
+            number = int(next(reversed(samples), "0")) + 1
+            samples.put(str(number), TrafficSample(ended_at=context.unix_s, length_s=elapsed_s, bytes_s=rates))
+            samples.drop(str(number - MAX_SAMPLES))
+        self._bytes.clear()
 
     def links(self, origin: float) -> list[LinkTraffic]:
+        found: defaultdict[tuple[str, str], list[tuple[float, float]]] = defaultdict(list)
+        for sample in self._context.ledger.traffic.values():
+            end_s = sample.ended_at - origin
+            for source, target, bytes_s in sample.bytes_s:
+                found[source, target] += [(end_s - sample.length_s, 0.0), (end_s, bytes_s)]
         capacity = {frozenset(link.between): link.bytes_s for link in self._context.deployment.links}
         return [
-            LinkTraffic(
-                source=source,
-                target=target,
-                capacity_bytes_s=capacity.get(frozenset((source, target))),
-                samples=[(at - origin, bytes_s) for at, bytes_s in samples],
-            )
-            for (source, target), samples in sorted(self._samples.items())
+            LinkTraffic(source=pair[0], target=pair[1], capacity_bytes_s=capacity.get(frozenset(pair)), samples=samples)
+            for pair, samples in sorted(found.items())
         ]

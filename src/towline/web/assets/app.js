@@ -1,10 +1,11 @@
 // The lists and a job's page. Users' text enters the page only as text nodes.
 
-const REFRESH_MS = 3000, MOST_ROWS = 200;
+const REFRESH_MS = 3000, STALE_MS = 8000, PAGE_ROWS = 100, MOST_ENSEMBLES = 6;
 const STATES = ["running", "starting", "paused", "queued", "completed", "failed", "cancelled"];
 const byId = id => document.getElementById(id);
 const standalone = JSON.parse(byId("data").textContent);
-let timeline = null, jobs = new Map(), runsByJob = new Map();
+let timeline = null, jobs = new Map(), runsByJob = new Map(), placements = new Map();
+let updatedAt = null, failure = "", order = {column: "Job", sign: -1}, page = 0;
 
 function element(tag, content, properties = {}) {
   const made = Object.assign(document.createElement(tag), properties);
@@ -12,10 +13,45 @@ function element(tag, content, properties = {}) {
   return made;
 }
 
-function fillTable(id, headers, rows) {
-  const row = (tag, cells) => element("tr", cells.map(cell => element(tag, cell)));
-  byId(id).replaceChildren(...(rows.length ? [row("th", headers)] : []), ...rows.map(cells => row("td", cells)));
+// Changes only the nodes that differ, so that a selection, the focus and a click under way outlive a refresh.
+function update(parent, wanted) {
+  wanted.forEach((node, index) => {
+    const old = parent.childNodes[index];
+    if (!old) parent.append(node);
+    else if (old.isEqualNode(node)) return;
+    else if (old.cloneNode().isEqualNode(node.cloneNode()) && old.nodeType === Node.ELEMENT_NODE) update(old, [...node.childNodes]);
+    else old.replaceWith(node);
+  });
+  while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
 }
+
+function put(id, content) {
+  update(byId(id), [...element("div", content).childNodes]);
+}
+
+function notice(id, text) {
+  put(id, text);
+  byId(id).hidden = !text;
+}
+
+// A row is known by its first cell, and stays the same node when others come and go around it.
+function fillTable(id, headers, rows) {
+  const row = (tag, cells) => element("tr", cells.map(cell => element(tag, cell))), table = byId(id);
+  const wanted = [...(rows.length ? [row("th", headers)] : []), ...rows.map(cells => row("td", cells))];
+  const keyOf = made => made.firstChild.tagName === "TH" ? null : made.firstChild.textContent;
+  const kept = groupBy(table.children, keyOf), keys = new Set(wanted.map(keyOf));
+  for (const old of [...table.children]) if (!keys.has(keyOf(old))) old.remove();
+  wanted.forEach((made, index) => {
+    const old = kept.get(keyOf(made))?.shift();
+    if (old) update(old, [...made.childNodes]);
+    if (table.children[index] !== (old ?? made)) table.insertBefore(old ?? made, table.children[index] ?? null);
+  });
+  while (table.children.length > wanted.length) table.lastChild.remove();
+}
+
+const counted = (count, word) => `${count} ${word}${count === 1 ? "" : "s"}`;
+const jobLink = id => element("a", id, {href: `#job/${encodeURIComponent(id)}`});
+const tally = countOf => STATES.filter(countOf).map(state => element("span", `${countOf(state)} ${state}`, {className: state}));
 
 function duration(seconds) {
   const whole = Math.round(seconds), minutes = Math.floor(whole / 60);
@@ -32,15 +68,19 @@ function clock(seconds) {
 }
 
 function placement(run) {
-  const sites = groupBy(chart.layout.pieces.filter(piece => piece.span === run), piece => piece.site);
+  const sites = groupBy(placements.get(run) ?? [], piece => piece.site);
   return [...sites].map(([site, pieces]) => `${site} ${pieces.reduce((sum, piece) => sum + run.pilots[piece.pilot.span.id], 0)}`).join(" + ");
+}
+
+function nameOf(job) {
+  return job ? job.name + (job.member === null ? "" : `, member ${job.member}`) : "";
 }
 
 function describe({span}) {
   const times = `${clock(span.start_s)} to ${span.end_s === null ? "now" : clock(span.end_s)}` + (span.end ? `: ${span.end}` : "");
-  if (span.job) return `Job ${span.job} ${jobs.get(span.job)?.name ?? ""}, epoch ${span.epoch}\n${placement(span)}\n${times}`;
+  if (span.job) return `Job ${span.job} ${nameOf(jobs.get(span.job))}, epoch ${span.epoch}\n${placement(span)}\n${times}`;
   const deadline = span.deadline_s === null ? "" : `\nWall limit at ${clock(span.deadline_s)}`;
-  return `Pilot ${span.id}: ${span.nodes} nodes, ${span.slots} slots\n${times}${deadline}`;
+  return `Pilot ${span.id}: ${counted(span.nodes, "node")}, ${counted(span.slots, "slot")}\n${times}${deadline}`;
 }
 
 const chart = new Chart(byId("chart"), {
@@ -59,59 +99,127 @@ async function get(path) {
   return response.json();
 }
 
-function showJobs() {
-  const words = byId("filter").value.toLowerCase().split(/\s+/);
-  const matching = timeline.jobs.filter(job => {
-    const text = `${job.id} ${job.name} ${job.user} ${job.state}`.toLowerCase();
+const movesOf = job => Math.max(0, (runsByJob.get(job.id) ?? []).length - 1);
+const tookS = job => job.ended_s === null ? null : job.ended_s - job.submitted_s;
+
+function whereOrWhy(job) {
+  const run = runsByJob.get(job.id)?.find(each => each.end_s === null);
+  return job.reason?.split("\n")[0] ?? (run ? placement(run) : "");
+}
+
+// Each column's value for sorting, and its cell.
+const COLUMNS = {
+  "Job": [job => job.index, job => jobLink(job.id)],
+  "Name": [job => job.name],
+  "Member": [job => job.member ?? -1, job => job.member ?? ""],
+  "User": [job => job.user],
+  "State": [job => job.state, job => element("span", job.state, {className: job.state})],
+  "Ranks": [job => job.ranks],
+  "Moves": [movesOf],
+  "Submitted": [job => job.submitted_s, job => clock(job.submitted_s)],
+  "Took": [job => tookS(job) ?? -1, job => tookS(job) === null ? "" : duration(tookS(job))],
+  "Where or why": [whereOrWhy],
+};
+
+function matchingJobs() {
+  const words = byId("filter").value.toLowerCase().split(/\s+/).filter(Boolean), [valueOf] = COLUMNS[order.column];
+  const matches = job => {
+    const waits = ["queued", "paused"].includes(job.state) ? "waiting" : "";
+    const text = `${job.id} ${job.name}:${job.member ?? ""} ${job.user} ${job.state} ${waits} ${whereOrWhy(job)}`.toLowerCase();
     return words.every(word => text.includes(word));
-  });
-  fillTable("jobs", ["Job", "Name", "User", "State", "Ranks", "Moves", "Submitted", "Took"], matching.slice(0, MOST_ROWS).map(job => [
-    element("a", job.id, {href: `#job/${encodeURIComponent(job.id)}`}), job.name, job.user,
-    element("span", job.state, {className: job.state}), job.ranks, Math.max(0, (runsByJob.get(job.id) ?? []).length - 1),
-    clock(job.submitted_s), job.ended_s === null ? "" : duration(job.ended_s - job.submitted_s),
+  };
+  // A number most likely names a member, and next a job.
+  const nearness = job => words.includes(`${job.member}`) ? 2 : +words.includes(job.id);
+  const compare = (a, b) => (a > b) - (a < b);
+  return [...jobs.values()].filter(matches)
+    .sort((a, b) => nearness(b) - nearness(a) || order.sign * compare(valueOf(a), valueOf(b)) || b.index - a.index);
+}
+
+function showJobs() {
+  const matching = matchingJobs(), pages = Math.ceil(matching.length / PAGE_ROWS);
+  page = Math.max(0, Math.min(page, pages - 1));
+  const shown = matching.slice(page * PAGE_ROWS, (page + 1) * PAGE_ROWS);
+  const arrow = column => column !== order.column ? "" : order.sign > 0 ? " \u2191" : " \u2193";
+  fillTable("jobs", Object.keys(COLUMNS).map(column => element("button", column + arrow(column), {value: column})),
+    shown.map(job => Object.values(COLUMNS).map(([valueOf, cellOf = valueOf]) => cellOf(job))));
+  const range = `${page * PAGE_ROWS + 1} to ${page * PAGE_ROWS + shown.length} of ${matching.length}`;
+  put("more", pages > 1 ? range : pages ? "" : "No jobs.");
+  byId("previous").hidden = page === 0;
+  byId("next").hidden = page >= pages - 1;
+}
+
+function showEnsembles() {
+  const isGoing = ({counts}) => STATES.slice(0, 4).some(state => counts[state]);
+  const newest = timeline.ensembles.toReversed(), going = newest.filter(isGoing);
+  const ended = newest.filter(each => !isGoing(each)).slice(0, Math.max(0, MOST_ENSEMBLES - going.length));
+  const end = ({ends_in_s}) => ends_in_s === null ? "not known yet" : `in about ${duration(ends_in_s)}, at ${clock(timeline.now_s + ends_in_s)}`;
+  fillTable("ensembles", ["Jobs", "Ensemble", "User", "Members", "Ends"], [...going, ...ended].map(each => [
+    `${each.first}-${each.last}`, each.name, each.user,
+    tally(state => each.counts[state]).flatMap((span, index) => index ? [", ", span] : [span]), isGoing(each) ? end(each) : "has ended",
   ]));
-  byId("more").textContent = matching.length > MOST_ROWS ? `and ${matching.length - MOST_ROWS} more: use the filter.` : matching.length ? "" : "No jobs.";
 }
 
-async function showJobPage() {
-  const id = location.hash.startsWith("#job/") ? decodeURIComponent(location.hash.slice(5)) : null;
-  chart.choose(id);
-  byId("job").hidden = id === null;
-  byId("lists").hidden = id !== null;
-  if (id === null) return;
-  const {status, story} = standalone ? {status: jobs.get(id)} : await get(`jobs/${encodeURIComponent(id)}`);
-  if (!status) throw new Error(`There is no job ${id}.`);
-  byId("job-title").replaceChildren(
-    `Job ${id}: ${status.name} (${status.user}), ${status.ranks} ranks, `, element("span", status.state, {className: status.state}));
-  byId("job-reason").textContent = status.reason ?? "";
-  fillTable("story", ["When", "Epoch", "What", ""], story?.map(line => [clock(line.at - timeline.origin), line.epoch ?? "", line.kind, line.text])
-    ?? (runsByJob.get(id) ?? []).map(run => [
-      clock(run.start_s), run.epoch, "ran",
-      `${placement(run)} for ${duration((run.end_s ?? timeline.now_s) - run.start_s)}, ${run.checkpoints_s.length} checkpoints. ${run.end}`,
-    ]));
-}
-
-function show(overview) {
-  timeline = overview.timeline;
-  jobs = new Map(timeline.jobs.map(job => [job.id, job]));
-  runsByJob = groupBy(timeline.runs, run => run.job);
-  byId("title").textContent = timeline.title;
-  const byState = groupBy(timeline.jobs, job => job.state);
-  byId("tally").replaceChildren(...STATES.filter(state => byState.has(state))
-    .map(state => element("span", `${byState.get(state).length} ${state}`, {className: state})));
-  chart.show(layOut(timeline));
-  fillTable("sites", ["Site", "State", "Pilots", "Queued", "Slots busy", "Goodput", "Stored", "Sent", ""], overview.sites.map(site => [
-    site.name, site.reachable ? site.draining ? "draining" : "up" : element("span", "unreachable", {className: "failed"}),
+function showSites(sites) {
+  const isDown = site => !site.reachable && !site.awaited, down = sites.filter(isDown).map(site => site.name);
+  notice("unreachable", down.length ? `Out of reach: ${down.join(", ")}. Jobs there stand still.` : "");
+  fillTable("sites", ["Site", "State", "Pilots", "Queued", "Slots busy", "Goodput", "Stored", "Sent", ""], sites.map(site => [
+    site.name, isDown(site) ? element("span", "unreachable", {className: "failed"}) : site.draining ? "draining" : "up",
     site.pilots_running, site.pilots_queued, `${site.slots_busy} of ${site.slots}`,
     site.granted_slot_s ? (site.useful_slot_s / site.granted_slot_s).toFixed(2) : "",
     amount(site.stored_bytes), amount(site.sent_bytes), site.problem ?? "",
   ]));
+}
+
+const chosenJob = () => location.hash.startsWith("#job/") ? decodeURIComponent(location.hash.slice(5)) : null;
+
+async function showJobPage() {
+  const id = chosenJob();
+  chart.choose(id);
+  byId("lists").hidden = id !== null;
+  if (byId("job").dataset.id !== id) byId("job").hidden = true;
+  if (id === null) return;
+  const {status, story} = standalone ? {status: jobs.get(id)} : await get(`jobs/${encodeURIComponent(id)}`);
+  if (id !== chosenJob()) return;
+  if (!status) throw new Error(`There is no job ${id}.`);
+  put("job-title", [
+    `Job ${id}: ${nameOf(status)} (${status.user}), ${counted(status.ranks, "rank")}`, element("span", status.state, {className: status.state})]);
+  put("job-reason", status.reason ?? "");
+  fillTable("story", ["When", "Epoch", "What", ""], story?.map(line => [clock(line.at - timeline.origin), line.epoch ?? "", line.kind, line.text])
+    ?? (runsByJob.get(id) ?? []).map(run => [
+      clock(run.start_s), run.epoch, "ran",
+      `${placement(run)} for ${duration((run.end_s ?? timeline.now_s) - run.start_s)}, ${counted(run.checkpoints_s.length, "checkpoint")}. ${run.end}`,
+    ]));
+  if (byId("job").hidden) {
+    Object.assign(byId("job"), {hidden: false}).dataset.id = id;
+    byId("job-title").scrollIntoView({block: "center"});
+  }
+}
+
+function show(overview) {
+  timeline = overview.timeline;
+  updatedAt = performance.now();
+  jobs = new Map(timeline.jobs.map((job, index) => [job.id, {...job, index}]));
+  runsByJob = groupBy(timeline.runs, run => run.job);
+  put("title", timeline.title);
+  const byState = groupBy(timeline.jobs, job => job.state);
+  put("tally", tally(state => byState.get(state)?.length));
+  chart.show(layOut(timeline));
+  placements = groupBy(chart.layout.pieces, piece => piece.span);
+  byId("other-links").hidden = chart.layout.links.length <= MOST_LINKS;
+  put("link-count", `Show all ${chart.layout.links.length} links, not only the ${MOST_LINKS} busiest`);
+  showEnsembles();
+  showSites(overview.sites);
   showJobs();
 }
 
+function showProblem() {
+  const ageMs = standalone || updatedAt === null ? 0 : performance.now() - updatedAt;
+  notice("problem", [ageMs > STALE_MS ? `Last updated ${duration(ageMs / 1000)} ago.` : "", failure].filter(Boolean).join(" "));
+}
+
 async function reporting(work) {
-  const problem = await work().then(() => "", error => error.message);
-  Object.assign(byId("problem"), {hidden: !problem, textContent: problem});
+  failure = await work().then(() => "", error => error.message);
+  showProblem();
 }
 
 async function refresh() {
@@ -122,6 +230,23 @@ async function refresh() {
   if (!standalone) setTimeout(refresh, REFRESH_MS);
 }
 
-byId("filter").addEventListener("input", showJobs);
+function turnTo(number) {
+  page = number;
+  showJobs();
+}
+
+byId("filter").addEventListener("input", () => turnTo(0));
+byId("previous").addEventListener("click", () => turnTo(page - 1));
+byId("next").addEventListener("click", () => turnTo(page + 1));
+byId("jobs").addEventListener("click", ({target}) => {
+  if (target.tagName !== "BUTTON") return;
+  order = {column: target.value, sign: target.value === order.column ? -order.sign : 1};
+  turnTo(0);
+});
+byId("all-links").addEventListener("change", ({target}) => {
+  chart.showsAllLinks = target.checked;
+  chart.redraw();
+});
 addEventListener("hashchange", () => reporting(showJobPage));
+setInterval(showProblem, 1000);
 refresh();

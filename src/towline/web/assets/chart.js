@@ -1,6 +1,7 @@
 // Draws a layout on a canvas, and handles pointing, zooming and panning.
 
-const LEFT = 132, AXIS = 22, GAP = 12, SITES_HEIGHT = 500, LINK_HEIGHT = 22, MOST_LINKS = 12, FEW_MOVES = 120;
+const WIDE_LEFT = 132, NARROW_LEFT = 56, NARROW = 600, PEAK_ROOM = 96, DOUBLE_CLICK_MS = 300;
+const AXIS = 22, GAP = 12, SITES_HEIGHT = 500, LINK_HEIGHT = 22, MOST_LINKS = 12, FEW_MOVES = 120;
 const TICKS_S = [1, 2, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 14400, 21600, 43200, 86400, 172800, 604800];
 
 function amount(bytes) {
@@ -22,9 +23,10 @@ function fateOf({start_s, end_s, end, warned_s, deadline_s}) {
 
 class Chart {
   constructor(canvas, {clock, onPoint, onPick}) {
-    Object.assign(this, {canvas, clock, view: null, chosen: null, pointed: null});
-    let dragged = 0;
+    Object.assign(this, {canvas, clock, view: null, chosen: null, pointed: null, showsAllLinks: false, left: WIDE_LEFT});
+    let dragged = 0, picking;
     canvas.addEventListener("wheel", event => {
+      if (!event.ctrlKey && !event.metaKey) return;
       event.preventDefault();
       const [from, to] = this.range(), at = this.timeAt(event.offsetX), factor = Math.exp(event.deltaY / 500);
       this.look(at - (at - from) * factor, at + (to - at) * factor);
@@ -41,8 +43,13 @@ class Chart {
       onPoint(box, event);
     });
     canvas.addEventListener("pointerleave", event => { this.point(null); onPoint(null, event); });
-    canvas.addEventListener("click", event => { if (dragged < 4) onPick(this.boxAt(event)?.span.job); });
+    canvas.addEventListener("click", event => {
+      const job = this.boxAt(event)?.span.job;
+      clearTimeout(picking);
+      if (dragged < 4 && event.detail < 2) picking = setTimeout(() => onPick(job), DOUBLE_CLICK_MS);
+    });
     canvas.addEventListener("dblclick", () => this.look(-Infinity, Infinity));
+    matchMedia("(prefers-color-scheme: dark)").addEventListener("change", () => this.redraw());
     addEventListener("resize", () => this.redraw());
   }
 
@@ -52,7 +59,7 @@ class Chart {
     let top = AXIS;
     this.bands = new Map(layout.sites.map(site => {
       const height = Math.min(site.depth * 28, SITES_HEIGHT * Math.sqrt(site.depth) / weight);
-      const band = {top, scale: height / site.depth};
+      const band = {top, height: Math.max(height, 16), scale: height / site.depth};
       top += Math.max(height, 16) + GAP;
       return [site.name, band];
     }));
@@ -61,8 +68,8 @@ class Chart {
   }
 
   range() { return this.view ?? [this.layout.start, this.layout.end]; }
-  x(time) { return LEFT + (time - this.from) * this.pixelsPerSecond; }
-  timeAt(x) { return this.from + (x - LEFT) / this.pixelsPerSecond; }
+  x(time) { return this.left + (time - this.from) * this.pixelsPerSecond; }
+  timeAt(x) { return this.from + (x - this.left) / this.pixelsPerSecond; }
 
   rectangle(box) {
     const band = this.bands.get(box.site), left = this.x(box.start), height = box.size * band.scale;
@@ -70,11 +77,13 @@ class Chart {
   }
 
   boxAt({offsetX, offsetY}) {
-    const hit = box => {
+    const hit = (box, leastHeight = 1) => {
       const [x, y, width, height] = this.rectangle(box);
-      return offsetX >= Math.max(x, LEFT) && offsetX <= x + width && offsetY >= y && offsetY <= y + Math.max(1, height);
+      return offsetX >= Math.max(x, this.left) && offsetX <= x + width && offsetY >= y && offsetY <= y + Math.max(leastHeight, height);
     };
-    return this.layout?.pieces.find(hit) ?? this.layout?.pilots.find(hit);
+    // The highlighted job is drawn thicker than its neighbours, and over them.
+    const focus = this.pointed ?? this.chosen, {pieces = [], pilots = []} = this.layout ?? {};
+    return pieces.find(piece => piece.span.job === focus && hit(piece, 3)) ?? pieces.find(box => hit(box)) ?? pilots.find(box => hit(box));
   }
 
   look(from, to) {
@@ -90,8 +99,10 @@ class Chart {
 
   draw() {
     const {canvas} = this, style = getComputedStyle(canvas), pen = canvas.getContext("2d");
-    const links = this.layout.links.slice(0, MOST_LINKS);
+    const links = this.layout.links.slice(0, this.showsAllLinks ? Infinity : MOST_LINKS);
     const width = canvas.clientWidth, height = Math.ceil(this.linksTop + links.length * LINK_HEIGHT);
+    this.isNarrow = width < NARROW;
+    this.left = this.isNarrow ? NARROW_LEFT : WIDE_LEFT;
     canvas.style.height = `${height}px`;
     canvas.width = width * devicePixelRatio;
     canvas.height = height * devicePixelRatio;
@@ -99,19 +110,20 @@ class Chart {
     const names = ["ink", "faint", "rule", "pilot", "link", "expired", "preempted", "lost"];
     this.colours = Object.fromEntries(names.map(name => [name, style.getPropertyValue(`--${name}`)]));
     [this.from, this.to] = this.range();
-    this.pixelsPerSecond = (width - LEFT - (links.length ? 96 : 4)) / (this.to - this.from);
+    this.pixelsPerSecond = (width - this.left - (links.length && !this.isNarrow ? PEAK_ROOM : 4)) / (this.to - this.from);
     this.drawLabels(pen, height, links);
     pen.beginPath();
-    pen.rect(LEFT, AXIS, width, height);
+    pen.rect(this.left, AXIS, width, height);
     pen.clip();
     this.drawPilotsAndRuns(pen);
+    this.drawOutages(pen);
     this.drawMoves(pen);
     links.forEach((link, index) => this.drawLink(pen, link, this.linksTop + (index + 1) * LINK_HEIGHT - 3, width));
     canvas.dataset.drawn = this.layout.pieces.length;
   }
 
   drawLabels(pen, height, links) {
-    const step = TICKS_S.find(each => each * this.pixelsPerSecond > 90) ?? 2419200;
+    const step = TICKS_S.find(each => each * this.pixelsPerSecond > (this.isNarrow ? 56 : 90)) ?? 2419200;
     pen.font = "11px system-ui, sans-serif";
     for (let time = Math.ceil(this.from / step) * step; time <= this.to; time += step) {
       pen.fillStyle = this.colours.rule;
@@ -120,11 +132,11 @@ class Chart {
       pen.fillText(this.clock(time), this.x(time) + 4, 13);
     }
     links.forEach((link, index) => {
-      pen.fillText(`${link.source} \u2192 ${link.target}`, 0, this.linksTop + (index + 1) * LINK_HEIGHT - 6, LEFT - 8);
+      pen.fillText(`${link.source} \u2192 ${link.target}`, 0, this.linksTop + (index + 1) * LINK_HEIGHT - 6, this.left - 8);
     });
     pen.font = "600 13px system-ui, sans-serif";
     pen.fillStyle = this.colours.ink;
-    for (const [name, band] of this.bands) pen.fillText(name, 0, band.top + 12, LEFT - 8);
+    for (const [name, band] of this.bands) pen.fillText(name, 0, band.top + 12, this.left - 8);
   }
 
   drawPilotsAndRuns(pen) {
@@ -140,15 +152,26 @@ class Chart {
       pen.fillRect(x, y, width, focused ? Math.max(3, height) : height);
       pen.fillStyle = "#fff";
       if ((height > 2 || focused) && width > 4 * run.checkpoints_s.length) {
-        for (const time of run.checkpoints_s) pen.fillRect(this.x(time) - 1, y + height * 0.6, 1.5, Math.max(2, height * 0.4));
+        // The checkpoint of a move counts after its ranks have stopped, so it is drawn at their end.
+        for (const time of run.checkpoints_s) pen.fillRect(Math.min(this.x(time) - 1, x + width - 3), y + height * 0.6, 1.5, Math.max(2, height * 0.4));
       }
-      if (height > 13 && width > 8 * run.job.length + 8) pen.fillText(run.job, Math.max(x, LEFT) + 4, y + 11);
+      if (height > 13 && width > 8 * run.job.length + 8) pen.fillText(run.job, Math.max(x, this.left) + 4, y + 11);
     }
     pen.globalAlpha = focus === null ? 1 : 0.4;
     for (const pilot of pilots) {
       const [, y, , height] = this.rectangle(pilot), [fate, time] = fateOf(pilot.span);
       pen.fillStyle = this.colours[fate];
       if (time !== null) pen.fillRect(this.x(time) - 1, y, height > 4 ? 3 : 1.5, height);
+    }
+    pen.globalAlpha = 1;
+  }
+
+  drawOutages(pen) {
+    pen.fillStyle = this.colours.lost;
+    pen.globalAlpha = 0.35;
+    for (const {site, start, end} of this.layout.outages) {
+      const band = this.bands.get(site);
+      if (band) pen.fillRect(this.x(start), band.top - 2, Math.max(2, this.x(end) - this.x(start)), band.height + 4);
     }
     pen.globalAlpha = 1;
   }
@@ -171,7 +194,7 @@ class Chart {
   }
 
   drawLink(pen, link, floor, width) {
-    const peak = link.samples.reduce((most, [, rate]) => Math.max(most, rate), 0);
+    const {peak} = link;
     pen.fillStyle = this.colours.link;
     pen.globalAlpha = 0.6;
     link.samples.forEach(([time, rate], index) => {

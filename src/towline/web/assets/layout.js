@@ -50,6 +50,8 @@ function layOut(timeline) {
   }
   const start = [...timeline.pilots.map(each => each.start_s), ...timeline.jobs.map(each => each.submitted_s)]
     .reduce((a, b) => Math.min(a, b), timeline.now_s);
-  const links = timeline.links.filter(link => link.samples.some(([, rate]) => rate > 0));
-  return {sites, pilots: [...pilots.values()], pieces, moves, links, start, end: Math.max(timeline.now_s, start + 1)};
+  const links = timeline.links.map(link => ({...link, peak: link.samples.reduce((most, [, rate]) => Math.max(most, rate), 0)}))
+    .filter(link => link.peak > 0).sort((a, b) => b.peak - a.peak);
+  const outages = timeline.outages.map(span => ({...box(span, 0), site: span.site}));
+  return {sites, pilots: [...pilots.values()], pieces, moves, links, outages, start, end: Math.max(timeline.now_s, start + 1)};
 }

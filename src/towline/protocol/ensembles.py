@@ -1,0 +1,55 @@
+"""Sums up the members of each array, and estimates when the last will end."""
+
+import collections
+import heapq
+import itertools
+import statistics
+from collections.abc import Iterable, Sequence
+
+from towline.protocol.base import JobId, Record
+from towline.protocol.jobs import ENDED, JobState, JobStatus
+
+
+class Ensemble(Record):
+    first: JobId
+    last: JobId
+    name: str
+    user: str
+    counts: dict[JobState, int]
+    ends_in_s: float | None  # None once it has ended, and while there is nothing to estimate from
+
+
+def by_submission(jobs: Iterable[JobStatus]) -> list[list[JobStatus]]:
+    """The jobs of one submission have consecutive ids, and one time of submission."""
+    return [list(group) for _, group in itertools.groupby(jobs, lambda job: (job.user, job.submitted_at))]
+
+
+def summarise(members: Sequence[JobStatus], now_at: float) -> Ensemble:
+    first, counts = members[0], dict(collections.Counter(job.state for job in members))
+    return Ensemble(first.id, members[-1].id, first.name, first.user, counts, _ends_in_s(members, now_at))
+
+
+def _ran_s(job: JobStatus, now_at: float) -> float:
+    return job.saved_s + (max(0.0, (job.ended_at or now_at) - job.running_since_at) if job.running_since_at else 0.0)
+
+
+def _ends_in_s(members: Sequence[JobStatus], now_at: float) -> float | None:
+    """Takes it that as many members go on running at once as hold slots now, and that none loses time.
+
+    A member needs as long as the median of those that have completed, or else its own `time`.
+    """
+    completed_s = [_ran_s(job, now_at) for job in members if job.state == "completed"]
+    usual_s = statistics.median(completed_s) if completed_s else None
+    placed_s: list[float] = []
+    waiting_s: list[float] = []
+    for job in members:
+        if job.state not in ENDED:
+            if (needs_s := usual_s or job.time_s) is None:
+                return None
+            (waiting_s if job.state == "queued" else placed_s).append(max(0.0, needs_s - _ran_s(job, now_at)))
+    if not placed_s:
+        return None
+    heapq.heapify(placed_s)
+    for left_s in waiting_s:
+        heapq.heapreplace(placed_s, placed_s[0] + left_s)
+    return max(placed_s)
