@@ -1,6 +1,7 @@
 """How long a job stands still when it moves to another site that has free slots. The whole system runs, in a lab.
 
-.venv/bin/python -m benchmarks.move [--ranks 8] [--nodes 1] [--megabytes 128] [--link-mb-s 500] [planned kill ...]
+.venv/bin/python -m benchmarks.move [--ranks 8] [--nodes 1] [--megabytes 128] [--link-mb-s 500] [--rtt-ms 20]
+    [planned kill ...]
 
 The figure is the longest gap between two steps, on the program's own clock, less one step. `planned` is a preemption
 with notice; `kill` is unwarned; after a `crash` the death cannot be confirmed, so the lease must run out.
@@ -32,7 +33,7 @@ def measure(kind, args, scratch):
     speeds = {"uplink_bytes_s": link_bytes_s, "node_bytes_s": NODE_BYTES_S, "storage_bytes_s": STORAGE_BYTES_S}
     sites = [site(name, wait_s=(900, 900), notice_s=60.0, **shape, **speeds) for name in ("kestrel", "marlin")]
     pilots = [{"site": each["name"], "nodes": args.nodes, "start_s": 0, "end_s": 3600} for each in sites]
-    lab_trace = trace(*sites, rtt_ms=20, link_bytes_s=link_bytes_s, initial_pilots=pilots)
+    lab_trace = trace(*sites, rtt_ms=args.rtt_ms, link_bytes_s=link_bytes_s, initial_pilots=pilots)
     job = Job(
         command=["./dirty", str(args.megabytes), str(log)],
         ranks=args.ranks,
@@ -58,8 +59,8 @@ def measure(kind, args, scratch):
         story = [line for line in client.story(job_id) if line.at >= struck_at]
     gaps = [(end - start, start) for start, end in itertools.pairwise(step_times(log)) if end > struck_at - 2]
     if args.verbose:
-        print(*(f"  {line.at - struck_at:6.2f} s  {line.text}" for line in story), sep="\n")
-        print(f"  the gap began at {max(gaps)[1] - struck_at:.2f} s")
+        print(*(f"  {line.at - struck_at:7.3f} s  {line.text}" for line in story), sep="\n")
+        print(f"  the gap began at {max(gaps)[1] - struck_at:.3f} s")
     return max(gaps)[0] - statistics.median(gap_s for gap_s, _ in gaps)
 
 
@@ -69,6 +70,7 @@ def main():
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--megabytes", type=int, default=128, help="of each rank")
     parser.add_argument("--link-mb-s", type=float, default=500)
+    parser.add_argument("--rtt-ms", type=float, default=20)
     parser.add_argument("--verbose", action="store_true", help="show the job's history")
     parser.add_argument("kinds", nargs="*", default=["planned", "kill"], metavar="|".join(FAULTS))
     args = parser.parse_args()
@@ -80,6 +82,8 @@ def main():
             args.link_mb_s * 1e6 if kind == "planned" else min(args.nodes * NODE_BYTES_S, STORAGE_BYTES_S)
         )
         allowed_s = 1.25 * transfer_s + 2 + (Timing().lease_s if kind == "crash" else 0)
+        if kind == "planned":
+            allowed_s = 1.1 * transfer_s + 0.2 + 8 * args.rtt_ms / 1000
         print(f"{kind}: still for {still_s:.2f} s; transfer {transfer_s:.2f} s, target {allowed_s:.2f} s", flush=True)
 
 
