@@ -105,6 +105,7 @@ async def test_a_user_sees_and_changes_only_their_own_jobs(rig):
         api.GetStory(id=job),
         api.Explain(id=job),
         api.Cancel(ids=[job]),
+        api.Steer(action="hold", ids=[job]),
         api.SendSignal(key="k", ids=[job], number=10),
         api.Rerun(key="k", ids=[job]),
         api.Remove(ids=[job]),

@@ -12,7 +12,7 @@ import msgspec
 
 from towline.client import Client, JobStatus, Line, Restart
 from towline.client.session import default_home
-from towline.client.units import parse_duration, parse_members
+from towline.client.units import parse_duration, parse_members, parse_size
 from towline.embedded import wake_embedded
 from towline.host.home import Home
 from towline.protocol.base import JobId, Refusal
@@ -56,6 +56,13 @@ def print_json(value: object) -> None:
 def duration(_: click.Context, __: click.Parameter, text: str | None) -> float | None:
     try:
         return None if text is None else parse_duration(text)
+    except ValueError as error:
+        raise click.BadParameter(str(error)) from None
+
+
+def size(_: click.Context, __: click.Parameter, text: str | None) -> int | None:
+    try:
+        return None if text is None else parse_size(text)
     except ValueError as error:
         raise click.BadParameter(str(error)) from None
 

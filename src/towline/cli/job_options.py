@@ -21,9 +21,10 @@ _OPTIONS = [
     click.option("--parameters", metavar="CSV", help="One job per row. {column} stands for the row's value."),
     click.option("--name", help="Shown in listings."),
     click.option("--time", metavar="D", help="Estimated run time."),
+    click.option("--max-time", metavar="D", help="The job fails once it has run this long."),
     click.option("--env", metavar="K=V", multiple=True, help="Repeatable. K alone passes its present value."),
     click.option("--software", type=click.Choice(["mine", "site"]), help="Whose glibc, commands and Python to use."),
-    click.option("--key", help="Submitting again with the same key returns the same jobs."),
+    click.option("--key", help="Submitting the same again with the same key returns the same jobs."),
     click.option("--checkpoint", type=click.Choice(["process", "files"]), help="Default: process."),
     click.option("--checkpoint-every", metavar="D", help="Default: chosen from the measured cost and risk."),
     click.option(

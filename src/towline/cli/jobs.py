@@ -14,6 +14,7 @@ from towline.cli.common import (
     json_option,
     note,
     show_live,
+    size,
 )
 from towline.cli.launch import show_submitted
 from towline.protocol.base import JobId, Refusal
@@ -63,14 +64,27 @@ def cancel(ids: list[JobId]) -> None:
 @click.command()
 @_ids
 @click.option("--failed", is_flag=True, help="Only those of them that failed.")
+@click.option("--from-checkpoint", is_flag=True, help="Go on from each one's newest checkpoint.")
+@click.option("--max-time", "max_time_s", metavar="D", callback=duration, help="A new limit, counted from now.")
+@click.option("--memory-per-rank", "memory_bytes", metavar="SIZE", callback=size, help="A new limit, such as 4G.")
 @json_option
-def rerun(ids: list[JobId], failed: bool, as_json: bool) -> None:
+def rerun(
+    ids: list[JobId],
+    failed: bool,
+    from_checkpoint: bool,
+    max_time_s: float | None,
+    memory_bytes: int | None,
+    as_json: bool,
+) -> None:
     """Submit ended jobs again, with the inputs that they had."""
     with connect() as client:
         chosen = [job.id for job in client.jobs(ids) if job.state == "failed" or not failed]
         if not chosen:
             raise Refusal("none of those jobs has failed")
-        show_submitted(client.rerun(chosen), as_json)
+        again = client.rerun(
+            chosen, from_checkpoint=from_checkpoint, max_time_s=max_time_s, memory_per_rank_bytes=memory_bytes
+        )
+        show_submitted(again, as_json)
 
 
 @click.command()

@@ -12,6 +12,7 @@ from towline.protocol.base import Refusal
 # Each module is imported only when one of its commands is used, which keeps the start quick.
 _SECTIONS = {
     "Running jobs": {"launch": ["run", "submit"], "jobs": ["wait", "logs", "cancel", "rerun", "remove"]},
+    "Steering them": {"control": ["checkpoint", "hold", "release"]},
     "Their files": {"files": ["fetch"]},
     "Looking at them": {"inspect": ["status", "history", "why", "sites", "pilots", "web"]},
     "Running a deployment": {

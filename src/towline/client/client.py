@@ -7,7 +7,7 @@ import secrets
 import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 import uvloop
 
@@ -31,6 +31,7 @@ if TYPE_CHECKING:
     from towline.web.server import WebServer
 
 T = TypeVar("T")
+OnTrouble = Callable[[JobStatus], object]
 
 
 def _batches(ids: Sequence[JobId]) -> list[list[JobId]]:
@@ -169,9 +170,48 @@ class Client:
         requests = (api.SendSignal(key=secrets.token_hex(8), ids=batch, number=number) for batch in _batches(ids))
         return [job for request in requests for job in self._call(request, list[JobId])]
 
-    def rerun(self, ids: Sequence[JobId]) -> list[JobId]:
-        """Submits ended jobs again, with the inputs that they had."""
-        return self._call(api.Rerun(key=secrets.token_hex(16), ids=list(ids)), list[JobId])
+    def checkpoint(self, ids: Sequence[JobId], on_trouble: OnTrouble | None = None) -> list[JobStatus]:
+        """Returns once a checkpoint counts that holds all their work so far. `on_trouble` hears why one is late."""
+        return self._until(self._steer("checkpoint", ids), lambda job: not job.saving, on_trouble)
+
+    def hold(self, ids: Sequence[JobId], on_trouble: OnTrouble | None = None) -> list[JobStatus]:
+        """Returns once they are saved and their slots are free. They stay `queued` until they are released."""
+        return self._until(self._steer("hold", ids), lambda job: job.state == "queued" or not job.held, on_trouble)
+
+    def release(self, ids: Sequence[JobId]) -> list[JobStatus]:
+        return self._steer("release", ids)
+
+    def _steer(self, action: Literal["checkpoint", "hold", "release"], ids: Sequence[JobId]) -> list[JobStatus]:
+        requests = (api.Steer(action=action, ids=batch) for batch in _batches(ids))
+        return [job for request in requests for job in self._call(request, list[JobStatus])]
+
+    def _until(
+        self, jobs: list[JobStatus], is_done: Callable[[JobStatus], bool], on_trouble: OnTrouble | None
+    ) -> list[JobStatus]:
+        done, told = dict[JobId, JobStatus](), set[tuple[JobId, str]]()
+        for update in self.watch([job.id for job in jobs]) if jobs else ():
+            for job in update:
+                if job.state in ENDED or is_done(job):
+                    done.setdefault(job.id, job)
+                elif on_trouble and job.reason and job.state == "running" and (job.id, job.reason) not in told:
+                    told.add((job.id, job.reason))
+                    on_trouble(job)
+            if len(done) == len(jobs):
+                break
+        return [done[job.id] for job in jobs]
+
+    def rerun(
+        self,
+        ids: Sequence[JobId],
+        *,
+        from_checkpoint: bool = False,
+        max_time_s: float | None = None,
+        memory_per_rank_bytes: int | None = None,
+    ) -> list[JobId]:
+        """Submits ended jobs again, with the inputs that they had, and with any limits that are given here."""
+        request = api.Rerun(key=secrets.token_hex(16), ids=list(ids), from_checkpoint=from_checkpoint)
+        request.max_time_s, request.memory_per_rank_bytes = max_time_s, memory_per_rank_bytes
+        return self._call(request, list[JobId])
 
     def remove(self, ids: Sequence[JobId]) -> None:
         """Forgets ended jobs, and deletes their data."""

@@ -18,6 +18,7 @@ from towline.protocol.base import Refusal
 _PARSERS: dict[str, Callable[[str], object]] = {
     "array": parse_members,
     "time": parse_duration,
+    "max_time": parse_duration,
     "checkpoint_every": parse_duration,
     "max_uncopied": parse_duration,
     "memory_per_rank": parse_size,
@@ -59,6 +60,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     array: str | None = None
     parameters: str | None = None
     time: str | None = None
+    max_time: str | None = None
     env: dict[str, str | int | float] = {}
     software: Literal["mine", "site"] | None = None
     checkpoint: Literal["process", "files"] = "process"

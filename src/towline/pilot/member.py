@@ -33,7 +33,7 @@ from towline.pilot.verdict import Ending, Loss, judge
 from towline.protocol import gang
 from towline.protocol.base import Refusal
 from towline.protocol.gang import Failure, NodeState
-from towline.protocol.orders import Broken, Launch, Report
+from towline.protocol.orders import NO_SIGNAL, Broken, Launch, Report
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Follow, Phase, Snapshot
 from towline.store.api import StoreError
 
@@ -154,7 +154,8 @@ class Member:
             case gang.SignalRanks(index=index, number=number):
                 if index == self.signals:
                     self.signals += 1
-                    self._crew.signal_ranks(number)
+                    if number != NO_SIGNAL:
+                        self._crew.signal_ranks(number)
             case gang.CatchUp(allocate_s=allocate_s, copy_to=copy_to):
                 if copy_to:
                     self._cuts.expect(self._crew.resident_bytes(), copy_to)

@@ -73,6 +73,13 @@ class Cancel(Message):
     ids: list[JobId]
 
 
+class Steer(Message):
+    """-> list[JobStatus], once it is recorded. `saving` and `state` then show when it has taken effect."""
+
+    action: Literal["checkpoint", "hold", "release"]
+    ids: list[JobId]
+
+
 class SendSignal(Message):
     """-> list[JobId]: those whose ranks will get it. The others have no processes, not even in a checkpoint."""
 
@@ -86,6 +93,9 @@ class Rerun(Message):
 
     key: str
     ids: list[JobId]
+    from_checkpoint: bool = False  # each goes on from its newest one
+    max_time_s: float | None = None  # these two take the place of the spec's
+    memory_per_rank_bytes: int | None = None
 
 
 class Remove(Message):
@@ -137,6 +147,7 @@ Request = (
     | GetStory
     | Explain
     | Cancel
+    | Steer
     | SendSignal
     | Rerun
     | Remove

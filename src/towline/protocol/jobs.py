@@ -40,6 +40,7 @@ class JobSpec(Record):
     member: int | None = None
     env: dict[str, str] = {}
     time_s: float | None = None
+    max_time_s: float | None = None  # it fails once it has run this long, over all its incarnations
     checkpoint: Literal["process", "files"] = "process"
     checkpoint_every_s: float | None = None
     restart_marker: str | None = None  # `files` mode: a glob for the files that end a rank's share of a restart set
@@ -104,6 +105,8 @@ class JobStatus(Record):
     time_s: float | None = None  # the user's estimate of the run time
     saved_s: float = 0.0  # about how much of the run time its newest checkpoint holds
     running_since_at: float | None = None  # since when it has been adding to that
+    saving: bool = False  # a checkpoint that a user asked for has yet to count
+    held: bool = False
     lead: Endpoint | None = None  # the proxy to ask for live output, while there is one
 
 

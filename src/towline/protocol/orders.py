@@ -11,6 +11,8 @@ from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.transfers import Urgency
 
+NO_SIGNAL = 0  # keeps the place of one that is no longer meant
+
 
 class Assignment(Record):
     """The ranks that one node runs."""

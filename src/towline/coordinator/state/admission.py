@@ -49,7 +49,11 @@ def _check_spec(spec: JobSpec) -> None:
     _require(len(spec.name) <= MAX_NAME_CHARS, f"a job's name may have at most {MAX_NAME_CHARS} characters")
     for name, value in spec.env.items():
         _require(bool(name) and "=" not in name and "\0" not in name + value, f"bad environment variable {name!r}")
-    for what, value_s in (("run time", spec.time_s), ("checkpoint interval", spec.checkpoint_every_s)):
+    for what, value_s in (
+        ("run time", spec.time_s),
+        ("time limit", spec.max_time_s),
+        ("checkpoint interval", spec.checkpoint_every_s),
+    ):
         _require(value_s is None or 0 < value_s < math.inf, f"the {what} must be above zero")
     _require(spec.cores_per_rank > 0, "a rank needs at least one core")
     _require(spec.memory_per_rank_bytes is None or spec.memory_per_rank_bytes > 0, "a rank needs some memory")

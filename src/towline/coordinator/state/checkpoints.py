@@ -59,12 +59,20 @@ class Checkpoints:
 
     def ask(self, job: Job, order: CutJob) -> None:
         if (run := job.run) and run.is_live:
-            run.asked_cut += 1
-            run.copy_to, run.stay_parked, run.whole = order.copy_to, order.stay_parked, run.troubled_cut > 0
-            run.urgency = order.urgency
+            self._order_cut(job, run, order.copy_to, order.urgency, stay_parked=order.stay_parked)
             self._asked[job.id] = _Request(job.epoch, run.asked_cut, order.request)
-            self._context.save(job)
-            self._runs.send_soon(job)
+
+    def ask_for_user(self, job: Job) -> None:
+        """The scheduler hears of the cut once it is stored."""
+        if (run := job.run) and run.is_live:
+            self._order_cut(job, run, [], Urgency.MOVE, stay_parked=False)
+
+    def _order_cut(self, job: Job, run: Run, copy_to: list[str], urgency: Urgency, *, stay_parked: bool) -> None:
+        run.asked_cut += 1
+        run.copy_to, run.urgency, run.whole = copy_to, urgency, run.troubled_cut > 0
+        run.stay_parked = stay_parked or job.held_by is not None
+        self._context.save(job)
+        self._runs.send_soon(job)
 
     def copy(self, job: Job, order: CopyCut) -> None:
         for candidate in job.candidates:
@@ -156,11 +164,11 @@ class Checkpoints:
             active.cut_problem = report.reason
             self._context.save(job)
 
-    def save_newest(self, job: Job) -> None:
+    def save_newest(self, job: Job, urgency: Urgency = Urgency.RESTART) -> None:
         """Has the newest cut copied at once, even if it was meant to stay at its site."""
         for newest in job.candidates[-1:]:
-            if not newest.copy_to or newest.urgency > Urgency.RESTART:
-                self._aim(job, newest, newest.copy_to or newest.sources, Urgency.RESTART)
+            if not newest.copy_to or newest.urgency > urgency:
+                self._aim(job, newest, newest.copy_to or newest.sources, urgency)
 
     def give_up(self, job: Job, candidate: Candidate) -> None:
         self._drop(job, candidate)
@@ -254,6 +262,8 @@ class Checkpoints:
         job.checkpoints = [*job.checkpoints[1 - MAX_HISTORY :], status]
         context.promise(job.id)
         job.strikes = job.excuses = job.setbacks = 0
+        if candidate.cut >= job.wanted_cut:
+            job.wanted_cut = 0
         run.counted_at = [*run.counted_at[1 - MAX_HISTORY :], context.unix_s]
         if candidate.cut >= run.troubled_cut:
             run.troubled_cut = run.first_cut_after_loss = 0
@@ -262,7 +272,8 @@ class Checkpoints:
         self._runs.credit(job, candidate.taken_at)
         self._traffic.add_copy(candidate.sources, sites, candidate.size_bytes)
         context.tell(events.CutCommitted(job=job.id, cut=candidate.cut, sites=sites))
-        job.progress_s, job.state_bytes = context.scheduler.progress_s(job.id), candidate.size_bytes
+        job.progress_s = context.scheduler.progress_s(job.id) or job.progress_s  # it forgets a job that is ending
+        job.state_bytes = candidate.size_bytes
         for older in [older for older in job.candidates if older.cut <= candidate.cut]:
             self._drop(job, older, superseded=True)
         alone = " (this deployment has one site, and keeps one copy)" if context.deployment.copies == 1 else ""

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from towline.coordinator.state.admission import check_key, check_sites
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.bulletin import Bulletin
@@ -16,6 +18,7 @@ from towline.coordinator.state.views import Views
 from towline.protocol import api
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
+from towline.protocol.jobs import JobStatus
 
 
 @dataclass
@@ -53,8 +56,9 @@ class Desk:
                     self.submissions.submit(who.name, request.key, request.specs, request.uploaded_to)
                 )
             case api.Rerun():
-                specs = [self.context.ledger.specs[job.id] for job in self._ended(who, request.ids, "run again")]
-                return _jobs_or_later(self.submissions.submit(who.name, request.key, specs, None))
+                return _jobs_or_later(self._rerun(who, request))
+            case api.Steer():
+                return self._steer(who, request)
             case api.GetJobs():
                 return self.bulletin.statuses(self.bulletin.find(who, request.ids))
             case api.AwaitChange():
@@ -104,6 +108,29 @@ class Desk:
             if job.outcome is None:
                 raise Refusal(f"job {job.id} has not ended, so it cannot be {verb}; cancel it first", "not_ended")
         return jobs
+
+    def _rerun(self, who: Identity, request: api.Rerun) -> list[JobId] | int:
+        jobs = self._ended(who, request.ids, "run again")
+        changes = {"max_time_s": request.max_time_s, "memory_per_rank_bytes": request.memory_per_rank_bytes}
+        changes = {name: value for name, value in changes.items() if value is not None}
+        specs = [replace(self.context.ledger.specs[job.id], **changes) for job in jobs]
+        for job in jobs if request.from_checkpoint else ():
+            if not job.kept:
+                why = "has completed" if job.outcome == "completed" else "has no checkpoint"
+                raise Refusal(f"job {job.id} {why}, so it can only be run again from the start", "no_checkpoint")
+        return self.submissions.submit(who.name, request.key, specs, None, jobs if request.from_checkpoint else ())
+
+    def _steer(self, who: Identity, request: api.Steer) -> list[JobStatus]:
+        jobs, controls = self._named(who, request.ids), self.lifecycle.controls
+        for job in jobs:
+            match request.action:
+                case "checkpoint":
+                    controls.checkpoint(job)
+                case "hold":
+                    controls.hold(job, who.name)
+                case "release":
+                    controls.release(job, who.name)
+        return [self.views.status(job) for job in jobs]
 
     def _remove(self, who: Identity, ids: list[JobId]) -> None:
         ledger = self.context.ledger

@@ -3,6 +3,7 @@
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context
+from towline.coordinator.state.controls import Controls
 from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.epochs import EpochBlocks
 from towline.coordinator.state.halts import Halts
@@ -30,6 +31,15 @@ JobPlan = (
     | plans.StopJob
     | plans.RefuseJob
 )
+
+
+def introduce(context: Context, custody: Custody, job: Job, age_s: float = 0.0) -> None:
+    """Tells the scheduler of a job, with whatever it has done so far."""
+    event = describe(job.id, job.user, context.ledger.specs[job.id])
+    event.age_s = age_s
+    event.cpu_flags, event.progress_s, event.state_bytes = job.cpu_flags, job.progress_s, job.state_bytes
+    event.checkpoint_sites = custody.holders(job.kept[-1].root) if job.kept else []
+    context.tell(event)
 
 
 def describe(job: JobId, user: str, spec: JobSpec) -> events.JobSubmitted:
@@ -66,6 +76,7 @@ class Lifecycle:
         self.checkpoints = Checkpoints(context, custody, self.runs, traffic)
         self.outcomes = Outcomes(context, custody, self.runs, self.checkpoints)
         self.halts = Halts(context, self.runs, self.checkpoints, self.outcomes)
+        self.controls = Controls(context, self.runs, self.checkpoints, self.halts)
         self.signals = Signals(context, self.runs)
         self.blocked: dict[JobId, str] = {}  # as the scheduler has been told
         self._busy: dict[JobId, None] = {}  # jobs for which the passing of time matters
@@ -76,11 +87,7 @@ class Lifecycle:
         jobs = context.ledger.jobs.values()
         for job in jobs:
             if job.outcome is None:
-                event = describe(job.id, job.user, context.ledger.specs[job.id])
-                event.age_s = context.inherited_age_s(job.submitted_at)
-                event.cpu_flags, event.progress_s, event.state_bytes = job.cpu_flags, job.progress_s, job.state_bytes
-                event.checkpoint_sites = self._custody.holders(job.kept[-1].root) if job.kept else []
-                context.tell(event)
+                introduce(context, self._custody, job, context.inherited_age_s(job.submitted_at))
                 context.due[job.id] = None
         for job in jobs:
             if job.run and job.holds_slots:
@@ -135,9 +142,9 @@ class Lifecycle:
                 self.checkpoints.ask(job, plan)
             case plans.CopyCut():
                 self.checkpoints.copy(job, plan)
-            case plans.CancelCopy() if job.halting is None:
+            case plans.CancelCopy() if job.halting is None and not job.wanted_cut:
                 self.checkpoints.cancel_copy(job, plan.cut)
-            case plans.UnparkJob():
+            case plans.UnparkJob() if job.held_by is None:
                 self.runs.unpark(job)
             case plans.StopJob() if job.halting is None:
                 self.runs.stop(job, plan.why)
@@ -159,6 +166,7 @@ class Lifecycle:
 
     def _advance(self, job: Job) -> None:
         context = self._context
+        self.controls.advance(job)
         vacated = self.runs.advance(job)
         if vacated and job.run and job.outcome is None:
             self.outcomes.vacated(job, job.run)
@@ -176,7 +184,7 @@ class Lifecycle:
         self._announce_obstacle(job)
         if vacated:
             context.tell(events.JobVacated(job=job.id))
-        if job.holds_slots or job.candidates or job.ending or job.id in self.blocked:
+        if job.holds_slots or job.candidates or job.ending or (job.id in self.blocked and not job.held_by):
             self._busy[job.id] = None
         else:
             self._busy.pop(job.id, None)
@@ -208,7 +216,8 @@ class Lifecycle:
 
     def _obstacle(self, job: Job) -> str | None:
         """Why the job must not be placed now."""
-        if reason := self.outcomes.waits_for(job) or self._epochs.obstacle(job):
+        held = job.held_by and f"held by {job.held_by}; `towline release {job.id}` lets it go on"
+        if reason := self.outcomes.waits_for(job) or held or self._epochs.obstacle(job):
             return reason
         if self.checkpoints.is_awaited(job):
             return "its newest cut is being copied to a second site"

@@ -149,12 +149,16 @@ class Job(Record, omit_defaults=True):
     progress_s: float = 0.0
     state_bytes: int = 0
     story_lines: int = 0
+    held_by: str | None = None
+    wanted_cut: int = 0  # a user waits for this cut of its newest incarnation, or a later one, to count
+    run_s: float = 0.0  # over all its incarnations; counted only if it has a limit
+    epochs_before: int = 0  # those of the job from whose checkpoint it goes on
     signals: list[int] = []
     signal_key: str = ""  # of the last request, which may come again
 
     @property
     def epoch(self) -> int:
-        return self.run.incarnation.epoch if self.run else 0
+        return self.run.incarnation.epoch if self.run else self.epochs_before
 
     @property
     def holds_slots(self) -> bool:

@@ -44,6 +44,9 @@ class Active:
     missing_pilot: PilotId | None = None
     profile: Profile | None = None
     cut_problem: str | None = None  # why its last cut failed
+    ask_again_s: float = 0.0  # for a cut that a user waits for
+    running_since_s: float | None = None  # these two are for a job with a limit on its run time
+    unsaved_run_s: float = 0.0
 
 
 class Runs:
@@ -85,9 +88,9 @@ class Runs:
             nodes.append(Assignment(pilot=share.pilot, node=share.node, endpoint=endpoint, ranks=share.ranks))
         if sorted(rank for node in nodes for rank in node.ranks) != list(range(context.ledger.specs[job.id].ranks)):
             raise AssertionError(f"the placement of job {job.id} does not cover each rank once")
-        if job.run is None:
+        if job.run is None and not job.epochs_before:
             job.cpu_flags, job.level = order.cpu_flags, LEVEL
-        resume = job.kept[-1] if job.kept else None
+        resume, job.wanted_cut = job.kept[-1] if job.kept else None, 0
         epoch = max(job.epoch, context.ledger.meta.skipped_epochs, context.ledger.meta.epoch_floor) + 1
         run = job.run = Run(incarnation=Incarnation(job.id, epoch), nodes=nodes, placed_at=context.unix_s)
         run.resume, run.pilot_level = resume.root if resume else None, LEVEL

@@ -6,6 +6,7 @@ but a retry is refused under that key.
 """
 
 from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from towline.coordinator.state.admission import check_key, check_specs
@@ -13,13 +14,14 @@ from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Copying, Custody
 from towline.coordinator.state.instructions import AnswerSubmission
 from towline.coordinator.state.keys import require_repeat
-from towline.coordinator.state.lifecycle import describe
+from towline.coordinator.state.lifecycle import describe, introduce
 from towline.coordinator.state.records import Job, Submission
 from towline.coordinator.state.retention import Retention, input_roots, submission_name
 from towline.coordinator.state.story import page_keys
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec
 from towline.protocol.levels import LEVEL
+from towline.protocol.orders import NO_SIGNAL
 
 MAX_JOBS = 200_000
 MAX_PENDING_PER_USER = 64
@@ -34,6 +36,7 @@ class _Pending:
     specs: list[JobSpec]
     uploaded_to: str | None
     waiting: deque[Digest]
+    forerunners: Sequence[Job]
     copying: list[Copying] = field(default_factory=list)
     durable: list[Copying] = field(default_factory=list)
 
@@ -74,8 +77,13 @@ class Submissions:
             comparable = submission.level == LEVEL  # another release describes the same job in another way
             require_repeat(specs, [ledger.specs.get(job) for job in jobs], owner, fully=uploaded and comparable)
 
-    def submit(self, user: str, key: str, specs: list[JobSpec], uploaded_to: str | None) -> list[JobId] | int:
-        """Returns the jobs if the key is known, and else the ticket of an AnswerSubmission to come."""
+    def submit(
+        self, user: str, key: str, specs: list[JobSpec], uploaded_to: str | None, forerunners: Sequence[Job] = ()
+    ) -> list[JobId] | int:
+        """Returns the jobs if the key is known, and else the ticket of an AnswerSubmission to come.
+
+        `forerunners`, if any, has for each spec the ended job from whose newest checkpoint it goes on.
+        """
         check_key(key)
         name = submission_name(user, key)
         jobs = self.known(user, key)
@@ -90,7 +98,8 @@ class Submissions:
             if sum(pending.user == user for pending in self._pending.values()) >= MAX_PENDING_PER_USER:
                 raise Refusal("too many of your submissions are under way; try again shortly", "busy")
             roots = deque(dict.fromkeys(root for spec in specs for root in input_roots(spec)))
-            self._pending[name] = _Pending(self._context.new_ticket(), user, specs, uploaded_to, roots)
+            roots.extend(job.kept[-1].root for job in forerunners)
+            self._pending[name] = _Pending(self._context.new_ticket(), user, specs, uploaded_to, roots, forerunners)
             self._changed[name] = None
         return self._pending[name].ticket
 
@@ -159,18 +168,31 @@ class Submissions:
         for copying in pending.durable:
             self._custody.record(copying)
         jobs = []
-        for spec in pending.specs:
+        for index, spec in enumerate(pending.specs):
             job = Job(id=str(ledger.meta.next_job), user=pending.user, submitted_at=context.unix_s, submission=name)
             ledger.meta.next_job += 1
             ledger.specs.put(job.id, spec)
             where = " and ".join(self._custody.holders(spec.inputs))
             context.narrate(job, "submitted", f"submitted by {job.user}; its inputs are durable at {where}")
-            context.tell(describe(job.id, job.user, spec))
+            if pending.forerunners:
+                self._go_on_from(job, pending.forerunners[index])
+            introduce(context, self._custody, job)
             context.promise(job.id)
             jobs.append(job.id)
         ledger.submissions.put(name, Submission(jobs=jobs, level=LEVEL))
         self._retention.close_upload(name)
         return jobs
+
+    def _go_on_from(self, job: Job, old: Job) -> None:
+        """It takes over all that the checkpoint's processes were started with."""
+        job.kept, job.checkpoints = (
+            old.kept[-1:],
+            [each for each in old.checkpoints if each.number == old.kept[-1].number],
+        )
+        job.cpu_flags, job.level, job.epochs_before = old.cpu_flags, old.level, old.epoch
+        job.progress_s, job.state_bytes = old.progress_s, old.state_bytes
+        job.signals = [NO_SIGNAL] * len(old.signals)
+        self._context.narrate(job, "inherited", f"it goes on from checkpoint {job.kept[-1].number} of job {old.id}")
 
     def _answer(self, name: str, answer: list[JobId] | Refusal) -> None:
         pending = self._pending.pop(name)

@@ -54,6 +54,8 @@ class Views:
         trouble = self._custody.short_of_room.get(job.id) or lifecycle.checkpoints.trouble(job)
         if trouble := trouble or self._custody.hindrance(active.sites):
             return "running", f"no checkpoint can count: {trouble}"
+        if job.held_by and not active.cut_problem:
+            return "paused", f"held by {job.held_by}; its work is being saved"
         return "running", f"its last cut failed: {active.cut_problem}" if active.cut_problem else setbacks
 
     def status(self, job: Job) -> JobStatus:
@@ -77,6 +79,8 @@ class Views:
             snapshot=self._custody.stored(snapshot) if snapshot else None,
             partial=job.output is not None and job.outcome != "completed",
             checkpoint=self._custody.stored(job.kept[-1].root) if job.kept else None,
+            saving=job.wanted_cut > 0 and not (job.outcome or job.halting),
+            held=job.held_by is not None and job.outcome is None,
             lead=run.nodes[0].endpoint if run and run.phase == "running" else None,
         )
 

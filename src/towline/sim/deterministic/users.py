@@ -39,6 +39,7 @@ class Wish:
     before: bool = False
     after: bool = False
     own_restarts: bool = False
+    max_time_s: float | None = None
 
     def spec(self, inputs: Digest) -> JobSpec:
         return JobSpec(
@@ -46,6 +47,7 @@ class Wish:
             inputs=inputs,
             checkpoint_every_s=self.checkpoint_every_s,
             retries=self.retries,
+            max_time_s=self.max_time_s,
             checkpoint="files" if self.own_restarts else "process",
             restart_marker="whole" if self.own_restarts else None,
             before="prepare" if self.before else None,

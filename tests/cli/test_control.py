@@ -1,0 +1,40 @@
+import json
+import subprocess
+
+from tests.support.command import TOWLINE
+
+
+def status(towline, job):
+    return json.loads(towline("status", job, "--json").stdout)
+
+
+def test_a_job_is_saved_held_released_timed_out_and_goes_on_from_its_checkpoint(towline, tmp_path):
+    finish = tmp_path / "finish"
+    script = f"echo $$ > pid; echo started; until ls {finish} > /dev/null 2>&1; do sleep 0.1; done; echo $$ >> pid"
+    towline.script("job.sh", script)
+    towline("submit", "-n", 1, "--env", f"TOWLINE_WRITABLE={tmp_path}/finish", "--checkpoint-every", "1h", "./job.sh")
+    with subprocess.Popen([TOWLINE, "logs", "-f", "1"], env=towline.env, stdout=subprocess.PIPE) as follower:
+        assert follower.stdout.readline() == b"started\n"
+        follower.kill()
+    assert "checkpoint 1" in towline("checkpoint", 1).stderr
+    assert towline("logs", 1).stdout == "started\n"
+    assert "paused" in towline("history", 1).stdout
+
+    towline("hold", 1)
+    assert (status(towline, 1)["state"], len(status(towline, 1)["checkpoints"])) == ("queued", 2)
+    towline("release", 1)
+    towline("cancel", 1)
+    towline("hold", 1, status=1)
+
+    towline("rerun", "--from-checkpoint", "--max-time", "1s", 1)
+    assert "--max-time of 1 s" in towline("wait", 2, status=1).stderr
+    finish.touch()
+    towline("rerun", "--from-checkpoint", "--max-time", "1h", 2)
+    towline("remove", "1-2")
+    towline("wait", 3)
+    assert status(towline, 3)["incarnations"][0]["resumed_from"] == 2
+    assert towline("logs", 3).stdout == "started\n"
+    towline("fetch", 3, tmp_path / "out")
+    first, second = (tmp_path / "out/pid").read_text().split()
+    assert first == second
+    assert "has completed" in towline("rerun", "--from-checkpoint", 3, status=1).stderr

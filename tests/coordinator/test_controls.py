@@ -1,0 +1,84 @@
+"""A checkpoint now, hold and release, and a limit on the run time."""
+
+import pytest
+
+from tests.support.scene import Scene
+from towline.protocol import api
+
+
+def running(scene, **wish):
+    job = scene.submit(**{"steps": 100, "checkpoint_every_s": 1000, **wish})
+    scene.until(lambda: scene.gangs and scene.gangs[-1].steps >= 10)
+    return job
+
+
+def saved_steps(scene, job):
+    return scene.stores.contents[scene.record(job).kept[-1].root].state.files[0][0]
+
+
+@pytest.mark.parametrize("every_s", [1000, 1, None])
+def test_a_checkpoint_that_is_asked_for_holds_all_the_work_so_far(every_s):
+    scene = Scene(replicas=3)
+    job = running(scene, checkpoint_every_s=every_s)
+    for failover in (False, True):
+        steps = scene.gangs[-1].steps
+        assert scene.ask(api.Steer(action="checkpoint", ids=[job]))[0].saving
+        scene.elect(force=failover)
+        scene.until(lambda: not scene.record(job).wanted_cut, limit_s=30)
+        assert saved_steps(scene, job) >= steps
+        scene.wait(5)
+    scene.settle()
+    assert len(scene.status(job).incarnations) == 1
+
+
+@pytest.mark.parametrize("every_s", [1000, 1])
+def test_a_held_job_loses_no_work_and_holds_no_pilot_until_it_is_released(every_s):
+    scene = Scene(replicas=3)
+    job = running(scene, ranks=4, checkpoint_every_s=every_s)
+    scene.ask(api.Steer(action="hold", ids=[job]))
+    scene.until(lambda: not scene.record(job).holds_slots, limit_s=30)
+    assert saved_steps(scene, job) == scene.gangs[-1].steps
+    scene.elect(force=True)
+    scene.wait(100)
+    status = scene.status(job)
+    assert (status.state, status.held, len(status.incarnations)) == ("queued", True, 1)
+    assert "held by admin" in status.reason and not scene.ask(api.GetPilots())
+    scene.ask(api.Steer(action="release", ids=[job]))
+    scene.settle()
+    assert [each.resumed_from for each in scene.status(job).incarnations] == [None, status.checkpoints[-1].number]
+
+
+def test_a_hold_that_cannot_be_saved_says_why_and_a_release_lets_the_same_ranks_go_on():
+    scene = Scene("ab", compute="b")
+    job = running(scene)
+    scene.faults.strike("storage_down", "a", 80)
+    scene.ask(api.Steer(action="hold", ids=[job]))
+    scene.wait(60)
+    assert "no checkpoint can count" in scene.status(job).reason and scene.record(job).run.is_live
+    scene.ask(api.Steer(action="release", ids=[job]))
+    scene.settle()
+    assert (scene.status(job).state, len(scene.status(job).incarnations)) == ("completed", 1)
+
+
+def test_a_job_that_is_held_in_the_queue_never_starts():
+    scene = Scene(queue_wait_s=20.0)
+    job = scene.submit()
+    scene.ask(api.Steer(action="hold", ids=[job]))
+    scene.wait(100)
+    assert scene.record(job).run is None
+    scene.users[0].cancel(job)
+    scene.settle()
+
+
+def test_the_time_limit_counts_over_incarnations_but_not_waits_or_a_step_of_the_clock():
+    scene = Scene(wall_limit_s=40.0, queue_wait_s=10.0)
+    job = running(scene, steps=1000, max_time_s=90, checkpoint_every_s=5)
+    (replica,) = scene.replicas
+    replica.host.crash()
+    replica.host.wall_offset_s += 3600
+    replica.start()
+    scene.until(lambda: scene.record(job).outcome, limit_s=1000)
+    status = scene.status(job)
+    assert (status.state, status.reason) == ("failed", "it has run for its --max-time of 90 s")
+    assert len(status.incarnations) > 2
+    assert 45 < scene.stores.contents[status.snapshot.root].state.files[0][0] < 130  # a step takes about a second
