@@ -59,3 +59,11 @@ out what a socket will not take. The gateways then took 0.7 to 0.9 cores in ever
 
 A channel closes after four timer ticks with no bytes, not after a length of time. Measured by the clock, a process that thaws
 from SIGSTOP would blame every peer at once, although their heartbeats are waiting in its sockets.
+
+## Many sites at once
+
+A lab of ten sites on a busy machine never came up: no agent joined. Every store server probed every other in the same instant. At 16 sites that
+is 992 connections of four handshakes each, and a profile of a gateway showed nothing but handshakes. They ran into their 3 s limit, were repeated,
+and went round third sites, which adds a gateway to each. A server now makes its first probes one after another. On four shared cores, with 16
+sites, the start fell from 64 to 36 s, the gateways' CPU from 111 to 42 core-seconds, and no agent lost its coordinator (4 did before). One run
+each, on a busy machine. The detours themselves were not changed: they are what keeps a job going when a link really is cut.

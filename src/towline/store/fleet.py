@@ -83,9 +83,14 @@ class Fleet:
                 await asyncio.sleep(self.network.silence_s / 2)
                 await server.probe()
 
-        for servers in self._servers.values():
-            for server in servers:
+        async def begin() -> None:
+            # One at a time. If every server dialled every other at once, the gateways' handshakes would time out, and
+            # be repeated and sent round third sites until none got through.
+            for server in [server for servers in self._servers.values() for server in servers]:
+                await asyncio.wait([self.background.start(server.probe())], timeout=self.network.silence_s)
                 self.background.start(watch(server))
+
+        self.background.start(begin())
 
     def responsive(self, site: str) -> list[Server]:
         return [server for server in self.servers(site) if not server.is_silent()]

@@ -79,6 +79,7 @@ async def _serve_store(network: Network, config: StoreConfig, *, suspect: bool) 
             return
         fleet.watch()
         requests = Requests(fleet, store)
+        stack.push_async_callback(requests.mirror.close)
         stack.callback((await network.listen(config.address, requests.serve)).close)
         fleet.background.start(scrub(store, network.deployment.timing.lease_s, metered=bool(config.s3_url)))
         log.info("serving", extra={"address": config.address, "stored_bytes": store.stored_bytes})

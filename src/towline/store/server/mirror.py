@@ -1,7 +1,17 @@
-"""Keeps a copy of a lone coordinator's records in the server's index, as `protocol/mirror.py` lays down."""
+"""Keeps a copy of a lone coordinator's records, as `protocol/mirror.py` lays down.
 
+It has a file of its own. So it outlives a damaged index, and the coordinator's commits never wait behind chunks'.
+"""
+
+import asyncio
+import logging
 import sqlite3
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
 
+from towline.host.disk import sync_directory
+from towline.host.sqlite import is_damaged, move_aside
 from towline.protocol.mirror import (
     MIRROR_PAGE_BYTES,
     MirrorMark,
@@ -12,44 +22,120 @@ from towline.protocol.mirror import (
     UpdateMirror,
 )
 from towline.store.api import StoreError
-from towline.store.server.index import Index
+from towline.store.server.index import Index, connect
 
-MIRROR_TABLES_VERSION = 1
-_TABLES = (
-    "mirror (key TEXT PRIMARY KEY, value BLOB NOT NULL)",
-    "mirror_draft (key TEXT PRIMARY KEY, value BLOB NOT NULL)",
-    "mirror_marks (name TEXT PRIMARY KEY, term INTEGER, revision INTEGER, pages INTEGER)",
-)
+MIRROR_TABLES_VERSION = 2  # version 1 was in the index
+_SCHEMA = """
+PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS draft (key TEXT PRIMARY KEY, value BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS marks (name TEXT PRIMARY KEY, term INTEGER, revision INTEGER, pages INTEGER);
+CREATE TABLE IF NOT EXISTS format (version INTEGER);
+"""
+
+log = logging.getLogger(__name__)
 
 
-async def answer_mirror(index: Index, request: MirrorRequest) -> object:
-    """A refusal is returned by the change and raised here, since raising would undo the others in its commit."""
-    answer = await index.change(lambda db: _answer(db, request))
-    if isinstance(answer, StoreError):
-        raise answer
-    return answer
+def _open(path: Path) -> sqlite3.Connection:
+    db = connect(path)
+    try:
+        db.executescript(_SCHEMA)
+    except BaseException:
+        db.close()
+        raise
+    return db
+
+
+def _is_sound(path: Path) -> bool:
+    with closing(_open(path)) as db:
+        # A damaged schema can still be a valid one, with a wrong name in it.
+        db.execute("SELECT name, term, revision, pages, version FROM marks, format LIMIT 0")
+        db.execute("SELECT key, value FROM records UNION SELECT key, value FROM draft LIMIT 0")
+        return db.execute("PRAGMA integrity_check(1)").fetchall() == [("ok",)]
+
+
+class MirrorFile:
+    """It is opened at the first request, since most servers never get one."""
+
+    def __init__(self, index: Index) -> None:
+        self._index, self._path = index, index.path.parent / "mirror.sqlite"
+        self._thread = ThreadPoolExecutor(1, "mirror")
+        self._db: sqlite3.Connection | None = None
+        self._inode = 0
+        self._is_suspect = False
+
+    async def answer(self, request: MirrorRequest) -> object:
+        return await asyncio.get_running_loop().run_in_executor(self._thread, self._transact, request)
+
+    async def close(self) -> None:
+        await asyncio.get_running_loop().run_in_executor(self._thread, self._disconnect)
+        self._thread.shutdown()
+
+    def _disconnect(self) -> None:
+        if self._db:
+            self._db.close()
+        self._db = None
+
+    def _transact(self, request: MirrorRequest) -> object:
+        try:
+            db = self._db = self._db or self._connect()
+            with db:
+                db.execute("BEGIN")
+                self._check_format(db)
+                answer = _answer(db, request)
+            # An open database goes on working after its file is deleted, and would promise what no disk holds.
+            if self._path.stat().st_ino != self._inode:
+                raise OSError("it has been replaced")
+            return answer
+        except (sqlite3.Error, OSError, UnicodeError) as error:
+            is_full = getattr(error, "sqlite_errorcode", 0) in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE)
+            if not is_full:
+                self._is_suspect = True
+                self._disconnect()
+            raise StoreError(f"cannot use {self._path}: {error}", "full" if is_full else "unreachable") from None
+
+    def _connect(self) -> sqlite3.Connection:
+        if self._is_suspect and is_damaged(self._path, _is_sound):
+            log.error("the coordinator's mirror is damaged, and is kept as %s", move_aside(self._path))
+        db = _open(self._path)
+        sync_directory(self._path.parent)
+        self._inode, self._is_suspect = self._path.stat().st_ino, False
+        return db
+
+    def _check_format(self, db: sqlite3.Connection) -> None:
+        if (version := db.execute("SELECT version FROM format").fetchone()) is None:
+            self._take_over_from_index(db)
+            db.execute("INSERT INTO format VALUES (?)", (MIRROR_TABLES_VERSION,))
+        elif version[0] != MIRROR_TABLES_VERSION:
+            raise StoreError(
+                f"its mirror has version {version[0]}; this Towline reads {MIRROR_TABLES_VERSION}", "invalid"
+            )
+
+    def _take_over_from_index(self, db: sqlite3.Connection) -> None:
+        """The old tables stay as they were. Should they be taken again, they are only an older disk."""
+        if self._index.query("SELECT 1 FROM sqlite_master WHERE name = 'mirror_marks'"):
+            db.executemany("INSERT INTO records VALUES (?, ?)", self._index.query("SELECT key, value FROM mirror"))
+            whole = self._index.query("SELECT name, term, revision, pages FROM mirror_marks WHERE name = 'whole'")
+            db.executemany("INSERT INTO marks VALUES (?, ?, ?, ?)", whole)
 
 
 def _answer(db: sqlite3.Connection, request: MirrorRequest) -> object:
-    if (version := db.execute("SELECT value FROM facts WHERE key = 'mirror_version'").fetchone()) is None:
-        for table in _TABLES:
-            db.execute(f"CREATE TABLE IF NOT EXISTS {table}")
-        db.execute("INSERT INTO facts VALUES ('mirror_version', ?)", (MIRROR_TABLES_VERSION,))
-    elif version[0] != MIRROR_TABLES_VERSION:
-        return StoreError(f"its mirror has version {version[0]}; this Towline reads {MIRROR_TABLES_VERSION}", "invalid")
-    row = db.execute("SELECT term, revision FROM mirror_marks WHERE name = 'whole'").fetchone() or (0, 0)
-    held = MirrorMark(term=row[0], revision=row[1])
+    row = db.execute("SELECT term, revision FROM marks WHERE name = 'whole'").fetchone() or (0, 0)
+    held = MirrorMark(term=row[0], revision=row[1]) if all(isinstance(each, int) for each in row) else MirrorMark()
     if isinstance(request, ReadMirror):
         return MirrorPage(mark=held, records={} if request.after is None else _read(db, request.after))
     if (request.mark.term, request.mark.revision) < (held.term, held.revision):
-        return StoreError(f"it holds term {held.term}, revision {held.revision}", "fenced")
-    return _update(db, held, request) if isinstance(request, UpdateMirror) else _refill(db, request)
+        raise StoreError(f"it holds term {held.term}, revision {held.revision}", "fenced")
+    if isinstance(request, UpdateMirror):
+        return _update(db, held, request)
+    _refill(db, request)
+    return None
 
 
 def _read(db: sqlite3.Connection, after: str) -> dict[str, bytes]:
     records: dict[str, bytes] = {}
     size_bytes = 0
-    rows = db.execute("SELECT key, value FROM mirror WHERE key > ? ORDER BY key", (after,))
+    rows = db.execute("SELECT CAST(key AS TEXT), CAST(value AS BLOB) FROM records WHERE key > ? ORDER BY key", (after,))
     for key, value in rows:
         records[key] = value
         size_bytes += len(key) + len(value)
@@ -64,28 +150,27 @@ def _update(db: sqlite3.Connection, held: MirrorMark, request: UpdateMirror) -> 
     if held.revision != request.base and not (held.term == request.mark.term and held.revision > request.base):
         return False
     changes = request.changes.items()
-    db.executemany("REPLACE INTO mirror VALUES (?, ?)", [(key, value) for key, value in changes if value is not None])
-    db.executemany("DELETE FROM mirror WHERE key = ?", [(key,) for key, value in changes if value is None])
+    db.executemany("REPLACE INTO records VALUES (?, ?)", [(key, value) for key, value in changes if value is not None])
+    db.executemany("DELETE FROM records WHERE key = ?", [(key,) for key, value in changes if value is None])
     _mark(db, "whole", request.mark, 0)
     return True
 
 
-def _refill(db: sqlite3.Connection, request: RefillMirror) -> StoreError | None:
+def _refill(db: sqlite3.Connection, request: RefillMirror) -> None:
     mark = request.mark
-    draft = db.execute("SELECT term, revision, pages FROM mirror_marks WHERE name = 'draft'").fetchone()
+    draft = db.execute("SELECT term, revision, pages FROM marks WHERE name = 'draft'").fetchone()
     if request.index == 0:
-        db.execute("DELETE FROM mirror_draft")
+        db.execute("DELETE FROM draft")
     elif draft != (mark.term, mark.revision, request.index):
-        return StoreError("the refill was interrupted")
-    db.executemany("REPLACE INTO mirror_draft VALUES (?, ?)", request.records.items())
+        raise StoreError("the refill was interrupted")
+    db.executemany("REPLACE INTO draft VALUES (?, ?)", request.records.items())
     _mark(db, "draft", mark, 0 if request.last else request.index + 1)
     if request.last:
-        db.execute("DELETE FROM mirror")
-        db.execute("INSERT INTO mirror SELECT * FROM mirror_draft")
-        db.execute("DELETE FROM mirror_draft")
+        db.execute("DELETE FROM records")
+        db.execute("INSERT INTO records SELECT * FROM draft")
+        db.execute("DELETE FROM draft")
         _mark(db, "whole", mark, 0)
-    return None
 
 
 def _mark(db: sqlite3.Connection, name: str, mark: MirrorMark, pages: int) -> None:
-    db.execute("REPLACE INTO mirror_marks VALUES (?, ?, ?, ?)", (name, mark.term, mark.revision, pages))
+    db.execute("REPLACE INTO marks VALUES (?, ?, ?, ?)", (name, mark.term, mark.revision, pages))

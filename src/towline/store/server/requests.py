@@ -45,7 +45,7 @@ from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.copying import Puller
 from towline.store.server.fence import Fence
 from towline.store.server.forwarding import Forwarder, Fresh
-from towline.store.server.mirror import answer_mirror
+from towline.store.server.mirror import MirrorFile
 from towline.store.server.pacing import Pacer
 from towline.store.server.roots import Roots
 from towline.store.wire import MAX_CHUNKS, MAX_HEADER_BYTES, MAX_LEADER_HEADER_BYTES, Chunks, Header, Wire, decode
@@ -86,6 +86,7 @@ class Requests:
         self._site, self._name = identity.site, f"store {identity.name} at {identity.site}"
         self._fleet, self._store = fleet, store
         self._fence = Fence(store.index)
+        self.mirror = MirrorFile(store.index)
         self._pacer = Pacer(fleet, self._site)
         self._puller = Puller(fleet, store, self._site, self._pacer.streams_from)
         self._roots = Roots(fleet, self._site)
@@ -185,7 +186,7 @@ class Requests:
                 collection, recent = self._store.collector.find(request.ticket), isinstance(request, SweepRecent)
                 return await uninterrupted(self._store.collector.sweep(collection, request.holds, only_recent=recent))
             case ReadMirror() | UpdateMirror() | RefillMirror():
-                return await answer_mirror(self._store.index, request)
+                return await self.mirror.answer(request)
             case GetUsage():
                 if request.leader:
                     with contextlib.suppress(StoreError):
