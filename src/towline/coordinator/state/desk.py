@@ -87,7 +87,8 @@ class Desk:
             case api.GetPilots():
                 return self.views.pilots(who, request.include_ended)
             case api.GetTimeline():
-                return self.views.timeline(who, request.last_s, self.bulletin.withholds)
+                statuses = self.bulletin.statuses(self.bulletin.find(who, []))
+                return self.views.timeline(statuses, request.last_s, self.bulletin.withholds)
         return None
 
     def _find_one(self, who: Identity, name: JobId) -> Job:

@@ -211,6 +211,8 @@ class Runs:
 
     def credit(self, job: Job, until_at: float) -> None:
         """The work done until then has come to count."""
+        if job.run and (span := self._context.ledger.spans.get(key := f"{job.id}/{job.epoch}")):
+            self._context.ledger.spans.put(key, span_of(job.run, span.end_s))  # a move's checkpoint counts last
         if (run := job.run) and run.started_at is not None and until_at > run.useful_until_at:
             cores = self._context.ledger.specs[job.id].cores_per_rank
             for site, ranks in run.sites.items():

@@ -13,9 +13,10 @@ from towline.coordinator.state.runs import span_of
 from towline.coordinator.state.traffic import Traffic
 from towline.protocol.api import PilotStatus, SiteStatus
 from towline.protocol.base import JobId
+from towline.protocol.ensembles import by_submission, summarise
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobState, JobStatus
-from towline.protocol.timeline import JobSpan, PilotSpan, RunSpan, Timeline
+from towline.protocol.timeline import JobSpan, Outage, PilotSpan, RunSpan, Timeline
 
 SETBACKS_WORTH_TELLING = 3
 
@@ -81,6 +82,9 @@ class Views:
             checkpoint=self._custody.stored(job.kept[-1].root) if job.kept else None,
             saving=job.wanted_cut > 0 and not (job.outcome or job.halting),
             held=job.held_by is not None and job.outcome is None,
+            time_s=spec.time_s,
+            saved_s=job.progress_s,
+            running_since_at=_running_since_at(job),
             lead=run.nodes[0].endpoint if run and run.phase == "running" else None,
         )
 
@@ -112,18 +116,21 @@ class Views:
         pilots = [*(self._ledger.past_pilots.values() if include_ended else ()), *self._ledger.pilots.values()]
         return [self._pilot(who, pilot) for pilot in sorted(pilots, key=lambda pilot: pilot.requested_at)]
 
-    def timeline(self, who: Identity, last_s: float | None, is_withheld: Callable[[JobId], bool]) -> Timeline:
+    def timeline(
+        self, statuses: list[JobStatus], last_s: float | None, is_withheld: Callable[[JobId], bool]
+    ) -> Timeline:
+        """Of the jobs that the caller may see, each as `status` shows it."""
         context, ledger = self._context, self._ledger
         since_at = 0.0 if last_s is None else context.unix_s - last_s
 
         def shown(end_at: float | None) -> bool:
             return end_at is None or end_at >= since_at
 
-        visible = (job for job in ledger.jobs.values() if who.may_see(job.user) and not is_withheld(job.id))
-        jobs = {job.id: job for job in visible if shown(job.ended_at)}
+        jobs = {job.id: job for job in statuses if shown(job.ended_at)}
         pilots = [pilot for table in (ledger.past_pilots, ledger.pilots) for pilot in table.values()]
         pilots = [pilot for pilot in pilots if pilot.started_at is not None and shown(pilot.ended_at)]
         spans = [*ledger.spans.values(), *(span_of(a.run, None) for a in self._lifecycle.runs.active.values())]
+        spans = [msgspec.structs.replace(span, checkpoints_s=[]) if is_withheld(span.job) else span for span in spans]
         starts = [*(job.submitted_at for job in jobs.values()), *(pilot.requested_at for pilot in pilots)]
         origin = min(starts, default=context.unix_s)
         return Timeline(
@@ -132,20 +139,28 @@ class Views:
             now_s=context.unix_s - origin,
             sites={n: s.node_limit * s.slots_per_node for n, s in context.deployment.sites.items() if s.agents},
             pilots=[_pilot_span(pilot, origin) for pilot in pilots],
-            jobs=[self._job_span(job, origin) for job in jobs.values()],
+            jobs=[_job_span(job, origin) for job in jobs.values()],
             runs=[_shifted(span, origin) for span in spans if span.job in jobs and shown(span.end_s)],
             links=self._traffic.links(origin),
+            outages=[
+                Outage(site=name, start_s=start_at - origin, end_s=_since(end_at, origin))
+                for name, site in ledger.sites.items()
+                for start_at, end_at in site.outages
+                if shown(end_at)
+            ],
+            ensembles=[summarise(each, context.unix_s) for each in by_submission(statuses) if len(each) > 1],
         )
 
     def _site(self, name: str) -> SiteStatus:
         presence, storage = self._agents.sites.get(name), self._custody.storage.get(name)
         stored = self._ledger.sites.get(name) or Site()
         problems = [presence.problem if presence else None, storage.problem if storage else None]
-        if presence and not presence.reachable:
+        if presence and not presence.reachable and not self._agents.is_awaited(name):
             problems.insert(0, "its agent is out of reach")
         return SiteStatus(
             name=name,
             reachable=presence.reachable if presence else storage is None or storage.reachable,
+            awaited=presence is not None and self._agents.is_awaited(name),
             draining=stored.drained,
             problem="; ".join(filter(None, problems)) or None,
             granted_slot_s=stored.granted_slot_s,
@@ -177,17 +192,25 @@ class Views:
             reason=reason,
         )
 
-    def _job_span(self, job: Job, origin: float) -> JobSpan:
-        spec = self._ledger.specs[job.id]
-        return JobSpan(
-            id=job.id,
-            name=spec.name,
-            user=job.user,
-            ranks=spec.ranks,
-            state=self.standing(job)[0],
-            submitted_s=job.submitted_at - origin,
-            ended_s=_since(job.ended_at, origin),
-        )
+
+def _running_since_at(job: Job) -> float | None:
+    if (run := job.run) and (run.phase == "running" or job.ending or job.outcome == "completed"):
+        return run.counted_at[-1] if run.counted_at else run.started_at
+    return None
+
+
+def _job_span(job: JobStatus, origin: float) -> JobSpan:
+    return JobSpan(
+        id=job.id,
+        name=job.name,
+        user=job.user,
+        ranks=job.ranks,
+        state=job.state,
+        submitted_s=job.submitted_at - origin,
+        ended_s=_since(job.ended_at, origin),
+        member=job.member,
+        reason=job.reason,
+    )
 
 
 def _since(at: float | None, origin: float) -> float | None:
