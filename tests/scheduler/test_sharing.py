@@ -10,6 +10,7 @@ from tests.support.scheduling import site as config
 from tests.support.traces import HOUR_S, member, site, trace
 from towline.scheduler import events
 from towline.scheduler.instructions import CutJob, PlaceJob
+from towline.sim.model.costs import Costs
 from towline.sim.simulate import simulate
 
 
@@ -162,7 +163,8 @@ def around_a_reservation(run_s, requested_s, submit_s=2000):
         member("large", 8, 1000, user="bob", submit_s=1000),
         member("small", 4, run_s, requested_s=requested_s, submit_s=submit_s),
     ]
-    jobs = by_id(simulate(trace([site("pool", 2, wait_s=(10, 10))], members)))
+    punctual = Costs(exchange_s=0)  # so that the first job ends when its estimate says
+    jobs = by_id(simulate(trace([site("pool", 2, wait_s=(10, 10))], members), costs=punctual))
     assert jobs["large"].first_start_s < 10_100
     return jobs["small"]
 

@@ -1,20 +1,26 @@
 """The simulator charges what the trace's rules say, checked against sums done by hand."""
 
+from pathlib import Path
+
 import msgspec
 import pytest
 
 from tests.support.traces import HOUR_S, member, random_trace, site, trace
 from towline.protocol.timeline import Timeline
+from towline.protocol.transfers import Urgency
 from towline.scheduler import Scheduler
 from towline.sim import simulate as simulator
-from towline.sim.model.flows import Flow, Pipe, share_fairly
+from towline.sim.limit import limit_of
+from towline.sim.model.costs import Costs
+from towline.sim.model.flows import Flow, Pipe, share_by_urgency, share_fairly
 from towline.sim.simulate import simulate
+from towline.sim.trace import load_trace
 
 
 def test_flows_share_pipes_max_min_fairly():
     wide, narrow = Pipe(10), Pipe(2)
     flows = [Flow({wide: 1, narrow: 1}, 1), Flow({wide: 1}, 1, most_bytes_s=1), Flow({wide: 1}, 1), Flow({wide: 1}, 1)]
-    share_fairly(flows)
+    share_fairly(flows, {wide: 10, narrow: 2})
     assert [flow.bytes_s for flow in flows] == [2, 1, 3.5, 3.5]
 
 
@@ -94,8 +100,78 @@ def test_a_seed_repeats_a_run_and_the_timeline_agrees_with_the_summary():
     assert outcome.summary.goodput == pytest.approx(sum(m.ranks * m.run_s for m in whole.members) / granted, abs=1e-3)
 
 
-def test_chained_jobs_queue_anew_after_each_wall_limit_and_pilots_do_not():
+def test_every_policy_queues_its_successors_ahead():
     batch = site("a", 4, wall_s=10 * HOUR_S, wait_s=(2 * HOUR_S, 2 * HOUR_S))
     whole = trace([batch], [member(1, 8, 25 * HOUR_S)])
     hours = {policy: simulate(whole, policy=policy).summary.makespan_s / HOUR_S for policy in simulator.POLICIES}
-    assert hours == pytest.approx(dict.fromkeys(hours, 25 + 2) | {"chained": 25 + 3 * 2}, abs=0.2)
+    assert hours == pytest.approx(dict.fromkeys(hours, 25 + 2), abs=0.3)
+
+
+@pytest.mark.parametrize("policy", ["no-migration", "chained"])
+def test_a_rival_splits_an_ensemble_by_the_sites_room(policy):
+    sites = [site("slow", 14, wall_s=9 * HOUR_S, wait_s=(900, 900)), site("quick", 7)]
+    outcome = simulate(trace(sites, [member(index, 4, HOUR_S) for index in range(18)]), policy=policy, timeline=True)
+    homes = {pilot.id: pilot.site for pilot in outcome.timeline.pilots}
+    assert sum(homes[next(iter(job.spans[0].pilots))] == "slow" for job in outcome.members) == 12
+
+
+def test_the_more_urgent_flow_goes_first_and_then_the_older_but_not_perfectly():
+    pipe = Pipe(100)
+    urgencies = [Urgency.PERIODIC, Urgency.RESTART, Urgency.RESTART, Urgency.RESCUE]
+    flows = [Flow({pipe: 1}, 1, most_bytes_s=40, urgency=urgency) for urgency in urgencies]
+    share_by_urgency(flows, leak=0.1)
+    assert [flow.bytes_s for flow in flows] == pytest.approx([10, 40, 10, 40])
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_the_lost_time_by_cause_adds_up(seed):
+    for job in simulate(random_trace(seed, most_members=8)).members:
+        took_s = job.ended_s - job.member.submit_s
+        assert sum(job.lost_s.values()) == pytest.approx(took_s - job.member.run_s, abs=0.01)
+
+
+def test_no_bandwidth_is_told_by_default():
+    whole = trace([site("a", 1), site("b", 1)], [])
+    assert simulator.site_configs(whole)["a"].storage_bytes_s is None and whole.links[0].config().bytes_s is None
+    whole.tell_bandwidths = True
+    assert simulator.site_configs(whole)["a"].storage_bytes_s == 4e9
+
+
+def test_short_memory_few_store_hosts_and_output_are_charged():
+    def lost_s(output_bytes=0, **hardware):
+        job = member(1, 4, 3 * HOUR_S, state_bytes_per_rank=2e9, output_bytes=output_bytes)
+        outcome = simulate(trace([site("a", 1, **hardware), site("b", 1, slots=1)], [job]))
+        return outcome.summary.lost_s | {"a cut": outcome.summary.lost_s["cuts"] / outcome.members[0].cuts_taken}
+
+    assert lost_s()["a cut"] == pytest.approx(Costs().running_cut_s(2e9, 4), rel=0.05)
+    assert lost_s(memory_per_node_bytes=12e9)["a cut"] > 8e9 / Costs().write_bytes_s
+    assert lost_s(memory_per_node_bytes=12e9, store_hosts=1)["a cut"] > 8e9 / Costs().store_host_bytes_s
+    assert lost_s(output_bytes=1e11)["output"] == pytest.approx(1e11 / 1e9, rel=0.1)
+
+
+def test_under_a_quota_the_older_checkpoint_makes_room():
+    sites = [site(name, 1, wall_s=HOUR_S, storage_quota_bytes=2.7e8) for name in "ab"]
+    outcome = simulate(trace(sites, [member(1, 4, 5 * HOUR_S, state_bytes_per_rank=2.5e7)]))
+    assert outcome.summary.makespan_s < 5.2 * HOUR_S
+
+
+def test_money_is_slot_hours_and_bytes_out_at_the_sites_prices():
+    sites = [site("pool", 1, price_per_slot_hour=0.5, price_per_gb_out=10), site("b", 1, slots=1, wall_s=HOUR_S)]
+    summary = simulate(trace(sites, [member(1, 4, HOUR_S)])).summary
+    assert summary.pool_out_bytes > 0
+    assert summary.cost == pytest.approx(0.5 * summary.pool_slot_hours + summary.pool_out_bytes / 1e8, abs=0.02)
+
+
+def test_the_limit_of_a_lone_member_is_its_wait_its_run_and_its_forced_copies():
+    sites = [site(name, 1, wall_s=10 * HOUR_S, wait_s=(HOUR_S, HOUR_S), uplink_bytes_s=1e7) for name in "ab"]
+    whole = trace(sites, [member(1, 4, 30 * HOUR_S, state_bytes_per_rank=9e9)])
+    limit = limit_of(whole, 1, Costs())
+    assert limit.limit_s == pytest.approx((1 + 30 + 2) * HOUR_S, rel=0.002)
+    assert limit.limit_s < min(limit.attainable_s, simulate(whole).summary.makespan_s)
+    assert limit_of(trace(sites, [member(1, 4, 10), member(2, 4, 20)]), 1, Costs()) is None
+
+
+@pytest.mark.parametrize(("name", "hours"), [("ensemble", 31.2), ("modest_io", 31.5), ("full_weekend", 78.4)])
+def test_the_limits_that_the_docs_give(name, hours):
+    whole = load_trace(Path(__file__).parents[2] / f"benchmarks/traces/{name}.json")
+    assert limit_of(whole, 1, Costs()).limit_s / HOUR_S == pytest.approx(hours, abs=0.06)

@@ -107,8 +107,8 @@ def describe(trace: Trace, options: Options) -> Deployment:
         version=DEPLOYMENT_VERSION,
         name=DEPLOYMENT_NAME,
         coordinators=_coordinators(trace, options),
-        sites={site.name: _site(site, Addresses(trace, site.name), options, timing) for site in trace.sites},
-        links=[link.config() for link in trace.links],
+        sites={site.name: _site(trace, site, options, timing) for site in trace.sites},
+        links=[link.config(trace.tell_bandwidths) for link in trace.links],
         timing=timing,
     )
 
@@ -140,8 +140,8 @@ def _coordinators(trace: Trace, options: Options) -> list[CoordinatorConfig]:
     return replicas
 
 
-def _site(site: Site, addresses: Addresses, options: Options, timing: Timing) -> SiteConfig:
-    name, config = site.name, site.config()
+def _site(trace: Trace, site: Site, options: Options, timing: Timing) -> SiteConfig:
+    name, config, addresses = site.name, site.config(trace.tell_bandwidths), Addresses(trace, site.name)
     config.provider = LabConfig(
         address=f"unix:lab/queues/{name}/socket", poll_s=timing.lease_s / 4, timeout_s=timing.lease_s
     )

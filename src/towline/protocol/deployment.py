@@ -17,6 +17,7 @@ DEPLOYMENT_VERSION = 1
 Address = Annotated[str, msgspec.Meta(pattern=r"^(unix:.+|\S+:[0-9]{1,5})$")]
 Count = Annotated[int, msgspec.Meta(ge=1)]
 Positive = Annotated[float, msgspec.Meta(gt=0)]
+Price = Annotated[float, msgspec.Meta(ge=0, le=1e15)]
 
 
 class Config(msgspec.Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -85,6 +86,8 @@ class SiteConfig(Config):
     kill_after_term_s: float = 0.0
     notice_s: float = 0.0
     budget_slot_hours: float | None = None
+    price_per_slot_hour: Price = 0.0  # in any one currency
+    price_per_gb_out: Price = 0.0  # of traffic to other sites
     # First guesses for the scheduler, which measures them as it goes.
     queue_wait_s: float | None = None
     preemptions_per_pilot_hour: float | None = None
@@ -96,7 +99,7 @@ class SiteConfig(Config):
 class LinkConfig(Config):
     between: tuple[str, str]
     rtt_ms: float
-    bytes_s: Positive
+    bytes_s: Positive | None = None
 
 
 class Deployment(Config):

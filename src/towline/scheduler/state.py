@@ -22,7 +22,8 @@ class State:
         configured = {frozenset(link.between): link for link in links}
         for one, other in itertools.permutations(self.sites.values(), 2):
             link = configured.get(frozenset((one.name, other.name)))
-            rtt_s, bytes_s = (link.rtt_ms / 1000, link.bytes_s) if link else (GUESSED_RTT_S, GUESSED_BYTES_S)
+            rtt_s = link.rtt_ms / 1000 if link else GUESSED_RTT_S
+            bytes_s = link.bytes_s if link and link.bytes_s else GUESSED_BYTES_S
             one.links[other] = Link(rtt_s, min(bytes_s, one.uplink_bytes_s, other.uplink_bytes_s))
         self.copies = min(2, sum(1 for config in sites.values() if config.stores))
 

@@ -1,10 +1,12 @@
 """What users do without Towline, as policies to compare with.
 
-Both are given every advantage: a checkpoint counts at one site, is as cheap as Towline's, and is planned as well.
+Both are given every advantage: the members are split well over the sites, successors are queued ahead, and a checkpoint
+is as cheap as Towline's and planned as well. It counts at one site, or in the durable kinds at two as Towline promises.
 Neither can run a member that no single site holds.
 """
 
 import math
+from collections import Counter
 
 from towline.scheduler import Scheduler, costs, events
 from towline.scheduler.instructions import Instruction, RefuseJob
@@ -14,9 +16,14 @@ from towline.scheduler.provisioning import Provisioning
 from towline.scheduler.sites import Pilot, Site
 from towline.scheduler.state import State
 
+FILLS = 0.8
+
 
 class _OneSite(Scheduler):
-    """A job stays at the site where it first runs, and is never moved by choice."""
+    """A job stays at one site, and is never moved by choice.
+
+    An ensemble is split over the sites in proportion to their room. Any other job stays where it first runs.
+    """
 
     most_copies = 1
 
@@ -34,12 +41,29 @@ class _OneSite(Scheduler):
                 _pin(job, site)
 
     def decide(self, now_s: float) -> list[Instruction]:
+        if self.state.changed:
+            self._split_ensembles()
         instructions = super().decide(now_s)
         if instructions:
             for job in self.state.placed:
                 if job.gang and job.gang.sites and not job.spec.sites:
                     _pin(job, job.gang.main_site)
         return instructions
+
+    def _split_ensembles(self) -> None:
+        """Only those that fill the sites: a smaller one does better to take the first slots that come."""
+        for user in self.state.users.values():
+            free = [job for job in user.seekers if not job.spec.sites]
+            if not free or len({(job.slots, job.spec.time_s) for job in user.jobs}) > 1:
+                continue
+            gangs = {site: site.node_limit // _nodes(free[0], site) for site in free[0].per_node}
+            if not FILLS * sum(gangs.values()) <= len(user.jobs) <= sum(gangs.values()):
+                continue
+            taken = Counter(next(iter(job.per_node)) for job in user.jobs if job.spec.sites)
+            for job in free:
+                site = min(gangs, key=lambda site: (taken[site] + 0.5) / gangs[site])
+                taken[site] += 1
+                _pin(job, site)
 
     def improve(self) -> None:
         pass
@@ -73,7 +97,7 @@ class DurableNoMigration(NoMigration):
 
 
 class _OwnPilots(Placement):
-    """Each job has batch jobs of its own, and queues for new ones when it has lost them."""
+    """Each job has batch jobs of its own."""
 
     def __init__(self, state: State) -> None:
         super().__init__(state)
@@ -82,16 +106,14 @@ class _OwnPilots(Placement):
     def place(self) -> bool:
         state = self._state
         for job, pilots in self.owned.items():
-            if job in job.user.seekers and not job.gang and self.is_whole(job, pilots):
-                nodes = [node for pilot in pilots for node in pilot.nodes]
+            ready = [pilot for pilot in pilots if pilot.nodes and not pilot.retiring and not pilot.gangs]
+            if job in job.user.seekers and not job.gang and (ready := [p for p in ready if p.id in p.site.running]):
+                nodes = [node for pilot in ready for node in pilot.nodes][: _nodes(job, ready[0].site)]
                 per_node = job.per_node[pilots[0].site]
                 if len(nodes) * per_node >= job.spec.ranks:
                     parts = [(node, min(per_node, job.spec.ranks - i * per_node)) for i, node in enumerate(nodes)]
                     state.claim(job, Claim(Gang(parts), [], "its batch job started"))
         return True
-
-    def is_whole(self, job: Job, pilots: list[Pilot]) -> bool:
-        return bool(pilots) and all(p.id in p.site.running and not p.retiring and not p.gangs for p in pilots)
 
 
 class _Resubmitting(Provisioning):
@@ -123,6 +145,18 @@ class _Resubmitting(Provisioning):
                 _pin(job, self._soonest_site(job, booked))
             if not job.gang and not job.ended:
                 self._resubmit(job, next(iter(job.per_node)), partial)
+        for job in state.placed:
+            if job.gang and job.gang.sites and not job.ended:
+                self._queue_successor(job, job.gang)
+
+    def _queue_successor(self, job: Job, gang: Gang) -> None:
+        """One typical wait before the deadline. A successor that starts early ages unused."""
+        state, site, owned = self._state, gang.main_site, self.owned[job]
+        stays_s = gang.deadline_s - state.now_s
+        is_due = stays_s < min(site.config.queue_wait_s or 0.0, job.left_s(state.now_s))
+        has_one = any(pilot not in gang.pilots for pilot in owned)
+        if is_due and not has_one and _nodes(job, site) <= site.config.max_nodes_per_pilot and _may_ask(state, site, 1):
+            owned.append(self.request(site, _nodes(job, site), site.config.wall_limit_s))
 
     def _is_of_use(self, job: Job, pilot: Pilot) -> bool:
         state = self._state
@@ -146,9 +180,7 @@ class _Resubmitting(Provisioning):
         pilots = self.owned.setdefault(job, [])
         missing = _nodes(job, site) - sum(pilot.node_count for pilot in pilots)
         requests = math.ceil(missing / config.max_nodes_per_pilot)
-        if not site.open or state.now_s < site.retry_at_s:
-            return
-        if len(site.queued) + len(site.running) + requests > config.max_pilots:
+        if missing <= 0 or not _may_ask(state, site, requests):
             return
         if not pilots and requests > 1:  # gangs of several pilots must not hold parts that add up to a deadlock
             if partial[site] + missing > site.node_limit:
@@ -160,6 +192,12 @@ class _Resubmitting(Provisioning):
             missing -= nodes
 
 
+def _may_ask(state: State, site: Site, requests: int) -> bool:
+    config, queued = site.config, len(site.queued) + requests
+    has_places = queued + len(site.running) <= config.max_pilots and queued <= (config.max_queued_pilots or math.inf)
+    return has_places and site.open and state.now_s >= site.retry_at_s
+
+
 def _nodes(job: Job, site: Site) -> int:
     return math.ceil(job.spec.ranks / job.per_node[site])
 
@@ -167,8 +205,8 @@ def _nodes(job: Job, site: Site) -> int:
 def _stay_s(job: Job, site: Site, now_s: float) -> float:
     """Run time and queue waits together."""
     left_s = min(max(job.left_s(now_s), 1.0), job.spec.time_s or 1.0)
-    links = math.ceil(left_s / min(site.life_s, 1e12)) + left_s * site.losses.per_s
-    return left_s + links * (site.config.queue_wait_s or 0.0)
+    waits = 1 + left_s * site.losses.per_s
+    return left_s + waits * (site.config.queue_wait_s or 0.0)
 
 
 class Chained(_OneSite):
@@ -181,3 +219,7 @@ class Chained(_OneSite):
         assert isinstance(self.placement, _OwnPilots) and isinstance(self.provisioning, _Resubmitting)
         self.provisioning.owned = self.placement.owned
         super().tell(now_s, event)
+
+
+class DurableChained(Chained):
+    most_copies = 2

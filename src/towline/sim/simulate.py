@@ -1,5 +1,6 @@
 """Runs a policy against a trace on a simulated clock. `towline` is the scheduler that the coordinator runs."""
 
+import math
 from dataclasses import dataclass
 from functools import partial
 from typing import Literal
@@ -10,20 +11,22 @@ from towline.protocol.deployment import SiteConfig, StoreConfig
 from towline.protocol.providers import LocalConfig
 from towline.protocol.timeline import JobSpan, LinkTraffic, Timeline
 from towline.scheduler import Scheduler
-from towline.sim.baselines import Chained, DurableNoMigration, NoMigration
+from towline.sim.baselines import Chained, DurableChained, DurableNoMigration, NoMigration
 from towline.sim.model.costs import Costs
 from towline.sim.model.driver import Driver
-from towline.sim.model.members import Job
+from towline.sim.model.members import CAUSES, Job
 from towline.sim.model.world import World
 from towline.sim.trace import Trace
 
-PolicyName = Literal["towline", "chained", "no-migration", "no-migration-two-copies"]
+PolicyName = Literal["towline", "chained", "chained-two-copies", "no-migration", "no-migration-two-copies"]
 POLICIES: dict[PolicyName, type[Scheduler]] = {
     "towline": Scheduler,
     "chained": Chained,
+    "chained-two-copies": DurableChained,
     "no-migration": NoMigration,
     "no-migration-two-copies": DurableNoMigration,
 }
+LAST_SHARE = 1 / 30  # of the members, that count as the last
 TRAFFIC_SAMPLES = 400  # between so many and twice as many, whatever the makespan
 
 
@@ -38,6 +41,13 @@ class Summary(msgspec.Struct):
     pool_slot_hours: float
     wan_bytes: int
     pilot_requests: int
+    pool_out_bytes: int
+    cost: float  # at the sites' prices
+    lost_s: dict[str, float]  # by cause, for the mean member that completed
+    last_lost_s: dict[str, float]  # and for the last of them
+    needless_waits_s: dict[str, float]  # for a link, a store or slots that stood idle, summed over the members
+    limit_s: float | None = None
+    attainable_s: float | None = None
 
 
 @dataclass
@@ -66,7 +76,10 @@ def _right_ends(job: Job) -> set[str]:
 
 def site_configs(trace: Trace) -> dict[str, SiteConfig]:
     stores = [StoreConfig(address="simulated", path="simulated")]
-    return {s.name: msgspec.structs.replace(s.config(), provider=LocalConfig(), stores=stores) for s in trace.sites}
+    return {
+        s.name: msgspec.structs.replace(s.config(trace.tell_bandwidths), provider=LocalConfig(), stores=stores)
+        for s in trace.sites
+    }
 
 
 def simulate(
@@ -80,7 +93,7 @@ def simulate(
     """`sites` replaces what the policy is told of the sites, to try a budget, say, or a wrong first guess."""
     copies = min(POLICIES[policy].most_copies, len(trace.sites))
     world = World(trace, trace.seed if seed is None else seed, costs or Costs(), copies)
-    links = [link.config() for link in trace.links]
+    links = [link.config(trace.tell_bandwidths) for link in trace.links]
     driver = Driver(world, partial(POLICIES[policy], sites or site_configs(trace), links, world.timing))
     traffic = _Traffic(world) if timeline else None
     world.clock.run(trace.horizon_s, lambda: not driver.unfinished)
@@ -101,6 +114,12 @@ def _summary(world: World, driver: Driver) -> Summary:
     useful_slot_s = sum(job.member.run_s * job.member.ranks for job in completed)
     pools = [name for name, site in world.sites.items() if site.kind == "on_demand"]
     completion_s = sum((job.ended_s or 0.0) - job.member.submit_s for job in completed)
+    completed.sort(key=lambda job: job.ended_s or 0.0)
+    cost = sum(
+        site.price_per_slot_hour * driver.queues.granted_slot_s([name]) / 3600
+        + site.price_per_gb_out * world.outbound[name].carried_bytes / 1e9
+        for name, site in world.sites.items()
+    )
     return Summary(
         makespan_s=round(world.clock.now_s, 1),
         mean_completion_s=round(completion_s / max(len(completed), 1), 1),
@@ -112,7 +131,16 @@ def _summary(world: World, driver: Driver) -> Summary:
         pool_slot_hours=round(driver.queues.granted_slot_s(pools) / 3600, 2),
         wan_bytes=round(sum(pipe.carried_bytes for pipe in world.wan.values())),
         pilot_requests=sum(driver.queues.requests.values()),
+        pool_out_bytes=round(sum(world.outbound[name].carried_bytes for name in pools)),
+        cost=round(cost, 2),
+        lost_s=_mean_lost_s(completed),
+        last_lost_s=_mean_lost_s(completed[-math.ceil(LAST_SHARE * len(completed)) :]),
+        needless_waits_s=driver.watch.needless_waits_s,
     )
+
+
+def _mean_lost_s(jobs: list[Job]) -> dict[str, float]:
+    return {cause: round(sum(job.lost_s[cause] for job in jobs) / max(len(jobs), 1), 1) for cause in CAUSES}
 
 
 class _Traffic:

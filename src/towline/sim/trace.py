@@ -102,6 +102,11 @@ class Site(Part, kw_only=True):
     max_pilots_queued: Count | None = None
     granted_node_limit: Annotated[int, msgspec.Meta(ge=0, le=10_000_000)] | None = None
     queue_wait_changes_every_s: Positive | None = None
+    memory_per_node_bytes: Positive | None = None
+    store_hosts: Count | None = None
+    gateway_hosts: Count | None = None
+    price_per_slot_hour: Amount = 0.0
+    price_per_gb_out: Amount = 0.0
 
     @property
     def granted_nodes(self) -> int:
@@ -121,7 +126,7 @@ class Site(Part, kw_only=True):
             wait_s = self.shared_wait_s(seed, now_s) * luck.uniform(0.9, 1.1)
         else:
             wait_s = self.queue_wait.draw_s(luck)
-        wait_s *= 1 + 0.25 * math.log2(max(nodes, 8) / 8)
+        wait_s *= size_factor(nodes)
         preempted_after_s = _exponential_s(luck, self.preemption.per_pilot_hour)
         warned = luck.random() >= self.preemption.no_notice_probability
         return PilotLuck(wait_s, preempted_after_s, warned, _exponential_s(luck, self.crashes_per_node_hour * nodes))
@@ -132,7 +137,7 @@ class Site(Part, kw_only=True):
         count = burst.pilots or round((burst.fraction_of_pilots or 0) * len(running))
         return [(pilot, luck.uniform(0, burst.spread_s)) for pilot in luck.sample(running, min(count, len(running)))]
 
-    def config(self) -> SiteConfig:
+    def config(self, with_bandwidths: bool = False) -> SiteConfig:
         """What the product may know of the site. The caller adds its provider and daemons."""
         return SiteConfig(
             kind=self.kind,
@@ -146,10 +151,17 @@ class Site(Part, kw_only=True):
             notice_s=self.preemption.notice_s,
             queue_wait_s=self.queue_wait.median_s,
             preemptions_per_pilot_hour=self.preemption.per_pilot_hour,
-            uplink_bytes_s=self.uplink_bytes_s,
-            node_bytes_s=self.node_bytes_s,
-            storage_bytes_s=self.storage_bytes_s,
+            price_per_slot_hour=self.price_per_slot_hour,
+            price_per_gb_out=self.price_per_gb_out,
+            uplink_bytes_s=self.uplink_bytes_s if with_bandwidths else None,
+            node_bytes_s=self.node_bytes_s if with_bandwidths else None,
+            storage_bytes_s=self.storage_bytes_s if with_bandwidths else None,
         )
+
+
+def size_factor(nodes: int) -> float:
+    """How much longer a request of this size waits."""
+    return 1 + 0.25 * math.log2(max(nodes, 8) / 8)
 
 
 def _exponential_s(luck: random.Random, per_hour: float) -> float:
@@ -163,8 +175,8 @@ class Link(Part, kw_only=True):
     jitter_ms: Amount = 0.0
     bytes_s: Positive
 
-    def config(self) -> LinkConfig:
-        return LinkConfig(between=self.between, rtt_ms=self.rtt_ms, bytes_s=self.bytes_s)
+    def config(self, with_bandwidths: bool = False) -> LinkConfig:
+        return LinkConfig(between=self.between, rtt_ms=self.rtt_ms, bytes_s=self.bytes_s if with_bandwidths else None)
 
 
 class InitialPilot(Part, kw_only=True):
@@ -187,6 +199,7 @@ class Member(Part, kw_only=True):
     step_ms: Positive
     exchanges_per_step: Amount = 1
     sent_bytes_per_rank_step: Amount
+    output_bytes: Amount = 0.0
     fails_after_run_s: Amount | None = None
     cancel_s: Amount | None = None
     unplaceable: bool = False
@@ -248,6 +261,7 @@ class Trace(Part, kw_only=True):
     about: str = ""
     seed: int = 0
     horizon_s: Positive
+    tell_bandwidths: bool = False  # a new deployment states none
     sites: Annotated[list[Site], msgspec.Meta(min_length=1, max_length=256)]
     links: list[Link] = []
     members: list[Member] = []

@@ -12,6 +12,7 @@ class Costs:
     pause_s: float = 0.1  # of any cut, besides freezing memory
     freeze_bytes_s: float = 30e9  # on each node, unless the ranks stay parked
     rank_freeze_bytes_s: float = 2.5e9  # and for each rank
+    cut_core_s_per_byte: float = 0.6e-9  # that finding, hashing and sending its pages take from a rank that runs on
     write_bytes_s: float = 0.8e9  # the most that one proxy stores, whatever its node's network could carry
     busy_write_bytes_s: float = 0.4e9  # while the ranks run on
     read_bytes_s: float = 1.3e9  # and restores, from its own site
@@ -24,4 +25,18 @@ class Costs:
     finish_s: float = 1.0  # committing the output
     profile_after_s: float = 5.0
     crossing_share: float = 0.3  # of a spanning member's traffic
-    gateways: int = 4  # at each site
+    exchange_s: float = 70e-6  # that each exchange of a step takes longer than under mpiexec, at one site
+    priority_leak: float = 0.1  # of a pipe, that the least urgent transfer gets all the same
+    store_host_bytes_s: float = 0.7e9  # for a site that states its `store_hosts`
+    gateway_host_bytes_s: float = 3e9  # and its `gateway_hosts`
+    gateways: int = 4  # at a site that does not, for the effect of one's fault
+
+    def freeze_s(self, rank_bytes: float, node_ranks: int) -> float:
+        return rank_bytes / min(self.rank_freeze_bytes_s, self.freeze_bytes_s / node_ranks)
+
+    def running_cut_s(self, rank_bytes: float, node_ranks: int) -> float:
+        """The run time that a job loses to a cut after which it runs on."""
+        return self.pause_s + self.freeze_s(rank_bytes, node_ranks) + rank_bytes * self.cut_core_s_per_byte
+
+    def slowdown(self, exchanges_per_step: float, step_ms: float) -> float:
+        return 1 + exchanges_per_step * self.exchange_s * 1000 / step_ms

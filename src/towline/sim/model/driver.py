@@ -10,8 +10,9 @@ from towline.scheduler import events, instructions
 from towline.sim.model.clock import Timer
 from towline.sim.model.members import Job
 from towline.sim.model.queues import Queues
-from towline.sim.model.runs import Runs, stored_event
+from towline.sim.model.runs import Runs, found_event
 from towline.sim.model.stores import Stores
+from towline.sim.model.watch import Watch
 from towline.sim.model.world import World
 from towline.sim.trace import Fault
 
@@ -22,6 +23,7 @@ class Policy(Protocol):
     @property
     def wake_at_s(self) -> float | None: ...
     def progress_s(self, job: JobId) -> float: ...
+    def cut_progress_s(self, job: JobId, cut: int) -> float | None: ...
     def used_slot_hours(self, site: str) -> float: ...
     def experience(self, now_s: float) -> bytes: ...
     def recall(self, now_s: float, record: bytes) -> None: ...
@@ -47,6 +49,7 @@ class Driver:
         self.queues = Queues(world)
         self._stores = Stores(world, self.jobs, lambda job: self.policy.progress_s(job) if self.policy else 0.0)
         self._runs = Runs(world, self.queues, self._stores, self._job_ended)
+        self.watch = Watch(world, self.jobs, self.queues)
         self._tell_sites()
         for job in self.jobs.values():
             self._clock.at(job.member.submit_s, world.send, [], partial(self._submit, job))
@@ -80,7 +83,7 @@ class Driver:
         if not self._deciding and (wake_at_s := self.policy.wake_at_s) is not None:
             self._timer = self._clock.at(max(wake_at_s, self._clock.now_s + 1e-3), self._decide)
 
-    def _carry_out(self, order: instructions.Instruction) -> None:
+    def _carry_out(self, order: instructions.Instruction | instructions.CancelCopy | instructions.PrepareJob) -> None:
         world, queues = self._world, self.queues
         if isinstance(order, instructions.RequestPilot):
             self._send(order.site, partial(queues.request, order.site, order.pilot, order.nodes, order.wall_s))
@@ -97,7 +100,11 @@ class Driver:
             case instructions.UnparkJob() if job.run:
                 world.send(list(job.run.sites), partial(self._runs.unpark, job, job.run))
             case instructions.CopyCut():
-                self._stores.copy(job, order.cut, order.copy_to)
+                self._stores.copy(job, order.cut, order.copy_to, order.urgency)
+            case instructions.CancelCopy():
+                self._stores.cancel(job, order.cut)
+            case instructions.PrepareJob():
+                job.next_sites = {queues.pilots[share.pilot].site.name for share in order.shares}
             case instructions.StopJob():
                 self._runs.stop(job, order.why)
             case instructions.RefuseJob():
@@ -123,8 +130,8 @@ class Driver:
         event = events.JobSubmitted(job=job.id, user=member.user, ranks=member.ranks, time_s=member.requested_s)
         event.age_s = self._clock.now_s - member.submit_s
         if newest:
-            event.progress_s, event.checkpoint_sites = newest.believed_progress_s, newest.whole_at
-            event.state_bytes = round(newest.written_bytes)
+            event.progress_s, event.checkpoint_sites = newest.believed_progress_s or 0.0, newest.whole_at
+            event.state_bytes = round(job.state_bytes)
         self._tell(event)
 
     def _tell_sites(self) -> None:
@@ -135,7 +142,7 @@ class Driver:
             self._tell(
                 events.SiteChanged(site=name, reachable=self._heard[name], problem=problem, used_slot_hours=used)
             )
-            self._tell(events.StorageChanged(site=name, writable=world.writable(name)))
+            self._tell(self._stores.quotas.news(name))
 
     def _begin_fault(self, fault: Fault) -> None:
         world = self._world
@@ -149,6 +156,10 @@ class Driver:
         elif fault.kind == "coordinator_crash" and self.policy:
             self._used_slot_hours = {name: self.policy.used_slot_hours(name) for name in world.sites}
             self._experience = self.policy.experience(self._clock.now_s)
+            for job in self.jobs.values():
+                job.next_sites = set()
+                for cut in filter(None, [*job.copying, job.held]):
+                    cut.believed_progress_s = self.policy.cut_progress_s(job.id, cut.number)
             self.policy = None
             self._term += 1
         self._conditions_changed()
@@ -203,8 +214,8 @@ class Driver:
                 events.JobFound(job=job.id, shares=run.shares, started=started, age_s=self._clock.now_s - since_s)
             )
             self._runs.unpark(job, run)
-            if run.cutting:
-                run.cutting.copy_to = []
+            for cut in filter(None, [run.cutting, job.unheard]):
+                cut.copy_to, cut.request = [], None
             if started:
                 self._tell(self._runs.profile(job))
             if run.stopping:
@@ -216,5 +227,5 @@ class Driver:
         self._stores.drop_uncommitted(job)
         if newest and newest.parts:
             newest.copy_to = []
-            self._tell(stored_event(job, newest))
+            self._tell(found_event(job, newest))
             self._stores.keep(job, newest)

@@ -1,9 +1,10 @@
-"""Transfers that share links, uplinks and storage, at max-min fair rates."""
+"""Transfers that share links, uplinks and storage: the most urgent first, and among equals the oldest."""
 
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from towline.protocol.transfers import Urgency
 from towline.sim.model.clock import Clock, Timer
 
 
@@ -20,29 +21,34 @@ class Flow:
     most_bytes_s: float = math.inf
     on_done: Callable[[], None] | None = None
     on_rate: Callable[[], None] | None = None
+    urgency: Urgency | None = None  # None: the messages of a job that spans sites
     bytes_s: float = 0.0
+
+    @property
+    def is_done(self) -> bool:
+        return self.left_bytes <= self.bytes_s * 1e-6
 
 
 class Flows:
-    def __init__(self, clock: Clock) -> None:
-        self._clock = clock
-        self._flows: dict[Flow, None] = {}
+    def __init__(self, clock: Clock, leak: float) -> None:
+        self._clock, self._leak = clock, leak
+        self.active: dict[Flow, None] = {}
         self._settled_s = 0.0
         self._timer = Timer()
         self._stale = False
 
     def add(self, flow: Flow) -> Flow:
-        self._flows[flow] = None
         self.reshare()
+        self.active[flow] = None
         return flow
 
     def remove(self, flow: Flow) -> None:
-        if flow in self._flows:
+        if flow in self.active:
             self.reshare()
-            del self._flows[flow]
+            del self.active[flow]
 
     def reshare(self) -> None:
-        """Rates are worked out again before time moves on. Call it when a pipe's bandwidth changes."""
+        """Rates are worked out again before time moves on. Call it when a bandwidth or an urgency changes."""
         self.settle()
         if not self._stale:
             self._stale = True
@@ -52,34 +58,60 @@ class Flows:
     def settle(self) -> None:
         elapsed_s, self._settled_s = self._clock.now_s - self._settled_s, self._clock.now_s
         if elapsed_s:
-            for flow in self._flows:
-                moved_bytes = flow.bytes_s * elapsed_s
-                flow.left_bytes -= moved_bytes
-                for pipe, share in flow.pipes.items():
-                    pipe.carried_bytes += moved_bytes * share
+            for flow in self.active:
+                if moved_bytes := flow.bytes_s * elapsed_s:
+                    flow.left_bytes -= moved_bytes
+                    for pipe, share in flow.pipes.items():
+                        pipe.carried_bytes += moved_bytes * share
 
     def _update(self) -> None:
         self.settle()
         self._stale = False
-        done = [flow for flow in self._flows if flow.left_bytes <= flow.bytes_s * 1e-6]
+        done = [flow for flow in self.active if flow.is_done]
         for flow in done:
-            del self._flows[flow]
-        before = {flow: flow.bytes_s for flow in self._flows if flow.on_rate}
-        share_fairly(list(self._flows))
-        next_s = min((flow.left_bytes / flow.bytes_s for flow in self._flows if flow.bytes_s), default=math.inf)
+            del self.active[flow]
+        before = {flow: flow.bytes_s for flow in self.active if flow.on_rate}
+        share_by_urgency(list(self.active), self._leak)
+        next_s = min((flow.left_bytes / flow.bytes_s for flow in self.active if flow.bytes_s), default=math.inf)
         if next_s < math.inf:
             self._timer = self._clock.after(next_s, self._update)
         for flow, bytes_s in before.items():
-            if flow.on_rate and flow.bytes_s != bytes_s:
+            if flow.on_rate and not math.isclose(flow.bytes_s, bytes_s, rel_tol=1e-9):
                 flow.on_rate()
         for flow in done:
             if flow.on_done:
                 flow.on_done()
 
 
-def share_fairly(flows: list[Flow]) -> None:
-    """Raises all rates together, and fixes each flow's when it meets its own cap or fills a pipe."""
-    spare = {pipe: pipe.bytes_s for flow in flows for pipe in flow.pipes}
+def share_by_urgency(flows: list[Flow], leak: float) -> None:
+    """No priority is perfect: the share `leak` of each pipe goes to the flows that are last in line."""
+    messages = [flow for flow in flows if flow.urgency is None]
+    transfers = sorted((flow for flow in flows if flow.urgency is not None), key=lambda flow: flow.urgency or 0)
+    spare = {pipe: (1 - leak) * pipe.bytes_s for flow in flows for pipe in flow.pipes}
+
+    def speed_up(flow: Flow) -> None:
+        more_bytes_s = flow.most_bytes_s - flow.bytes_s
+        for pipe, share in flow.pipes.items():
+            more_bytes_s = min(more_bytes_s, spare[pipe] / share)
+        if more_bytes_s > 1e-3:
+            flow.bytes_s += more_bytes_s
+            for pipe, share in flow.pipes.items():
+                spare[pipe] -= more_bytes_s * share
+
+    for flow in flows:
+        flow.bytes_s = 0.0
+    share_fairly(messages, spare)
+    for flow in transfers:
+        speed_up(flow)
+    for pipe in spare:
+        spare[pipe] += leak * pipe.bytes_s
+    for flow in reversed(transfers):
+        speed_up(flow)
+    share_fairly(messages, spare)
+
+
+def share_fairly(flows: list[Flow], spare: dict[Pipe, float]) -> None:
+    """Raises all rates together out of `spare`, and fixes each flow's when it meets its own cap or fills a pipe."""
     while flows:
         weights: dict[Pipe, float] = {}
         for flow in flows:
@@ -87,10 +119,11 @@ def share_fairly(flows: list[Flow]) -> None:
                 weights[pipe] = weights.get(pipe, 0.0) + share
         levels = {pipe: max(spare[pipe], 0.0) / weight for pipe, weight in weights.items()}
         level = min(levels.values())
-        fixed = [flow for flow in flows if flow.most_bytes_s <= level]
+        fixed = [flow for flow in flows if flow.most_bytes_s - flow.bytes_s <= level]
         fixed = fixed or [flow for flow in flows if any(levels[pipe] == level for pipe in flow.pipes)]
         for flow in fixed:
-            flow.bytes_s = min(flow.most_bytes_s, level)
+            more_bytes_s = min(flow.most_bytes_s - flow.bytes_s, level)
+            flow.bytes_s += more_bytes_s
             for pipe, share in flow.pipes.items():
-                spare[pipe] -= flow.bytes_s * share
+                spare[pipe] -= more_bytes_s * share
         flows = [flow for flow in flows if flow not in fixed] if len(fixed) < len(flows) else []

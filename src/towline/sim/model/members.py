@@ -4,11 +4,17 @@ from dataclasses import dataclass, field
 
 from towline.protocol.jobs import JobState
 from towline.protocol.timeline import RunSpan
+from towline.protocol.transfers import Urgency
 from towline.scheduler.events import Share
 from towline.sim.model.clock import Timer
 from towline.sim.model.flows import Flow
 from towline.sim.model.queues import Pilot
 from towline.sim.trace import Member
+
+CAUSES = (
+    *("first slot", "later slots", "cuts", "link queue", "copies", "restores", "leases"),
+    *("outages", "redone", "slower steps", "spanning", "output"),
+)
 
 
 @dataclass(eq=False, slots=True)
@@ -19,11 +25,15 @@ class Cut:
     parts: dict[str, float]  # the share of it that was written at each site
     written_bytes: float = 0.0
     whole_at: list[str] = field(default_factory=list)
-    flows: list[Flow] = field(default_factory=list)
+    flows: dict[Flow, tuple[str, float]] = field(default_factory=dict)  # of its copy: where to, and the size
     early: tuple[str, float, Flow] | None = None  # a copy that began with the write: where to, and its size
-    sent_bytes: dict[str, float] = field(default_factory=dict)  # what that brought to each site
+    sent_bytes: dict[str, float] = field(default_factory=dict)  # what that, or a cancelled copy, brought to each site
     copy_to: list[str] = field(default_factory=list)
-    believed_progress_s: float = 0.0
+    urgency: Urgency = Urgency.PERIODIC
+    request: int | None = None  # None once the leader that asked for it is gone
+    is_parked: bool = False
+    room_bytes: dict[str, float] = field(default_factory=dict)  # that it takes of each site's quota
+    believed_progress_s: float | None = None
 
 
 @dataclass(slots=True)
@@ -73,11 +83,38 @@ class Job:
     run: Run | None = None
     spans: list[RunSpan] = field(default_factory=list)
     cuts_taken: int = 0
+    unheard: Cut | None = None  # stored, and its report is on the way
     held: Cut | None = None
     copying: list[Cut] = field(default_factory=list)
     checkpoints: list[Cut] = field(default_factory=list)  # the newest two
     reached_s: float = 0.0  # the progress at which its last incarnation ended
     interruptions: list[Interruption] = field(default_factory=list)
+    next_sites: set[str] = field(default_factory=set)  # where the policy has said that it will run next
+    lost_s: dict[str, float] = field(default_factory=lambda: dict.fromkeys(CAUSES, 0.0))
+    _cause: str = "first slot"
+    _speed: float = 0.0
+    _noted_s: float | None = None
+
+    def note_time(self, now_s: float) -> None:
+        """Books the time that it has lost since the last call. Call it after any change of what it waits for."""
+        since_s = self.member.submit_s if self._noted_s is None else self._noted_s
+        self.lost_s[self._cause] += (now_s - since_s) * (1 - self._speed)
+        self._noted_s, self._cause = now_s, self._waits_for()
+        self._speed = 1.0 if self.ended_s is not None else self.run.speed if self.run else 0.0
+
+    def _waits_for(self) -> str:
+        run = self.run
+        if self.exited:
+            return "output"
+        if run and not run.over:
+            if run.started_s is None:
+                return "restores" if self.first_start_s is not None else "first slot"
+            if run.speed:
+                return "slower steps" if len(run.sites) == 1 else "spanning"
+            return "cuts" if run.pausing or run.parked else "outages"
+        if self.first_start_s is None:
+            return "first slot"
+        return "link queue" if self.held else "copies" if self.copying else "leases" if run else "later slots"
 
     @property
     def id(self) -> str:

@@ -10,6 +10,7 @@ from towline.protocol.base import Incarnation
 from towline.protocol.jobs import JobState
 from towline.protocol.orders import Profile
 from towline.protocol.timeline import RunSpan
+from towline.protocol.transfers import Urgency
 from towline.scheduler import events
 from towline.scheduler.instructions import CutJob, PlaceJob
 from towline.sim.model.flows import Flow, Pipe
@@ -45,6 +46,8 @@ class Runs:
         pilots = [self._queues.pilots[each] for each in on_pilot]
         progress_s = job.checkpoints[-1].progress_s if job.checkpoints else 0.0
         run = job.run = Run(order.shares, pilots, dict(sites), job.spans[-1], progress_s, now_s)
+        job.next_sites = set()
+        job.note_time(now_s)
         for pilot in pilots:
             pilot.on_change[run] = partial(self.update, job)
         self._world.send(list(run.sites), partial(self._restore, job, run))
@@ -64,7 +67,7 @@ class Runs:
             size_bytes = ranks * job.member.state_bytes_per_rank
             read_bytes_s = self._costs.read_bytes_s if source == name else self._costs.far_read_bytes_s
             most_bytes_s = self._node_limit_bytes_s(run, name, read_bytes_s)
-            self._move_bytes(run, pipes, size_bytes, most_bytes_s, partial(self._restored, job, run))
+            self._move_bytes(run, pipes, size_bytes, most_bytes_s, Urgency.RESTART, partial(self._restored, job, run))
         if not run.flows:
             self._restored(job, run)
 
@@ -74,7 +77,13 @@ class Runs:
         return run.sites[site] / fullest * min(self._world.sites[site].node_bytes_s, proxy_bytes_s)
 
     def _move_bytes(
-        self, run: Run, pipes: list[Pipe], size_bytes: float, most_bytes_s: float, then: Callable[[], None]
+        self,
+        run: Run,
+        pipes: list[Pipe],
+        size_bytes: float,
+        most_bytes_s: float,
+        urgency: Urgency,
+        then: Callable[[], None],
     ) -> None:
         """`then` is called when the run's last flow is done."""
 
@@ -84,7 +93,7 @@ class Runs:
                 if not run.flows:
                     then()
 
-        flow = Flow(dict.fromkeys(pipes, 1.0), size_bytes, most_bytes_s, done)
+        flow = Flow(dict.fromkeys(pipes, 1.0), size_bytes, most_bytes_s, done, urgency=urgency)
         run.flows.append(self._world.flows.add(flow))
 
     def _restored(self, job: Job, run: Run) -> None:
@@ -100,6 +109,7 @@ class Runs:
         if job.interruptions:
             last = job.interruptions[-1]
             last.redone_s, last.gap_s = job.reached_s - run.progress_s, now_s - last.at_s
+            job.lost_s["redone"] += last.redone_s
             last.on_pilots_s += now_s - run.span.start_s
         self._report(job, run, events.JobStarted(job=job.id, launch_s=now_s - run.span.start_s))
         self._clock.after(self._costs.profile_after_s, self._report, job, run, self.profile(job))
@@ -133,11 +143,12 @@ class Runs:
         can_step = run.started_s is not None and not (run.stalled or run.pausing or run.parked)
         can_step = can_step and self.unleased.isdisjoint(run.sites)
         if len(run.sites) == 1:
-            run.speed = float(can_step)
+            run.speed = can_step / self._costs.slowdown(job.member.exchanges_per_step, job.member.step_ms)
         elif can_step:
             run.speed = self._spanning_speed(job, run)
         else:
             self._stop_messages(run)
+        job.note_time(now_s)
         if run.speed:
             end_s = min(job.member.run_s, job.member.fails_after_run_s or math.inf)
             run.finish = self._clock.after((end_s - run.progress_s) / run.speed, self._exit, job, run)
@@ -185,22 +196,42 @@ class Runs:
         assert run.started_s is not None, f"{job.id} was cut before it had started"
         homes = {site: site if site in (order.copy_to or [site]) else order.copy_to[0] for site in run.sites}
         can_write = all(self._world.writable(to) and self._world.connected(at, to) for at, to in homes.items())
+        if run.cutting and order.stay_parked and not run.cutting.is_parked:
+            self._abandon_cut(run)
         if run.cutting or run.stalled or not can_write:
-            self._report(job, run, events.CutFailed(job=job.id))
+            self._report(job, run, events.CutFailed(job=job.id, request=order.request))
             return
-        run.pausing, run.parked = True, order.stay_parked
+        fullest = max(len(share.ranks) for share in run.shares)
+        rank_bytes = job.member.state_bytes_per_rank
+        memory_bytes = min(self._world.sites[site].memory_per_node_bytes or math.inf for site in run.sites)
+        # Without the memory for a frozen copy, the ranks stay parked until they are written.
+        run.pausing, run.parked = True, order.stay_parked or 2 * fullest * rank_bytes > memory_bytes
         self.update(job)
         job.cuts_taken += 1
         parts: dict[str, float] = {}
         for site, ranks in run.sites.items():
             parts[homes[site]] = parts.get(homes[site], 0.0) + ranks / job.member.ranks
         cut = run.cutting = Cut(job.cuts_taken, run.progress_s, self._clock.now_s, parts, copy_to=order.copy_to)
-        fullest = max(len(share.ranks) for share in run.shares)
-        rank_bytes_s = min(self._costs.rank_freeze_bytes_s, self._costs.freeze_bytes_s / fullest)
-        pause_s = self._costs.pause_s + (0.0 if run.parked else job.member.state_bytes_per_rank / rank_bytes_s)
+        cut.urgency, cut.request, cut.is_parked = order.urgency, order.request, order.stay_parked
+        if not all(self._stores.quotas.reserve(job, cut, site) for site in parts):
+            run.cutting, run.pausing = None, False
+            self.unpark(job, run)
+            self._report(job, run, events.CutFailed(job=job.id, no_room=True, request=order.request))
+            return
+        # The cores that the write takes from ranks that run on are charged with the pause.
+        pause_s = self._costs.pause_s if run.parked else self._costs.running_cut_s(rank_bytes, fullest)
         self._clock.after(pause_s, self._store, job, run, cut, homes, pause_s)
 
+    def _abandon_cut(self, run: Run) -> None:
+        for flow in run.flows:
+            self._world.flows.remove(flow)
+        if run.cutting:
+            self._stores.end_early(run.cutting)
+        run.flows, run.cutting = [], None
+
     def _store(self, job: Job, run: Run, cut: Cut, homes: dict[str, str], pause_s: float) -> None:
+        if run.cutting is not cut:
+            return
         run.pausing = False
         self.update(job)
         if run.over:
@@ -215,25 +246,33 @@ class Runs:
             size_bytes = job.bytes_missing_at(home) * run.sites[site] / job.member.ranks
             cut.written_bytes += size_bytes
             most_bytes_s = self._node_limit_bytes_s(run, site, write_bytes_s)
-            self._move_bytes(run, pipes, size_bytes, most_bytes_s, then)
+            self._move_bytes(run, pipes, size_bytes, most_bytes_s, cut.urgency, then)
             if len(homes) == 1:
                 self._stores.begin_early(job, cut, most_bytes_s)
 
     def _stored(self, job: Job, run: Run, cut: Cut, pause_s: float) -> None:
-        if run.over:
+        if run.cutting is not cut:
             return
         run.cutting = None
         self._stores.end_early(cut)
         if not all(self._world.writable(site) for site in cut.parts):
             self.unpark(job, run)
-            self._report(job, run, events.CutFailed(job=job.id))
+            self._report(job, run, events.CutFailed(job=job.id, request=cut.request))
             return
+        job.unheard = cut
         cut.whole_at = list(cut.parts) if len(cut.parts) == 1 else []
         store_s = self._clock.now_s - cut.taken_s - pause_s
+        if run.parked and not cut.is_parked:
+            pause_s += store_s
+            self.unpark(job, run)
+        event = events.CutStored(job=job.id, cut=cut.number, sites=list(cut.parts), pause_s=pause_s, store_s=store_s)
+        event.size_bytes, event.written_bytes = round(job.state_bytes), round(cut.written_bytes)
 
         def heard() -> None:
+            job.unheard = None
             if job.run is run and job.ended_s is None:
-                self._world.tell(stored_event(job, cut, pause_s, store_s))
+                event.request = cut.request
+                self._world.tell(event if cut.request is not None else found_event(job, cut))
                 self._stores.keep(job, cut)
 
         self._world.send(list(run.sites), heard)
@@ -247,11 +286,8 @@ class Runs:
         run.finish.cancel()
         run.span.end_s, run.span.end = self._clock.now_s, cause
         self._stop_messages(run)
-        for flow in run.flows:
-            self._world.flows.remove(flow)
-        run.flows = []
-        if run.cutting:
-            self._stores.end_early(run.cutting)
+        self._abandon_cut(run)
+        job.note_time(self._clock.now_s)
         if run.started_s is not None and not job.exited:
             job.reached_s = run.progress_s
             job.interruptions.append(Interruption(cause, run.last_step_s, 0.0, self._clock.now_s - run.last_step_s))
@@ -279,6 +315,7 @@ class Runs:
 
     def _vacate(self, job: Job, run: Run) -> None:
         job.run = None
+        job.note_time(self._clock.now_s)
         for share in run.shares:
             self._queues.pilots[share.pilot].free_slots[share.node] += len(share.ranks)
         for pilot in run.pilots:
@@ -299,19 +336,34 @@ class Runs:
             else:
                 job.exited = False  # the exit of an epoch that was given up does not count
 
-        self._clock.after(self._costs.finish_s, self._world.send, list(run.sites), heard)
+        def stored() -> None:
+            self._clock.after(self._costs.finish_s, self._world.send, list(run.sites), heard)
+
+        world, home = self._world, max(run.sites, key=run.sites.__getitem__)
+        targets = [site for site in world.sites if site != home and world.connected(home, site) and world.copies > 1]
+        if not job.member.output_bytes:
+            stored()
+        elif targets:  # it is written and copied at once
+            target = max(targets, key=lambda site: world.wan[home, site].bytes_s)
+            flow = self._stores.transfer(home, target, job.member.output_bytes, Urgency.RESTART, stored)
+            flow.pipes[world.storage[home]] = 2.0
+        else:
+            world.flows.add(
+                Flow({world.storage[home]: 1.0}, job.member.output_bytes, on_done=stored, urgency=Urgency.RESTART)
+            )
 
     def end(self, job: Job, state: JobState) -> None:
         if job.ended_s is None:
             job.state, job.ended_s, job.exited = state, self._clock.now_s, True
+            job.note_time(self._clock.now_s)
             self._stores.drop_uncommitted(job)
             self._world.tell(events.JobEnded(job=job.id))
             self.stop(job, state)
             self._on_end()
 
 
-def stored_event(job: Job, cut: Cut, pause_s: float = 0.0, store_s: float = 0.0) -> events.CutStored:
-    size_bytes = round(cut.written_bytes)
-    return events.CutStored(
-        job=job.id, cut=cut.number, sites=list(cut.parts), size_bytes=size_bytes, pause_s=pause_s, store_s=store_s
+def found_event(job: Job, cut: Cut) -> events.CutFound:
+    size_bytes, progress_s = round(job.state_bytes), cut.believed_progress_s
+    return events.CutFound(
+        job=job.id, cut=cut.number, sites=list(cut.parts), size_bytes=size_bytes, progress_s=progress_s
     )

@@ -1,12 +1,15 @@
 """Copies of cuts between sites, their commit, and the loss and repair of storage."""
 
+import itertools
 import math
 from collections.abc import Callable
 from functools import partial
 
-from towline.scheduler.events import CutCommitted, CutFailed, JobBlocked
+from towline.protocol.transfers import Urgency
+from towline.scheduler.events import CopyFailed, CutCommitted, CutFailed, JobBlocked
 from towline.sim.model.flows import Flow
 from towline.sim.model.members import Cut, Job
+from towline.sim.model.quotas import Quotas
 from towline.sim.model.world import World
 
 
@@ -16,58 +19,79 @@ class Stores:
         self._jobs = jobs
         self._believed_progress_s = believed_progress_s
         self._repairing = False
+        self.quotas = Quotas(world, jobs)
 
     def begin_early(self, job: Job, cut: Cut, most_bytes_s: float) -> None:
         """A cut that is to be copied starts on its way while it is written, and no faster."""
         (source,) = cut.parts
         target = next((site for site in cut.copy_to[: self._world.copies] if site != source), None)
-        if target and self._can_receive(cut, target):
-            size_bytes = job.bytes_missing_at(target)
-            flow = self.transfer(source, target, size_bytes, lambda: None)
+        if target and self._can_receive(cut, target) and self.quotas.reserve(job, cut, target):
+            flow = self.transfer(source, target, job.bytes_missing_at(target), cut.urgency, lambda: None)
             flow.most_bytes_s, cut.early = most_bytes_s, (target, flow.left_bytes, flow)
 
     def end_early(self, cut: Cut) -> None:
         if cut.early:
             (target, size_bytes, flow), cut.early = cut.early, None
-            self._world.flows.remove(flow)
-            cut.sent_bytes[target] = (size_bytes - max(flow.left_bytes, 0.0)) * self._world.costs.copy_share
+            self._stop_flow(cut, flow, target, size_bytes)
 
     def keep(self, job: Job, cut: Cut) -> None:
         """The coordinator has heard that the cut is stored."""
         job.held = cut
         if cut.copy_to or self._world.copies == 1:
-            self.copy(job, cut.number, cut.copy_to)
+            self.copy(job, cut.number, cut.copy_to, cut.urgency)
+        job.note_time(self._world.clock.now_s)
 
-    def copy(self, job: Job, number: int, copy_to: list[str]) -> None:
-        cut = job.held
-        if cut is None or cut.number != number:
+    def copy(self, job: Job, number: int, copy_to: list[str], urgency: Urgency) -> None:
+        cut = next((cut for cut in [*job.copying, job.held] if cut and cut.number == number), None)
+        if cut is None:
             self._world.tell(CutFailed(job=job.id, cut=number))
             return
-        cut.copy_to, job.held = copy_to or list(cut.parts), None
-        job.copying.append(cut)
+        if cut is job.held:
+            job.held = None
+            job.copying.append(cut)
+        elif cut.copy_to == copy_to:
+            self._world.flows.reshare()
+            cut.urgency = urgency
+            for flow in cut.flows:
+                flow.urgency = urgency
+            return
+        cut.copy_to, cut.urgency = copy_to or list(cut.parts), urgency
+        job.note_time(self._world.clock.now_s)
         self._start_copy(job, cut)
+
+    def cancel(self, job: Job, number: int) -> None:
+        for cut in [cut for cut in job.copying if cut.number == number]:
+            self._drop(job, cut)
+            if all(other.number < number for other in [*job.copying, job.held] if other):
+                job.held, cut.copy_to = cut, []
+        job.note_time(self._world.clock.now_s)
 
     def _start_copy(self, job: Job, cut: Cut) -> None:
         world = self._world
         self._stop_flows(cut)
-        targets = [site for site in cut.copy_to if self._can_receive(cut, site)][: world.copies]
+        able = (site for site in cut.copy_to if self._can_receive(cut, site) and self.quotas.reserve(job, cut, site))
+        targets = list(itertools.islice(able, world.copies))
         if len(targets) < world.copies:
             self._fail(job, cut)
             return
         older = [each for each in [*job.checkpoints, *job.copying] if each is not cut]
+        done = partial(self._part_copied, job, cut, targets, cut.flows)
         for target in targets:
             share = job.member.dirty_fraction if any(target in each.whole_at for each in older) else 1.0
-            for source, part in cut.parts.items():
-                if source != target:
-                    done = partial(self._part_copied, job, cut, targets)
-                    size_bytes = max(job.state_bytes * share * part - cut.sent_bytes.pop(target, 0.0), 0.0)
-                    cut.flows.append(self.transfer(source, target, size_bytes, done))
-        self._part_copied(job, cut, targets)
+            parts = {source: part for source, part in cut.parts.items() if source != target}
+            for source, part in parts.items():
+                sent_bytes = cut.sent_bytes.get(target, 0.0) * part / sum(parts.values())
+                size_bytes = max(job.state_bytes * share * part - sent_bytes, 0.0)
+                flow = self.transfer(source, target, size_bytes, cut.urgency, done)
+                cut.flows[flow] = (target, flow.left_bytes)
+        done()
 
-    def transfer(self, source: str, target: str, size_bytes: float, on_done: Callable[[], None]) -> Flow:
+    def transfer(
+        self, source: str, target: str, size_bytes: float, urgency: Urgency, on_done: Callable[[], None]
+    ) -> Flow:
         world = self._world
-        pipes = [world.storage[source], *world.route(source, target), world.storage[target]]
-        return world.flows.add(Flow(dict.fromkeys(pipes, 1.0), size_bytes / world.costs.copy_share, on_done=on_done))
+        pipes = dict.fromkeys([world.storage[source], *world.route(source, target), world.storage[target]], 1.0)
+        return world.flows.add(Flow(pipes, size_bytes / world.costs.copy_share, on_done=on_done, urgency=urgency))
 
     def _can_receive(self, cut: Cut, site: str) -> bool:
         world = self._world
@@ -75,13 +99,14 @@ class Stores:
             return False
         return site in cut.whole_at or world.writable(site)
 
-    def _part_copied(self, job: Job, cut: Cut, targets: list[str]) -> None:
-        if all(flow.left_bytes <= flow.bytes_s * 1e-6 for flow in cut.flows):
-            commit = partial(self._commit, job, cut, targets)
+    def _part_copied(self, job: Job, cut: Cut, targets: list[str], flows: object) -> None:
+        """`flows` tells this try from a later one."""
+        if all(flow.is_done for flow in cut.flows):
+            commit = partial(self._commit, job, cut, targets, flows)
             self._world.clock.after(self._world.costs.commit_s, self._world.send, targets, commit)
 
-    def _commit(self, job: Job, cut: Cut, targets: list[str]) -> None:
-        if cut not in job.copying:
+    def _commit(self, job: Job, cut: Cut, targets: list[str], flows: object) -> None:
+        if cut not in job.copying or cut.flows is not flows:
             return
         if not all(self._can_receive(cut, site) for site in targets):
             self._start_copy(job, cut)
@@ -95,17 +120,28 @@ class Stores:
         cut.believed_progress_s = self._believed_progress_s(job.id)
 
     def _fail(self, job: Job, cut: Cut) -> None:
-        self._drop(job, cut)
-        self._world.send([], lambda: self._world.tell(CutFailed(job=job.id, cut=cut.number)))
+        """The cut is kept, unless it has been destroyed."""
+        if cut.parts:
+            self.cancel(job, cut.number)
+        else:
+            self._drop(job, cut)
+        event = CopyFailed(job=job.id, cut=cut.number) if cut.parts else CutFailed(job=job.id, cut=cut.number)
+        self._world.send([], lambda: self._world.tell(event))
 
     def _drop(self, job: Job, cut: Cut) -> None:
         self._stop_flows(cut)
         job.copying.remove(cut)
+        job.note_time(self._world.clock.now_s)
 
     def _stop_flows(self, cut: Cut) -> None:
-        for flow in cut.flows:
-            self._world.flows.remove(flow)
-        cut.flows = []
+        for flow, (target, size_bytes) in cut.flows.items():
+            self._stop_flow(cut, flow, target, size_bytes)
+        cut.flows = {}
+
+    def _stop_flow(self, cut: Cut, flow: Flow, target: str, size_bytes: float) -> None:
+        self._world.flows.remove(flow)
+        sent_bytes = (size_bytes - max(flow.left_bytes, 0.0)) * self._world.costs.copy_share
+        cut.sent_bytes[target] = cut.sent_bytes.get(target, 0.0) + sent_bytes
 
     def drop_uncommitted(self, job: Job) -> None:
         job.held = None
@@ -116,7 +152,7 @@ class Stores:
         """Copies that stand still fall back on their next target."""
         for job in self._jobs.values():
             for cut in list(job.copying):
-                if any(not flow.bytes_s and flow.left_bytes > 0 for flow in cut.flows):
+                if any(not pipe.bytes_s for flow in cut.flows if not flow.is_done for pipe in flow.pipes):
                     self._start_copy(job, cut)
 
     def lose(self, site: str) -> None:
@@ -125,6 +161,8 @@ class Stores:
         for job in self._jobs.values():
             for cut in [*job.checkpoints, *job.copying, *filter(None, [job.held])]:
                 cut.whole_at = [each for each in cut.whole_at if each != site]
+                cut.room_bytes.pop(site, None)
+                cut.sent_bytes.pop(site, None)
                 if site in cut.parts:
                     cut.parts = {}
             job.checkpoints = [cut for cut in job.checkpoints if cut.whole_at]
@@ -155,11 +193,14 @@ class Stores:
                 target = max(speeds, key=speeds.__getitem__, default=None)
                 if target and 0 < speeds[target] < math.inf:
                     self._repairing = True
-                    self.transfer(source, target, job.state_bytes, partial(self._repaired, cut, target))
+                    repaired = partial(self._repaired, job, cut, target)
+                    self.transfer(source, target, job.state_bytes, Urgency.PERIODIC, repaired)
                     return
 
-    def _repaired(self, cut: Cut, target: str) -> None:
-        if cut.whole_at and self._world.writable(target):
-            cut.whole_at.append(target)
+    def _repaired(self, job: Job, cut: Cut, target: str) -> None:
         self._repairing = False
-        self.repair()
+        if cut.whole_at and self._world.writable(target) and self.quotas.reserve(job, cut, target):
+            cut.whole_at.append(target)
+            self.repair()
+        else:
+            self._world.clock.after(self._world.timing.patience_s, self.repair)

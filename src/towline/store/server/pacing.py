@@ -49,7 +49,7 @@ class Pacer:
         sites = self._deployment.sites
         if other == self._site or other not in sites:
             return None
-        limits = [link.bytes_s for link in self._links(other)]
+        limits = [link.bytes_s for link in self._links(other) if link.bytes_s]
         limits += filter(None, (sites[self._site].uplink_bytes_s, sites[other].uplink_bytes_s))
         return self._share(other) * min(limits) if limits else None
 

@@ -1,0 +1,61 @@
+"""The room that cuts take at each site. A store that is short of it drops older checkpoints, and then refuses."""
+
+import math
+
+from towline.scheduler.events import StorageChanged
+from towline.sim.model.members import Cut, Job
+from towline.sim.model.world import World
+
+
+class Quotas:
+    def __init__(self, world: World, jobs: dict[str, Job]) -> None:
+        self._world, self._jobs = world, jobs
+        self._bytes = {name: site.storage_quota_bytes for name, site in world.sites.items() if site.storage_quota_bytes}
+        if self._bytes:
+            self._report_regularly()
+
+    def reserve(self, job: Job, cut: Cut, site: str) -> bool:
+        """Sets room aside for the whole of the cut. Returns whether there was enough."""
+        if site in self._bytes and site not in cut.room_bytes:
+            size_bytes = job.bytes_missing_at(site)
+            short_bytes = self._used_bytes(site) + size_bytes - self._bytes[site]
+            older = self._older(site) if short_bytes > 0 else []
+            if sum(each.checkpoints[0].room_bytes[site] for each in older) < short_bytes:
+                return False
+            while short_bytes > 0:
+                short_bytes -= older.pop().checkpoints.pop(0).room_bytes[site]
+            cut.room_bytes[site] = size_bytes
+        return True
+
+    def news(self, site: str) -> StorageChanged:
+        news = StorageChanged(site=site, writable=self._world.writable(site))
+        if site in self._bytes:
+            news.used_bytes, news.quota_bytes = math.ceil(self._used_bytes(site)), int(self._bytes[site])
+            news.freeable_bytes = int(sum(job.checkpoints[0].room_bytes[site] for job in self._older(site)))
+        return news
+
+    def _used_bytes(self, site: str) -> float:
+        """A cut that builds on earlier ones is charged the whole state once they are gone."""
+        used_bytes = 0.0
+        for job in self._jobs.values():
+            if job.ended_s is None:
+                cuts = [*job.checkpoints, *job.copying, job.held, job.run and job.run.cutting, job.unheard]
+                if sizes := [cut.room_bytes[site] for cut in cuts if cut and site in cut.room_bytes]:
+                    used_bytes += sum(sizes) + job.state_bytes - max(sizes)
+        return used_bytes
+
+    def _older(self, site: str) -> list[Job]:
+        """The jobs whose older checkpoint may go, since the newest is whole at enough sites."""
+        return [
+            job
+            for job in self._jobs.values()
+            if job.ended_s is None and len(job.checkpoints) > 1 and site in job.checkpoints[0].room_bytes
+            if len(job.checkpoints[-1].whole_at) >= self._world.copies
+        ]
+
+    def _report_regularly(self) -> None:
+        world = self._world
+        for site in self._bytes:
+            if world.in_touch([site]):
+                world.tell(self.news(site))
+        world.clock.after(world.timing.lease_s, self._report_regularly)
