@@ -142,3 +142,10 @@ def test_a_site_that_only_stores_takes_copies_although_no_agent_speaks_for_it():
     bench.tell(events.SiteChanged(site="vault", reachable=False))
     running_job(bench, checkpoint_every_s=60)
     assert only(CutJob, bench.wait(61))[0].copy_to == ["a", "vault"]
+
+
+def test_a_cut_is_still_asked_for_when_no_site_seems_to_have_room():
+    bench = Bench(a=site(), b=site())
+    running_job(bench, state_bytes=2 * GB, checkpoint_every_s=10)
+    bench.tell(*(events.StorageChanged(site=name, used_bytes=9 * GB, quota_bytes=10 * GB) for name in "ab"))
+    assert [cut.copy_to for cut in only(CutJob, bench.wait(11))] == [["a", "b"]]

@@ -8,17 +8,20 @@ from towline.protocol.gang import Usage
 from towline.protocol.orders import Profile
 
 PAIRS_PER_RANK = 4
+LEAST_COMPUTING = 1e-4
 
 
 def profile_of(incarnation: Incarnation, ranks: int, usages: Sequence[Usage], elapsed_s: float) -> Profile:
-    busiest = max(usages, key=lambda usage: usage.exchanges)
-    computed_s = max(elapsed_s - busiest.waited_s, elapsed_s / 100)
+    """The rank that waits least sets the pace. One that mostly waits, as an output server does, says nothing of it."""
+    busiest = min(usages, key=lambda usage: usage.waited_s)
+    computed_s = max(elapsed_s - busiest.waited_s, elapsed_s * LEAST_COMPUTING)
     pairs = (pair for usage in usages for pair in usage.pairs)
     return Profile(
         incarnation=incarnation,
         exchanges_per_s=busiest.exchanges / computed_s,
-        sent_bytes_s=sum(usage.sent_bytes for usage in usages) / elapsed_s,
-        cross_site_bytes_s=sum(usage.cross_site_bytes for usage in usages) / elapsed_s,
+        computing_share=computed_s / elapsed_s,
+        sent_bytes_s=sum(usage.sent_bytes for usage in usages) / computed_s,
+        cross_site_bytes_s=sum(usage.cross_site_bytes for usage in usages) / computed_s,
         state_bytes=sum(usage.resident_bytes for usage in usages),
         pairs=heapq.nlargest(PAIRS_PER_RANK * ranks, pairs, key=lambda pair: pair[2]),
     )

@@ -107,7 +107,8 @@ class Profile(Message):
 
     incarnation: Incarnation
     exchanges_per_s: float = 0.0  # one after another, per second of computing
-    sent_bytes_s: float = 0.0  # by all ranks together
+    computing_share: float | None = None  # of its time, for the rank that waits least for messages
+    sent_bytes_s: float = 0.0  # by all ranks together, also per second of computing
     cross_site_bytes_s: float = 0.0
     state_bytes: int = 0
     pairs: list[tuple[int, int, int]] = []  # the heaviest (rank, rank, bytes)

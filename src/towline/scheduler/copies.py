@@ -130,6 +130,8 @@ class Copies:
             return (site not in sources, site not in next_sites, -here.get(site, 0), arrives_s)
 
         usable = [site for site in self._state.sites.values() if site.can_store(job.state_bytes)]
+        if len(usable) < self._state.copies:  # the coordinator makes room, or says why it cannot
+            usable = [site for site in self._state.sites.values() if site.can_store(-math.inf)]
         return sorted(usable, key=preference)
 
     def is_free(self, job: Job, sources: list[Site], targets: list[Site], copies: int = 0) -> bool:

@@ -167,7 +167,12 @@ class Job:
 
     @property
     def can_store_here(self) -> bool:
-        return self.gang is not None and all(site.can_store(self.state_bytes) for site in self.gang.sites)
+        """A site that seems to have no room is still tried, unless others have: room may be made, or the size wrong."""
+        if self.gang is None or not all(site.can_store(-math.inf) for site in self.gang.sites):
+            return False
+        others = next(iter(self.gang.sites)).links if self.gang.sites else {}
+        fits = all(site.can_store(self.state_bytes) for site in self.gang.sites)
+        return fits or sum(site.can_store(self.state_bytes) for site in others) < 2
 
     def bytes_at(self, site: Site) -> float:
         """The part of its state that is on pilots there."""
