@@ -4,7 +4,7 @@
 #include <elf.h>
 #include <unistd.h>
 
-enum { MAX_SEGMENTS = 32, NAMES_BYTES = 1024, ROOM_BYTES = 64 << 10 };
+enum { MAX_SEGMENTS = 32, NAMES_BYTES = 1024, ROOM_BYTES = 6 << 10 }; /* a child of posix_spawn has 32 KiB of stack */
 
 /* The sections' names give Go away. */
 static int is_go(int fd, const Elf64_Ehdr *head) {
@@ -37,7 +37,7 @@ int makes_own_calls(int fd) {
 }
 
 /* A word is an absolute path, or ends in one after its first `=`. The new word is put at `*room`, which advances. */
-static char *with_real_path(char *word, char **room, const char *room_end) {
+__attribute__((noinline)) static char *with_real_path(char *word, char **room, const char *room_end) {
     char real[PATH_MAX], *equals = strchr(word, '='), *path = *word != '/' && equals ? equals + 1 : word;
     int mapped = *path == '/' ? map_path(AT_FDCWD, path, LOOKS, real, sizeof real) : 0;
     if (mapped <= 0 || !(mapped & IN_MOUNT) || *room + (path - word) + strlen(real) >= room_end) return word;
@@ -54,9 +54,8 @@ static size_t count_words(char **words) {
 
 long execute_with_real_paths(struct call *call, long (*make)(struct call *)) {
     char **old_arguments = (char **)call->arg[1], **old_env = (char **)call->arg[2];
-    size_t arguments = count_words(old_arguments), variables = count_words(old_env), bytes = PATH_MAX;
-    for (size_t i = 0; i < arguments; i++) bytes += 2 * strlen(old_arguments[i]) + sizeof ROOT_PATH "/submitter";
-    char *new_arguments[arguments + 1], *new_env[variables + 1], text[bytes < ROOM_BYTES ? bytes : ROOM_BYTES];
+    size_t arguments = count_words(old_arguments), variables = count_words(old_env);
+    char *new_arguments[arguments + 1], *new_env[variables + 1], text[ROOM_BYTES];
     char *room = text;
     for (size_t i = 0; i < variables; i++) new_env[i] = with_real_path(old_env[i], &room, text + sizeof text);
     for (size_t i = 0; i < arguments; i++)

@@ -262,6 +262,12 @@ def test_runs_side_by_side_that_write_one_file_lose_neither_version(user):
     assert files_in(user.cwd) == {"result": "1", "result.yours": "2"}
 
 
+def test_a_log_that_is_rotated_comes_back_under_its_new_name(user):
+    prepare(user, "echo 1 > log")
+    run(user, "echo 2 >> log; mv log a.old; echo 3 > log")
+    assert files_in(user.cwd) == {"a.old": "1\n2", "log": "3"}
+
+
 def test_what_belongs_to_an_inode_is_kept(user):
     prepare(user, "mkdir output; chmod 2775 output .; echo 1 | tee edited renamed replaced")
     before = {name: (user.cwd / name).stat().st_ino for name in ("edited", "renamed", "replaced")}

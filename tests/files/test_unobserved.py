@@ -181,3 +181,16 @@ async def test_a_static_program_reads_the_jobs_copy_by_the_absolute_paths_that_i
     await a.shell("echo B > data; echo C > link")
     for path, letter in (("$PWD/data", "B"), ("link", "C"), ("../target", "C"), (tmp_path / "target", "C")):
         assert await a.shell(f"{raw}/static r {path} || echo $?") == f"{ord(letter)}\n"
+
+
+@new_kernel
+async def test_a_static_program_that_finds_the_submitters_path_by_itself_fails_the_job(job, tmp_path):
+    calls = {"open": "open(PATH, O_RDONLY | O_CLOEXEC)", "stat": "stat(PATH, room)", "chdir": "chdir(PATH)"}
+    (job.inputs / "data").touch()
+    for name, call in calls.items():
+        code = f'#include <fcntl.h>\n#define PATH "{job.inputs}/data"\nchar room[999]; int main() {{ {call}; }}'
+        subprocess.run(["cc", "-w", "-static", "-x", "c", "-", "-o", tmp_path / name], input=code.encode(), check=True)
+    (a,) = await job.start(1)
+    for name in calls:
+        await a.shell(f"{tmp_path}/{name} || true")
+        assert str(job.inputs) in job.failures.pop(), name

@@ -105,6 +105,21 @@ def parents_of(path: bytes) -> Iterator[bytes]:
         yield path
 
 
+def follow_links(path: bytes, link_at: Callable[[bytes], bytes | None]) -> bytes:
+    """Where an absolute path leads. `link_at` gives the text of the link at a path, if there is one."""
+    place, names, links = b"", path.split(b"/")[::-1], 0
+    while names:
+        name = names.pop()
+        if name in (b"", b".", b".."):
+            place = place.rpartition(b"/")[0] if name == b".." else place
+        elif (text := link_at(place + b"/" + name)) and (links := links + 1) <= MAX_LINKS:
+            place = b"" if text.startswith(b"/") else place
+            names += text.split(b"/")[::-1]
+        else:
+            place += b"/" + name
+    return place
+
+
 def _check_file(file: File) -> str | None:
     end = 0
     for extent in file.extents:

@@ -38,6 +38,7 @@ class Commit:
         self._unlocked: dict[bytes, int] = {}  # directories that were read-only, with their modes
         self._made: set[bytes] = set()
         self._carried: dict[bytes, bytes] = {}  # by draft: a second name, for an inode whose own may go first
+        self._changed: set[tuple[int, int]] = set()  # inodes that were changed in place, and so look edited
         self.set_aside: list[Path] = []
 
     @property
@@ -137,9 +138,13 @@ class Commit:
             os.unlink(real)
             self._record.written.pop(real, None)
 
+    def _is_ours(self, real: bytes, status: os.stat_result) -> bool:
+        is_changed_here = real in self._planner.sent and (status.st_dev, status.st_ino) in self._changed
+        return is_changed_here or self._planner.known(real, status) is not None
+
     def _make_room(self, real: bytes, status: os.stat_result | None) -> None:
         """Afterwards there is nothing at the path, or something that may be replaced by renaming."""
-        if status is None or self._planner.known(real, status):
+        if status is None or self._is_ours(real, status):
             return
         if stat.S_ISDIR(status.st_mode) and (not os.listdir(real) or self._planner.holds_only_fetched(real)):
             return remove_tree(os.fsdecode(real))
@@ -186,6 +191,7 @@ class Commit:
             assert step.old
             inode = self._carried.get(step.draft, step.old.path)
             _change_in_place(step, step.old, inode)
+            self._changed.add(((status := os.lstat(inode)).st_dev, status.st_ino))
         elif self._is_equal(first, step.draft):
             inode = first
         if inode != first or step.way is not Way.NEW:
@@ -202,7 +208,7 @@ class Commit:
     def _is_equal(self, real: bytes, draft: bytes) -> bool:
         """Whether a file of the user's already has the job's content."""
         status = _lstat(real)
-        if not status or not stat.S_ISREG(status.st_mode) or self._planner.known(real, status):
+        if not status or not stat.S_ISREG(status.st_mode) or self._is_ours(real, status):
             return False
         return os.access(real, os.R_OK) and filecmp.cmp(real, draft, shallow=False)
 

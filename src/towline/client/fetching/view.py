@@ -14,7 +14,7 @@ from dataclasses import dataclass
 import msgspec
 
 from towline.client.fetching.record import is_as
-from towline.store.tree import MAX_LINKS, Directory, File, HardLink, Symlink, Tree, is_within, parents_of
+from towline.store.tree import Directory, File, HardLink, Symlink, Tree, follow_links, is_within, parents_of
 from towline.store.tree_patterns import Patterns
 
 UNREACHED = b"outside"  # the folder for what the job wrote to a target that none of its links leads to any more
@@ -177,17 +177,7 @@ class View:
 
     def _resolve(self, path: bytes) -> bytes:
         """Where the path led when the job ended."""
-        place, names, links = b"", path.split(b"/")[::-1], 0
-        while names:
-            name = names.pop()
-            if name in (b"", b".", b".."):
-                place = place.rpartition(b"/")[0] if name == b".." else place
-            elif (link := self._link_at(place + b"/" + name)) and (links := links + 1) <= MAX_LINKS:
-                place = b"" if link.target.startswith(b"/") else place
-                names += link.target.split(b"/")[::-1]
-            else:
-                place += b"/" + name
-        return place
+        return follow_links(path, lambda at: link.target if (link := self._link_at(at)) else None)
 
     def _stays_inside(self, path: bytes, text: bytes) -> bool:
         """Whether the text means the same in a copy of the directory."""

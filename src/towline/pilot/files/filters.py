@@ -10,13 +10,14 @@ import mmap
 import os
 import re
 import struct
+from collections import defaultdict
 
 _MARK = 0x546F776C696E65  # SHIM_MARK in native/image/syscall.h
 _GUARDED = 800  # in native/files/guard.c
 
-_LOAD, _IF_EQUAL, _IF_AT_LEAST, _IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x35, 0x45, 0x06
+_LOAD, _IF_EQUAL, _IF_AT_LEAST, _IF_ANY_BIT, _RETURN, _JUMP = 0x20, 0x15, 0x35, 0x45, 0x06, 0x05
 _ALLOW, _KILL, _NOTIFY, _ERROR = 0x7FFF0000, 0x80000000, 0x7FC00000, 0x50000
-_NUMBER_AT, _ARCHITECTURE_AT, _ARGUMENTS_AT = 0, 4, 16
+_NUMBER_AT, _ARCHITECTURE_AT, _ADDRESS_HIGH_AT, _ARGUMENTS_AT = 0, 4, 12, 16
 _X86_64, _FIRST_X32_CALL = 0xC000003E, 0x40000000
 # SPEC_ALLOW: or kernels before 5.16 would turn on a mitigation that slows all computing.
 _ALL_THREADS, _SPEC_ALLOW, _NEW_LISTENER, _THREAD_ERRORS = 1, 4, 8, 16
@@ -26,7 +27,7 @@ _LOADER_CACHE = "/etc/ld.so.cache"
 _TUXCALL, _IO_SETUP, _IO_URING_SETUP, _OPENAT2 = 184, 206, 425, 437
 _OPTIONAL_TRANSFERS = (40, 275, 326, 327, 328)  # sendfile, splice, copy_file_range, preadv2 and pwritev2
 
-_WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 
 _Step = tuple[int, int, int, int]
 
@@ -40,6 +41,11 @@ class Call(enum.IntEnum):
 
 READS = {Call.READ, Call.PREAD, Call.READV, Call.PREADV, Call.MMAP}
 WRITES = {Call.WRITE, Call.PWRITE, Call.WRITEV, Call.PWRITEV}
+# Calls that only look at a path, by number: which arguments are the directory's descriptor and the path.
+LOOKS: dict[int, tuple[int | None, int]] = {
+    **dict.fromkeys((4, 6, 21, 59, 80, 89, 137), (None, 0)),  # stat, lstat, access, execve, chdir, readlink, statfs
+    **dict.fromkeys((262, 267, 269, 332, 439), (0, 1)),  # newfstatat, readlinkat, faccessat, statx, faccessat2
+}
 
 
 def can_notify() -> bool:
@@ -74,14 +80,20 @@ def _program(calls: set[Call], action: int) -> bytes:
         *(_end(_ALLOW), _end(action)),
     ]
     first = {
-        Call.OPEN: [_argument(1), (_IF_ANY_BIT, 1, 0, _WRITING), _end(_ALLOW)],
-        Call.OPENAT: [_argument(2), (_IF_ANY_BIT, 1, 0, _WRITING), _end(_ALLOW)],
+        Call.OPEN: [_argument(1), (_IF_ANY_BIT, 1, 0, WRITING), _end(_ALLOW)],
+        Call.OPENAT: [_argument(2), (_IF_ANY_BIT, 1, 0, WRITING), _end(_ALLOW)],
         Call.READ: [_argument(2), (_IF_EQUAL, 0, 1, _LOADER_READ_BYTES), _end(_ALLOW)],
         Call.PREAD: [
             *(_argument(3), (_IF_EQUAL, 0, 4, _SEGMENTS_AT), _argument(2)),
             *((_IF_EQUAL, 1, 0, _SEGMENTS_BYTES[0]), (_IF_EQUAL, 0, 1, _SEGMENTS_BYTES[1]), _end(_ALLOW)),
         ],
     }
+    if action == _NOTIFY:
+        # A read by the submitter's own path would reach the wrong file. Only the loader's opens pass unseen: they have
+        # these flags, and come from a library, which does not lie in the lowest 4 GiB as a static or Go program does.
+        unless_low = [(_LOAD, 0, 0, _ADDRESS_HIGH_AT), (_IF_EQUAL, 1, 0, 0), _end(_ALLOW)]
+        first[Call.OPEN] = []
+        first[Call.OPENAT] = [_argument(2), (_IF_EQUAL, 0, len(unless_low), os.O_RDONLY | os.O_CLOEXEC), *unless_low]
     cases: dict[int, list[_Step]] = {call: [*first.get(call, []), *unless_marked] for call in sorted(calls)}
     cases |= {number: [_end(_ERROR | errno.ENOSYS)] for number in (_IO_SETUP, _IO_URING_SETUP, _OPENAT2)}
     cases |= {number: _unless_fd_marked(0, _ERROR | errno.ENOSYS) for number in _OPTIONAL_TRANSFERS}
@@ -90,9 +102,15 @@ def _program(calls: set[Call], action: int) -> bytes:
         if os.path.exists(_LOADER_CACHE):
             harmless += [_argument(1), (_IF_EQUAL, 0, 1, os.path.getsize(_LOADER_CACHE)), _end(_ALLOW)]
         cases[Call.MMAP] = [*harmless, *_unless_fd_marked(4, action)]
+    if action == _NOTIFY:
+        cases |= {number: [*unless_low, _end(action)] for number in LOOKS}
     cases[_TUXCALL] = [_end(_ERROR | _GUARDED)]
     steps = [(_LOAD, 0, 0, _ARCHITECTURE_AT), (_IF_EQUAL, 1, 0, _X86_64), _end(_KILL)]
     steps += [(_LOAD, 0, 0, _NUMBER_AT), (_IF_AT_LEAST, 0, 1, _FIRST_X32_CALL), _end(_KILL)]
+    numbers_of: dict[tuple[_Step, ...], list[int]] = defaultdict(list)  # the board has room for each case only once
     for number, case in cases.items():
-        steps += [(_IF_EQUAL, 0, len(case), number), *case]
+        numbers_of[tuple(case)].append(number)
+    for shared, numbers in numbers_of.items():
+        steps += [(_IF_EQUAL, len(numbers) - index, 0, number) for index, number in enumerate(numbers)]
+        steps += [(_JUMP, 0, 0, len(shared)), *shared]
     return b"".join(struct.pack("HBBI", *step) for step in [*steps, _end(_ALLOW)])

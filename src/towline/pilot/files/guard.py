@@ -17,7 +17,7 @@ from ctypes import c_int
 
 from towline.host.tasks import Tasks
 from towline.pilot.files.errors import Unmapped, Unseen
-from towline.pilot.files.filters import READS, WRITES, Call
+from towline.pilot.files.filters import LOOKS, READS, WRITES, WRITING, Call
 from towline.pilot.files.mounts import Mounts
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.replica import Replica
@@ -69,16 +69,19 @@ class Guard:
                 with contextlib.suppress(FileNotFoundError, InterruptedError):  # by a signal there, or here
                     received = fcntl.ioctl(listener, _RECEIVE, bytes(_NOTICE.size))
                     notice, thread, _, number, _, _, *arguments = _NOTICE.unpack(received)
-                    self._tasks.start(self._answer(listener, notice, thread, Call(number), arguments))
+                    self._tasks.start(self._answer(listener, notice, thread, number, arguments))
             elif events & select.EPOLLHUP:
                 self._poll.unregister(listener)
                 self._listeners.remove(listener)
                 os.close(listener)
 
-    async def _answer(self, listener: int, notice: int, thread: int, call: Call, arguments: Sequence[int]) -> None:
+    async def _answer(self, listener: int, notice: int, thread: int, number: int, arguments: Sequence[int]) -> None:
         error = errno.EIO
         try:
-            error = await self._judge(thread, call, arguments)
+            if where := LOOKS.get(number) or _only_reading(number, arguments):
+                error = self._judge_look(thread, where, arguments)
+            else:
+                error = await self._judge(thread, Call(number), arguments)
         except PermissionError:
             self._outside.refuse_unknown()
         except OSError:  # the process has gone, or the call is about to fail by itself
@@ -86,6 +89,15 @@ class Guard:
         finally:
             if listener in self._listeners:
                 _respond(listener, _RESPONSE.pack(notice, 0, -error, 0 if error else _GO_ON))
+
+    def _judge_look(self, thread: int, where: _Path, arguments: Sequence[int]) -> int:
+        """Raises Unmapped if the path leads to another file than it would through the C library."""
+        mounts = self._replica.mounts
+        with contextlib.suppress(PermissionError):  # the process's memory cannot be read
+            path = resolve(thread, _path_given(thread, where, arguments), True, mounts)
+            if mounts.is_stand_in(path) and not os.path.lexists(path) and os.path.lexists(mounts.shown_path(path)):
+                raise Unmapped(mounts.shown_path(path))
+        return 0
 
     async def _judge(self, thread: int, call: Call, arguments: Sequence[int]) -> int:
         """An error for the call, or 0 to let it go on."""
@@ -129,10 +141,7 @@ def _changed_paths(thread: int, call: Call, arguments: Sequence[int], mounts: Mo
     """The real paths that a call would change, and whether that is certain: a file that is opened may only be read."""
 
     def find(where: _Path, *, follow: bool = False) -> bytes:
-        at = _AT_CWD if where[0] is None else c_int(arguments[where[0]]).value
-        start = b"cwd" if at == _AT_CWD else b"fd/%d" % at
-        path = os.path.join(b"/proc/self", start, _text_at(thread, arguments[where[1]]))
-        return _resolve(thread, path, follow, mounts)
+        return resolve(thread, _path_given(thread, where, arguments), follow, mounts)
 
     def may_change_name(path: bytes) -> bool:
         return os.access(os.path.dirname(path), os.W_OK)
@@ -155,6 +164,18 @@ def _changed_paths(thread: int, call: Call, arguments: Sequence[int], mounts: Mo
             yield path, True
 
 
+def _only_reading(number: int, arguments: Sequence[int]) -> _Path | None:
+    """Where the path is, if the call opens a file that it cannot change."""
+    where = _OPENS[Call(number)] if number in (Call.OPEN, Call.OPENAT) else None
+    return where if where and not arguments[where[1] + 1] & WRITING else None
+
+
+def _path_given(thread: int, where: _Path, arguments: Sequence[int]) -> bytes:
+    at = _AT_CWD if where[0] is None else c_int(arguments[where[0]]).value
+    start = b"cwd" if at == _AT_CWD else b"fd/%d" % at
+    return os.path.join(b"/proc/self", start, _text_at(thread, arguments[where[1]]))
+
+
 def _text_at(thread: int, address: int) -> bytes:
     fd = os.open(f"/proc/{thread}/mem", os.O_RDONLY)
     try:
@@ -163,12 +184,12 @@ def _text_at(thread: int, address: int) -> bytes:
         os.close(fd)
 
 
-def _resolve(thread: int, path: bytes, follow: bool, mounts: Mounts) -> bytes:
+def resolve(thread: int, path: bytes, follow: bool, mounts: Mounts | None = None) -> bytes:
     """Like `realpath`, but /proc/self, through which /dev/fd leads, is the thread's."""
     real, names, links = b"/", [name for name in path.split(b"/") if name], 0
     while names:
         real = os.path.normpath(os.path.join(real, names.pop(0)))
-        if mounts.is_mounted(real) and not mounts.leads_to_own(real):
+        if mounts and mounts.is_mounted(real) and not mounts.leads_to_own(real):
             raise Unmapped(real)
         if real in (b"/proc/self", b"/proc/thread-self"):
             real = b"/proc/%d" % thread

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from towline.pilot.files.errors import CannotFollow
-from towline.store.tree import MAX_LINKS, MAX_PATH_BYTES, SubmitterPaths, is_within, parents_of
+from towline.store.tree import MAX_PATH_BYTES, SubmitterPaths, follow_links, is_within, parents_of
 
 SHOWN_ROOT = b"/dev/fd/800"  # ROOT_PATH in native/files/call.h
 # GNU awk takes every path that starts with /dev/fd/800 for that descriptor, so scratch is shown by another way there.
@@ -108,25 +108,17 @@ class Mounts:
 
     def real_path(self, shown: bytes) -> Path | None:
         """Where an absolute path of the submitter's leads on this node, if that is in a mount. Follows a last link."""
-        place, names, links = b"", shown.split(b"/"), 0
-        while names:
-            name = names.pop(0)
-            if name in (b"", b".", b".."):
-                place = place.rpartition(b"/")[0] if name == b".." else place
-                continue
-            parent, place = place, place + b"/" + name
-            row = self._rows.get(place)
-            if row and row.kind is Kind.LINK_ON_THE_WAY:
-                real = self._root + row.real.removeprefix(SHOWN_ROOT)
-            elif self.is_mounted(place):
-                real = self._copy + place
-            else:
-                continue
-            if os.path.islink(real) and (links := links + 1) <= MAX_LINKS:
-                text = self.shown_path(os.readlink(real))
-                place = b"" if text.startswith(b"/") else parent
-                names[:0] = text.split(b"/")
+        place = follow_links(shown, self._link_at)
         return Path(os.fsdecode(self._copy + place)) if self.is_mounted(place) else None
+
+    def _link_at(self, shown: bytes) -> bytes | None:
+        if (row := self._rows.get(shown)) and row.kind is Kind.LINK_ON_THE_WAY:
+            real = self._root + row.real.removeprefix(SHOWN_ROOT)
+        elif self.is_mounted(shown):
+            real = self._copy + shown
+        else:
+            return None
+        return self.shown_path(os.readlink(real)) if os.path.islink(real) else None
 
     def leads_to_own(self, shown: bytes) -> bool:
         """Whether one of Towline's own directories lies below the path."""
