@@ -11,11 +11,13 @@ import click
 import msgspec
 
 from towline.client import Client, JobStatus, Line, Restart
+from towline.client.names import expand_names
 from towline.client.session import default_home
-from towline.client.units import parse_duration, parse_members, parse_size
+from towline.client.units import parse_duration, parse_size
 from towline.embedded import wake_embedded
 from towline.host.home import Home
 from towline.protocol.base import JobId, Refusal
+from towline.protocol.job_names import as_ranges as as_ranges
 from towline.store.tree import Progress
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
@@ -68,25 +70,11 @@ def size(_: click.Context, __: click.Parameter, text: str | None) -> int | None:
 
 
 def job_ids(_: click.Context, __: click.Parameter, words: Sequence[str]) -> list[JobId]:
-    """Each word is an id, a range such as 7-306, or `last`."""
-    ids: list[JobId] = []
-    for word in words:
-        try:
-            ids += map(str, parse_members(word)) if re.fullmatch(r"\d[\d,-]*", word) else [word]
-        except ValueError:
-            raise click.BadParameter(f"{word!r} is not a job's id, a range of up to 5,000 ids, or `last`") from None
-    return list(dict.fromkeys(ids))
-
-
-def as_ranges(ids: Iterable[JobId]) -> str:
-    """The reverse of `job_ids`."""
-    runs: list[list[int]] = []
-    for number in sorted(map(int, ids)):
-        if runs and runs[-1][1] == number - 1:
-            runs[-1][1] = number
-        else:
-            runs.append([number, number])
-    return ",".join(str(first) if first == last else f"{first}-{last}" for first, last in runs)
+    """Each word is an id, a range such as 7-306, `last`, or a name such as gyre:137 or gyre:1-300."""
+    try:
+        return list(dict.fromkeys(name for word in words for name in expand_names(word)))
+    except Refusal as refusal:
+        raise click.BadParameter(str(refusal)) from None
 
 
 def placement(sites: dict[str, int]) -> str:

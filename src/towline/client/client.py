@@ -14,6 +14,7 @@ import uvloop
 from towline.client import download, output, upload
 from towline.client.job import Job
 from towline.client.members import Member, expand
+from towline.client.names import find_jobs
 from towline.client.output import Line, Restart
 from towline.client.session import Session, default_home, find_person
 from towline.host.home import Home
@@ -45,7 +46,8 @@ class Client:
     Calls follow the leader through a failover. They raise Refusal if they are turned down, and ConnectionError if
     no coordinator answers for `patience_s`. `on_delay` is called if the first answer takes more than a few seconds,
     and when a call that waits for jobs begins to wait out an outage.
-    Wherever a job's id is taken, `last` means the caller's newest job.
+    Wherever a job's id is taken, `last` means the caller's newest job, and `gyre:137` the newest with that name and
+    member.
     """
 
     def __init__(
@@ -148,8 +150,8 @@ class Client:
     ) -> download.Fetched:
         """Fetches each job to its directory. A file that they share is sent once."""
         patterns = Patterns(include, exclude)
-        jobs = self.jobs(list(directories)) if directories else []
-        places = list(zip(jobs, map(Path, directories.values()), strict=True))
+        jobs = self._run(find_jobs(self._session, list(directories)))
+        places = [(jobs[name], Path(directory)) for name, directory in directories.items()]
         return self._run(download.fetch(self._session, places, patterns, progress))
 
     def update_inputs(self, job: JobId, directory: Path | str, progress: Progress | None = None) -> list[Path]:
@@ -215,7 +217,8 @@ class Client:
 
     def remove(self, ids: Sequence[JobId]) -> None:
         """Forgets ended jobs, and deletes their data."""
-        named = [self.status(job).id if job == "last" else job for job in ids]  # a retry must not take a second job
+        found = self._run(find_jobs(self._session, [job for job in ids if not job.isdecimal()]))
+        named = [found[job].id if job in found else job for job in ids]  # a retry must not take a second job
         for batch in _batches(named):
             self._call(api.Remove(ids=batch), type(None))
 

@@ -7,6 +7,7 @@ A lone coordinator's commit may be lost with its disk. So a promise (a new job, 
 is withheld until it is replicated, and the job is shown as it was before.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -18,6 +19,7 @@ from towline.coordinator.state.views import Views
 from towline.protocol import api
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
+from towline.protocol.job_names import name_of
 from towline.protocol.jobs import JobStatus
 
 READ_LEASE_S = 0.5  # about as long as a large state takes to load, which it overlaps
@@ -77,10 +79,20 @@ class Bulletin:
         if "last" in ids and not own:
             raise Refusal("you have no jobs", "unknown_job")
         names = [next(reversed(own)) if name == "last" else name for name in ids]
+        if not all(map(str.isdecimal, names)):
+            names = self._by_name(own, names)
         for name in names:
             if name not in visible:
                 raise Refusal(f"you have no job {name[:80]}", "unknown_job")
         return list(dict.fromkeys(names) or visible)
+
+    def _by_name(self, own: Iterable[JobId], names: list[str]) -> list[JobId]:
+        """A name means the caller's newest job that has it, so a member that was run again is found."""
+        newest = {name_of((status := self._statuses[job]).name, status.member): job for job in own}
+        for name in names:
+            if name not in newest and (member := next((each for each in newest if each.startswith(f"{name}:")), None)):
+                raise Refusal(f"{name} is an array: name its members, as in {member} or {name}:1-300", "unknown_job")
+        return [name if name.isdecimal() else newest.get(name, name) for name in names]
 
     def statuses(self, names: list[JobId]) -> list[JobStatus]:
         """A job with nothing uncommitted is described afresh, since its reason may change with no commit."""
