@@ -45,7 +45,7 @@ def report(counts):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("what", choices=["random", "lasting", "storm", "failover", "judge"])
+    parser.add_argument("what", choices=["random", "disks", "lasting", "storm", "failover", "judge"])
     parser.add_argument("directory", type=Path, help="for the records and logs")
     parser.add_argument("--seed", type=int, default=1, help="the first lab's")
     parser.add_argument("--labs", type=int, default=10)
@@ -64,7 +64,8 @@ def main():
         print_outages(record)
         counts = [verdict(record)]
     else:
-        play = campaign.random_faults if options.what == "random" else campaign.lasting_faults
+        plays = {"random": campaign.random_faults, "disks": campaign.disk_faults, "lasting": campaign.lasting_faults}
+        play = plays[options.what]
         with concurrent.futures.ProcessPoolExecutor(options.at_once, max_tasks_per_child=1) as pool:
             seeds = range(options.seed, options.seed + options.labs)
             labs = [pool.submit(one_lab, play, directory, seed, options.faults) for seed in seeds]

@@ -33,7 +33,8 @@ _REPAIR_S = 3 * TIMING.lease_s
 
 
 class Nemesis:
-    def __init__(self, stage, seed):
+    def __init__(self, stage, seed, only_disks=False):
+        self._only_disks = only_disks
         self._stage, self._lab, self._luck = stage, stage.lab, random.Random(seed)
         self._daemons = [daemon.name for daemon in self._lab.state().daemons]
         self._deck, self._lasting, self._copied = [], [], set()
@@ -45,7 +46,11 @@ class Nemesis:
             blind = [self._pilot] * 2 + [self._daemon] * 3 + [self._freeze, self._zombie, self._network, self._one_way]
             blind += [self._leader, self._clock, self._fill, self._queue, self._cancel, self._cancel_at_the_end]
             blind += [self._lose_storage, self._lose_replica, self._lose_agent_disk, self._power, self._one_process]
+            blind += [self._fail_reads]
             self._deck = blind + [lambda phase=phase: self._in_phase(phase) for phase in PHASES]
+            if self._only_disks:
+                self._deck = [self._fail_reads, self._lose_storage, self._lose_replica, self._lose_agent_disk]
+                self._deck += [self._fill, self._pilot]
             self._luck.shuffle(self._deck)
         try:
             label = self._deck.pop()()
@@ -155,6 +160,14 @@ class Nemesis:
             return self._fault("storage_full", site=self._luck.choice(SITES))
         return f"{self._fault('disk_full', daemon=self._one_of(kind))} {kind}"
 
+    def _fail_reads(self):
+        """An error is not damage, so this may strike every copy at once."""
+        kind, duration_s = self._luck.choice(["store", "store", "agent", "coordinator"]), self._while()
+        everywhere = [name for name in self._daemons if name.startswith(kind)]
+        for daemon in everywhere if self._luck.random() < 0.5 else [self._one_of(kind)]:
+            self._fault("disk_unreadable", daemon=daemon, duration_s=duration_s)
+        return f"disk_unreadable {kind}"
+
     def _queue(self):
         kind = self._luck.choice(["queue_down", "queue_hides", "submit_times_out"])
         return self._fault(kind, site=self._luck.choice(SITES))
@@ -170,7 +183,7 @@ class Nemesis:
                         raise
 
     def _lose_disk(self, daemon):
-        kind = self._luck.choice(["wipe", "rewind"]) if daemon in self._copied else "wipe"
+        kind = self._luck.choice(["wipe", "disk_damaged", *["rewind"] * (daemon in self._copied)])
         return f"{self._fault(kind, daemon=daemon, duration_s=self._luck.uniform(0, 2))} {daemon.partition('-')[0]}"
 
     def _lose_agent_disk(self):

@@ -1,5 +1,6 @@
 import random
 
+import msgspec
 import pytest
 
 from tests.support.agent_rig import RUN, Rig
@@ -27,8 +28,15 @@ def test_an_unknown_version_is_refused():
         decode_memory(b'{"version": 99, "pilots": "reshaped"}', "file")
 
 
-def test_damage_is_refused_or_harmless(memory):
-    luck, whole, refused = random.Random(1), encode_memory(memory), 0
+def test_no_flipped_bit_is_believed(memory, tmp_path):
+    whole = encode_memory(memory)
+    for at in range(len(whole)):
+        (tmp_path / "file").write_bytes(whole[:at] + bytes([whole[at] ^ 1 << at % 8]) + whole[at + 1 :])
+        assert load_memory(tmp_path / "file") == Memory()
+
+
+def test_damage_to_the_first_releases_file_is_refused_or_harmless(memory):
+    luck, whole, refused = random.Random(1), msgspec.json.encode(memory), 0
     for _ in range(3000):
         data = bytearray(whole[: luck.choice([len(whole), len(whole), luck.randrange(1, len(whole))])])
         data[luck.randrange(len(data))] = luck.choice([luck.randrange(256), *b"019-"])

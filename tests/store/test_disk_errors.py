@@ -154,8 +154,7 @@ async def test_silent_damage_to_a_whole_disk_is_repaired(tmp_path):
         stores.kill("b", 0)
         flip_bits(stores.path("b", 0), random.Random(1), share=1.0)
         await stores.start("b", 0)
-        await eventually(lambda: assert_readable(stores.client("b"), chunks))
-        await eventually(lambda: admin.make_durable(root, "b", ["a"]))
+        await eventually(lambda: admin.make_durable(root, "b", ["a"]))  # with no read to find the damage first
         stores.kill("a", 0)
         await assert_readable(stores.client("b"), chunks)
 

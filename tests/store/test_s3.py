@@ -1,3 +1,4 @@
+import os
 import shutil
 
 import boto3
@@ -7,6 +8,9 @@ from moto.server import ThreadedMotoServer
 from tests.store.steps import assert_readable, keeping, write
 from tests.support.stores import Stores
 from towline.protocol.jobs import Stored
+from towline.store.api import digest_of
+from towline.store.server.chunk_store import ChunkStore
+from towline.store.server.s3 import S3Blobs
 
 
 @pytest.fixture
@@ -48,3 +52,22 @@ async def test_the_bucket_alone_holds_a_sites_data(endpoint, tmp_path):
         await assert_readable(stores.client("b"), chunks)
         await admin.collect("b", keeping())
         assert [item.key for item in bucket.objects.all()] == ["towline/unrelated"]
+
+
+async def test_a_collection_asks_nothing_of_a_bucket_for_each_chunk(endpoint, tmp_path):
+    boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="pool")
+    blobs, requests = S3Blobs("s3://pool/towline", endpoint, "store-a-0"), []
+    blobs._s3.meta.events.register("before-send", lambda request, **_: requests.append(request))
+    chunks = {digest_of(data): data for data in map(os.urandom, [100] * 20)}
+    for digest, data in chunks.items():  # as if its index had been lost
+        blobs.write(digest, data)
+    assert not any("x-amz-trailer" in each.headers or "x-amz-checksum-crc32" in each.headers for each in requests)
+    store = ChunkStore(tmp_path, blobs, None)
+    requests.clear()
+    await store.reconcile(verify=False)
+    assert len(requests) == 1
+    await store.reconcile()  # which hashes each adopted chunk, once
+    requests.clear()
+    await store.reconcile()
+    assert len(await store.indexed(list(chunks))) == len(chunks) and len(requests) == 1
+    await store.close()

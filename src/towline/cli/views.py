@@ -149,6 +149,8 @@ def job_details(job: JobStatus) -> RenderableType:
         rows.append(("Estimate", estimate))
     if job.checkpoints:
         rows.append(("Checkpoint", f"{job.checkpoints[-1].number}, at {' and '.join(job.checkpoints[-1].sites)}"))
+    if job.snapshot:
+        rows.append(("Stored at", " and ".join(sorted(job.snapshot.sites)) or "no site"))
     for each in job.incarnations[-10:]:
         origin = "the start" if each.resumed_from is None else f"checkpoint {each.resumed_from}"
         rows.append((f"Epoch {each.epoch}", f"{placement(each.sites)}, from {origin}"))

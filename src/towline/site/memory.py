@@ -1,8 +1,10 @@
 """What an agent keeps on disk. Losing it costs time but no promise: proxies and the queue tell the rest again."""
 
+import logging
 from pathlib import Path
 
 import msgspec
+from blake3 import blake3
 
 from towline.host.disk import replace_file
 from towline.protocol.base import Endpoint, JobId, Record, Refusal
@@ -12,6 +14,10 @@ from towline.protocol.providers import PilotRequest
 MEMORY_VERSION = 2
 MAX_MEMORY_BYTES = 32 << 20
 MAX_JOBS_REMEMBERED = 20_000
+_CHECKSUM_KEY = b',"checksum":'
+_DAMAGED = "damaged"
+
+log = logging.getLogger(__name__)
 
 
 class KnownNode(Record):
@@ -43,30 +49,47 @@ class _Versioned(Record):
 
 
 def encode_memory(memory: Memory) -> bytes:
-    return msgspec.json.encode(memory)
+    """The last field is a checksum of the others. A wrong term or epoch here would halt the coordinator."""
+    fields = msgspec.json.encode(memory).removesuffix(b"}")
+    return fields + _checksum_field(fields)
+
+
+def _checksum_field(fields: bytes) -> bytes:
+    return b'%s"%s"}' % (_CHECKSUM_KEY, blake3(fields).hexdigest(8).encode())
 
 
 def decode_memory(data: bytes, source: str) -> Memory:
-    remedy = "remove it, and the agent will learn its state again"
     if len(data) > MAX_MEMORY_BYTES:
-        raise Refusal(f"{source} is too large to be an agent's memory; {remedy}")
+        raise Refusal(f"{source} is too large to be an agent's memory", _DAMAGED)
+    fields, has_checksum, _ = data.rpartition(_CHECKSUM_KEY)
+    if has_checksum and data != fields + _checksum_field(fields):
+        raise Refusal(f"{source} is damaged (its checksum is wrong)", _DAMAGED)
     try:
+        names = msgspec.json.decode(data, type=dict[str, msgspec.Raw]).keys()
         version = msgspec.json.decode(data, type=_Versioned).version
         if version != MEMORY_VERSION:
             raise Refusal(f"{source} has version {version}; this Towline reads {MEMORY_VERSION}")
+        if not has_checksum and names - set(Memory.__struct_fields__):  # the first release wrote none
+            raise Refusal(f"{source} is damaged (its checksum is missing)", _DAMAGED)
         memory = msgspec.json.decode(data, type=Memory)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        raise Refusal(f"{source} is damaged ({error}); {remedy}") from None
+        raise Refusal(f"{source} is damaged ({error})", _DAMAGED) from None
     if any(not 0 <= node.cpu < len(memory.cpus) for pilot in memory.pilots for node in pilot.nodes):
-        raise Refusal(f"{source} is damaged (a node names an unknown CPU); {remedy}")
+        raise Refusal(f"{source} is damaged (a node names an unknown CPU)", _DAMAGED)
     return memory
 
 
 def load_memory(path: Path) -> Memory:
+    """A damaged file counts as a lost one. One that cannot be read raises OSError."""
     try:
         with path.open("rb") as file:
             return decode_memory(file.read(MAX_MEMORY_BYTES + 1), str(path))
     except FileNotFoundError:
+        return Memory()
+    except Refusal as refusal:
+        if refusal.code != _DAMAGED:
+            raise
+        log.error("%s; the agent will learn its state again", refusal)
         return Memory()
 
 

@@ -149,6 +149,7 @@ class Coordinator:
     def probed(self, site: str, result: Usage | StoreError) -> None:
         self._history.check_store(result)
         self._upkeep.probed(site, result)
+        self._room.probed(site)
 
     def keep(self, site: str) -> Keep:
         self._history.require_current()
@@ -207,7 +208,6 @@ class Coordinator:
         self._pilots.tick()
         self._custody.tick()
         self._retention.tick()
-        self._room.tick()
         self._upkeep.tick(self._lifecycle.runs)
         self._submissions.tick()
         self._lifecycle.tick()

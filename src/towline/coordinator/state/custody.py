@@ -26,7 +26,6 @@ class Storage:
     notices: dict[str, str] = field(default_factory=dict)  # by their subject
     down_since_s: float | None = None
     up_since_s: float = float("-inf")
-    probes: int = 0
     replaced_at_s: float | None = None  # a disk has come back empty or older, and no audit has seen all of it since
     lost_copies: bool = False  # since repair last had nothing to do
     doubtful: set[Digest] = field(default_factory=set)  # roots with a part that is out of reach here

@@ -35,7 +35,6 @@ _Cut = tuple[JobId, int, int]  # with its epoch and number
 @dataclass
 class _SiteRoom:
     reserved: dict[_Cut, int] = field(default_factory=dict)  # whatever has been under way since the last probe
-    probes: int = 0
     acted_at_s: float | None = None  # the last step; None while there is room enough
     is_exhausted: bool = False  # the last step found nothing to free
 
@@ -58,6 +57,7 @@ class Room:
         self._sites = {site: _SiteRoom() for site in custody.storage}
         self._refused: dict[JobId, _Refusal] = {}
         self._tried: dict[JobId, tuple[_Cut, float]] = {}  # the last cut that was ordered although it seemed too large
+        self._changed_bytes: dict[JobId, int] = {}  # what the last cut that was seen had to write
         self._told: set[JobId] = set()  # their stories say that they keep one checkpoint
 
     def admit(self, order: CutJob) -> bool:
@@ -67,6 +67,9 @@ class Room:
             return True
         cut, needs = (job.id, job.epoch, run.asked_cut + 1), self._needs(job, order.copy_to)
         is_urgent = order.stay_parked or order.urgency == Urgency.RESCUE
+        for site, size_bytes in needs.items():  # its last cut may have been ordered before its size was known
+            if not self._sites[site].reserved.get(last := (job.id, job.epoch, run.stored_cut), True):
+                self._sites[site].reserved[last] = size_bytes
         short = [site for site, size in needs.items() if size > self._spare_bytes(site, job.id, is_urgent)]
         if short and not self._may_try(job, short, is_urgent):
             since_s = self._refused[job.id].since_s if job.id in self._refused else context.now_s
@@ -107,18 +110,19 @@ class Room:
         return bool(active and active.run.is_live and active.run.stay_parked and active.run.answered_cut < cut[2])
 
     def _size_bytes(self, job: Job) -> int:
-        """Of its next cut."""
+        """Of its next cut, at a site that has none of it."""
         active = self._lifecycle.runs.active.get(job.id)
         measured = job.candidates[-1].size_bytes if job.candidates else job.state_bytes
         return measured or (active.profile.state_bytes if active and active.profile else 0)
 
     def _needs(self, job: Job, copy_to: list[str]) -> dict[str, int]:
-        """Each site writes its ranks' share, and those that are to hold the cut get all of it."""
+        """Each site writes what its ranks have changed, and another that is to hold the cut may need all of it."""
         assert job.run
         size_bytes, ranks = self._size_bytes(job), job.run.sites
-        shares = {site: size_bytes * count // sum(ranks.values()) for site, count in ranks.items()}
+        changed_bytes = self._changed_bytes.get(job.id, size_bytes) if job.run.stored_cut else size_bytes
+        shares = {site: changed_bytes * count // sum(ranks.values()) for site, count in ranks.items()}
         needs = {site: share for site, share in shares.items() if site in copy_to or not copy_to}
-        needs |= dict.fromkeys(copy_to[: self._context.deployment.copies], size_bytes)
+        needs |= {site: size_bytes for site in copy_to[: self._context.deployment.copies] if {site} != ranks.keys()}
         return {site: need for site, need in needs.items() if site in self._sites}
 
     def _running(self) -> Iterator[Job]:
@@ -127,8 +131,8 @@ class Room:
 
     def _under_way(self) -> Iterator[tuple[str, _Cut, int]]:
         copying_to = {each.root: each.flying for each in self._custody.active if each.trouble is None}
-        for job in self._context.ledger.jobs.values():
-            if job.outcome is not None or not (run := job.run):
+        for job in self._unfinished():
+            if not (run := job.run):
                 continue
             if run.is_live and run.asked_cut > run.answered_cut:
                 for site, size_bytes in self._needs(job, run.copy_to).items():
@@ -138,25 +142,21 @@ class Room:
                     if [site] != candidate.sources:
                         yield site, (job.id, job.epoch, candidate.cut), candidate.size_bytes
 
-    def tick(self) -> None:
-        """Acts on each site that has been probed since the last time."""
-        probed = [site for site, room in self._sites.items() if room.probes != self._custody.storage[site].probes]
-        if not probed:
-            return
+    def probed(self, site: str) -> None:
         running = {job.id: job for job in self._running()}
         self._refused = {
             n: each for n, each in self._refused.items() if n in running and running[n].epoch == each.epoch
         }
         self._tried = {name: each for name, each in self._tried.items() if name in running}
         self._told &= running.keys()
-        under_way = list(self._under_way())
+        self._changed_bytes = {name: size for name, size in self._changed_bytes.items() if name in running}
+        for name, job in running.items():
+            if job.candidates and job.candidates[-1].written_bytes is not None:
+                self._changed_bytes[name] = job.candidates[-1].written_bytes
         next_needs = {name: self._next_needs(job) for name, job in running.items()}
-        for site in probed:
-            room, storage = self._sites[site], self._custody.storage[site]
-            room.probes = storage.probes
-            room.reserved = {cut: size_bytes for where, cut, size_bytes in under_way if where == site}
-            storage.freeable_bytes = sum(map(self._size_bytes, self._with_spare_checkpoint(site)))
-            self._make_room(site, self._shortage_bytes(site, next_needs))
+        self._sites[site].reserved = {cut: size_bytes for where, cut, size_bytes in self._under_way() if where == site}
+        self._custody.storage[site].freeable_bytes = sum(map(self._size_bytes, self._with_spare_checkpoint(site)))
+        self._make_room(site, self._shortage_bytes(site, next_needs))
         self._custody.short_of_room = {
             name: reason for name, needs in next_needs.items() if (reason := self._reason(running[name], needs))
         }

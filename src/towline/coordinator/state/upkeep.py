@@ -53,7 +53,6 @@ class Upkeep:
     def probed(self, site: str, result: Usage | StoreError) -> None:
         context, storage, chores = self._context, self._custody.storage[site], self._chores[site]
         chores.probing = False
-        storage.probes += 1
         was_reachable, before, old_fault = storage.reachable, storage.usage, storage.fault
         if isinstance(result, Usage) and result.servers_up:
             storage.usage, storage.down_since_s, storage.measured_since_s = result, None, chores.probing_after_s

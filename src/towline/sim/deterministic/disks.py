@@ -15,6 +15,7 @@ class Disk:
     """Implements `Blobs`, and is the path of the index as well."""
 
     inline_below_bytes = 512
+    checks_itself = False
 
     def __init__(self, kernel: Kernel, archive: dict[Digest, bytes], on_deleted: Callable[[set[Digest]], None]) -> None:
         self._kernel, self._archive, self._on_deleted = kernel, archive, on_deleted

@@ -27,6 +27,7 @@ class Blobs(Protocol):
     """A blob's name ends in `DIGEST.NONCE` and is never used twice, so a deletion cannot hit a newer copy."""
 
     inline_below_bytes: int  # smaller chunks are kept in the index
+    checks_itself: bool  # it finds silent damage on its own, and reads cost money
 
     def write(self, digest: Digest, data: Data) -> tuple[str, str]:
         """Returns the blob's name and stamp. It is durable after `settle`."""
@@ -92,6 +93,7 @@ class DiskBlobs:
     """New files go to one directory at a time, so that one fsync of it covers a whole batch."""
 
     inline_below_bytes = 128 << 10
+    checks_itself = False
 
     def __init__(self, path: Path) -> None:
         self._path = path

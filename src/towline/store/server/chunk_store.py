@@ -19,13 +19,14 @@ import itertools
 import logging
 import sqlite3
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from msgspec.structs import astuple
 
+from towline.host.clock import now_s
 from towline.host.tasks import batches, for_each, uninterrupted
 from towline.protocol.base import Digest
 from towline.protocol.store import Hold
@@ -37,6 +38,7 @@ from towline.store.server.index import Index
 _DISK_THREADS = 24
 _ROWS_AT_ONCE = 256
 _INSERT_ATTEMPTS = 5
+_TRUSTED_S, _MOST_TRUSTED = 6 * 3600.0, 1 << 20  # a hash check is relied on for one to two such periods
 _HOLD = "INSERT OR IGNORE INTO held VALUES (?, ?, ?, ?)"
 _INSERT = "INSERT OR IGNORE INTO chunks VALUES (?, ?, ?, ?, ?)"
 _REPLACE = "UPDATE chunks SET blob = ?, stamp = ?, data = ? WHERE digest = ? AND blob IS ?"
@@ -93,6 +95,9 @@ class ChunkStore:
         self._threads = ThreadPoolExecutor(_DISK_THREADS, "disk")
         self.collector = Collector(self.index, self._delete_garbage)
         self.is_sure = False
+        self.has_seen_damage = suspect
+        self._hashed = set[Digest](), set[Digest]()  # lately, and a while before that
+        self._hashed_since_s = now_s()
         self.unreadable: dict[Digest, _Finding] = {}
         self._dying: Counter[Digest] = Counter()
         self._changing: Counter[Digest] = Counter()  # their files are being written or deleted
@@ -163,16 +168,23 @@ class ChunkStore:
             finding = _Finding(row, damaged=True)
         return finding
 
-    def _check_copy(self, row: Row) -> _Finding:
-        """A blob is read again only if it has been rewritten, or could not be read. The scrub finds silent damage."""
+    def _check_copy(self, row: Row, rely: bool) -> _Finding:
+        """A blob is read again if it was rewritten or unreadable, or is to be relied on and was not hashed lately."""
         stamp = None
         if row.blob and row.owns_blob:
             with contextlib.suppress(OSError):
                 stamp = self._blobs.stamp(row.blob)
             is_plausible = isinstance(row.size, int) and 0 <= row.size <= MAX_CHUNK_BYTES
-            if stamp and stamp == row.stamp and is_plausible and row.digest not in self.unreadable:
+            is_trusted = not rely or self._blobs.checks_itself or any(row.digest in each for each in self._hashed)
+            if stamp and stamp == row.stamp and is_plausible and is_trusted and row.digest not in self.unreadable:
                 return _Finding(row)
-        return self._read_copy(row)._replace(data=None, new_stamp=None if stamp == row.stamp else stamp)
+        finding = self._read_copy(row, cached=False)
+        return finding._replace(data=finding.data and b"", new_stamp=None if stamp == row.stamp else stamp)
+
+    def _note_hashed(self, digests: Iterable[Digest]) -> None:
+        if len(self._hashed[0]) > _MOST_TRUSTED or now_s() > self._hashed_since_s + _TRUSTED_S:
+            self._hashed, self._hashed_since_s = (set(), self._hashed[0]), now_s()
+        self._hashed[0].update(digests)
 
     async def _act_on(self, findings: Sequence[_Finding]) -> None:
         for finding in findings:
@@ -182,6 +194,8 @@ class ChunkStore:
                 self.unreadable[finding.row.digest] = finding
             else:
                 self.unreadable.pop(finding.row.digest, None)
+        self._note_hashed(finding.row.digest for finding in findings if finding.row.blob and finding.data is not None)
+        self.has_seen_damage |= any(finding.damaged for finding in findings)
         gone = [finding.row for finding in findings if finding.absent or finding.damaged]
         stamps = [(each.new_stamp, *each.row[:3:2]) for each in findings if each.is_whole and each.new_stamp]
         with contextlib.suppress(StoreError):  # a full disk; what is gone reads as absent all the same
@@ -209,12 +223,15 @@ class ChunkStore:
         await self._act_on(findings)
         return {finding.row.digest: finding.data for finding in findings if finding.data is not None}
 
-    async def sizes(self, digests: Sequence[Digest]) -> dict[Digest, int]:
-        """Of those chunks that are here and look whole. Ask `doubt` about the others."""
+    async def sizes(self, digests: Sequence[Digest], *, rely: bool = False) -> dict[Digest, int]:
+        """Of those chunks that are here and look whole. Ask `doubt` about the others.
+
+        `rely`: the answer stands in for a write, or makes something count, so silent damage must not pass.
+        """
         sizes: dict[Digest, int] = {}
 
         async def check(batch: Sequence[Digest]) -> None:
-            findings = await self._off_loop(lambda: [self._check_copy(row) for row in self._rows(batch)])
+            findings = await self._off_loop(lambda: [self._check_copy(row, rely) for row in self._rows(batch)])
             await self._act_on(findings)
             sizes.update((finding.row.digest, finding.row.size) for finding in findings if finding.is_whole)
 
@@ -228,10 +245,10 @@ class ChunkStore:
         found = (row[0] for row in await self._off_loop(self.index.query, sql, digests))
         return [digest for digest in found if digest not in self._dying and digest not in self.unreadable]
 
-    async def claim(self, digests: Sequence[Digest], hold: Hold | None) -> dict[Digest, int]:
+    async def claim(self, digests: Sequence[Digest], hold: Hold | None, *, rely: bool = True) -> dict[Digest, int]:
         """Like `sizes`, and those chunks then stay as if they had just been written."""
         self.collector.touch(digests, hold)
-        sizes = await self.sizes(digests)
+        sizes = await self.sizes(digests, rely=rely)
         if hold is None or not sizes:
             return sizes
 
@@ -343,8 +360,9 @@ class ChunkStore:
             self.collector.touch(offered := [row.digest for row in rows], hold)
             duplicates = await self.index.change(insert)
             self.collector.note_added((Counter(offered) - Counter(row.digest for row in duplicates)).keys())
+            self._note_hashed({row.digest for row in rows if row.blob and proven} - {row.digest for row in duplicates})
             rows[:] = duplicates
-            whole = await self.sizes([row.digest for row in rows])  # a damaged copy must give way
+            whole = await self.sizes([row.digest for row in rows], rely=True)  # a damaged copy must give way
             spare = [row for row in rows if row.digest in whole]
             blocked = [row for row in rows if row.digest not in whole and row.digest in self.unreadable]
             rows[:] = [row for row in rows if row.digest not in whole and row.digest not in self.unreadable]

@@ -133,7 +133,8 @@ class Requests:
             await self._fence.admit_hold(request.hold)
         match request:
             case Claim():
-                sizes = await self._store.claim(request.digests, request.hold)
+                rely = request.hold is not None or peer.site == self._site  # another site hashes what it fetches
+                sizes = await self._store.claim(request.digests, request.hold, rely=rely)
                 self._forward(sizes, request.hold, request.copy_to)
                 doubts = filter(self._store.doubt, request.digests if request.with_doubts else ())
                 return dict.fromkeys(doubts, IN_DOUBT) | sizes

@@ -35,6 +35,7 @@ def _as_os_error() -> Iterator[None]:
 
 class S3Blobs:
     inline_below_bytes = 0  # the bucket alone must be enough to rebuild the server
+    checks_itself = True
 
     def __init__(self, url: str, endpoint: str | None, server: str) -> None:
         parts = urlsplit(url)

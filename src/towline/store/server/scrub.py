@@ -22,16 +22,25 @@ def _rest_leases(store: ChunkStore) -> float:
     return min(max(leases, _LEAST_REST_LEASES), _MOST_REST_LEASES)
 
 
+async def _rest(store: ChunkStore, lease_s: float, metered: bool) -> None:
+    """A restart does not begin it again. Damage ends it early, since where there is some there is often more."""
+    index = store.index
+    while index.facts.get("rested_leases", 0) < (_MOST_REST_LEASES if metered else _rest_leases(store)):
+        await asyncio.sleep(_LEAST_REST_LEASES * lease_s)
+        if store.has_seen_damage and not metered:
+            break
+        await index.put_fact("rested_leases", index.facts.get("rested_leases", 0) + _LEAST_REST_LEASES)
+    store.has_seen_damage = False
+    await index.note("rested_leases", 0)
+
+
 async def scrub(store: ChunkStore, lease_s: float, *, metered: bool) -> None:
     """`metered`: reads cost money, and the service checks its own disks, so passes are a week apart."""
     after = store.index.facts.get("scrubbed_to", "")
     while True:
         try:
             if not after:
-                rested_leases = 0
-                while rested_leases < (_MOST_REST_LEASES if metered else _rest_leases(store)):
-                    await asyncio.sleep(_LEAST_REST_LEASES * lease_s)
-                    rested_leases += _LEAST_REST_LEASES
+                await _rest(store, lease_s, metered)
                 await store.index.check()
             digests = await store.digests_after(after, _CHUNKS_PER_STEP)
             for digest in digests:
