@@ -239,3 +239,14 @@ def test_a_worker_is_charged_from_its_launch_and_has_its_whole_set_up_time():
     while rig.pilots["p"].state == "queued":
         rig.advance(1)
     assert abs(rig.pilots["p"].launched_ago_s - (rig.now_s - launched_s)) < 2
+
+
+def test_a_silence_is_reported_within_a_lease_and_so_is_its_end():
+    rig = Rig()
+    rig.run_pilot("p")
+    rig.beating.clear()
+    rig.advance(0.75 * TIMING.lease_s)
+    assert rig.pilots["p"].state == "running" and rig.pilots["p"].silent_for_s > TIMING.lease_s / 2
+    rig.beating.add(("p", 0))
+    rig.advance(TIMING.lease_s / 2)
+    assert rig.pilots["p"].silent_for_s is None

@@ -174,6 +174,8 @@ class SiteStatus(Record):
     useful_slot_s: float = 0.0
     stored_bytes: int = 0
     sent_bytes: int = 0
+    cost: float = 0.0  # of its slot-hours and of `sent_bytes`, at the deployment's prices
+    bottleneck: str | None = None  # how its storage, uplink or quota holds jobs back, and what would help
 
 
 class PilotStatus(Record):

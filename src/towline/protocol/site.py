@@ -41,6 +41,7 @@ class PilotNews(Record):
     launched_ago_s: float | None = None  # since the site began to charge for its nodes, joined or not
     ends_in_s: float | None = None  # until its wall limit or, once warned, its kill
     warned: bool = False
+    silent_for_s: float | None = None  # one of its proxies, if that is so long that it may be dead
     end: PilotEnd | None = None
     detail: str = ""
 

@@ -36,6 +36,7 @@ class Pilot:
     starting_at_s: float | None = None
     deadline_s: float | None = None
     kill_at_s: float | None = None  # once warned
+    is_quiet: bool = False  # as last reported
     end: PilotEnd | None = None
     detail: str = ""
 
@@ -76,6 +77,7 @@ class Pilot:
             launched_ago_s=None if self.launched_at_s is None else now_s - self.launched_at_s,
             ends_in_s=max(0.0, ends_at_s - now_s) if running and ends_at_s is not None else None,
             warned=self.kill_at_s is not None,
+            silent_for_s=self.silence_s(now_s) if self.is_quiet else None,
             end=self.end,
             detail=self.detail,
         )

@@ -3,6 +3,7 @@
 - A pilot runs once all its proxies have joined, whatever the queue says or fails to say.
 - While heartbeats flow, only the queue's explicit word ends it, and not before a kill that it was warned of.
 - A silent pilot ends as soon as anything explains the silence, and after `patience_s` if nothing does.
+  The coordinator hears of the silence sooner, and moves the jobs that have less to lose than to wait.
 - That a pilot has ended is no proof that its processes have. Only the end of a lifeline is.
 """
 
@@ -155,6 +156,9 @@ class Pilots:
             detail = f"it started, but only {len(pilot.nodes)} of its proxies reached the agent"
         else:
             self.wants_poll |= quiet and bool(pilot.nodes)
+            if pilot.state == "running" and pilot.is_quiet != quiet:
+                pilot.is_quiet = quiet
+                self._on_change(pilot)
             return
         self.end(pilot, self._likely_end(pilot, now_s), detail, now_s)
 
