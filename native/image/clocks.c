@@ -1,49 +1,52 @@
-/* Clocks. Those that count from a boot or from a process's start go on from where they stood at the cut. */
+/* Clocks. Those that count from a boot go on from where they stood at the cut. The proxy gives all processes of a rank
+ * the same offsets, also those that start after the move (pilot/image/clocks.py). cpu_time.c has those of processor
+ * time. */
 #include "internal.h"
 #include <elf.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
-#include <sys/resource.h>
+#include <sys/sysinfo.h>
 #include <sys/time.h>
 
-enum { CLOCKS = CLOCK_BOOTTIME + 1 };
+enum { CLOCKS = CLOCK_BOOTTIME_ALARM + 1, MAX_VDSO_PARTS = 4 };
 /* In the order of VDSO_CALLS in layout.py. */
 static const char *const VDSO_NAMES[VDSO_CALLS] = {"__vdso_clock_gettime", "__vdso_gettimeofday", "__vdso_time",
                                                    "__vdso_getcpu",        "__vdso_clock_getres", "__vdso_getrandom"};
+/* The rank's file in the run directory, which exists once the rank has been restored. */
+static struct {
+    long offsets_ns[CLOCKS];                /* the program's clock minus this host's */
+    long vdso_part_bytes[MAX_VDSO_PARTS];   /* the mappings of this kernel's vDSO, with the code last; then zeros */
+} rank_clocks;
+_Static_assert(sizeof rank_clocks == 14 * 8, "pilot/image/clocks.py has the same layout");
+
 long vdso_length;
-TLS volatile int in_vdso_relay;
+int rank_has_moved;
+TLS volatile int in_vdso_relay, next_reading_is_hosts;
 static long first_vdso[VDSO_CALLS];
 static volatile long host_vdso[VDSO_CALLS];
-static long at_cut_ns[CLOCKS], offsets_ns[CLOCKS]; /* the program's clock minus this host's */
-static TLS long thread_offset_ns;
-static struct rusage usage_at_cut, earlier_usage;
 
-static long offset_ns(unsigned clock) {
-    return clock == CLOCK_THREAD_CPUTIME_ID ? thread_offset_ns : clock < CLOCKS ? offsets_ns[clock] : 0;
+long clock_offset_ns(clockid_t clock) {
+    if (clock < 0 || clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID)
+        return cpu_offset_ns(&clock);
+    return clock < CLOCKS ? rank_clocks.offsets_ns[clock] : 0;
 }
 
-static struct timespec shifted(struct timespec t, long ns) {
-    t.tv_sec += ns / 1000000000, t.tv_nsec += ns % 1000000000;
-    if (t.tv_nsec < 0) t.tv_sec--, t.tv_nsec += 1000000000;
-    if (t.tv_nsec >= 1000000000) t.tv_sec++, t.tv_nsec -= 1000000000;
-    return t;
-}
-
-static long kernel_ns(clockid_t clock) {
-    struct timespec now;
+long kernel_ns(clockid_t clock) {
+    struct timespec now = {0};
     SYS(clock_gettime, clock, &now);
     return to_ns(&now);
 }
 
+long program_ns(clockid_t clock) { return kernel_ns(clock) + clock_offset_ns(clock); }
+
 long host_ns(clockid_t clock) {
     struct timespec now;
     clock_gettime(clock, &now);
-    return to_ns(&now) - offset_ns(clock);
+    return to_ns(&now) - clock_offset_ns(clock);
 }
 
-long thread_cpu_ns(void) { return kernel_ns(CLOCK_THREAD_CPUTIME_ID) + thread_offset_ns; }
-
-/* A program that spins on a clock is nearly always inside the vDSO, where it cannot be parked. So it parks on return. */
+/* A program that spins on a clock is nearly always inside the vDSO, where it cannot be parked. So it parks on
+ * return. */
 #define THEN_PARK(call) ({ \
     __auto_type result = (call); \
     if (cut_deferred && !no_cut_depth) SYS(tgkill, SYS(getpid), SYS(gettid), SIG_PARK); \
@@ -52,66 +55,71 @@ EXPORT int clock_gettime(clockid_t clock, struct timespec *now) { return THEN_PA
 EXPORT int gettimeofday(struct timeval *now, void *zone) { return THEN_PARK(NEXT(gettimeofday)(now, zone)); }
 EXPORT time_t time(time_t *now) { return THEN_PARK(NEXT(time)(now)); }
 
-/* Fortran's CPU_TIME reads this. */
-EXPORT int getrusage(__rusage_who_t who, struct rusage *usage) {
-    shim_enter();
-    int result = NEXT(getrusage)(who, usage);
-    if (result == 0 && who == RUSAGE_SELF) {
-        timeradd(&usage->ru_utime, &earlier_usage.ru_utime, &usage->ru_utime);
-        timeradd(&usage->ru_stime, &earlier_usage.ru_stime, &usage->ru_stime);
-    }
-    shim_leave();
+EXPORT int sysinfo(struct sysinfo *info) {
+    int result = NEXT(sysinfo)(info);
+    if (result == 0 && shim_active()) info->uptime = (program_ns(CLOCK_BOOTTIME) + NS_PER_S - 1) / NS_PER_S;
     return result;
 }
 
-void note_clocks(void) {
-    for (int clock = 0; clock < CLOCKS; clock++) at_cut_ns[clock] = kernel_ns(clock) + offsets_ns[clock];
-    getrusage(RUSAGE_SELF, &usage_at_cut);
+/* ---- deadlines ---- */
+
+struct timespec to_host_time(clockid_t clock, const struct timespec *instant) {
+    if ((unsigned long)instant->tv_nsec >= NS_PER_S || (unsigned long)instant->tv_sec > 1L << 32) return *instant;
+    long ns = to_ns(instant) - clock_offset_ns(clock);
+    return from_ns(ns > 0 ? ns : 1);
 }
 
-/* A deadline goes to the kernel in host time. libc retries a broken wait through the same pointer, so a restore
- * corrects the wait in progress by rewriting this copy. */
-static TLS struct { struct timespec program, host; clockid_t clock; } waiting;
+/* libc repeats a wait through the same pointer after a false wake-up, so a restore rewrites this copy. */
+static TLS struct {
+    struct timespec program, host;
+    clockid_t clock;
+} waiting;
 
 const struct timespec *host_deadline(clockid_t clock, const struct timespec *deadline) {
-    if ((unsigned long)deadline->tv_nsec >= 1000000000 || deadline->tv_sec > 1L << 40) return deadline;
+    if (!deadline || clock == CLOCK_REALTIME) return deadline;
     shim_enter();
-    waiting.program = *deadline, waiting.clock = clock;
-    waiting.host = shifted(*deadline, -offset_ns(clock));
-    if (waiting.host.tv_sec < 0) waiting.host = (struct timespec){0};
+    waiting.program = *deadline;
+    waiting.clock = clock;
+    waiting.host = to_host_time(clock, deadline);
     shim_leave();
     return &waiting.host;
 }
 
-void resume_thread_clocks(long cpu_ns) {
-    thread_offset_ns = cpu_ns - kernel_ns(CLOCK_THREAD_CPUTIME_ID);
-    host_deadline(waiting.clock, &waiting.program);
-}
+void resume_deadline(void) { waiting.host = to_host_time(waiting.clock, &waiting.program); }
 
-/* ---- the vDSO: libc keeps pointers into the first host's, whose copy becomes a table of jumps to this host's ---- */
+/* ---- the vDSO: libc keeps pointers into the first one, whose copy becomes a table of jumps to this host's ---- */
 
 static long relay(int which, long a, long b, long c) {
     static const int SYSTEM_CALLS[] = {SYS_clock_gettime, SYS_gettimeofday, SYS_time, SYS_getcpu, SYS_clock_getres};
     in_vdso_relay++;
+    atomic_signal_fence(memory_order_seq_cst);
+    long offset_ns = 0;
+    if (which == 0) {
+        clockid_t clock = a;
+        offset_ns = clock < 0 ? cpu_offset_ns(&clock) : clock_offset_ns(clock);
+        if (next_reading_is_hosts) offset_ns = 0;
+        next_reading_is_hosts = 0;
+        a = clock;
+    }
     long (*call)(long, long, long) = (void *)host_vdso[which];
     long result = call ? call(a, b, c) : raw_syscall(SYSTEM_CALLS[which], a, b, c, 0, 0, 0);
-    if (which == 0 && (int)result == 0) *(struct timespec *)b = shifted(*(struct timespec *)b, offset_ns(a));
+    if (offset_ns && (int)result == 0) *(struct timespec *)b = from_ns(to_ns((void *)b) + offset_ns);
     atomic_signal_fence(memory_order_seq_cst);
     in_vdso_relay--;
     return result;
 }
 
 #define RELAY(i) static long relay##i(long a, long b, long c) { return relay(i, a, b, c); }
-RELAY(0) RELAY(1) RELAY(2) RELAY(3) RELAY(4)
+RELAY(0)
+RELAY(1)
+RELAY(2)
+RELAY(3)
+RELAY(4)
 /* The state of the vDSO's generator belonged to the old kernel. */
 static long relay_getrandom(long buffer, long size, long flags) { return SYS(getrandom, buffer, size, flags); }
 
-void resume_clocks(const long *entries) {
+static void install_relays(const long *entries) {
     void *relays[VDSO_CALLS] = {relay0, relay1, relay2, relay3, relay4, relay_getrandom};
-    for (int clock = 0; clock < CLOCKS; clock++)
-        if (clock != CLOCK_REALTIME && clock != CLOCK_REALTIME_COARSE)
-            offsets_ns[clock] = at_cut_ns[clock] - kernel_ns(clock);
-    earlier_usage = usage_at_cut;
     SYS(mprotect, report.vdso, vdso_length, PROT_READ | PROT_WRITE);
     for (int i = 0; i < VDSO_CALLS; i++) {
         struct __attribute__((packed)) { short load_rax; void *target; short jump_rax; } jump = {
@@ -120,6 +128,36 @@ void resume_clocks(const long *entries) {
         if (first_vdso[i]) memcpy((void *)first_vdso[i], &jump, sizeof jump);
     }
     SYS(mprotect, report.vdso, vdso_length, PROT_READ | PROT_EXEC);
+}
+
+/* For a program that starts after a move: puts the vDSO elsewhere and a copy in its place, as a restore would. */
+static void move_vdso_aside(void) {
+    const long *part_bytes = rank_clocks.vdso_part_bytes;
+    long total_bytes = 0;
+    long code_bytes = 0;
+    for (int i = 0; i < MAX_VDSO_PARTS && part_bytes[i]; i++) total_bytes += code_bytes = part_bytes[i];
+    long from = report.vdso + code_bytes - total_bytes;
+    long to = SYS(mmap, 0, total_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+    long shift = to - from;
+    for (int i = 0; i < MAX_VDSO_PARTS && part_bytes[i]; from += part_bytes[i++])
+        if (to < 0 || SYS(mremap, from, part_bytes[i], part_bytes[i], MREMAP_MAYMOVE | MREMAP_FIXED, from + shift) < 0)
+            give_up("towline: a new process could not be given its rank's clocks\n");
+    SYS(mmap, report.vdso, code_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1);
+    memcpy((void *)report.vdso, (void *)(report.vdso + shift), code_bytes);
+    long entries[VDSO_CALLS];
+    for (int i = 0; i < VDSO_CALLS; i++) entries[i] = first_vdso[i] ? first_vdso[i] + shift : 0;
+    install_relays(entries);
+}
+
+static void load_rank_clocks(void) {
+    char path[64];
+    put_decimal(stpcpy(path, RUN_DIR "/clocks-"), (unsigned)shim_rank());
+    rank_has_moved = read_file(path, &rank_clocks, sizeof rank_clocks) == sizeof rank_clocks;
+}
+
+void resume_clocks(const long *entries) {
+    load_rank_clocks();
+    install_relays(entries);
 }
 
 void set_up_clocks(void) {
@@ -135,4 +173,8 @@ void set_up_clocks(void) {
                 if (!strcmp(vdso + sections[s->sh_link].sh_offset + symbols[n].st_name, VDSO_NAMES[i]))
                     first_vdso[i] = report.vdso + symbols[n].st_value;
     }
+    load_rank_clocks();
+    if (!rank_has_moved) return;
+    move_vdso_aside();
+    load_earlier_usage();
 }

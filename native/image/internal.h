@@ -9,6 +9,7 @@
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/resource.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -29,6 +30,11 @@ enum { SIG_PARK = SIGURG };
 enum { RUN_DIR_FD = 1023, MAX_HIDDEN_FD = 65536, MAX_EXCLUDED = 2048, VDSO_CALLS = 6, XSAVE_PARTS = 8 };
 #define RUN_DIR "/proc/self/fd/1023"
 
+static inline int fail_with(int error) {
+    errno = error;
+    return -1;
+}
+
 /* What a parked process tells the proxy that /proc cannot. Mirrored in layout.py. */
 extern struct report {
     long scratch[4]; /* for the results of the proxy's system calls */
@@ -36,30 +42,73 @@ extern struct report {
     unsigned char hidden_fds[MAX_HIDDEN_FD / 8];
     struct range { _Atomic long start; long length; } excluded[MAX_EXCLUDED];
 } report;
+_Static_assert(offsetof(struct report, excluded) == 32 + 8 * 8 + 8192, "REPORT in pilot/image/layout.py is the same");
 
 /* What the proxy tells a restored process. Mirrored in layout.py. */
 struct handover { long vdso[VDSO_CALLS], restorer, restorer_length; };
 
-/* A parked thread. It lies on that thread's stack, just below the signal frame. */
-struct thread {
-    struct thread *next;
-    _Atomic int released;
-    int tid, is_main;
-    ucontext_t *frame;
-    long fs, robust_list, robust_length, cpu_ns;
-    int *cached_tid;
-    char name[16];
-};
+struct thread; /* in continuation.h */
 
 /* Where a processor puts each set of registers in a signal frame. */
 struct xsave_layout { unsigned offset[XSAVE_PARTS], size[XSAVE_PARTS]; };
 
 /* shim.c */
-extern TLS volatile int no_cut_depth, cut_deferred, can_be_parked;
+extern TLS volatile int no_cut_depth, cut_deferred;
 extern volatile int restores;
 void map_page(void);
 void run_hooks(void);
 const char *variable(char *const *env, const char *prefix);
+
+/* text.c */
+char *put_decimal(char *out, unsigned long number); /* returns the end of the text */
+long read_file(const char *path, void *room, long room_bytes);
+const char *find_in_file(const char *path, const char *key, char *room, long room_bytes); /* what follows, or "" */
+_Noreturn void give_up(const char *reason);
+
+/* call_number.c */
+enum { UNKNOWN_CALL = -1, SYSCALL_BYTES = 2 };
+long call_number(const greg_t *registers); /* of the system call that has just returned */
+int is_readable(unsigned long address);
+
+/* continuation.c: what a wrapper knows of the call in progress and its registers do not say. Zeros: nothing. */
+extern TLS volatile struct wait_note { long began_ns, call_plus_one; } wait_note;
+#define TIMED(has_limit, call) ({ \
+    struct timespec began = {0}; \
+    if (has_limit) clock_gettime(CLOCK_MONOTONIC, &began); \
+    wait_note.began_ns = to_ns(&began); \
+    __auto_type outcome = (call); \
+    wait_note.began_ns = 0; \
+    outcome; })
+
+/* direct_calls.c */
+int is_monotonic_futex_wait(int operation);
+
+/* stacks.c */
+extern TLS volatile int is_prepared;
+void set_up_stacks(void);
+/* Makes the calling thread ready to be parked, once. Inside the park handler it is given the signal's frame. */
+void prepare_thread(ucontext_t *frame);
+typedef void signal_runner(int signal, siginfo_t *info, ucontext_t *frame);
+/* The last thing that a signal handler does. It calls `run` on the stack that the kernel would have chosen without
+ * us. */
+void run_on_program_stack(signal_runner *run, int signal, siginfo_t *info, ucontext_t *frame, int handler_flags);
+
+/* pending.c */
+unsigned long signals_pending_for(int tid);
+void take_pending_signals(struct thread *self);
+void put_back_pending_signals(struct thread *self);
+
+/* settings.c */
+struct thread_settings {
+    char name[16];
+    int parent_death_signal, personality, nice, policy;
+    long gs, timer_slack_ns;
+};
+void note_thread_settings(struct thread_settings *settings);
+void resume_thread_settings(const struct thread_settings *settings);
+void note_process_settings(void);
+void resume_process_settings(void);
+void resume_interval_timers(void);
 
 /* park.c */
 extern _Atomic(struct thread *) parked_threads;
@@ -74,12 +123,10 @@ static inline unsigned long registers_used(const ucontext_t *frame) {
 /* resume.c */
 extern struct xsave_layout xsave_layout;
 void set_up_resuming(void);
-void note_process(void);
 int finish_return(ucontext_t *fresh);
 _Noreturn void return_through(ucontext_t *frame, struct xsave_layout layout);
 
 /* signals.c */
-extern TLS volatile unsigned our_interruptions, program_interruptions;
 void set_up_signals(void);
 int host_signal(int signal);
 int program_signal(int signal);
@@ -88,14 +135,11 @@ void allow_parking(int how);
 unsigned long block_signals(void);
 void restore_signals(unsigned long mask);
 #define HOST_SIGNALS(set) host_signals(set, &(sigset_t){0})
-/* Repeats a blocking call for as long as only parking breaks it. `broken` may look at `result`. */
-#define UNBROKEN(call, broken) ({ \
-    long result; \
-    unsigned ours, programs = program_interruptions; \
-    do ours = our_interruptions, result = (call); \
-    while ((broken) && ours != our_interruptions && programs == program_interruptions); \
-    result; })
-#define EINTR_IN_ERRNO (result < 0 && errno == EINTR)
+/* Turns the sender's id into the one that the program knows, and marks it so that this is done only once. */
+void fix_sender(siginfo_t *info);
+
+/* signal_requests.c */
+void to_host_event(struct sigevent *event);
 
 /* pids.c */
 void load_pids(void);
@@ -119,21 +163,34 @@ void avoid_cached_tids(void);
 void forget_revival(void);
 
 /* clocks.c */
-extern TLS volatile int in_vdso_relay;
+static const long NS_PER_S = 1000000000;
+extern TLS volatile int in_vdso_relay, next_reading_is_hosts;
 extern long vdso_length;
+extern int rank_has_moved;
 void set_up_clocks(void);
-void note_clocks(void);
 void resume_clocks(const long *host_vdso);
-long thread_cpu_ns(void);
-void resume_thread_clocks(long cpu_ns);
+void resume_deadline(void);
+long clock_offset_ns(clockid_t clock); /* the program's clock minus this host's */
+long program_ns(clockid_t clock);      /* these two make a system call, and never park */
+long kernel_ns(clockid_t clock);
 long host_ns(clockid_t clock);
+struct timespec to_host_time(clockid_t clock, const struct timespec *instant);
 const struct timespec *host_deadline(clockid_t clock, const struct timespec *deadline);
-static inline long to_ns(const struct timespec *t) { return t->tv_sec * 1000000000L + t->tv_nsec; }
+static inline long to_ns(const struct timespec *t) { return t->tv_sec * NS_PER_S + t->tv_nsec; }
+static inline struct timespec from_ns(long ns) { return (struct timespec){ns / NS_PER_S, ns % NS_PER_S}; }
+
+/* cpu_time.c */
+struct thread_clocks { long cpu_ns; struct rusage usage; };
+long cpu_offset_ns(clockid_t *clock); /* also changes a restored thread's clock to the one that this kernel knows */
+void load_earlier_usage(void);
+void note_child_collected(int program_pid, struct rusage *usage);
+void note_thread_clocks(struct thread_clocks *clocks);
+void note_process_clocks(void);
+void resume_process_clocks(void);
+void resume_thread_clocks(const struct thread *thread);
 
 /* waits.c */
-long end_of(const struct timespec *limit); /* 0: never */
-const struct timespec *time_until(long end_ns, struct timespec *left);
-#define UNTIL(end_ns) time_until(end_ns, &(struct timespec){0})
+void set_up_waits(void);
 
 /* cpuid.c */
 extern int cpuid_masked;

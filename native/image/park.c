@@ -1,6 +1,6 @@
 /* Parking. The thread that takes the proxy's signal gathers the others in the signal handler, and then runs the
  * proxy's system calls until the proxy hangs up. The proxy repeats its signal, so any step here may give up. */
-#include "internal.h"
+#include "continuation.h"
 #include "puppet.h"
 #include <asm/prctl.h>
 #include <dirent.h>
@@ -8,103 +8,148 @@
 #include <sys/prctl.h>
 #include <sys/un.h>
 
-/* There is a limit because a thread in a no-cut section may need a lock that a parked thread holds. */
+/* There is a limit because a thread that cannot be parked yet may need a lock that a parked thread holds. */
 static const long GATHER_LIMIT_NS = 1500000000;
+/* After giving up, the process runs for this long, counted from the next signal. That signal is already pending, and if
+ * it started another attempt, the thread that holds the lock would never run one more instruction. */
+static const long RUN_BEFORE_RETRY_NS = 20000000;
+enum { FROM_NEXT_SIGNAL = -1 };
+static volatile long next_attempt_ns;
 /* It exists only while the proxy is parking processes. */
 static const struct sockaddr_un proxy = {AF_UNIX, RUN_DIR "/image.sock"};
 
 _Atomic(struct thread *) parked_threads; /* null unless some thread is gathering */
 TLS volatile unsigned long outer_registers_used;
 
+static void give_order(struct thread *thread, int order) {
+    thread->order = order;
+    SYS(futex, &thread->order, FUTEX_WAKE_PRIVATE, 1);
+}
+
 void wait_for_release(struct thread *self) {
-    while (!self->released) SYS(futex, &self->released, FUTEX_WAIT_PRIVATE, 0);
+    for (int order; (order = self->order) != GO_ON;) {
+        if (order == STAY_PARKED) {
+            SYS(futex, &self->order, FUTEX_WAIT_PRIVATE, STAY_PARKED);
+        } else {
+            take_pending_signals(self);
+            give_order(self, STAY_PARKED);
+        }
+    }
 }
 
 void release_threads(void) {
     for (struct thread *t = atomic_exchange(&parked_threads, 0), *next; t; t = next) {
         next = t->next;
-        t->released = 1;
-        SYS(futex, &t->released, FUTEX_WAKE_PRIVATE, 1);
+        give_order(t, GO_ON);
     }
 }
 
 static void note_thread(struct thread *self) {
-    unsigned long pending = 0;
     self->tid = SYS(gettid);
     self->is_main = self->tid == SYS(getpid);
-    self->cpu_ns = thread_cpu_ns();
     SYS(arch_prctl, ARCH_GET_FS, &self->fs);
     SYS(get_robust_list, 0, &self->robust_list, &self->robust_length);
     SYS(prctl, PR_GET_TID_ADDRESS, &self->cached_tid);
-    SYS(prctl, PR_GET_NAME, self->name);
-    SYS(rt_sigpending, &pending, sizeof pending);
-    __sync_fetch_and_or(&report.pending_signals, pending);
+    note_thread_settings(&self->settings);
+    note_thread_clocks(&self->clocks);
     __sync_fetch_and_or(&report.registers_used, registers_used(self->frame) | outer_registers_used);
 }
 
 /* Signals each thread that is not parked yet, and counts them. */
 static int signal_running_threads(void) {
     char entries[1024];
-    long dir = SYS(open, "/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC), size, running = dir < 0;
-    while ((size = SYS(getdents64, dir, entries, sizeof entries)) > 0)
+    long dir = SYS(open, "/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    long running = dir < 0;
+    for (long size; (size = SYS(getdents64, dir, entries, sizeof entries)) > 0;) {
         for (struct dirent64 *e = (void *)entries; (char *)e < entries + size; e = (void *)e + e->d_reclen) {
             int tid = atoi(e->d_name);
             struct thread *t = parked_threads;
             while (t && t->tid != tid) t = t->next;
-            if (tid && !t) running++, SYS(tgkill, SYS(getpid), tid, SIG_PARK);
+            if (!tid || t) continue;
+            running++;
+            SYS(tgkill, SYS(getpid), tid, SIG_PARK);
         }
+    }
     SYS(close, dir);
     return running;
 }
 
 static int gather(void) {
-    long limit = host_ns(CLOCK_MONOTONIC) + GATHER_LIMIT_NS;
+    long limit_ns = program_ns(CLOCK_MONOTONIC) + GATHER_LIMIT_NS;
     /* Twice, because a listing can miss a thread that is being born. */
     for (int quiet = 0; quiet < 2;) {
         quiet = signal_running_threads() ? 0 : quiet + 1;
-        if (!quiet && host_ns(CLOCK_MONOTONIC) > limit) return 0;
+        if (!quiet && program_ns(CLOCK_MONOTONIC) > limit_ns) return 0;
         if (!quiet) SYS(nanosleep, &((struct timespec){0, 100000}));
     }
     return 1;
 }
 
-static void lead(void) {
+/* Only now, since a thread that still ran could have signalled one that was parked. */
+static void collect_pending_signals(struct thread *self) {
+    unsigned long any = 0;
+    SYS(rt_sigpending, &any, sizeof any);
+    if (any & ~BIT(SIG_PARK)) take_pending_signals(self);
+    for (struct thread *t = parked_threads; t; t = t->next) {
+        if (t == self || !signals_pending_for(t->tid)) continue;
+        give_order(t, TAKE_PENDING_SIGNALS);
+        while (t->order == TAKE_PENDING_SIGNALS) SYS(futex, &t->order, FUTEX_WAIT_PRIVATE, TAKE_PENDING_SIGNALS);
+    }
+}
+
+static void lead(struct thread *self) {
     if (gather()) {
+        collect_pending_signals(self);
         long channel = report.channel = SYS(socket, AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC);
-        note_process();
+        report.brk = SYS(brk);
+        note_process_settings();
+        note_process_clocks();
         if (SYS(connect, channel, &proxy, sizeof proxy) == 0) {
             SYS(sendto, channel, &(long){(long)&report}, sizeof(long), MSG_NOSIGNAL);
             serve(channel);
         }
         SYS(close, channel);
+    } else {
+        next_attempt_ns = FROM_NEXT_SIGNAL;
     }
     report.pending_signals = report.registers_used = 0;
     release_threads();
 }
 
-static void on_park(int signal, siginfo_t *info, void *context) {
-    struct thread self = {.frame = context};
-    if (finish_return(context)) return;
-    our_interruptions++, can_be_parked = 1;
+static int is_time_for_attempt(void) {
+    long now_ns = program_ns(CLOCK_MONOTONIC);
+    if (next_attempt_ns == FROM_NEXT_SIGNAL) next_attempt_ns = now_ns + RUN_BEFORE_RETRY_NS;
+    return now_ns >= next_attempt_ns;
+}
+
+static void park(struct thread *self, const siginfo_t *info) {
     /* A gatherer's signal can outlast its cut, and must not start another. */
-    int may_lead = info->si_code != SI_TKILL || cut_deferred, error = errno;
-    if (no_cut_depth) return (void)(cut_deferred = 1);
-    cut_deferred = 0;
+    int may_lead = (info->si_code != SI_TKILL || cut_deferred) && is_time_for_attempt();
     /* The vDSO's code cannot be resumed on another kernel. */
-    if (in_vdso_relay || (unsigned long)(self.frame->uc_mcontext.gregs[REG_RIP] - report.vdso) < vdso_length)
-        return (void)(cut_deferred = 1);
-    if (SYS(access, proxy.sun_path, F_OK)) return;
-    note_thread(&self);
-    do self.next = parked_threads;
-    while ((self.next || may_lead) && !atomic_compare_exchange_weak(&parked_threads, &self.next, &self));
-    if (self.next) wait_for_release(&self);
-    else if (may_lead) lead();
+    unsigned long within_vdso = self->frame->uc_mcontext.gregs[REG_RIP] - report.vdso;
+    cut_deferred = no_cut_depth || in_vdso_relay || within_vdso < vdso_length;
+    if (cut_deferred || SYS(access, proxy.sun_path, F_OK)) return;
+    note_thread(self);
+    do self->next = parked_threads;
+    while ((self->next || may_lead) && !atomic_compare_exchange_weak(&parked_threads, &self->next, self));
+    if (self->next) wait_for_release(self);
+    else if (may_lead) lead(self);
+    put_back_pending_signals(self);
+}
+
+static void on_park(int signal, siginfo_t *info, void *frame) {
+    if (finish_return(frame)) return;
+    struct thread self = {.frame = frame};
+    int error = errno;
+    prepare_thread(frame);
+    note_interrupted_call(frame, &self.call);
+    park(&self, info);
+    continue_call(frame, &self.call);
     errno = error;
 }
 
 void set_up_parking(void) {
-    struct sigaction action = {.sa_sigaction = on_park, .sa_flags = SA_SIGINFO | SA_RESTART};
+    struct sigaction action = {.sa_sigaction = on_park, .sa_flags = SA_SIGINFO | SA_RESTART | SA_ONSTACK};
     memset(&action.sa_mask, -1, sizeof action.sa_mask); /* sigfillset would leave out libc's own signals */
     NEXT(sigaction)(SIG_PARK, &action, 0);
-    allow_parking(SIG_UNBLOCK);
 }

@@ -60,7 +60,7 @@ EXPORT int setpgid(pid_t pid, pid_t group) { return ATOMICALLY(NEXT(setpgid)(hos
 EXPORT int kill(pid_t pid, int signal) { return ATOMICALLY(NEXT(kill)(host_pid(pid), host_signal(signal))); }
 EXPORT int killpg(pid_t group, int signal) { return kill(-group, signal); }
 EXPORT int tgkill(pid_t pid, pid_t tid, int signal) {
-    return ATOMICALLY(syscall(SYS_tgkill, host_pid(pid), tid, host_signal(signal)));
+    return ATOMICALLY(NEXT(syscall)(SYS_tgkill, host_pid(pid), tid, host_signal(signal)));
 }
 EXPORT int sigqueue(pid_t pid, int signal, union sigval value) {
     return ATOMICALLY(NEXT(sigqueue)(host_pid(pid), host_signal(signal), value));
@@ -83,6 +83,8 @@ static long collect(idtype_t type, id_t id, siginfo_t *info, int options, struct
     long error = SYS(waitid, type, type == P_PID || type == P_PGID ? host_pid(id) : id, info, options, usage);
     info->si_pid = program_pid(info->si_pid);
     if (info->si_code != CLD_EXITED) info->si_status = program_signal(info->si_status);
+    int has_ended = info->si_code == CLD_EXITED || info->si_code == CLD_KILLED || info->si_code == CLD_DUMPED;
+    if (!error && info->si_pid && has_ended && !(options & WNOWAIT)) note_child_collected(info->si_pid, usage);
     return error;
 }
 

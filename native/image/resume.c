@@ -1,12 +1,10 @@
 /* Resuming. Once the proxy has rebuilt memory and descriptors, this brings back the threads, each of which then
  * returns from the signal that parked it. */
-#include "internal.h"
+#include "continuation.h"
 #include "puppet.h"
 #include <asm/prctl.h>
 #include <cpuid.h>
 #include <sched.h>
-#include <sys/prctl.h>
-#include <sys/time.h>
 
 extern const ptrdiff_t __rseq_offset __attribute__((weak));
 extern const unsigned __rseq_size __attribute__((weak));
@@ -14,19 +12,10 @@ enum { RSEQ_SIGNATURE = 0x53053053, LEGACY_REGISTER_BYTES = 416 };
 
 struct xsave_layout xsave_layout;
 static struct xsave_layout layout_at_cut;
-static struct { long word[4]; } actions[_NSIG];
-static struct itimerval interval_timers[3];
 static struct handover handover;
 static long channel;
 static _Atomic int reviving;
 static TLS struct { ucontext_t *volatile frame; struct xsave_layout layout; } returning;
-
-void note_process(void) {
-    for (int signal = 1; signal < _NSIG; signal++) SYS(rt_sigaction, signal, 0, &actions[signal], sizeof(long));
-    for (int which = 0; which < 3; which++) SYS(getitimer, which, &interval_timers[which]);
-    report.brk = SYS(brk);
-    note_clocks();
-}
 
 static void note_xsave_layout(void) {
     for (unsigned part = 2, unused; part < XSAVE_PARTS; part++)
@@ -74,7 +63,7 @@ static void finish_process(void) {
     SYS(sendto, channel, &(long){0}, sizeof(long), MSG_NOSIGNAL);
     serve(channel);
     SYS(close, channel);
-    for (int which = 0; which < 3; which++) SYS(setitimer, which, &interval_timers[which]);
+    resume_interval_timers();
     run_hooks();
     release_threads();
 }
@@ -85,15 +74,18 @@ static int revive(void *thread) {
     int error = errno;
     SYS(set_tid_address, self->cached_tid);
     SYS(set_robust_list, self->robust_list, self->robust_length);
-    SYS(prctl, PR_SET_NAME, self->name);
+    resume_thread_settings(&self->settings);
     if (&__rseq_size && __rseq_size)
         SYS(rseq, self->fs + __rseq_offset, __rseq_size < 32 ? 32 : __rseq_size, 0, RSEQ_SIGNATURE);
     note_revived(self);
-    resume_thread_clocks(self->cpu_ns);
+    resume_thread_clocks(self);
+    resume_deadline();
     no_cut_depth = 1; /* until finish_return: the thread is not back in the program yet */
     reviving--;
     if (self->is_main) finish_process();
     wait_for_release(self);
+    put_back_pending_signals(self);
+    continue_call(self->frame, &self->call);
     errno = error;
     return_through(self->frame, layout);
 }
@@ -106,7 +98,9 @@ __attribute__((optimize("no-stack-protector"))) static void resume(struct handov
     struct thread *first = parked_threads;
     while (!first->is_main) first = first->next;
     SYS(arch_prctl, ARCH_SET_FS, first->fs);
-    handover = *from_proxy, channel = fd, layout_at_cut = xsave_layout;
+    handover = *from_proxy;
+    channel = fd;
+    layout_at_cut = xsave_layout;
     restores++;
     report.pending_signals = report.registers_used = 0;
     memset(report.hidden_fds, 0, sizeof report.hidden_fds);
@@ -116,7 +110,8 @@ __attribute__((optimize("no-stack-protector"))) static void resume(struct handov
     map_page();
     load_pids();
     note_cached_tids();
-    for (int signal = 1; signal < _NSIG; signal++) SYS(rt_sigaction, signal, &actions[signal], 0, sizeof(long));
+    resume_process_clocks();
+    resume_process_settings();
     int flags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM | CLONE_SETTLS;
     for (struct thread *t = parked_threads; t; t = t->next) {
         reviving++;

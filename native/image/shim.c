@@ -8,7 +8,7 @@
 
 enum { FIRST_HIDDEN_FD = 900, MAX_HOOKS = 8, FIRST_NAP_NS = 2000000, LONGEST_NAP_NS = 128000000 };
 struct report report;
-TLS volatile int no_cut_depth, cut_deferred, can_be_parked;
+TLS volatile int no_cut_depth, cut_deferred;
 volatile int restores;
 static struct node_page *page;
 static void (*hooks[MAX_HOOKS])(void);
@@ -19,7 +19,8 @@ int shim_rank(void) { return report.rank; }
 int shim_level(void) { return page ? (int)page->level : 0; }
 const char *shim_run_dir(void) { return RUN_DIR; }
 
-/* The naps grow, since hundreds of waiting processes could otherwise take the core from the proxy that they wait for. */
+/* The naps grow, since hundreds of waiting processes could otherwise take the core from the proxy that they wait
+ * for. */
 void shim_await_lease(void) {
     for (long nap_ns = FIRST_NAP_NS; page && host_ns(CLOCK_BOOTTIME) >= page->lease_until_ns;) {
         SYS(nanosleep, &((struct timespec){0, nap_ns}));
@@ -31,7 +32,7 @@ void shim_await_lease(void) {
  * such a thread does is to use a file, which brings it here. */
 void shim_enter(void) {
     no_cut_depth++;
-    if (!can_be_parked) can_be_parked = 1, avoid_cached_tids(), allow_parking(SIG_UNBLOCK);
+    if (!is_prepared) prepare_thread(0);
 }
 
 void shim_leave(void) {
@@ -152,6 +153,9 @@ __attribute__((constructor)) static void set_up(int argc, char **argv, char **en
     report.rank = number ? atoi(number) : -1;
     map_page();
     if (!page) return;
+    set_up_stacks();
+    prepare_thread(0);
+    set_up_waits();
     load_pids();
     set_up_pins(variable(env, "TOWLINE_PINNED="));
     set_up_clocks();

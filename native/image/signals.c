@@ -1,13 +1,16 @@
 /* Keeps the batch queue's signals from the program. The kernel ignores the signals that queues send, and the program
  * gets a real-time signal in the place of each, so that those it sends itself still arrive. */
-#include "internal.h"
+#include "continuation.h"
 #include <sys/signalfd.h>
 
 /* Mirrored in layout.py. */
 static const int SHIELDED[] = {SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM, SIG_PARK};
 enum { SHIELDED_COUNT = sizeof SHIELDED / sizeof *SHIELDED, FIRST_STAND_IN = _NSIG - SHIELDED_COUNT };
 
-TLS volatile unsigned our_interruptions, program_interruptions;
+/* In si_errno, which Linux does not use: the sender's id is already the one that the program knows. Also in
+ * layout.py. */
+enum { SENDER_IS_FIXED = 0x546f776c };
+
 static TLS volatile unsigned lasting_interruptions;
 static struct sigaction program_actions[_NSIG];
 
@@ -39,9 +42,19 @@ static void to_program_signals(sigset_t *set) {
     }
 }
 
+void fix_sender(siginfo_t *info) {
+    int code = info->si_code;
+    if (info->si_errno == SENDER_IS_FIXED) return;
+    int names_sender = code == SI_USER || code == SI_QUEUE || code == SI_TKILL || code == SI_ASYNCIO;
+    if (info->si_signo != SIGCHLD && !names_sender) return;
+    info->si_pid = program_pid(info->si_pid);
+    info->si_errno = SENDER_IS_FIXED;
+}
+
 static void to_program_info(siginfo_t *info) {
-    if (info->si_signo == SIGCHLD || info->si_code == SI_USER || info->si_code == SI_QUEUE || info->si_code == SI_TKILL)
-        info->si_pid = program_pid(info->si_pid);
+    fix_sender(info);
+    if (info->si_errno == SENDER_IS_FIXED) info->si_errno = 0;
+    if (info->si_signo == SIGCHLD && info->si_code > CLD_EXITED) info->si_status = program_signal(info->si_status);
     info->si_signo = program_signal(info->si_signo);
 }
 
@@ -75,31 +88,39 @@ static void put_off(int signal, siginfo_t *info, ucontext_t *frame, struct sigac
     frame->uc_sigmask.__val[0] = -1, errno = error;
 }
 
-/* Every handler of the program runs below this one, which mends the signal's frame if a restore came in between. */
-static void deliver(int signal, siginfo_t *info, void *frame) {
+/* Mends the signal's frame if a restore came while the handler ran. */
+static void run_handler(int signal, siginfo_t *info, ucontext_t *frame) {
     int seen = restores;
     struct xsave_layout layout = xsave_layout;
     struct sigaction *action = &program_actions[program_signal(signal)];
     void (*handler)(int, siginfo_t *, void *) = action->sa_sigaction;
-    if (holding_handlers) return put_off(signal, info, frame, action);
-    if (signal == SIGSEGV && cpuid_masked) {
-        if (emulate_cpuid(info, frame)) return;
-        if (action->sa_flags & SA_RESETHAND) action->sa_handler = SIG_DFL;
-        if ((void *)handler == SIG_DFL || (void *)handler == SIG_IGN) {
-            NEXT(sigaction)(SIGSEGV, &(struct sigaction){0}, 0);
-            return (void)raise(SIGSEGV);
-        }
-    }
+    if (signal == SIGSEGV && cpuid_masked && action->sa_flags & SA_RESETHAND) action->sa_handler = SIG_DFL;
     unsigned long outer = outer_registers_used;
     outer_registers_used |= registers_used(frame);
-    program_interruptions++;
     lasting_interruptions += !(action->sa_flags & SA_RESTART);
     to_program_info(info);
     allow_parking(SIG_UNBLOCK);
     handler(program_signal(signal), info, frame);
     allow_parking(SIG_BLOCK);
     outer_registers_used = outer;
-    if (seen != restores) no_cut_depth = 1, return_through(frame, layout);
+    if (seen == restores) return;
+    no_cut_depth = 1;
+    return_through(frame, layout);
+}
+
+/* Every handler of the program runs below this one. */
+static void deliver(int signal, siginfo_t *info, void *frame) {
+    struct sigaction *action = &program_actions[program_signal(signal)];
+    if (holding_handlers) return put_off(signal, info, frame, action);
+    if (signal == SIGSEGV && cpuid_masked) {
+        if (emulate_cpuid(info, frame)) return;
+        if (action->sa_handler == SIG_DFL || action->sa_handler == SIG_IGN) {
+            NEXT(sigaction)(SIGSEGV, &(struct sigaction){0}, 0);
+            return (void)raise(SIGSEGV);
+        }
+    }
+    interrupt_call(frame, action->sa_flags);
+    run_on_program_stack(run_handler, signal, info, frame, action->sa_flags);
 }
 
 EXPORT int sigaction(int signal, const struct sigaction *wanted, struct sigaction *old) {
@@ -112,7 +133,7 @@ EXPORT int sigaction(int signal, const struct sigaction *wanted, struct sigactio
         program_actions[signal] = action;
         action.sa_sigaction = deliver;
         action.sa_flags |= SA_SIGINFO;
-        if (shared) action.sa_flags = (action.sa_flags | SA_NODEFER) & ~SA_RESETHAND;
+        if (shared) action.sa_flags = (action.sa_flags | SA_NODEFER | SA_ONSTACK) & ~SA_RESETHAND;
         action.sa_mask = *HOST_SIGNALS(&action.sa_mask);
         sigaddset(&action.sa_mask, SIG_PARK);
     }
@@ -152,11 +173,10 @@ EXPORT int sigpending(sigset_t *set) {
 }
 
 EXPORT int raise(int signal) { return NEXT(raise)(host_signal(signal)); }
-EXPORT int sigsuspend(const sigset_t *set) { return UNBROKEN(NEXT(sigsuspend)(HOST_SIGNALS(set)), 1); }
+EXPORT int sigsuspend(const sigset_t *set) { return NEXT(sigsuspend)(HOST_SIGNALS(set)); }
 
 EXPORT int sigtimedwait(const sigset_t *set, siginfo_t *info, const struct timespec *limit) {
-    long end_ns = end_of(limit);
-    int signal = UNBROKEN(NEXT(sigtimedwait)(HOST_SIGNALS(set), info, UNTIL(end_ns)), EINTR_IN_ERRNO);
+    int signal = TIMED(limit, NEXT(sigtimedwait)(HOST_SIGNALS(set), info, limit));
     if (signal > 0 && info) to_program_info(info);
     return program_signal(signal);
 }
@@ -172,12 +192,6 @@ EXPORT int sigwait(const sigset_t *set, int *signal) {
 /* Reading one would give the stand-ins' numbers, and no image can hold it. */
 EXPORT int signalfd(int fd, const sigset_t *set, int flags) {
     return shim_active() ? (errno = ENOSYS, -1) : NEXT(signalfd)(fd, set, flags);
-}
-
-EXPORT int timer_create(clockid_t clock, struct sigevent *event, timer_t *timer) {
-    struct sigevent host = event ? *event : (struct sigevent){0};
-    host.sigev_signo = host_signal(host.sigev_signo);
-    return NEXT_AT(timer_create, "GLIBC_2.3.3")(clock, event ? &host : 0, timer);
 }
 
 void set_up_signals(void) {

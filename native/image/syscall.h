@@ -19,10 +19,17 @@ static inline long raw_syscall(long number, long a, long b, long c, long d, long
     if (number == SYS_sendfile || number == SYS_splice || (number >= SYS_copy_file_range && number <= SYS_pwritev2))
         a = marked_fd(a);
     register long r10 __asm__("r10") = d, r8 __asm__("r8") = e, r9 __asm__("r9") = is_filtered(number) ? SHIM_MARK : f;
-    /* The mark must not linger for a call of the program's own. */
-    __asm__ volatile("syscall; xor %%r9d, %%r9d" : "+a"(number), "+r"(r9) : "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8)
+    long result;
+    /* The number stays where call_number.c can find it. The mark must not linger for a call of the program's own, nor
+     * the return address in %rcx, by which continuation.c knows an interrupted call. */
+    __asm__ volatile("mov %k[number], %%eax\n"
+                     "syscall\n"
+                     "xor %%r9d, %%r9d\n"
+                     "xor %%ecx, %%ecx"
+                     : "=&a"(result), "+&r"(r9)
+                     : [number] "ri"(number), "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8)
                      : "rcx", "r11", "memory");
-    return number;
+    return result;
 }
 #define SYS_PADDED(number, a, b, c, d, e, f, ...) \
     raw_syscall(number, (long)(a), (long)(b), (long)(c), (long)(d), (long)(e), (long)(f))

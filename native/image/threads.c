@@ -1,6 +1,6 @@
 /* Thread ids. libc caches each thread's id, and held mutexes record it, so a restore leaves those copies as they
  * were. The calls that would aim a cached id at the kernel are redirected. */
-#include "internal.h"
+#include "continuation.h"
 #include <sched.h>
 #include <sys/prctl.h>
 #include <threads.h>
@@ -41,15 +41,13 @@ struct start { void *(*function)(void *), *argument; };
 
 static void *start_thread(void *allocated) {
     struct start start = *(struct start *)allocated;
-    shim_enter();
-    avoid_cached_tids();
-    shim_leave();
+    prepare_thread(0);
     free(allocated);
     return start.function(start.argument);
 }
 
 EXPORT int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*function)(void *), void *arg) {
-    if (!restores) return NEXT(pthread_create)(thread, attributes, function, arg);
+    if (!shim_active()) return NEXT(pthread_create)(thread, attributes, function, arg);
     struct start *start = malloc(sizeof *start);
     if (!start) return EAGAIN;
     *start = (struct start){function, arg};
@@ -75,6 +73,19 @@ EXPORT int pthread_kill(pthread_t thread, int signal) {
     if (thread == pthread_self()) return raise(signal) ? errno : 0;
     signal = host_signal(signal);
     return REDIRECT(thread, SYS(tgkill, SYS(getpid), tid, signal), NEXT(pthread_kill)(thread, signal));
+}
+
+static long queue_for_thread(int tid, siginfo_t *info) {
+    info->si_pid = SYS(getpid);
+    return SYS(rt_tgsigqueueinfo, info->si_pid, tid, info->si_signo, info);
+}
+
+EXPORT int pthread_sigqueue(pthread_t thread, int signal, const union sigval value) {
+    signal = host_signal(signal);
+    siginfo_t info = {.si_signo = signal, .si_code = SI_QUEUE};
+    info.si_uid = getuid();
+    info.si_value = value;
+    return REDIRECT(thread, queue_for_thread(tid, &info), NEXT(pthread_sigqueue)(thread, signal, value));
 }
 
 EXPORT int pthread_cancel(pthread_t thread) {

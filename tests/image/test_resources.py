@@ -9,7 +9,7 @@ import textwrap
 import pytest
 
 from tests.image.node import build
-from towline.pilot.image import capture, parking, refusals, sockets
+from towline.pilot.image import address_space, capture, parking, refusals, sockets
 from towline.pilot.image.records import CannotRestore
 from towline.pilot.parts import CannotCut
 
@@ -147,6 +147,118 @@ SURVIVORS = {
         if not os.fork(): os._exit(wiped[0] or kept[0] + 1)
         assert wiped[0] == kept[0] == 1 and os.WTERMSIG(os.wait()[1]) == signal.SIGSEGV""",
     ),
+    "queued signals": (
+        """
+        libc = ctypes.CDLL(None); n = signal.SIGRTMIN; signal.pthread_sigmask(signal.SIG_BLOCK, [n, signal.SIGUSR1])
+        for value in range(1, 100): libc.sigqueue(os.getpid(), n, value)
+        child = subprocess.Popen(['sh', '-c', 'kill -USR1 $PPID']); child.wait()""",
+        """
+        infos = iter(lambda: signal.sigtimedwait([n], 0), None)  # si_status is where the value lies
+        assert [(i.si_status, i.si_pid, i.si_errno) for i in infos] == [(v, os.getpid(), 0) for v in range(1, 100)]
+        assert signal.sigtimedwait([signal.SIGUSR1], 0).si_pid == child.pid""",
+    ),
+    "signals that wait for one thread": (
+        """
+        libc = ctypes.CDLL(None); n = signal.SIGRTMIN; signal.pthread_sigmask(signal.SIG_BLOCK, [n, signal.SIGUSR1])
+        wake, got = threading.Event(), []
+        def take(): return [i.si_status for i in iter(lambda: signal.sigtimedwait([n, signal.SIGUSR1], 0), None)]
+        other = threading.Thread(target=lambda: (wake.wait(), got.extend(take()))); other.start()
+        for value in range(50): libc.pthread_sigqueue(ctypes.c_ulong(other.ident), n, value)
+        libc.pthread_sigqueue(ctypes.c_ulong(threading.get_ident()), signal.SIGUSR1, 77)""",
+        "assert take() == [77]; wake.set(); other.join(); assert got == list(range(50))",
+    ),
+    "a signal at the parent's death": (
+        """
+        (r, w), (hold, let_go) = os.pipe(), os.pipe()
+        if not os.fork():
+            os.close(let_go)
+            if not os.fork():
+                signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]); ctypes.CDLL(None).prctl(1, signal.SIGTERM)
+                os.write(w, b'.'); os.write(w, signal.sigwait([signal.SIGTERM]).name.encode())
+            else:
+                os.read(hold, 1)
+            os._exit(0)
+        os.read(r, 1)""",
+        "os.close(let_go); assert select.select([r], [], [], 30)[0] and os.read(r, 9) == b'SIGTERM'",
+    ),
+    "pidfds": (
+        """
+        live, gone = subprocess.Popen(['sleep', '100']), subprocess.Popen(['true'])
+        fds = [os.pidfd_open(child.pid) for child in (live, gone)]; gone.wait()""",
+        """
+        assert select.select(fds, [], [], 0)[0] == fds[1:]
+        later = subprocess.Popen(['sleep', '100']); signal.pidfd_send_signal(os.pidfd_open(later.pid), signal.SIGTERM)
+        signal.pidfd_send_signal(fds[0], signal.SIGUSR1); info = os.waitid(os.P_PIDFD, fds[0], os.WEXITED)
+        assert (info.si_pid, info.si_status, later.wait()) == (live.pid, signal.SIGUSR1, -signal.SIGTERM)""",
+    ),
+    "timerfds": (
+        """
+        libc = ctypes.CDLL(None); far, due = libc.timerfd_create(1, 0), libc.timerfd_create(1, 0)
+        s = (ctypes.c_long * 4)(7, 0, 500); libc.timerfd_settime(far, 0, s, None)
+        libc.timerfd_settime(due, 0, (ctypes.c_long * 4)(0, 0, 0, 1), None); select.select([due], [], [])""",
+        """
+        assert libc.timerfd_gettime(far, s) == 0 and s[0] == 7 and 400 < s[2] < 500
+        assert select.select([far, due], [], [], 0)[0] == [due] and os.eventfd_read(due) == 1""",
+    ),
+    "a listening socket and its connections": (
+        """
+        server = socket.create_server(f'\\0towline-test-{os.getpid()}', family=socket.AF_UNIX)
+        def connect():
+            client = socket.socket(socket.AF_UNIX); client.connect(server.getsockname())
+            return client, server.accept()[0]
+        pairs = [connect(), connect()]; limit = bytes([5] + [0] * 15); pairs[0][0].setsockopt(1, 20, limit)""",
+        """
+        pairs.append(connect()); assert pairs[0][0].getsockopt(1, 20, 16) == limit
+        for n, (client, accepted) in enumerate(pairs):
+            client.send(bytes([n])); assert accepted.recv(9) == bytes([n])""",
+    ),
+    "named semaphores and shared memory": (
+        """
+        import multiprocessing as mp, _posixshmem as shm
+        lock = mp.get_context('spawn').Semaphore(3); lock.acquire(); name = f'/towline-test-{os.getpid()}'
+        fd = shm.shm_open(name, os.O_CREAT | os.O_RDWR); os.write(fd, b'kept'); os.close(fd)""",
+        """
+        opened_by_name = type(lock._semlock)._rebuild(0, lock._semlock.kind, 9, lock._semlock.name)
+        opened_by_name.acquire(); assert lock.get_value() == 1
+        assert os.read(shm.shm_open(name, os.O_RDONLY), 9) == b'kept'""",
+    ),
+    "a System V segment that is marked for removal": (
+        """
+        libc = ctypes.CDLL(None); libc.shmat.restype = ctypes.POINTER(ctypes.c_int)
+        made = libc.shmget(0, 4096, 0o600); memory = libc.shmat(made, None, 0)
+        libc.shmctl(made, 0, None); memory[9] = 5""",
+        "assert memory[9] == 5",
+    ),
+    "resource limits": (
+        """
+        from resource import *
+        wanted = {RLIMIT_AS: (1 << 40, 1 << 41), RLIMIT_CPU: (5000, 6000), RLIMIT_MSGQUEUE: (7, 9)}
+        wanted |= {RLIMIT_NOFILE: (50, 60), RLIMIT_FSIZE: (4096, 4096)}
+        signal.signal(signal.SIGXFSZ, signal.SIG_DFL); high = os.dup2(1, 77)
+        for limit, pair in wanted.items(): setrlimit(limit, pair)""",
+        "assert {limit: getrlimit(limit) for limit in wanted} == wanted and os.path.sameopenfile(high, 1)",
+    ),
+    "settings of the process": (
+        """
+        libc = ctypes.CDLL(None); nice = os.nice(3); os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        libc.prctl(36, 1, 0, 0, 0); libc.prctl(41, 1, 0, 0, 0); libc.prctl(29, 12345, 0, 0, 0);
+        libc.personality(0x40000); assert libc.syscall(324, 16, 0, 0) == 0  # registers for membarrier""",
+        """
+        is_subreaper = ctypes.c_int(); libc.prctl(37, ctypes.byref(is_subreaper), 0, 0, 0)
+        assert (os.nice(0), os.sched_getscheduler(0), is_subreaper.value) == (nice, os.SCHED_BATCH, 1)
+        assert (libc.prctl(42, 0, 0, 0, 0), libc.prctl(30, 0, 0, 0, 0), libc.personality(-1)) == (1, 12345, 0x40000)
+        assert libc.syscall(324, 8, 0, 0) == 0""",
+    ),
+    "guard pages": (
+        """
+        used, unused = (mmap.mmap(-1, 3 * 4096, mmap.MAP_PRIVATE | flag) for flag in (0, 0x4000))
+        used[0] = used[-1] = 1
+        def faults(memory): return os.waitpid(os.fork() or os._exit(memory[5000]), 0)[1] & 127 == signal.SIGSEGV
+        try: used.madvise(102, 4096, 4096); unused.madvise(102, 4096, 4096)
+        except OSError: pass  # before Linux 6.13
+        before = faults(used), faults(unused)""",
+        "assert (faults(used), faults(unused)) == before and used[0] == used[-1] == 1",
+    ),
     "timers": (
         """
         signal.setitimer(signal.ITIMER_REAL, 1000)
@@ -177,12 +289,23 @@ REFUSED = {
         client = socket.socket(socket.AF_UNIX); client.connect('../s')""",
     "shares memory through": "f = open('../m', 'w+b'); f.truncate(4096); m = mmap.mmap(f.fileno(), 0)",
     "half-way through listing": "[open(f'{n:0200}', 'w') for n in range(400)]; next(i := os.scandir())",
-    "blocked signal pending": """
-        signal.pthread_sigmask(0, [signal.SIGPROF]); signal.raise_signal(signal.SIGPROF)
-        threading.Thread(target=signal.pause, daemon=True).start()""",
     "/dev/ptmx open": "terminal = os.openpty()",
-    "timerfd": "ctypes.CDLL(None).timerfd_create(1, 0)",
-    "pidfd": "os.pidfd_open(os.getpid())",
+    "pidfd of a thread, or of a process outside the rank": "os.pidfd_open(os.getppid())",
+    "System V message queue": "c = ctypes.CDLL(None); q = c.msgget(0, 0o600); undo = lambda: c.msgctl(q, 0, 0)",
+    "System V semaphore set": "c = ctypes.CDLL(None); s = c.syscall(64, 0, 1, 0o600); undo = lambda: c.semctl(s, 0, 0)",
+    "System V shared memory": """
+        made = subprocess.check_output(['ipcmk', '-M', '4096']).split()[-1]  # by a process that has ended
+        undo = lambda: subprocess.run(['ipcrm', '-m', made])""",
+    "POSIX message queue": """
+        libc, name = ctypes.CDLL(None), b'/towline-test-%d' % os.getpid(); undo = lambda: libc.mq_unlink(name)
+        os.close(libc.mq_open(name, os.O_CREAT | os.O_RDWR, 0o600, None))""",
+    "a namespace of its own": "assert ctypes.CDLL(None).unshare(0x10000000 if os.getuid() else 0x20000) == 0",
+    "seccomp filter of its own": """
+        libc, allow = ctypes.CDLL(None), ctypes.c_uint64(0x7FFF0000 << 32 | 6); libc.prctl(38, 1, 0, 0, 0)
+        for _ in range(2): assert libc.prctl(22, 2, (ctypes.c_long * 2)(1, ctypes.addressof(allow))) == 0""",
+    "shares its descriptors": "ctypes.PyDLL(None).syscall(56, 0x400 | 17, 0, 0, 0, 0) or time.sleep(100)",
+    "O_ASYNC": "r, w = os.pipe(); fcntl.fcntl(r, fcntl.F_SETFL, os.O_ASYNC)",
+    "packet mode": "os.pipe2(os.O_DIRECT)",
     "has mapped the device": """
         context = ctypes.c_long()
         assert ctypes.CDLL(None).syscall(206, 1, ctypes.byref(context)) == 0  # io_setup, which maps a ring""",
@@ -201,12 +324,30 @@ REFUSED = {
 async def test_is_refused_and_runs_on(job, cause):
     if "idle" in REFUSED[cause]:
         build("idle.c", job.inputs, "-static")
-    await start_python(job, REFUSED[cause], "os.close(1); os.kill(0, signal.SIGKILL)")
+    await start_python(job, REFUSED[cause], "globals().get('undo', int)(); os.close(1); os.kill(0, signal.SIGKILL)")
     with pytest.raises(CannotCut, match=f"{cause}.*--checkpoint files") as refusal:
         await job.cut()
     assert not refusal.value.lasting
     job.go_on()
     await job.output(status=-9)
+
+
+async def test_memory_with_an_unknown_flag_is_refused(job, monkeypatch):
+    """As a later kernel's might be. The flag of a stack stands in for it."""
+    monkeypatch.setattr(address_space, "_KNOWN_FLAGS", address_space._KNOWN_FLAGS - {b"gd"})
+    address_space._attributes.cache_clear()
+    await start_python(job, "")
+    with pytest.raises(CannotCut, match="has memory with the kernel's flag 'gd'"):
+        await job.cut()
+
+
+async def test_what_a_rank_made_in_shared_memory_goes_with_its_incarnation(job):
+    name = f"towline-test-{os.getpid()}"
+    await start_python(job, f"import _posixshmem; _posixshmem.shm_open('/{name}', os.O_CREAT | os.O_RDWR)")
+    await job.move()
+    assert os.path.exists(f"/dev/shm/{name}")
+    await job.close()
+    assert not os.path.exists(f"/dev/shm/{name}")
 
 
 async def test_a_process_that_uses_amx_is_refused(job, monkeypatch):

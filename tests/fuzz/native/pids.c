@@ -33,6 +33,7 @@ static const char *file;
 static size_t file_bytes;
 
 void *find_hidden(struct hidden_function *function) { abort(); }
+void note_child_collected(int pid, struct rusage *usage) { abort(); }
 int shim_rank(void) { return 3; }
 int host_signal(int signal) { abort(); }
 int program_signal(int signal) { abort(); }

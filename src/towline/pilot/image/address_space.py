@@ -4,12 +4,13 @@ import mmap
 import os
 import re
 import stat
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
 
 from towline.pilot.image import procfs
 from towline.pilot.image.layout import PAGE_BYTES
+from towline.pilot.image.node_objects import is_shared_memory
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.procfs import Region
 from towline.pilot.image.records import Mapping, Place
@@ -18,11 +19,31 @@ from towline.store.api import MAX_CHUNK_BYTES
 
 _MAP_GROWSDOWN, _MAP_NORESERVE, _MADV_WIPEONFORK = 0x100, 0x4000, 18
 _FLAGS = {b"gd": _MAP_GROWSDOWN, b"nr": _MAP_NORESERVE}
-_ADVICE = {b"hg": mmap.MADV_HUGEPAGE, b"nh": mmap.MADV_NOHUGEPAGE, b"dc": mmap.MADV_DONTFORK, b"wf": _MADV_WIPEONFORK}
+_ADVICE = {
+    b"hg": mmap.MADV_HUGEPAGE,
+    b"nh": mmap.MADV_NOHUGEPAGE,
+    b"dc": mmap.MADV_DONTFORK,
+    b"wf": _MADV_WIPEONFORK,
+    b"dd": mmap.MADV_DONTDUMP,
+    b"sr": mmap.MADV_SEQUENTIAL,
+    b"rr": mmap.MADV_RANDOM,
+}
+# Every flag that smaps may show is named here, or the cut is refused. The first row follows from how a mapping is made,
+# the second changes only speed or accounting, and AddressSpace sees to the third.
+_KNOWN_FLAGS = {
+    *(b"rd", b"wr", b"ex", b"sh", b"mr", b"mw", b"me", b"ms", b"dw", b"de", b"ac", b"mm", b"ar"),
+    *(b"sd", b"ht", b"mg", b"dp"),
+    *(b"io", b"pf", b"gu", b"lo", b"lf", b"sl", *_FLAGS, *_ADVICE),
+}
+_REFUSED_FLAGS = {b"pk": "a protection key", b"ss": "a shadow stack"} | dict.fromkeys(
+    (b"um", b"uw", b"ui"), "userfaultfd"
+)
 _FROM_KERNEL = (b"[vvar", b"[vdso", b"[vsyscall", b"[uprobes")
 _PAGEMAP_STEP_BYTES = 1 << 30
-# By the top byte of a page's entry in pagemap: it is in memory or swapped out, and is not a file's.
-_IS_OWN_PAGE = bytes(top >= 0x40 and not top & 0x20 for top in range(256))
+# By the top byte of a page's entry in pagemap. An own page is in memory or swapped out, and is neither a file's nor a
+# guard.
+_IS_OWN_PAGE = bytes(top >= 0x40 and not top & 0x24 for top in range(256))
+_IS_GUARD_PAGE = bytes(bool(top & 0x04) for top in range(256))
 _MARKED = re.compile(b"\x01+")
 # From this size a mapping has chunks to itself, cut at fixed offsets, so that unchanged parts keep their digests.
 _OWN_CHUNKS_BYTES = 1 << 20
@@ -48,6 +69,9 @@ def marked_runs(address: int, marks: bytes) -> list[Run]:
 @lru_cache(maxsize=256)
 def _attributes(permissions: bytes, vm_flags: bytes) -> tuple[int, int, list[int]]:
     """The protection, flags and advice that make such a mapping again."""
+    for flag in set(vm_flags.split()) - _KNOWN_FLAGS:
+        what = _REFUSED_FLAGS.get(flag, f"the kernel's flag {flag.decode()!r}")
+        raise Unsupported(f"has memory with {what}, which no checkpoint can hold. Run without it")
     protection = sum(1 << bit for bit in range(3) if permissions[bit] != ord("-"))
     flags = mmap.MAP_PRIVATE | sum(flag for name, flag in _FLAGS.items() if name in vm_flags)
     return protection, flags, [advice for name, advice in _ADVICE.items() if name in vm_flags]
@@ -64,6 +88,8 @@ class MappedFiles:
     def place(self, region: Region) -> Place | None:
         """None if the file can no longer be reached by any name."""
         key = (region.path, region.inode)
+        if region.permissions.endswith(b"s") and is_shared_memory(region.path):
+            return None  # its contents are saved, and its name with them
         if key not in self._places:
             try:
                 found = os.stat(region.path)
@@ -97,6 +123,9 @@ class AddressSpace:
                 if _is_covered(region, excluded):
                     mapping.flags |= _MAP_NORESERVE
                 else:
+                    if b"lo" in region.flags:
+                        mapping.lock = int(b"lf" in region.flags)
+                    mapping.sealed = b"sl" in region.flags
                     self._add_pages(mapping, self._choose_pages(region, mapping))
 
     @property
@@ -127,13 +156,14 @@ class AddressSpace:
                 )
         if region.own_bytes == region.size_bytes:
             return everything
-        return list(self._own_pages(region)) if region.own_bytes else []
-
-    def _own_pages(self, region: Region) -> Iterator[Run]:
-        for start in range(region.start, region.end, _PAGEMAP_STEP_BYTES):
-            count = min(region.end - start, _PAGEMAP_STEP_BYTES) // PAGE_BYTES
-            entries = os.pread(self._pagemap, count * 8, start // PAGE_BYTES * 8)
-            yield from marked_runs(start, entries[7::8].translate(_IS_OWN_PAGE))
+        own: list[Run] = []
+        if region.own_bytes or b"gu" in region.flags:
+            for start in range(region.start, region.end, _PAGEMAP_STEP_BYTES):
+                count = min(region.end - start, _PAGEMAP_STEP_BYTES) // PAGE_BYTES
+                tops = os.pread(self._pagemap, count * 8, start // PAGE_BYTES * 8)[7::8]
+                own += marked_runs(start, tops.translate(_IS_OWN_PAGE))
+                mapping.guards += marked_runs(start, tops.translate(_IS_GUARD_PAGE))
+        return own
 
     def _add_pages(self, mapping: Mapping, runs: list[Run]) -> None:
         if not runs:

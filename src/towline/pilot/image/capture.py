@@ -2,17 +2,19 @@
 
 import os
 import re
-import resource
 import signal
 import struct
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from towline.pilot.image import layout, procfs
+from towline.pilot.image import event_files, layout, procfs
 from towline.pilot.image.address_space import AddressSpace, MappedFiles, Run
+from towline.pilot.image.isolation import Isolation
+from towline.pilot.image.limits import read_limits
 from towline.pilot.image.open_files import OpenFiles
 from towline.pilot.image.parking import Parked
+from towline.pilot.image.pending import read_pending
 from towline.pilot.image.pids import MAX_PROCESSES, PidTable
 from towline.pilot.image.puppet import Call, Puppet
 from towline.pilot.image.records import ProcessImage, ProcessState, RankImage, Timer
@@ -20,7 +22,6 @@ from towline.pilot.image.refusals import Unsupported
 from towline.pilot.parts import CannotCut
 
 _PORTABLE_REGISTERS = 0x2FF  # x87 to AVX-512, and the protection keys, which are left as the new host sets them
-_LIMITS = (resource.RLIMIT_STACK, resource.RLIMIT_NOFILE, resource.RLIMIT_CORE, resource.RLIMIT_FSIZE)
 _QUEUE_SIGNALS = sum(layout.signal_bit(number) for number in layout.SHIELDED if number != layout.PARK_SIGNAL)
 _IGNORED_SIGNALS = sum(map(layout.signal_bit, (*layout.SHIELDED, signal.SIGCONT, signal.SIGTSTP)))
 _TIMER = re.compile(rb"ID: (\d+)\nsignal: (\d+)/(\w+)\nnotify: (\w+)/(\w+)\.\d+\nClockID: (-?\d+)")
@@ -67,15 +68,20 @@ class CapturedRank:
         return mapped | self.files.outside_files
 
 
-def capture_rank(
-    captured: CapturedRank,
-    tops: Sequence[int],
-    reports: dict[int, Report],
-    parked: Parked,
-    pids: PidTable,
-    mapped: MappedFiles,
-) -> None:
+@dataclass
+class NodeAtCut:
+    """What the descriptions of all ranks draw on."""
+
+    parked: Parked
+    reports: dict[int, Report]  # those that have been read already, by pid
+    mapped: MappedFiles
+    isolation: Isolation
+    made_in_shared_memory: dict[int, list[bytes]]  # by rank
+
+
+def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, node: NodeAtCut) -> None:
     """Fills in `captured` with the processes `tops`, which are the keeper's children, and all their descendants."""
+    parked = node.parked
     image, tree = captured.image, list(tops)
     for pid in tree:
         tree += parked.children.get(pid, ())
@@ -90,56 +96,74 @@ def capture_rank(
         try:
             if len(tree) > MAX_PROCESSES:
                 raise Unsupported(f"is one of more than {MAX_PROCESSES} processes of its rank. Start fewer at once")
-            report = reports.get(pid) or Report(puppet)
-            space = AddressSpace(pid, report.vdso, report.excluded, mapped)
-            process.state = _capture_process(puppet, report, found, space, captured.files)
+            report = node.reports.get(pid) or Report(puppet)
+            status = procfs.table(pid, "status")
+            node.isolation.check(pid, status, parked.puppets)
+            space = AddressSpace(pid, report.vdso, report.excluded, node.mapped)
+            process.state = _capture_process(puppet, report, found, status, space, captured.files)
+            process.state.pending_infos = read_pending(puppet, _pending_signals(pid, report, found, status), pids)
         except Unsupported as error:
             raise CannotCut(f"rank {captured.rank} ({procfs.name(pid)}) {error}", lasting=error.lasting) from None
         captured.processes.append(CapturedProcess(puppet, space, process.state))
     try:
         captured.files.sockets.match()
+        for file in captured.files.files:
+            if file.kind == "pidfd" and file.number != event_files.REAPED:
+                if file.number not in tree:
+                    raise Unsupported("holds a pidfd of a thread, or of a process outside the rank. Close it")
+                file.number = pids.program_pid(file.number)
     except Unsupported as error:
         raise CannotCut(f"rank {captured.rank} {error}") from None
     image.files, image.pipes, image.sockets = captured.files.files, captured.files.pipes, captured.files.sockets.ends
+    image.shared_memory_names = captured.files.name_shared_memory(node.made_in_shared_memory.get(captured.rank, ()))
 
 
 def _capture_process(
-    puppet: Puppet, report: Report, found: procfs.Stat, space: AddressSpace, files: OpenFiles
+    puppet: Puppet,
+    report: Report,
+    found: procfs.Stat,
+    status: dict[bytes, bytes],
+    space: AddressSpace,
+    files: OpenFiles,
 ) -> ProcessState:
     pid = puppet.pid
     if report.registers & ~_PORTABLE_REGISTERS:
         raise Unsupported("is using AMX or other registers that images do not hold. Turn them off in its libraries")
-    status = procfs.table(pid, "status")
     if int(status[b"SigCgt"], 16) & _QUEUE_SIGNALS:
         raise Unsupported(
             "catches signals without going through sigaction or signal, so the batch queue's would reach it."
             " Use one of those",
             lasting=True,
         )
-    pending = int(status[b"ShdPnd"], 16) & ~_IGNORED_SIGNALS
-    own_pending = 0
-    if report.pending & ~_IGNORED_SIGNALS:  # a hint, which saves looking at every thread
-        for thread in os.listdir(f"/proc/{pid}/task"):
-            own_pending |= int(procfs.table(pid, f"task/{thread}/status")[b"SigPnd"], 16) & ~_IGNORED_SIGNALS
-    if own_pending and found.threads > 1:
-        raise Unsupported("has a thread that leaves a blocked signal pending. Let the thread take the signal")
     if os.stat(f"/proc/{pid}/cwd").st_nlink == 0:
         raise Unsupported("has removed its current directory. Change to another first")
     for region, mapping in space.shared:
         file = (region.device, region.inode)
         mapping.unnamed = files.number_unnamed(file, region.path, writable=mapping.opened_for_writing)
+    limits, hard_limits = read_limits(pid)
     return ProcessState(
         resume_address=report.resume,
         layout=[*map(found.field, (26, 27, 45, 46, 47)), report.brk, *map(found.field, (28, 48, 49, 50, 51))],
         auxv=procfs.read(pid, "auxv"),
         cwd=files.roots.place(procfs.link(pid, "cwd")),
         umask=int(status[b"Umask"], 8),
-        limits={limit: resource.prlimit(pid, limit)[0] for limit in _LIMITS},
-        pending_signals=[n for n in range(1, signal.NSIG) if (pending | own_pending) & layout.signal_bit(n)],
+        limits=limits,
+        hard_limits=hard_limits,
         timers=_capture_timers(puppet, report),
         descriptors=files.note(puppet, report),
         mappings=space.mappings,
     )
+
+
+def _pending_signals(pid: int, report: Report, found: procfs.Stat, status: dict[bytes, bytes]) -> int:
+    """The C of the first release leaves a thread's own signals with the kernel, and says so in its report."""
+    own = 0
+    if report.pending & ~_IGNORED_SIGNALS:
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            own |= int(procfs.table(pid, f"task/{thread}/status")[b"SigPnd"], 16) & ~_IGNORED_SIGNALS
+    if own and found.threads > 1:
+        raise Unsupported("has a thread that leaves a blocked signal pending. Let the thread take the signal")
+    return own | int(status[b"ShdPnd"], 16) & ~_IGNORED_SIGNALS
 
 
 def _capture_timers(puppet: Puppet, report: Report) -> list[Timer]:

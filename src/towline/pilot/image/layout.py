@@ -1,4 +1,4 @@
-"""Numbers and structures that are shared with native/image/. A change to any needs a new IMAGE_VERSION."""
+"""Numbers and structures that are shared with native/image/. Restored processes keep their C, so none may change."""
 
 import signal
 import struct
@@ -17,6 +17,7 @@ PARK_SIGNAL = signal.SIGURG
 # The kernel ignores these in a rank. The program gets the last real-time signals in their place, in this order.
 SHIELDED = (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM, PARK_SIGNAL)
 FIRST_STAND_IN = signal.NSIG - len(SHIELDED)
+SENDER_IS_FIXED = 0x546F776C  # in si_errno: the sender's id is already the one that the program knows
 
 # The restorer lives where Linux puts nothing of its own accord. The host's vDSO is moved next to it.
 RESTORER_START, SCRATCH_START, VDSO_START, RESTORER_END = (0x2000_0000_0000 + (n << 20) for n in range(4))

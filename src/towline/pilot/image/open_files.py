@@ -13,7 +13,8 @@ from typing import BinaryIO
 
 import msgspec
 
-from towline.pilot.image import procfs
+from towline.pilot.image import event_files, procfs
+from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.puppet import Puppet
 from towline.pilot.image.records import Descriptor, Lock, OpenFile, Pipe, Place
@@ -41,6 +42,7 @@ class OpenFiles:
         self.unnamed: list[BinaryIO | None] = []
         self.unnamed_numbers: dict[Identity, int] = {}
         self.written_unnamed: dict[Identity, bytes] = {}  # with what they were called
+        self._in_shared_memory: set[Identity] = set()
         self.outside_files: dict[bytes, os.stat_result] = {}
         self._stdio = stdio
         self.roots = roots
@@ -57,10 +59,26 @@ class OpenFiles:
     def number_unnamed(self, file: Identity, path: bytes, *, writable: bool) -> int:
         if writable:
             self.written_unnamed[file] = path
+        if is_shared_memory(path):
+            self._in_shared_memory.add(file)
         if file not in self.unnamed_numbers:
             self.unnamed_numbers[file] = len(self.unnamed)
             self.unnamed.append(None)
         return self.unnamed_numbers[file]
+
+    def name_shared_memory(self, made: Sequence[bytes]) -> dict[bytes, int]:
+        """Call it last. Adds the files in /dev/shm that the rank has `made`, and finds the names of those in use.
+
+        They are looked for by inode, since libc makes a semaphore under a temporary name.
+        """
+        paths = set(made)
+        if inodes := {inode for _, inode in self._in_shared_memory}:
+            paths.update(entry.path for entry in os.scandir(SHARED_MEMORY_DIR) if entry.inode() in inodes)
+        names = {path: self.number_unnamed(identity(os.stat(path)), path, writable=True) for path in sorted(paths)}
+        for path, number in names.items():
+            if not self.unnamed[number]:
+                self._spill(os.fsdecode(path), number)
+        return names
 
     def note(self, puppet: Puppet, hidden: Container[int]) -> list[Descriptor]:
         return [self._note_one(puppet, fd) for fd in procfs.descriptors(puppet.pid) if fd not in hidden]
@@ -84,6 +102,8 @@ class OpenFiles:
         pid = puppet.pid
         path, handle = procfs.link(pid, f"fd/{fd}"), f"/proc/{pid}/fd/{fd}"
         place = self.roots.place(path)
+        if file.flags & os.O_ASYNC:
+            raise Unsupported(f"has asked for signals from {os.fsdecode(path)} with O_ASYNC. Use poll")
         if path in _PLAIN_DEVICES:
             file.place, file.offset = place, 0
         elif identity(found) in self._stdio and not place.root:
@@ -98,6 +118,8 @@ class OpenFiles:
             if place.root != "job":  # where the files library gives positions that hold on every node
                 file.offset = _directory_offset(handle, file.offset, path)
         elif path.startswith(b"pipe:"):
+            if file.flags & os.O_DIRECT:
+                raise Unsupported("has a pipe in packet mode. Make it without O_DIRECT")
             file.kind, file.number = "pipe", self._pipe_numbers.setdefault(identity(found), len(self.pipes))
             if file.number == len(self.pipes):
                 self.pipes.append(_peek(handle))
@@ -108,6 +130,11 @@ class OpenFiles:
         elif path == b"anon_inode:[eventpoll]":
             file.kind = "epoll"
             file.watches = [(int(fd), int(events, 16), int(data, 16)) for fd, events, data in _WATCH.findall(info)]
+        elif path == b"anon_inode:[timerfd]":
+            with puppet.session():
+                event_files.note_timer(file, puppet.borrow(fd))
+        elif path.startswith((b"anon_inode:[pidfd]", b"pidfd:")):
+            file.kind, file.number = "pidfd", int(procfs.table(pid, f"fdinfo/{fd}")[b"Pid"])  # capture.py translates it
         elif stat.S_ISSOCK(found.st_mode):
             with puppet.session():
                 file.kind, file.number = "socket", self.sockets.add(puppet.borrow(fd))
@@ -116,7 +143,10 @@ class OpenFiles:
             raise Unsupported(f"has {kind}{os.fsdecode(path)} open, which no checkpoint can hold. Run without it")
 
     def _classify_regular(self, file: OpenFile, path: bytes, handle: str, found: os.stat_result) -> None:
-        if path.endswith(procfs.DELETED) and not (os.path.exists(path) and os.path.samestat(os.stat(path), found)):
+        still_named = not path.endswith(procfs.DELETED) or (
+            os.path.exists(path) and os.path.samestat(os.stat(path), found)
+        )
+        if not still_named or is_shared_memory(path):
             file.place = self.roots.place_of_unlinked(*identity(found))
             if not file.place:
                 writable = file.flags & os.O_ACCMODE != os.O_RDONLY

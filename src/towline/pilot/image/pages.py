@@ -3,6 +3,7 @@
 import errno
 import mmap
 import os
+import resource
 from collections.abc import Sequence
 
 import numpy as np
@@ -18,14 +19,20 @@ from towline.store.pool import borrow, finish
 
 def copy_out(puppet: Puppet, space: AddressSpace, batches: Sequence[Batch], buffer: Buffer) -> None:
     """The process does the copying, on its own core and with no right to trace. The batches land end to end."""
-    os.ftruncate(buffer.fd, max(os.fstat(buffer.fd).st_size, sum(batch.size_bytes for batch in batches)))
+    size_bytes = sum(batch.size_bytes for batch in batches)
+    os.ftruncate(buffer.fd, max(os.fstat(buffer.fd).st_size, size_bytes))
+    # The buffer is a file, and writing past `ulimit -f` would kill the process.
+    is_limited = 0 <= resource.prlimit(puppet.pid, resource.RLIMIT_FSIZE)[0] < size_bytes
     with puppet.session():
         fd, offset = puppet.give(buffer.fd), 0
         for mapping in space.unreadable:
             puppet.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection | mmap.PROT_READ)
         for batch in batches:
             for address, length in batch.runs:
-                puppet.post(Call.COPY, fd, address, length, offset)
+                if is_limited:
+                    os.pwrite(buffer.fd, puppet.read(address, length), offset)
+                else:
+                    puppet.post(Call.COPY, fd, address, length, offset)
                 offset += length
         for mapping in space.unreadable:
             puppet.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection)

@@ -12,13 +12,22 @@ from typing import TypeVar, TypeVarTuple
 from towline.host.tasks import together
 from towline.pilot.environment import read_settings
 from towline.pilot.files.outside import WRITABLE_VARIABLE
-from towline.pilot.image import baseline, layout, pages, procfs
+from towline.pilot.image import baseline, clocks, layout, pages, procfs
 from towline.pilot.image.address_space import MappedFiles
 from towline.pilot.image.buffers import Buffer, Buffers
-from towline.pilot.image.capture import CapturedProcess, CapturedRank, Report, capture_rank, check_nothing_is_shared
+from towline.pilot.image.capture import (
+    CapturedProcess,
+    CapturedRank,
+    NodeAtCut,
+    Report,
+    capture_rank,
+    check_nothing_is_shared,
+)
 from towline.pilot.image.copies import Copies
 from towline.pilot.image.frozen import FrozenImages
+from towline.pilot.image.isolation import Isolation
 from towline.pilot.image.keeper import Keeper
+from towline.pilot.image.node_objects import NodeObjects
 from towline.pilot.image.open_files import Identity, OpenFiles, identity
 from towline.pilot.image.parking import Parked, park_all
 from towline.pilot.image.paths import LazyFiles, Roots, StablePaths
@@ -45,6 +54,7 @@ class _Rank:
     stdio: list[Identity]
     cpu_flags: list[str]
     pids: PidTable = field(default_factory=PidTable)
+    time: clocks.RankClocks = field(default_factory=clocks.RankClocks)
     finishing: asyncio.Task[int] = field(init=False)
 
     @property
@@ -81,6 +91,8 @@ class Processes:
         self._describing = ThreadPoolExecutor(_DESCRIBING_THREADS, "image")
         self._keeper = Keeper(context.run_dir, lambda: context.break_off("the ranks' parent process was killed"))
         self._patience = Patience(context.launch.repeats)
+        self._objects = NodeObjects(context.run_dir)
+        self._isolation = Isolation()
         self._ranks: dict[int, _Rank] = {}
         self._parked = Parked()
         self._frozen: FrozenImages | None = None
@@ -112,13 +124,14 @@ class Processes:
 
     async def load(self, saved: Sequence[Digest], stdio: Mapping[int, Stdio]) -> None:
         images = await read_images(self._context.reader, saved, stdio.keys())
-        restoration = Restoration(self._context, self._keeper, self._roots, self._copies, self._threads)
+        restoration = Restoration(self._context, self._keeper, self._roots, self._copies, self._objects, self._threads)
 
         async def load_rank(rank: int, image: RankImage) -> None:
             ended: asyncio.Future[int] = asyncio.get_running_loop().create_future()
             entry = _Rank(0, ended, _identities(stdio[rank]), image.cpu_flags)
             if image.processes:
-                entry.pid, entry.ending, entry.pids = await restoration.restore(rank, image, _fds(stdio[rank]))
+                restored = await restoration.restore(rank, image, _fds(stdio[rank]))
+                entry.pid, entry.ending, entry.pids, entry.time = restored
             if image.exit_status is not None:
                 ended.set_result(image.exit_status)
                 entry.pid, entry.ending = 0, ended  # what was restored are its orphans
@@ -186,7 +199,8 @@ class Processes:
             self._patience.succeeded()
 
     async def freeze(self, *, stay_parked: bool) -> Frozen:
-        ranks = [self._empty_capture(rank, entry) for rank, entry in self._ranks.items()]
+        now = clocks.read_host()
+        ranks = [self._empty_capture(rank, entry, now) for rank, entry in self._ranks.items()]
         frozen = FrozenImages(ranks, {}, self._copies, self._threads, self._on_stored)
         try:
             await (self._capture(ranks) if stay_parked else self._capture_to_buffers(ranks, frozen.buffers))
@@ -204,13 +218,14 @@ class Processes:
     def forget_stored(self) -> None:
         self._copies.forget_stored()
 
-    def _empty_capture(self, rank: int, entry: _Rank) -> CapturedRank:
+    def _empty_capture(self, rank: int, entry: _Rank, now: clocks.Readings) -> CapturedRank:
         image = RankImage(
             version=IMAGE_VERSION,
             cpu_flags=entry.cpu_flags,
             restores=entry.pids.restores,
             keeper_pid=entry.pids.program_pid(self._keeper.pid),
             exit_status=None if entry.pid in self._parked.puppets else entry.ending.result(),
+            clocks_ns=entry.time.at(now),
         )
         files = OpenFiles(entry.stdio, self._roots, self._writable, self._context.data_dir)
         return CapturedRank(rank, image, files, [])
@@ -227,10 +242,10 @@ class Processes:
             if report.rank not in tops:
                 raise CannotCut(f"{procfs.name(orphan)} belongs to no rank. Leave TOWLINE_RANK as it is")
             tops[report.rank].append(orphan)
-        mapped = MappedFiles(self._roots)
+        node = NodeAtCut(parked, reports, MappedFiles(self._roots), self._isolation, self._objects.check())
 
         async def describe(rank: CapturedRank) -> None:
-            arguments = (rank, tops[rank.rank], reports, parked, self._ranks[rank.rank].pids, mapped)
+            arguments = (rank, tops[rank.rank], self._ranks[rank.rank].pids, node)
             await asyncio.wrap_future(self._describing.submit(capture_rank, *arguments))
             if then:
                 await then(rank)
@@ -272,6 +287,7 @@ class Processes:
 
     async def close(self) -> None:
         await self._keeper.close()
+        self._objects.remove_made()
         if self._starter:
             self._starter.close()
         await together(entry.finishing for entry in self._ranks.values())

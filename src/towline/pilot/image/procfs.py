@@ -21,7 +21,7 @@ class Region(NamedTuple):
     inode: int
     path: bytes
     own_bytes: int  # in pages that no file holds
-    flags: bytes  # two letters each, between spaces
+    flags: bytes  # two letters each, between spaces; `pk` is added for a protection key
 
     @property
     def size_bytes(self) -> int:
@@ -76,10 +76,17 @@ def regions(pid: int) -> list[Region]:
         for key in (b"\nAnonymous:", b"\nSwap:"):
             at = counts.rindex(key) + len(key)
             own_kb += int(counts[at : counts.index(b"k", at)])
+        if not counts.endswith(b" 0") and b"\nProtectionKey:" in counts[-32:]:
+            flags += b" pk"
         place = (int(start, 16), int(end, 16), permissions, int(offset, 16))
         found.append(Region(*place, device, int(inode), b"".join(path), own_kb << 10, flags))
         counts = following
     return found
+
+
+def vdso_parts(pid: int) -> list[Region]:
+    """The kernel's data and then its code, which lie side by side."""
+    return [region for region in regions(pid) if region.path.startswith((b"[vvar", b"[vdso"))]
 
 
 def _read_smaps(pid: int) -> bytes:
@@ -121,11 +128,23 @@ def descriptors(pid: int) -> list[int]:
     return sorted(map(int, os.listdir(f"/proc/{pid}/fd")))
 
 
+def system_call(*words: int) -> int:
+    result: int = _libc.syscall(*map(ctypes.c_long, words))
+    if result < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return result
+
+
+def shares(pid: int, other_pid: int, kind: int, fd: int = 0, other_fd: int = 0) -> bool:
+    """`kind` is that of kcmp(2)."""
+    try:
+        return system_call(_SYS_KCMP, pid, other_pid, kind, fd, other_fd) == 0
+    except OSError as error:
+        raise OSError(error.errno, "kcmp is not allowed on this node") from None
+
+
 def same_open_file(pid: int, fd: int, other_pid: int, other_fd: int) -> bool:
-    order: int = _libc.syscall(*map(ctypes.c_long, (_SYS_KCMP, pid, other_pid, 0, fd, other_fd)))
-    if order < 0:
-        raise OSError(ctypes.get_errno(), "kcmp is not allowed on this node")
-    return order == 0
+    return shares(pid, other_pid, 0, fd, other_fd)
 
 
 def read_directory(fd: int) -> bool:

@@ -25,7 +25,6 @@ class Call(IntEnum):
     CALL = -3
     RECEIVE = -2
     SEND = -1
-    OPEN = 2
     CLOSE = 3
     MMAP = 9
     MPROTECT = 10
@@ -34,20 +33,28 @@ class Call(IntEnum):
     MREMAP = 25
     MADVISE = 28
     GETPID = 39
+    BIND = 49
+    LISTEN = 50
     KILL = 62
     FCNTL = 72
     FLOCK = 73
-    CHDIR = 80
+    FCHDIR = 81
+    UNLINK = 87
     UMASK = 95
     SETPGID = 109
     SETSID = 112
+    RT_SIGTIMEDWAIT = 128
+    RT_SIGQUEUEINFO = 129
     PRCTL = 157
+    GETTID = 186
     TIMER_CREATE = 222
     TIMER_SETTIME = 223
     TIMER_GETTIME = 224
     TIMER_DELETE = 226
     EXIT_GROUP = 231
     EPOLL_CTL = 233
+    MLOCK2 = 325
+    MSEAL = 462
 
 
 class Puppet:

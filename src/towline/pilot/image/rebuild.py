@@ -1,5 +1,6 @@
 """The steps that turn a restorer (native/image/restorer.c) into a saved process. Blocking, so for threads."""
 
+import contextlib
 import ctypes
 import mmap
 import os
@@ -11,14 +12,17 @@ from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from functools import cache
 
-from towline.pilot.image import layout, procfs
+from towline.pilot.image import layout, limits, procfs
 from towline.pilot.image.layout import SCRATCH_START
 from towline.pilot.image.packing import unpack
+from towline.pilot.image.pending import queue_pending
 from towline.pilot.image.puppet import Call, Puppet
-from towline.pilot.image.records import CannotRestore, Place, ProcessImage, ProcessState, RankImage, Timer
+from towline.pilot.image.records import CannotRestore, Mapping, Place, ProcessImage, ProcessState, RankImage, Timer
+from towline.pilot.image.reopen import open_despite_modes
 from towline.store.api import Data
 
 _MAP_FIXED_NOREPLACE, _MREMAP_TO = 0x100000, 3
+_MADV_GUARD_INSTALL = 102
 _CLONE_PARENT = 0x8000
 _PR_SET_MM, _PR_SET_MM_MAP = 35, 14
 _HUGE_PAGE_BYTES = 2 << 20
@@ -34,11 +38,6 @@ def _vdso_offsets() -> list[int | None]:
     return [entry and entry - start for entry in entries]
 
 
-def allowed_limit(limit: int, wanted: int) -> int:
-    most = resource.getrlimit(limit)[1]
-    return wanted if most == resource.RLIM_INFINITY or 0 <= wanted <= most else most
-
-
 def clear(puppet: Puppet, image: RankImage) -> list[int]:
     """Leaves nothing in the saved processes' way, and returns the entry points of this host's vDSO."""
     states = [process.state for process in image.processes if process.state]
@@ -48,7 +47,7 @@ def clear(puppet: Puppet, image: RankImage) -> list[int]:
     puppet.post(Call.CLOSE, 2)
     flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_FIXED_NOREPLACE
     puppet.call(Call.MMAP, SCRATCH_START, layout.VDSO_START - SCRATCH_START, _READ_WRITE, flags, -1, 0)
-    parts = [region for region in procfs.regions(puppet.pid) if region.path.startswith((b"[vvar", b"[vdso"))]
+    parts = procfs.vdso_parts(puppet.pid)
     shift = layout.VDSO_START - parts[0].start
     for part in parts:
         puppet.post(Call.MREMAP, part.start, part.size_bytes, part.size_bytes, _MREMAP_TO, part.start + shift)
@@ -86,12 +85,16 @@ def _end(puppet: Puppet, process: ProcessImage) -> None:
     puppet.dismiss()
 
 
-def _write_path(puppet: Puppet, path: bytes) -> int:
-    return puppet.write(SCRATCH_START, path + b"\0")
+def _give_as_first(puppet: Puppet, fd: int) -> None:
+    """Takes over `fd`. The puppet has no descriptors yet, so it becomes number 0 there."""
+    try:
+        puppet.give(fd, 0)
+    finally:
+        os.close(fd)
 
 
 def map_memory(puppet: Puppet, state: ProcessState, locate: Callable[[Place], bytes], unnamed: Sequence[int]) -> None:
-    """The puppet has no descriptors yet, so each file that it opens becomes number 0."""
+    held: tuple[Place, bool] | None = None  # what the puppet has open as number 0
     starts = [mapping.start for mapping in state.mappings]
     stored_bytes = [0] * len(starts)
     for address, length in (run for pages in state.pages for run in pages.runs):
@@ -101,12 +104,14 @@ def map_memory(puppet: Puppet, state: ProcessState, locate: Callable[[Place], by
         flags = mapping.flags | _MAP_FIXED_NOREPLACE
         if mapping.unnamed is not None:
             puppet.post(Call.MMAP, *place, flags, puppet.give(unnamed[mapping.unnamed], 0), mapping.offset)
-            puppet.post(Call.CLOSE, 0)
+            held = None
         elif mapping.source:
-            access = os.O_RDWR if mapping.opened_for_writing else os.O_RDONLY
-            puppet.post(Call.OPEN, _write_path(puppet, locate(mapping.source)), access)
+            if held != (mapping.source, mapping.opened_for_writing):
+                held = (mapping.source, mapping.opened_for_writing)
+                opener = open_despite_modes if mapping.source.root else os.open
+                access = os.O_RDWR if mapping.opened_for_writing else os.O_RDONLY
+                _give_as_first(puppet, opener(locate(mapping.source), access))
             puppet.post(Call.MMAP, *place, flags, 0, mapping.offset)
-            puppet.post(Call.CLOSE, 0)
         else:
             puppet.post(Call.MMAP, *place, flags | mmap.MAP_ANONYMOUS, -1, 0)
         advice = mapping.advice
@@ -133,24 +138,27 @@ def fill(puppet: Puppet, runs: Sequence[tuple[int, int]], chunk: Data) -> None:
         puppet.flush()
 
 
-def set_limits(puppet: Puppet, state: ProcessState) -> None:
-    for limit, wanted in state.limits.items():
-        resource.prlimit(puppet.pid, limit, (allowed_limit(limit, wanted), resource.getrlimit(limit)[1]))
+def change_directory(puppet: Puppet, path: bytes) -> None:
+    try:
+        fd = open_despite_modes(path, os.O_PATH | os.O_DIRECTORY)
+    except FileNotFoundError:
+        raise CannotRestore(f"the job's current directory, {os.fsdecode(path)}, does not exist here") from None
+    _give_as_first(puppet, fd)
+    puppet.post(Call.FCHDIR, 0)
+    puppet.call(Call.CLOSE, 0)
 
 
-def resume(puppet: Puppet, state: ProcessState, cwd: bytes, vdso: Sequence[int]) -> None:
+def resume(puppet: Puppet, state: ProcessState, vdso: Sequence[int]) -> None:
     """Returns once all threads are back. They stay parked until the puppet is dismissed."""
     for mapping in state.mappings:
         if mapping.filled and mapping.protection != _READ_WRITE:
             puppet.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection)
+    for mapping in state.mappings:
+        _protect(puppet, mapping)
     puppet.post(Call.UMASK, state.umask)
     auxv = puppet.write(SCRATCH_START + layout.PAGE_BYTES, state.auxv)
     addresses = struct.pack("12QIi", *state.layout, auxv, len(state.auxv), -1)
     puppet.call(Call.PRCTL, _PR_SET_MM, _PR_SET_MM_MAP, puppet.write(SCRATCH_START, addresses), len(addresses))
-    try:
-        puppet.call(Call.CHDIR, _write_path(puppet, cwd))
-    except FileNotFoundError:
-        raise CannotRestore(f"the job's current directory, {os.fsdecode(cwd)}, does not exist here") from None
     for timer in state.timers:
         _create_timer(puppet, timer)
     handover = layout.HANDOVER.pack(*vdso, layout.RESTORER_START, layout.VDSO_START - layout.RESTORER_START)
@@ -158,6 +166,25 @@ def resume(puppet: Puppet, state: ProcessState, cwd: bytes, vdso: Sequence[int])
     puppet.result()
     for number in state.pending_signals:
         os.kill(puppet.pid, number)
+    queue_pending(puppet, state.pending_infos)
+    limits.set_limits(puppet.pid, state)
+
+
+def _protect(puppet: Puppet, mapping: Mapping) -> None:
+    if not (mapping.guards or mapping.sealed or mapping.lock is not None):
+        return
+    puppet.check()  # so that the errors below are those of their own calls
+    for address, length in mapping.guards:
+        try:
+            puppet.call(Call.MADVISE, address, length, _MADV_GUARD_INSTALL)
+        except OSError:  # a kernel before 6.13
+            puppet.call(Call.MPROTECT, address, length, 0)
+    with contextlib.suppress(OSError):  # this node may allow less; only speed depends on it
+        if mapping.lock is not None:
+            puppet.call(Call.MLOCK2, mapping.start, mapping.size_bytes, mapping.lock)
+    with contextlib.suppress(OSError):  # a kernel before 6.10
+        if mapping.sealed:
+            puppet.call(Call.MSEAL, mapping.start, mapping.size_bytes, 0)
 
 
 def _create_timer(puppet: Puppet, timer: Timer) -> None:

@@ -6,9 +6,9 @@ import msgspec
 
 from towline.protocol.base import Digest, Record, Refusal
 
-# An image holds the libraries of the Towline that started the job, so this also counts changes to what any of native/
-# shares with the proxy.
-IMAGE_VERSION = 4
+# Version 5 only adds fields, each with a default that says what version 4 meant.
+IMAGE_VERSION = 5
+_READABLE_VERSIONS = (4, IMAGE_VERSION)
 
 
 class CannotRestore(Refusal):
@@ -44,6 +44,9 @@ class Mapping(msgspec.Struct, array_like=True):
     filled: bool = False  # whether any stored pages belong here
     opened_for_writing: bool = False
     unnamed: int | None = None  # shared memory: which of the rank's unnamed files
+    guards: list[tuple[int, int]] = []  # address and length of pages that fault on any access
+    lock: int | None = None  # the flags for mlock2
+    sealed: bool = False
 
 
 class Pages(msgspec.Struct, array_like=True):
@@ -56,12 +59,17 @@ class Pages(msgspec.Struct, array_like=True):
 class OpenFile(Record):
     """An open file description, which several descriptors and processes may share."""
 
-    kind: Literal["stdio", "path", "copy", "kernel", "unnamed", "pipe", "socket", "eventfd", "epoll"]
+    kind: Literal[
+        "stdio", "path", "copy", "kernel", "unnamed", "pipe", "socket", "eventfd", "epoll", "timerfd", "pidfd"
+    ]
     flags: int
-    offset: int = 0  # for a directory, -1 stands for its end
+    offset: int = 0  # for a directory, -1 stands for its end; a timerfd's count of expiries
     place: Place | None = None
-    number: int = 0  # which of stdio, or of the rank's pipes, sockets or unnamed files; an eventfd's count
+    # Which of stdio, or of the rank's pipes, sockets or unnamed files; an eventfd's count; a timerfd's clock; a pidfd's
+    # pid.
+    number: int = 0
     watches: list[tuple[int, int, int]] = []  # epoll: descriptor, events, data
+    setting: bytes = b""  # timerfd: struct itimerspec
 
 
 class Lock(msgspec.Struct, array_like=True):
@@ -87,6 +95,8 @@ class SocketEnd(Record):
     peer: int | None = None  # None: the other end has hung up
     data: bytes = b""  # yet to be read here
     at_end: bool = False  # nothing can follow that
+    listens_at: bytes | None = None  # the address, if it is not connected but waits for connections
+    options: dict[int, bytes] = {}  # of SOL_SOCKET
 
 
 class Timer(Record):
@@ -105,11 +115,13 @@ class ProcessState(Record):
     cwd: Place
     umask: int
     limits: dict[int, int]
-    pending_signals: list[int]
     timers: list[Timer]
     descriptors: list[Descriptor]
     mappings: list[Mapping]
     pages: list[Pages] = []
+    hard_limits: dict[int, int] = {}
+    pending_signals: list[int] = []  # version 4 has only their numbers
+    pending_infos: list[bytes] = []  # a siginfo_t for each, in order
 
 
 class ProcessImage(Record):
@@ -135,7 +147,9 @@ class RankImage(Record):
     sockets: list[SocketEnd] = []
     # The contents of files that no directory lists. None: only mappings reach it, and they have its pages.
     unnamed: list[list[Digest] | None] = []
+    shared_memory_names: dict[bytes, int] = {}  # those of `unnamed` that do have a name, in /dev/shm
     copies: list[FileCopy] = []
+    clocks_ns: dict[int, int] = {}  # as the program would have read them at the cut
 
 
 class NodeImages(Record):
@@ -153,7 +167,7 @@ _Stored = TypeVar("_Stored", RankImage, NodeImages)
 def decode(payload: bytes, kind: type[_Stored]) -> _Stored:
     try:
         version = msgspec.msgpack.decode(payload, type=_Versioned).version
-        if version != IMAGE_VERSION:
+        if version not in _READABLE_VERSIONS:
             raise CannotRestore(
                 f"the checkpoint's process images have version {version}, and this Towline reads {IMAGE_VERSION}"
             )

@@ -7,12 +7,17 @@ share an offset again.
 import contextlib
 import fcntl
 import os
+import re
 import select
+import socket
+import stat
 import struct
+import threading
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import BinaryIO
 
-from towline.pilot.image import procfs
+from towline.pilot.image import event_files, procfs
 from towline.pilot.image.layout import SCRATCH_START
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.puppet import Call, Puppet
@@ -21,6 +26,7 @@ from towline.pilot.image.sockets import reconnect
 
 _ONLY_AT_FIRST_OPEN = os.O_CREAT | os.O_EXCL | os.O_TRUNC | os.O_TMPFILE | os.O_NOFOLLOW | os.O_ASYNC
 _EPOLL_CTL_ADD = 1
+_changing_modes = threading.Lock()  # or one thread would put back a mode that another has loosened
 
 
 def reopen_all(
@@ -30,6 +36,7 @@ def reopen_all(
     roots: Roots,
     copies: Mapping[bytes, bytes],
     unnamed: Sequence[BinaryIO],
+    host_pids: Mapping[int, int],
 ) -> None:
     users: dict[int, list[tuple[Puppet, Descriptor]]] = {}
     for puppet, descriptors in processes:
@@ -47,6 +54,8 @@ def reopen_all(
             if file.kind == "socket":
                 fd = sockets[file.number].detach()
                 os.set_blocking(fd, not file.flags & os.O_NONBLOCK)
+            elif file.kind == "pidfd":
+                fd = event_files.open_process(file, host_pids.get(file.number))
             else:
                 fd = _open(file, path, stdio, users[index][0][0].pid)
             try:
@@ -60,11 +69,45 @@ def reopen_all(
         for fd, events, data in (watch for watch in file.watches if watch[0] in known):
             event = puppet.write(SCRATCH_START, struct.pack("=IQ", events, data))
             puppet.call(Call.EPOLL_CTL, descriptor.number, _EPOLL_CTL_ADD, fd, event)
+        if file.kind == "socket" and (address := image.sockets[file.number].listens_at) is not None:
+            _listen(puppet, descriptor.number, address)
     # Last, since closing any descriptor of a file drops the process's POSIX locks on it.
     for puppet, descriptors in processes:
         for descriptor in descriptors:
             for lock in descriptor.locks:
                 _take(puppet, descriptor.number, lock)
+
+
+def _listen(puppet: Puppet, fd: int, address: bytes) -> None:
+    """The process does it itself, since the path may lead through its descriptors or its current directory."""
+    at = puppet.write(SCRATCH_START, struct.pack("H", socket.AF_UNIX) + address + b"\0")
+    if not address.startswith(b"\0"):
+        with contextlib.suppress(FileNotFoundError):
+            if stat.S_ISSOCK(os.lstat(_as_seen_by(puppet.pid, address)).st_mode):
+                puppet.call(Call.UNLINK, at + 2)  # left by an earlier incarnation on this node
+    try:
+        puppet.call(Call.BIND, fd, at, 2 + len(address))
+    except OSError as error:
+        raise CannotRestore(f"the job cannot listen at {os.fsdecode(address)!r} again: {error.strerror}") from None
+    puppet.call(Call.LISTEN, fd, socket.SOMAXCONN)
+
+
+def _as_seen_by(pid: int, path: bytes) -> bytes:
+    return os.path.join(b"/proc/%d/cwd" % pid, re.sub(rb"^/(dev|proc/self)/fd/", b"/proc/%d/fd/" % pid, path))
+
+
+def open_despite_modes(path: bytes, flags: int) -> int:
+    """For the job's own files. A program may go on using one after it has taken away its own right to open it."""
+    with contextlib.suppress(PermissionError):
+        return os.open(path, flags)
+    with _changing_modes, contextlib.ExitStack() as stack:
+        for each in (*reversed(Path(os.fsdecode(path)).parents), Path(os.fsdecode(path))):
+            mode = each.stat().st_mode
+            is_last = bytes(each) == os.path.normpath(path)
+            if not os.access(each, os.R_OK | os.W_OK if is_last else os.X_OK):
+                each.chmod(mode | (0o700 if stat.S_ISDIR(mode) else 0o600))
+                stack.callback(each.chmod, mode)
+        return os.open(path, flags)
 
 
 def _refill(pipe: Pipe) -> BinaryIO:
@@ -89,6 +132,8 @@ def _open(file: OpenFile, path: bytes, stdio: Sequence[int], pid: int) -> int:
         fd = os.eventfd(0, os.EFD_CLOEXEC | file.flags & os.O_NONBLOCK | file.offset * os.EFD_SEMAPHORE)
         os.eventfd_write(fd, file.number)
         return fd
+    if file.kind == "timerfd":
+        return event_files.open_timer(file)
     if file.kind == "epoll":
         with select.epoll() as epoll:
             return os.dup(epoll.fileno())
@@ -97,17 +142,8 @@ def _open(file: OpenFile, path: bytes, stdio: Sequence[int], pid: int) -> int:
         path = path if os.path.exists(path) else os.fsencode(os.devnull)
     # Outside the roots, only the user's own writable files can be missing, such as a log on a node's disk.
     create = os.O_CREAT if file.kind == "path" and file.place and not file.place.root and file.flags & 3 else 0
-    try:
-        fd = os.open(path, file.flags & ~_ONLY_AT_FIRST_OPEN | create, 0o666)
-    except PermissionError:  # a program may keep writing to a file that it has made read-only
-        if not (file.place and file.place.root):
-            raise
-        mode = os.stat(path).st_mode
-        os.chmod(path, mode | 0o600)
-        try:
-            fd = os.open(path, file.flags & ~_ONLY_AT_FIRST_OPEN)
-        finally:
-            os.chmod(path, mode)
+    flags = file.flags & ~_ONLY_AT_FIRST_OPEN
+    fd = open_despite_modes(path, flags) if file.place and file.place.root else os.open(path, flags | create, 0o666)
     if file.offset > 0:
         os.lseek(fd, file.offset, os.SEEK_SET)
     while file.offset < 0 and procfs.read_directory(fd):

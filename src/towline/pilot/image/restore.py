@@ -10,14 +10,15 @@ from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import BinaryIO, TypeVar, TypeVarTuple
+from typing import BinaryIO, NamedTuple, TypeVar, TypeVarTuple
 
 from towline.host.cpu import missing_flags
 from towline.host.descriptors import memfd_create
 from towline.host.tasks import together
-from towline.pilot.image import layout, rebuild
+from towline.pilot.image import clocks, layout, limits, rebuild
 from towline.pilot.image.copies import Copies, get_file
 from towline.pilot.image.keeper import Keeper
+from towline.pilot.image.node_objects import NodeObjects
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.pids import PidTable
 from towline.pilot.image.puppet import Puppet
@@ -48,6 +49,13 @@ async def read_images(reader: Reader, saved: Sequence[Digest], ranks: Collection
     return images
 
 
+class Restored(NamedTuple):
+    pid: int  # of the rank's first process
+    ending: asyncio.Future[int]
+    pids: PidTable
+    time: clocks.RankClocks
+
+
 @dataclass
 class Restoration:
     """One node's, with `puppets` for the caller to dismiss whether or not it succeeds."""
@@ -56,29 +64,26 @@ class Restoration:
     keeper: Keeper
     roots: Roots
     copies: Copies
+    objects: NodeObjects
     threads: Executor
     puppets: list[dict[int, Puppet]] = field(default_factory=list)
+    _resumed_at: clocks.Readings | None = None  # the same for all ranks, so that those who shared a clock still do
     _fetching: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_CHUNKS_AT_ONCE))
 
     async def _run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
         return await asyncio.get_running_loop().run_in_executor(self.threads, function, *arguments)
 
-    async def restore(
-        self, rank: int, image: RankImage, stdio: Sequence[int]
-    ) -> tuple[int, asyncio.Future[int], PidTable]:
-        """Returns the pid of the rank's first process, its ending, and the ids of all."""
+    async def restore(self, rank: int, image: RankImage, stdio: Sequence[int]) -> Restored:
         try:
             return await self._restore(rank, image, stdio)
         except OSError as error:
             raise CannotRestore(f"rank {rank} could not be rebuilt: {error}") from error
 
-    async def _restore(
-        self, rank: int, image: RankImage, stdio: Sequence[int]
-    ) -> tuple[int, asyncio.Future[int], PidTable]:
+    async def _restore(self, rank: int, image: RankImage, stdio: Sequence[int]) -> Restored:
         states = {process.pid: process.state for process in image.processes if process.state}
         # The limit at exec decides how much room later mappings leave for the stack.
         stack_limits = [state.limits[resource.RLIMIT_STACK] for state in states.values()]
-        stack_bytes = rebuild.allowed_limit(resource.RLIMIT_STACK, -1 if -1 in stack_limits else max(stack_limits))
+        stack_bytes = limits.allowed(resource.RLIMIT_STACK, -1 if -1 in stack_limits else max(stack_limits))
         ours, theirs = socket.socketpair()
         with theirs, contextlib.ExitStack() as on_error:
             on_error.enter_context(ours)
@@ -97,19 +102,25 @@ class Restoration:
         found = await together(map(self.copies.find, image.copies))
         copies = {copy.path: path for copy, path in zip(image.copies, found, strict=True)}
         with contextlib.ExitStack() as stack:
-            unnamed = [await self._restore_unnamed(image, number, stack) for number in range(len(image.unnamed))]
+            unnamed = [await self._restore_unnamed(rank, image, number, stack) for number in range(len(image.unnamed))]
             await together(self._restore_memory(puppets[known], states[known], copies, unnamed) for known in states)
             descriptors = [(puppets[known], state.descriptors) for known, state in states.items()]
-            await self._run(reopen_all, image, descriptors, stdio, self.roots, copies, unnamed)
+            host_pids = {known: puppet.pid for known, puppet in puppets.items()}
+            await self._run(reopen_all, image, descriptors, stdio, self.roots, copies, unnamed, host_pids)
+        self._resumed_at = self._resumed_at or clocks.read_host()
+        time = clocks.RankClocks.going_on_from(image.clocks_ns, self._resumed_at)
+        time.publish(self.context.run_dir, rank)
         for known, state in states.items():
-            await self._run(rebuild.resume, puppets[known], state, self.roots.path(state.cwd), vdso)
-        return pid, ending, pids
+            await self._run(rebuild.resume, puppets[known], state, vdso)
+        return Restored(pid, ending, pids, time)
 
-    async def _restore_unnamed(self, image: RankImage, number: int, stack: contextlib.ExitStack) -> BinaryIO:
+    async def _restore_unnamed(self, rank: int, image: RankImage, number: int, stack: contextlib.ExitStack) -> BinaryIO:
         states = filter(None, (process.state for process in image.processes))
         views = [mapping for state in states for mapping in state.mappings if mapping.unnamed == number]
         file: BinaryIO
-        if views:
+        if names := [path for path, named in image.shared_memory_names.items() if named == number]:
+            file = stack.enter_context(self.objects.make_again(rank, names))
+        elif views:
             file = stack.enter_context(os.fdopen(memfd_create("shared"), "r+b"))
         else:
             file = stack.enter_context(tempfile.TemporaryFile(dir=self.context.data_dir))  # noqa: SIM115
@@ -127,8 +138,9 @@ class Restoration:
 
         for place in {mapping.source for mapping in state.mappings if mapping.source and mapping.source.root}:
             await self.roots.materialize(place)
-        rebuild.set_limits(puppet, state)
+        limits.lift_for_restore(puppet.pid)
         await self._run(rebuild.map_memory, puppet, state, locate, [file.fileno() for file in unnamed])
+        await self._run(rebuild.change_directory, puppet, self.roots.path(state.cwd))
         remaining = iter(state.pages)
 
         async def fill() -> None:

@@ -1,0 +1,46 @@
+/* Timers. The proxy saves and rebuilds them; here their signals and deadlines are translated for the kernel. */
+#include "internal.h"
+#include <sys/timerfd.h>
+
+enum { TIMER_IDS = 1 << 16 };
+static unsigned char timer_clocks[TIMER_IDS];
+
+static unsigned char *clock_of(timer_t timer) { return &timer_clocks[(unsigned long)timer % TIMER_IDS]; }
+
+EXPORT int timer_create(clockid_t clock, struct sigevent *event, timer_t *timer) {
+    struct sigevent host = event ? *event : (struct sigevent){0};
+    to_host_event(&host);
+    int result = NEXT_AT(timer_create, "GLIBC_2.3.3")(clock, event ? &host : 0, timer);
+    if (result == 0) *clock_of(*timer) = clock;
+    return result;
+}
+
+/* The caller is in a no-cut section, so that the offset stays right until the kernel has the setting. */
+static struct itimerspec host_setting(clockid_t clock, const struct itimerspec *setting) {
+    struct itimerspec host = *setting;
+    if (host.it_value.tv_sec || host.it_value.tv_nsec) host.it_value = to_host_time(clock, &host.it_value);
+    return host;
+}
+
+EXPORT int timer_settime(timer_t timer, int flags, const struct itimerspec *setting, struct itimerspec *old) {
+    shim_enter();
+    struct itimerspec host = flags & TIMER_ABSTIME ? host_setting(*clock_of(timer), setting) : *setting;
+    int result = NEXT_AT(timer_settime, "GLIBC_2.3.3")(timer, flags, &host, old);
+    shim_leave();
+    return result;
+}
+
+static clockid_t clock_of_fd(int fd) {
+    char path[64];
+    char text[512];
+    put_decimal(stpcpy(path, "/proc/self/fdinfo/"), fd);
+    return atoi(find_in_file(path, "clockid:", text, sizeof text));
+}
+
+EXPORT int timerfd_settime(int fd, int flags, const struct itimerspec *setting, struct itimerspec *old) {
+    shim_enter();
+    struct itimerspec host = flags & TFD_TIMER_ABSTIME ? host_setting(clock_of_fd(fd), setting) : *setting;
+    int result = NEXT(timerfd_settime)(fd, flags, &host, old);
+    shim_leave();
+    return result;
+}

@@ -1,0 +1,44 @@
+"""Refuses a process that the kernel treats differently from a plain child of the keeper, as a restored one would be."""
+
+import contextlib
+import os
+from collections.abc import Container
+
+from towline.pilot.image import procfs
+from towline.pilot.image.refusals import Unsupported
+
+# A process without privileges can enter the other kinds of namespace only by way of the first.
+_LINKS = {"ns/user": "a namespace", "ns/mnt": "a namespace", "root": "a root directory"}
+_SHARED_WITH_PARENT = {1: "memory", 2: "descriptors", 3: "current directory"}  # by kcmp's number for each
+_OUR_FILTERS = 1
+
+
+def _links(pid: int) -> dict[str, bytes]:
+    links = {}
+    for name in _LINKS:
+        with contextlib.suppress(FileNotFoundError):  # a kernel without that kind
+            links[name] = procfs.link(pid, name)
+    return links
+
+
+def _filters(status: dict[bytes, bytes]) -> int:
+    return int(status.get(b"Seccomp_filters", 0))
+
+
+class Isolation:
+    def __init__(self) -> None:
+        self._links = _links(os.getpid())
+        self._filters = _filters(procfs.table(os.getpid(), "status")) + _OUR_FILTERS
+
+    def check(self, pid: int, status: dict[bytes, bytes], job_pids: Container[int]) -> None:
+        for name, target in _links(pid).items():
+            if target != self._links[name]:
+                raise Unsupported(f"has {_LINKS[name]} of its own, as in a container. Run it directly")
+        if _filters(status) > self._filters:
+            raise Unsupported("has a seccomp filter of its own. Turn its sandbox off")
+        if int(status[b"TracerPid"]) in job_pids:
+            raise Unsupported("is being traced. Run without the debugger")
+        if (parent := int(status[b"PPid"])) in job_pids:
+            for kind, what in _SHARED_WITH_PARENT.items():
+                if procfs.shares(pid, parent, kind):
+                    raise Unsupported(f"shares its {what} with its parent, by clone(). Use fork or threads")

@@ -1,0 +1,90 @@
+"""Objects that belong to the node and outlive their descriptors. native/image/objects.c notes those that the job gets.
+
+Named semaphores and shared memory are files in /dev/shm, and move with their rank. System V objects and POSIX message
+queues do not, so a cut is refused while one exists.
+"""
+
+import contextlib
+import ctypes
+import errno
+import os
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import BinaryIO
+
+from towline.pilot.parts import CannotCut
+
+SHARED_MEMORY_DIR = b"/dev/shm"
+_SYSTEM_V = {b"msg": "message queue", b"sem": "semaphore set", b"shm": "shared memory segment"}
+_REMOVED_WHEN_DETACHED = 0o1000
+_SYS_MQ_OPEN = 240
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def is_shared_memory(path: bytes) -> bool:
+    return os.path.dirname(path) == SHARED_MEMORY_DIR
+
+
+class NodeObjects:
+    def __init__(self, run_dir: Path) -> None:
+        self._directory = bytes(run_dir / "objects")
+
+    def _notes(self) -> Iterator[tuple[bytes, bytes, bytes]]:
+        """The path of each, its kind and the object's name."""
+        with contextlib.suppress(FileNotFoundError):
+            for note in os.listdir(self._directory):
+                kind, _, name = note.partition(b"-")
+                yield os.path.join(self._directory, note), kind, name
+
+    def check(self) -> dict[int, list[bytes]]:
+        """For a cut. Returns the files in /dev/shm that each rank has made."""
+        made: dict[int, list[bytes]] = {}
+        for note, kind, name in self._notes():
+            if kind in _SYSTEM_V and name in _system_v_ids(kind):
+                raise CannotCut(
+                    f"the job has a System V {_SYSTEM_V[kind]} (id {name.decode()}), which no checkpoint can hold."
+                    " Use pipes, files or MPI"
+                )
+            if kind == b"mq" and _queue_exists(name):
+                raise CannotCut(
+                    f"the job has the POSIX message queue /{os.fsdecode(name)}, which no checkpoint can hold."
+                    " Use pipes, files or MPI"
+                )
+            if kind.isdigit() and os.path.isfile(path := os.path.join(SHARED_MEMORY_DIR, name)):
+                made.setdefault(ctypes.c_int(int(kind)).value, []).append(path)
+            else:
+                os.unlink(note)
+        return made
+
+    def make_again(self, rank: int, paths: Sequence[bytes]) -> BinaryIO:
+        """An empty file in /dev/shm under these names."""
+        os.makedirs(self._directory, exist_ok=True)
+        for path in paths:
+            Path(os.fsdecode(b"%s/%d-%s" % (self._directory, rank & 0xFFFF_FFFF, os.path.basename(path)))).touch()
+            Path(os.fsdecode(path)).unlink(missing_ok=True)  # left by an incarnation whose proxy was killed
+        fd = os.open(paths[0], os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
+        for path in paths[1:]:
+            os.link(paths[0], path)
+        return open(fd, "r+b")
+
+    def remove_made(self) -> None:
+        """Once the processes are dead. A later incarnation on this node must find only what its checkpoint holds."""
+        for _, kind, name in self._notes():
+            if kind.isdigit():
+                with contextlib.suppress(OSError):
+                    os.unlink(os.path.join(SHARED_MEMORY_DIR, name))
+
+
+def _system_v_ids(kind: bytes) -> list[bytes]:
+    """A segment that is marked for removal is just shared memory, which an image holds."""
+    with open(b"/proc/sysvipc/" + kind, "rb") as table:
+        rows = [line.split() for line in table][1:]
+    return [row[1] for row in rows if not int(row[2], 8) & _REMOVED_WHEN_DETACHED]
+
+
+def _queue_exists(name: bytes) -> bool:
+    fd = _libc.syscall(ctypes.c_long(_SYS_MQ_OPEN), name, ctypes.c_long(os.O_RDONLY), ctypes.c_long(0), None)
+    if fd < 0:
+        return ctypes.get_errno() != errno.ENOENT
+    os.close(fd)
+    return True

@@ -1,0 +1,64 @@
+"""Signals that wait for a whole process, with their order, senders and values. Blocking, so for threads.
+
+Only taking a signal shows what it holds, so a parked process takes them all and queues them again. Those that wait for
+one thread are in the process's own memory by then (native/image/pending.c).
+"""
+
+import contextlib
+import mmap
+import signal
+import struct
+from collections.abc import Iterator, Sequence
+
+from towline.pilot.image import layout
+from towline.pilot.image.pids import PidTable
+from towline.pilot.image.puppet import Call, Puppet
+
+_INFO_BYTES = 128
+_HEAD = struct.Struct("iii4xi")  # of siginfo_t: the signal, errno, the code and the sender
+_CODES_WITH_SENDER = (0, -1, -4, -6)  # SI_USER, SI_QUEUE, SI_ASYNCIO and SI_TKILL
+
+
+@contextlib.contextmanager
+def _page(puppet: Puppet) -> Iterator[int]:
+    flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
+    with puppet.session():
+        address = puppet.call(Call.MMAP, 0, layout.PAGE_BYTES, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0)
+        try:
+            yield address
+        finally:
+            puppet.call(Call.MUNMAP, address, layout.PAGE_BYTES)
+
+
+def read_pending(puppet: Puppet, mask: int, pids: PidTable) -> list[bytes]:
+    """A siginfo_t for each signal of `mask`, with the sender's id as the program knows it."""
+    infos: list[bytes] = []
+    if mask:
+        with _page(puppet) as page:
+            wanted = puppet.write(page + _INFO_BYTES, struct.pack("Q16x", mask))  # and a time limit of zero
+            with contextlib.suppress(BlockingIOError):
+                while puppet.call(Call.RT_SIGTIMEDWAIT, wanted, page, wanted + 8, 8):
+                    infos.append(puppet.read(page, _INFO_BYTES))
+            _queue(puppet, page, infos)
+    return [_fix_sender(info, pids) for info in infos]
+
+
+def _fix_sender(info: bytes, pids: PidTable) -> bytes:
+    number, error, code, sender = _HEAD.unpack_from(info)
+    if error == layout.SENDER_IS_FIXED or not (number == signal.SIGCHLD or code in _CODES_WITH_SENDER):
+        return info
+    return _HEAD.pack(number, layout.SENDER_IS_FIXED, code, sender and pids.program_pid(sender)) + info[_HEAD.size :]
+
+
+def queue_pending(puppet: Puppet, infos: Sequence[bytes]) -> None:
+    if infos:
+        with _page(puppet) as page:
+            _queue(puppet, page, infos)
+
+
+def _queue(puppet: Puppet, page: int, infos: Sequence[bytes]) -> None:
+    # Only a thread that names itself may give any sender. The signal still goes to the whole process.
+    thread = puppet.call(Call.GETTID)
+    for info in infos:
+        puppet.post(Call.RT_SIGQUEUEINFO, thread, _HEAD.unpack_from(info)[0], puppet.write(page, info))
+    puppet.check()

@@ -1,0 +1,96 @@
+"""A program cannot tell that it was parked."""
+
+import asyncio
+import os
+import signal
+import subprocess
+
+import psutil
+import pytest
+
+from tests.image.node import build
+
+
+async def park_briefly(job):
+    await job.processes.park()
+    job.processes.release()
+
+
+@pytest.mark.parametrize("moves", [False, True])
+async def test_every_interrupted_call_gives_its_full_result(job, moves):
+    program = build("blocking_calls.c", job.inputs, "-fexceptions")
+    expected = sorted(subprocess.check_output(program, text=True).splitlines())
+    assert len(expected) == 22 and not any("early" in line for line in expected)
+    await job.start(program.name)
+    rounds = 0
+    async with asyncio.timeout(200):  # a time limit that started again at each cut would never run out
+        while job.processes.pids():
+            await asyncio.sleep(0.04)
+            rounds += 1
+            await (job.move() if moves and rounds % 4 == 2 else park_briefly(job))
+    assert sorted((await job.output()).splitlines()) == expected
+
+
+@pytest.mark.parametrize(
+    ("arguments", "result"),
+    [
+        ("pause", "-1 EINTR"),
+        ("pause restart", "-1 EINTR"),
+        ("sleep", "1"),
+        ("poll restart", "-1 EINTR"),
+        ("read", "-1 EINTR"),
+        ("read restart", "1"),
+        ("write restart", "65536"),
+    ],
+)
+async def test_a_signal_that_comes_while_parked_still_ends_the_call(job, arguments, result):
+    await job.start(build("own_signal.c", job.inputs).name, *arguments.split())
+    await job.until_printed("ready")
+    process = psutil.Process(job.processes.pids()[0])
+    while process.status() != psutil.STATUS_SLEEPING:
+        await asyncio.sleep(0.005)
+    await job.move()
+    await job.processes.park()
+    os.kill(job.processes.pids()[0], signal.SIGALRM)
+    job.processes.release()
+    assert await job.output() == f"ready\n{result}\n"
+
+
+async def test_parking_writes_to_no_stack_of_the_programs(job):
+    await job.start(build("small_stacks.c", job.inputs, "-D_FORTIFY_SOURCE=2").name)
+    await job.until_printed("ready")
+    await job.move()
+    await job.move()
+    await park_briefly(job)
+    job.go_on()
+    assert await job.output() == "ready\n0 bytes changed\n"
+
+
+async def test_a_thread_that_was_parked_holding_a_lock_gets_to_release_it(job):
+    await job.start(build("held_lock.c", job.inputs).name)
+    await job.until_printed("ready")
+    await job.move()
+    job.go_on()
+    assert await job.output() == "ready\n"
+
+
+NOTICES = """
+import ctypes, fcntl, os, signal
+libc = ctypes.CDLL(None); libc.sighold(signal.SIGUSR1)
+def arrives(): print(signal.sigtimedwait([signal.SIGUSR1], 30).si_signo)
+data, request = ctypes.create_string_buffer(1), (ctypes.c_long * 21)(os.open('/dev/zero', 0))
+request[2:6] = ctypes.addressof(data), 1, 0, signal.SIGUSR1; libc.aio_read(request); arrives()
+r, w = os.pipe()
+for command, value in (fcntl.F_SETOWN, os.getpid()), (fcntl.F_SETSIG, signal.SIGUSR1), (fcntl.F_SETFL, os.O_ASYNC):
+    fcntl.fcntl(r, command, value)
+os.write(w, b'x'); arrives()
+libc.syscall(62, libc.syscall(39), signal.SIGUSR1); arrives()
+libc.syscall(234, os.getpid(), libc.syscall(186), signal.SIGUSR1); arrives()
+"""
+
+
+async def test_a_signal_arrives_however_the_program_asked_for_it(job):
+    await job.start("sh", "-c", 'until [ -e go ]; do sleep 0.01; done; exec python3 -c "$0"', NOTICES)
+    await job.move()
+    job.go_on()
+    assert await job.output() == "10\n" * 4
