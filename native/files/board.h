@@ -7,6 +7,7 @@
 #define TOWLINE_BOARD_H
 #include <linux/filter.h>
 #include <stdatomic.h>
+#include <stddef.h>
 #include <stdint.h>
 
 enum { SLOTS = 1 << 20, MAX_FILES = 750000, LOG_BYTES = 8 << 20, BLOCK_BYTES = 1 << 16, MAX_NODES = 1 << 14 };
@@ -45,6 +46,16 @@ struct entry {
     int64_t unstamped;                    /* `mtime_ns` is from the clock, and the disk has another */
 };
 
+/* What stat shows in place of the disk's values. The first release's library, which a restored process may still run,
+ * knows only `struct entry`, so these are a table of their own. */
+struct attributes {
+    _Alignas(64) uint64_t id; /* if it is not the entry's, the rest is left over from another file */
+    int64_t noted_ns;         /* the entry's `mtime_ns` as of `mtime_ns` here; any other value there is a later write */
+    int64_t atime_ns, mtime_ns, ctime_ns, btime_ns;
+    int64_t read_ns;  /* if not 0: the access time that a read on this node has given it */
+    uint8_t nameless; /* its only link is the hidden one */
+};
+
 struct filter {
     uint64_t flags, length;
     struct sock_filter code[FILTER_STEPS];
@@ -57,7 +68,7 @@ struct board {
     _Atomic int64_t tenure, cut, epoch; /* no value recurs within a job; `cut` is 0 while none is being stored */
     _Atomic uint64_t next_id, files, probes, alone, watching;
     _Atomic uint64_t unwatched; /* some process can make raw writes that the proxy does not hear of */
-    _Atomic int64_t latest_ns;  /* the time that the kernel last gave a write */
+    _Atomic int64_t latest_ns;  /* every change from now on must get a later time */
     _Atomic int64_t applying_from; /* if not 0: a file with a later version is part of a batch that is half applied */
     int64_t small_bytes; /* what is written below this offset of a file travels with the log */
     _Atomic uint64_t node, changes, batches_begun, batches_applied, changes_applied[MAX_NODES]; /* see stamp.h */
@@ -66,15 +77,30 @@ struct board {
     struct filter filters[FILTERS];
     _Alignas(4096) char log[LOG_BYTES];
     struct entry entries[SLOTS];
+    /* The first release's library maps the board up to here. */
+    struct attributes attributes[SLOTS];
+    _Atomic uint64_t widenings; /* odd while the proxy has widened some modes, to reach a file that they forbid */
+};
+_Static_assert(sizeof(struct entry) == 128 && sizeof(struct attributes) == 64, "as in pilot/files/board.py");
+_Static_assert(offsetof(struct board, entries) == 12288 + 8 * MAX_NODES + LOG_BYTES, "as in the first release");
+
+enum {
+    UNLINKED_ID = 3, /* of the directory that gives a hidden link to each file that has no other */
+    ROOT_ID = 15     /* of the one that holds it, and the working and scratch directories; its entry is OUTSIDE */
 };
 
 enum { CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED };
-struct record { /* followed by a name, and then by another, a link's target or the bytes that were written */
+enum { TIMED = 0x100 }; /* in `kind`. Without it, as from the first release, `time_ns` is the file's mtime afterwards */
+struct record { /* followed by a name, and then by another, a link's target, the bytes that were written, or new_times */
     uint16_t kind, first_bytes;
     uint32_t second_bytes;
     uint64_t id;
-    int64_t a, b, mtime_ns;
+    int64_t a, b, time_ns;
     uint64_t slot;
+};
+#define UNCHANGED INT64_MIN /* a time or a mode that TOUCHED leaves as it is */
+struct new_times {
+    int64_t atime_ns, mtime_ns;
 };
 
 int board_try_lock(struct lock *lock, int thread, int check_owner);

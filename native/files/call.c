@@ -166,13 +166,15 @@ static inline uint64_t put_in_log(uint64_t at, const void *data, size_t bytes) {
 void record(struct call *call, struct entry *entry, struct record what, const char *first, const char *second) {
     what.first_bytes = *first ? strcspn(first, "/") : 0;
     if (what.kind < WROTE) what.second_bytes = strcspn(second, what.kind == RENAMED ? "/" : "");
-    what.id = entry->id, what.slot = entry - board->entries, what.mtime_ns = entry->mtime_ns;
+    int awaited = !board->alone && !(what.kind >= WROTE && what.kind <= RESIZED && entry->flags & QUIET);
+    what.kind |= TIMED;
+    what.id = entry->id;
+    what.slot = entry - board->entries;
     acquire(call, &board->log_lock);
     uint64_t at = put_in_log(board->log_head, &what, sizeof what);
     board->log_head = put_in_log(put_in_log(at, first, what.first_bytes), second, what.second_bytes);
     unlock(&board->log_lock);
     __builtin_prefetch(board->log + (at + 256) % LOG_BYTES, 1);
-    int awaited = !board->alone && !(what.kind >= WROTE && what.kind <= RESIZED && entry->flags & QUIET);
     if (awaited) board->changes++;
     int urgent = awaited || at - board->log_tail > RING_ABOVE_BYTES;
     if (board->bell >= (urgent ? BELL_IF_URGENT : BELL_ALWAYS)) call->ring |= atomic_exchange(&board->bell, BELL_OFF);
@@ -200,6 +202,12 @@ int await_batch(struct entry *entry) {
     for (int64_t from = board->applying_from; from && from == board->applying_from && entry->version > from;)
         back_off(++tries);
     return tries;
+}
+
+int saw_widened_modes(uint64_t widenings_before) {
+    if (widenings_before == board->widenings && widenings_before % 2 == 0) return 0;
+    for (int tries = 1; board->widenings % 2; tries++) back_off(tries);
+    return 1;
 }
 
 long mend_if_torn(struct call *call, struct entry *entry, int64_t size) {

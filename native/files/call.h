@@ -76,6 +76,8 @@ struct entry *entry_of(const struct stat *status);
 struct entry *entry_of_fd(int fd, struct stat *status);
 /* Waits until what came before the file's last change has arrived too. True if it had to. No lock may be held. */
 int await_batch(struct entry *entry);
+/* True if a call must be repeated, since it may have seen a mode that the program did not set. */
+int saw_widened_modes(uint64_t widenings_before);
 /* Before a process sees a file of this size: a writer may have died between extending it and saying so. */
 long mend_if_torn(struct call *call, struct entry *entry, int64_t size);
 int is_writable_outside(const struct stat *status);

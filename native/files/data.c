@@ -24,6 +24,7 @@ long on_read(struct call *call) {
     int64_t from = entry->flags & STALE ? offset_of(call) : 0;
     long result = mend_if_torn(call, entry, status.st_size);
     if (!result) result = make_present(call, entry, from, end_of(from, bytes_of(call))) ?: perform(call);
+    if (result >= 0) note_read(entry, call->arg[0]);
     if (result <= 0 || version == entry->version) return result;
     if (!is_positioned(call)) SYS(lseek, call->arg[0], -result, SEEK_CUR);
     call->raced = 1;
@@ -40,7 +41,7 @@ long on_seek(struct call *call) {
 
 /* Gives the disk the time that a streak has shown. */
 static void stamp_disk(struct entry *entry, int at, const char *path, int flags) {
-    struct timespec times[] = {{0, UTIME_OMIT}, {entry->mtime_ns / 1000000000, entry->mtime_ns % 1000000000}};
+    struct timespec times[] = {{0, UTIME_OMIT}, timespec_of(entry->mtime_ns)};
     struct stat status;
     if (entry->unstamped && !entry->lock.torn && !SYS(utimensat, at, *path ? path : 0, times, *path ? flags : 0) &&
         !SYS(newfstatat, at, path, &status, flags) && status.st_size == entry->size)
@@ -61,6 +62,7 @@ long on_map(struct call *call) {
         entry->used |= USED_SHARED_MAPPING;
         stamp_disk(entry, call->arg[4], "", AT_EMPTY_PATH);
     }
+    note_read(entry, call->arg[4]);
     return make_present(call, entry, call->arg[5], INT64_MAX) ?: perform(call);
 }
 
@@ -68,6 +70,43 @@ static int is_as_noted(struct entry *entry, const struct stat *status) {
     struct entry now;
     note_status(&now, status);
     return now.size == entry->size && (entry->unstamped || now.mtime_ns == entry->mtime_ns);
+}
+
+static int sets_mode(long number) { return number == SYS_chmod || number == SYS_fchmod || number == SYS_fchmodat; }
+
+/* The access time (0) or modification time (1) that a call has set. The disk has rounded it to `on_disk`. */
+static int64_t time_set(struct call *call, int which, struct timespec on_disk, int64_t now_ns) {
+    if (sets_mode(call->number)) return UNCHANGED;
+    struct timespec *given = (void *)call->arg[call->number == SYS_utime || call->number == SYS_utimes ? 1 : 2];
+    if (!given) return now_ns;
+    if (call->number != SYS_utimensat) return ns_of(on_disk);
+    return given[which].tv_nsec == UTIME_OMIT ? UNCHANGED : given[which].tv_nsec == UTIME_NOW ? now_ns : ns_of(on_disk);
+}
+
+/* Makes the call, which sets the mode or times of the file at (at, path, flags), and logs it. */
+static long touch(struct call *call, struct entry *entry, int at, const char *path, int flags) {
+    stamp_disk(entry, at, path, flags); /* or a new mode would bring a new time */
+    int64_t mtime_ns = shown_attributes(entry).mtime_ns;
+    long result = perform(call);
+    if (result < 0) return result;
+    struct stat status;
+    if (SYS(newfstatat, at, path, &status, flags)) /* the new mode bars the way to it, so it is a directory */
+        status = (struct stat){.st_mode = call->arg[call->number == SYS_fchmodat ? 2 : 1]};
+    int64_t now_ns = time_of_change(), mode = sets_mode(call->number) ? status.st_mode & 07777 : UNCHANGED;
+    struct new_times times = {time_set(call, 0, status.st_atim, now_ns), time_set(call, 1, status.st_mtim, now_ns)};
+    if (mode == UNCHANGED && times.atime_ns == UNCHANGED && times.mtime_ns == UNCHANGED) return result;
+    struct attributes *attributes = attributes_of(entry);
+    note_status(entry, &status);
+    attributes->mtime_ns = times.mtime_ns == UNCHANGED ? mtime_ns : times.mtime_ns;
+    attributes->noted_ns = entry->mtime_ns;
+    attributes->ctime_ns = now_ns;
+    if (times.atime_ns != UNCHANGED) {
+        attributes->atime_ns = times.atime_ns;
+        attributes->read_ns = 0;
+    }
+    struct record what = {TOUCHED, .second_bytes = sizeof times, .a = mode, .time_ns = now_ns};
+    record(call, entry, what, "", (char *)&times);
+    return result;
 }
 
 /* Makes the call, which changes the file at (at, path, flags), and logs it. `status` may predate the file's lock.
@@ -90,15 +129,15 @@ static long change(struct call *call, struct entry *entry, struct stat *status, 
         if (verdict) return verdict;
     }
     entry->used |= USED;
-    if (kind == TOUCHED) stamp_disk(entry, at, path, flags); /* or a new mode would bring a new time */
+    if (kind == TOUCHED) return touch(call, entry, at, path, flags);
     long result = perform(call);
-    if (result < 0) return result;
+    if (result < 0 || (size < 0 && !result)) return result;
     *path ? SYS(newfstatat, at, path, status, flags) : SYS(fstat, at, status);
     note_status(entry, status);
-    if (kind == TOUCHED) from = status->st_mode & 07777;
-    if (size >= 0 || kind == TOUCHED) record(call, entry, (struct record){kind, .a = from, .b = from}, "", "");
-    else if (result) record_write(call, entry, kind, from, call->end = from + result);
-    if (result) board->latest_ns = entry->mtime_ns;
+    int64_t now_ns = time_of_change();
+    note_modified(entry, now_ns);
+    if (size >= 0) record(call, entry, (struct record){kind, .a = from, .b = from, .time_ns = now_ns}, "", "");
+    else record_write(call, entry, kind, from, call->end = from + result, now_ns);
     call->wrote = entry, call->appended = kind == APPENDED;
     return result;
 }
@@ -107,7 +146,7 @@ __attribute__((noinline)) long change_by_fd(struct call *call, int kind, int64_t
     struct stat status;
     int fd = call->arg[0];
     struct entry *entry = entry_of_fd(fd, &status);
-    if (!entry && kind == TOUCHED && S_ISDIR(status.st_mode)) return change_by_path(call, kind, fd, ".", 0, -1);
+    if (!entry && kind == TOUCHED && S_ISDIR(status.st_mode)) return change_by_path(call, kind, fd, "", AT_EMPTY_PATH, -1);
     if (!entry) {
         if (!S_ISREG(status.st_mode) || !status.st_nlink) return PASS;
         shim_await_lease();

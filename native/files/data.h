@@ -1,7 +1,7 @@
 /* The range of a read or a write, for data.c and streak.c. */
 #ifndef TOWLINE_DATA_H
 #define TOWLINE_DATA_H
-#include "call.h"
+#include "times.h"
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -36,8 +36,9 @@ static inline int is_needed_by_cut(struct entry *entry, int64_t cut, int64_t fro
     return cut && from < to && !(entry->safe_cut == cut && from >= entry->safe_from && to <= entry->safe_to);
 }
 
-static inline void record_write(struct call *call, struct entry *entry, int kind, int64_t from, int64_t to) {
-    struct record what = {kind, .a = from, .b = to};
+static inline void record_write(struct call *call, struct entry *entry, int kind, int64_t from, int64_t to,
+                                int64_t now_ns) {
+    struct record what = {kind, .a = from, .b = to, .time_ns = now_ns};
     if (to <= board->small_bytes && !is_vectored(call->number)) what.second_bytes = to - from;
     record(call, entry, what, "", what.second_bytes ? (char *)call->arg[1] : "");
 }

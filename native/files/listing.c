@@ -1,5 +1,5 @@
 /* Lists the job's directories in an order that is the same on every node and after every move. */
-#include "call.h"
+#include "times.h"
 #include <dirent.h>
 #include <stdlib.h>
 #include <sys/mman.h>
@@ -37,7 +37,9 @@ static long list_after(struct call *call, uint64_t device, char *all, long bytes
 long on_list(struct call *call) {
     struct stat status;
     int fd = call->arg[0];
-    if (SYS(fstat, fd, &status) || !S_ISDIR(status.st_mode) || !entry_of(&status)) return PASS;
+    struct entry *directory = SYS(fstat, fd, &status) || !S_ISDIR(status.st_mode) ? 0 : entry_of(&status);
+    if (!directory) return PASS;
+    note_read(directory, fd);
     long room = LISTING_BYTES, position = SYS(lseek, fd, 0, SEEK_CUR), bytes = 0;
     long all = SYS(mmap, 0, 2 * room, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0), more;
     if (all < 0) return all;

@@ -29,7 +29,10 @@ static long lock_whole_file(struct call *call, struct entry *entry) {
     int how = call->arg[1];
     if (how & LOCK_UN) return perform(call);
     struct request request = {LOCK, entry->id, 0, INT64_MAX, LOCK_WHOLE_FILE | (how & LOCK_EX ? LOCK_EXCLUSIVE : 0)};
-    long result = free_elsewhere(call, entry, request) ?: SYS(flock, call->arg[0], how | LOCK_NB);
+    long result = free_elsewhere(call, entry, request);
+    /* Linux gives up a shared lock before it tries for an exclusive one, or two who upgrade would wait for ever. */
+    if (result == -EAGAIN) SYS(flock, call->arg[0], LOCK_UN);
+    if (!result) result = SYS(flock, call->arg[0], how | LOCK_NB);
     return result == -EAGAIN && !(how & LOCK_NB) ? WAIT : result;
 }
 

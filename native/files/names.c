@@ -1,10 +1,13 @@
 /* Calls that add, move or remove names. Each arrives here in its *at form. */
 #include "mapping.h"
+#include "times.h"
+#include <dirent.h>
 #include <stdio.h>
 #include <unistd.h>
 
 enum { MAX_SYMLINKS = 40 };
 #define UNLINKED_DIR "unlinked"
+#define SCRATCH_DIR "scratch"
 
 struct place {
     int at;
@@ -13,6 +16,14 @@ struct place {
     struct entry *entry;     /* null for nothing, and for a socket */
     struct stat status;      /* st_mode is 0 if nothing is there */
 };
+
+/* The entry of a directory in which the job may change `name`, or null. A job may remove $TMPDIR and make it again. */
+static struct entry *parent_for(const struct stat *status, const char *name) {
+    struct entry *parent = board_find(board, status->st_dev, status->st_ino);
+    if (!parent || !(parent->flags & OUTSIDE)) return parent;
+    int is_scratch = strcspn(name, "/") == strlen(SCRATCH_DIR) && !strncmp(name, SCRATCH_DIR, strlen(SCRATCH_DIR));
+    return parent->id == ROOT_ID && is_scratch ? parent : 0;
+}
 
 /* Takes the lock on names, and looks at a path without following its last component. */
 __attribute__((noinline)) static long locate(struct call *call, int at, const char *path, struct place *place) {
@@ -30,8 +41,10 @@ __attribute__((noinline)) static long locate(struct call *call, int at, const ch
     strcpy(mempcpy(parent, path, name - path), ".");
     struct stat status;
     if ((error = SYS(newfstatat, at, parent, &status, 0))) return error;
-    place->name = name, place->parent = entry_of(&status);
-    if (!place->parent) return SYS(faccessat, at, parent, W_OK) ? PASS : 0; /* the call fails by itself */
+    place->name = name;
+    place->parent = parent_for(&status, name);
+    /* In a directory that has been removed, or may not be changed, the call fails by itself. */
+    if (!place->parent) return !status.st_nlink || SYS(faccessat, at, parent, W_OK) ? PASS : 0;
     if (!place->entry && place->status.st_mode && !S_ISSOCK(place->status.st_mode) && *name != '.')
         return consent_for_path(call, (struct request){UNSEEN}, at, path) ?: AGAIN;
     return 0;
@@ -56,7 +69,11 @@ static long create(struct call *call, struct place *place, uint64_t id, const ch
     else SYS(newfstatat, place->at, place->path, status, AT_SYMLINK_NOFOLLOW);
     struct entry *entry = board_add(board, status->st_dev, status->st_ino, id, 0);
     note_status(entry, status);
-    record(call, entry, (struct record){CREATED, .a = place->parent->id, .b = status->st_mode}, place->name, target);
+    struct record what = {CREATED, .a = place->parent->id, .b = status->st_mode, .time_ns = time_of_change()};
+    note_created(entry, what.time_ns);
+    note_modified(place->parent, what.time_ns);
+    attributes_of(entry)->nameless = place->parent->id == UNLINKED_ID;
+    record(call, entry, what, place->name, target);
     entry->inode = status->st_ino; /* no record about it may come before that one */
     return result;
 }
@@ -139,6 +156,15 @@ long on_make(struct call *call) {
     return symlink ? create_link(call, &place) : create(call, &place, fresh_id(), "");
 }
 
+/* Notes a change to the names of `file` in a directory, and logs it. */
+static void record_naming(struct call *call, struct entry *file, struct record what, struct place *place,
+                          const char *new_name) {
+    what.a = place->parent->id;
+    note_modified(place->parent, what.time_ns);
+    attributes_of(file)->ctime_ns = what.time_ns;
+    record(call, file, what, place->name, new_name);
+}
+
 long on_link(struct call *call) {
     long *a = call->arg;
     struct place new;
@@ -154,29 +180,47 @@ long on_link(struct call *call) {
     if (!SYS(newfstatat, ROOT_FD, unlinked_path(kept, entry->id), &status, AT_SYMLINK_NOFOLLOW))
         return need(call, (struct request){UNSUPPORTED, new.parent->id, .detail = NAMING_NAMELESS});
     if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: perform(call))) return result;
-    record(call, entry, (struct record){LINKED, .a = new.parent->id}, new.name, "");
+    record_naming(call, entry, (struct record){LINKED, .time_ns = time_of_change()}, &new, "");
     return 0;
 }
 
 /* Makes the call, which removes the name at `place`. A file that loses its last name gets one in UNLINKED_DIR, as it
  * may be open here or elsewhere, or needed by a cut. */
-static long displace(struct call *call, struct place *place) {
+static long displace(struct call *call, struct place *place, int64_t now_ns) {
     char kept[32];
     int keep = place->entry && !S_ISDIR(place->status.st_mode) && place->status.st_nlink == 1;
     long result = keep ? SYS(linkat, place->at, place->path, ROOT_FD, unlinked_path(kept, place->entry->id), 0) : 0;
     if (!result && (result = perform(call)) && keep) SYS(unlinkat, ROOT_FD, kept, 0);
-    if (!result && place->entry && S_ISDIR(place->status.st_mode)) board_remove(board, place->entry);
-    return result;
+    if (result || !place->entry) return result;
+    attributes_of(place->entry)->nameless = keep;
+    attributes_of(place->entry)->ctime_ns = now_ns;
+    if (S_ISDIR(place->status.st_mode)) board_remove(board, place->entry);
+    return 0;
+}
+
+/* Programs remove a directory's parents for as long as that works. 0 if it would work here. */
+static long rmdir_error(struct place *place) {
+    if (!S_ISDIR(place->status.st_mode)) return -ENOTDIR;
+    char names[512];
+    long fd = SYS(openat, place->at, place->path, O_RDONLY | O_DIRECTORY | O_CLOEXEC), count = 0;
+    long bytes = SYS(getdents64, fd, names, sizeof names);
+    SYS(close, fd);
+    for (long at = 0; at < bytes; at += ((struct dirent64 *)(names + at))->d_reclen) count++;
+    return count > 2 ? -ENOTEMPTY : place->entry ? -EBUSY : 0;
 }
 
 long on_unlink(struct call *call) {
     struct place place;
     long result = locate(call, call->arg[0], (char *)call->arg[1], &place);
     if (result || !place.status.st_mode) return result ?: -ENOENT;
-    if (!place.parent) return change_name_outside(call, place.at, place.path);
+    if (!place.parent) {
+        result = call->arg[2] & AT_REMOVEDIR ? rmdir_error(&place) : S_ISDIR(place.status.st_mode) ? -EISDIR : 0;
+        return result ?: change_name_outside(call, place.at, place.path);
+    }
     if (!place.entry) return perform(call);
-    if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: displace(call, &place))) return result;
-    record(call, place.entry, (struct record){REMOVED, .a = place.parent->id}, place.name, "");
+    struct record what = {REMOVED, .time_ns = time_of_change()};
+    if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: displace(call, &place, what.time_ns))) return result;
+    record_naming(call, place.entry, what, &place, "");
     return 0;
 }
 
@@ -190,8 +234,10 @@ long on_rename(struct call *call) {
     if (!old.parent || !new.parent || !old.entry) return -EXDEV;
     if ((int)a[4] & ~RENAME_NOREPLACE) return -EINVAL;
     if (old.entry == new.entry) return perform(call);
-    if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: displace(call, &new))) return result;
-    record(call, old.entry, (struct record){RENAMED, .a = old.parent->id, .b = new.parent->id}, old.name, new.name);
+    struct record what = {RENAMED, .b = new.parent->id, .time_ns = time_of_change()};
+    if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: displace(call, &new, what.time_ns))) return result;
+    note_modified(new.parent, what.time_ns);
+    record_naming(call, old.entry, what, &old, new.name);
     if (!board->watching) return 0;
     call->closed_id = old.entry->id;
     return AGAIN;

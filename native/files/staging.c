@@ -7,7 +7,7 @@
 
 struct staged {
     uint64_t id, number, mode, bytes; /* `number` is its name while it is staged */
-    int64_t mtime_ns;
+    int64_t btime_ns, mtime_ns, on_disk_ns;
     uint64_t device, inode;
 };
 
@@ -21,7 +21,7 @@ static long fill(long fd, struct staged *file, const char *data) {
     result = SYS(utimensat, fd, 0, ((struct timespec[]){time, time}), 0) ?: SYS(fstat, fd, &status);
     if (result) return result;
     file->device = status.st_dev, file->inode = status.st_ino;
-    file->mtime_ns = status.st_mtim.tv_sec * 1000000000L + status.st_mtim.tv_nsec;
+    file->on_disk_ns = status.st_mtim.tv_sec * 1000000000L + status.st_mtim.tv_nsec;
     return status.st_mode == file->mode ? 0 : SYS(fchmod, fd, file->mode & 07777);
 }
 
@@ -38,9 +38,14 @@ int stage_files(int directory, struct staged *files, long count, const char *dat
 }
 
 /* Needs the lock on names. Returns the file's slot. */
-int place_staged(struct board *board, int directory, struct staged *file, int root, const char *path, int64_t version) {
+int place_staged(struct board *board, int directory, struct staged *file, int root, const char *path, int64_t version,
+                 int nameless) {
     struct entry *entry = board_add(board, file->device, file->inode, file->id, 0);
-    entry->size = file->bytes, entry->mtime_ns = file->mtime_ns;
+    entry->size = file->bytes;
+    entry->mtime_ns = file->on_disk_ns;
+    board->attributes[entry - board->entries] = (struct attributes){
+        .id = file->id, .noted_ns = file->on_disk_ns, .atime_ns = file->btime_ns, .btime_ns = file->btime_ns,
+        .mtime_ns = file->mtime_ns, .ctime_ns = file->mtime_ns, .nameless = nameless};
     entry->version = version;
     entry->inode = file->inode;
     char name[32];

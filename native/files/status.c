@@ -1,36 +1,64 @@
 /* What stat shows of the job's files. It must be the same on every node and after every move. */
-#include "call.h"
+#include "times.h"
 #include <sys/sysmacros.h>
 
 enum { DEVICE_MINOR = 0xfffff }; /* the last of the anonymous devices */
+enum { SECTOR_BYTES = 512 };
 
-/* newfstatat and statx. Content that is not here yet counts as allocated, or tools would skip it as a hole, and its
- * arrival changes no time. */
+/* Content that is not here yet counts as allocated, or tools would skip it as a hole. */
+static void show_in_stat(struct entry *entry, struct stat *status) {
+    struct attributes shown = shown_attributes(entry);
+    status->st_dev = makedev(0, DEVICE_MINOR);
+    status->st_ino = entry->id;
+    status->st_atim = timespec_of(shown.atime_ns);
+    status->st_mtim = timespec_of(shown.mtime_ns);
+    status->st_ctim = timespec_of(shown.ctime_ns);
+    if (shown.nameless) status->st_nlink = 0;
+    if (entry->flags & STALE) status->st_blocks = (status->st_size + SECTOR_BYTES - 1) / SECTOR_BYTES;
+}
+
+static struct statx_timestamp statx_time(int64_t ns) {
+    struct timespec time = timespec_of(ns);
+    return (struct statx_timestamp){time.tv_sec, time.tv_nsec};
+}
+
+static void show_in_statx(struct entry *entry, struct statx *status) {
+    struct attributes shown = shown_attributes(entry);
+    status->stx_dev_major = 0;
+    status->stx_dev_minor = DEVICE_MINOR;
+    status->stx_ino = entry->id;
+    status->stx_atime = statx_time(shown.atime_ns);
+    status->stx_mtime = statx_time(shown.mtime_ns);
+    status->stx_ctime = statx_time(shown.ctime_ns);
+    status->stx_btime = statx_time(shown.btime_ns);
+    status->stx_mask |= STATX_ATIME | STATX_MTIME | STATX_CTIME | STATX_BTIME;
+    if (shown.nameless) status->stx_nlink = 0;
+    if (entry->flags & STALE) status->stx_blocks = (status->stx_size + SECTOR_BYTES - 1) / SECTOR_BYTES;
+}
+
+/* newfstatat and statx */
 long on_stat(struct call *call) {
     int extended = call->number == SYS_statx;
-    struct stat *status = (void *)call->arg[2];
+    struct stat *status = (void *)call->arg[2], basics;
     struct statx *more = (void *)call->arg[4];
     if (hides_link((char *)call->arg[1])) call->arg[extended ? 2 : 3] &= ~AT_SYMLINK_NOFOLLOW;
+    uint64_t widenings = board->widenings;
     long result = perform(call);
+    if (saw_widened_modes(widenings)) return AGAIN;
     if (result) return result;
-    struct entry *entry = entry_of(!extended ? status : &(struct stat){
-        .st_dev = makedev(more->stx_dev_major, more->stx_dev_minor), .st_ino = more->stx_ino});
+    if (extended) {
+        basics.st_dev = makedev(more->stx_dev_major, more->stx_dev_minor);
+        basics.st_ino = more->stx_ino;
+        basics.st_mode = more->stx_mode;
+        basics.st_size = more->stx_size;
+        status = &basics;
+    }
+    struct entry *entry = entry_of(status);
     if (!entry) return 0;
     if (entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
     if (await_batch(entry)) return AGAIN;
-    if (S_ISREG(extended ? more->stx_mode : status->st_mode) &&
-        (result = mend_if_torn(call, entry, extended ? more->stx_size : status->st_size)))
-        return result;
-    struct timespec time = {entry->mtime_ns / 1000000000, entry->mtime_ns % 1000000000};
-    if (extended) {
-        if (S_ISREG(more->stx_mode))
-            more->stx_ctime = more->stx_mtime = (struct statx_timestamp){time.tv_sec, time.tv_nsec};
-        more->stx_dev_major = 0, more->stx_dev_minor = DEVICE_MINOR, more->stx_ino = entry->id;
-        if (entry->flags & STALE) more->stx_blocks = (more->stx_size + 511) / 512;
-    } else {
-        if (S_ISREG(status->st_mode)) status->st_ctim = status->st_mtim = time;
-        status->st_dev = makedev(0, DEVICE_MINOR), status->st_ino = entry->id;
-        if (entry->flags & STALE) status->st_blocks = (status->st_size + 511) / 512;
-    }
+    if (S_ISREG(status->st_mode) && (result = mend_if_torn(call, entry, status->st_size))) return result;
+    if (extended) show_in_statx(entry, more);
+    else show_in_stat(entry, status);
     return 0;
 }

@@ -2,7 +2,6 @@
  * at the file before and after each would cost more than a small write does, so a streak trusts the board, and takes
  * times from the clock. The kernel is still asked for the offset, which any sharer of the descriptor may have moved. */
 #include "data.h"
-#include <time.h>
 
 enum { STREAKS = 8 };
 struct streak {
@@ -40,11 +39,9 @@ static long continue_streak(struct call *call, struct streak *streak) {
         return streak->generation = 0, AGAIN;
     entry->unstamped = 1;
     if ((result = perform(call)) <= 0) return result;
-    struct timespec now;
-    clock_gettime(CLOCK_REALTIME_COARSE, &now); /* as the kernel does, so that no later file is older */
-    int64_t now_ns = now.tv_sec * 1000000000L + now.tv_nsec, latest_ns = board->latest_ns;
-    entry->mtime_ns = now_ns > latest_ns ? now_ns : latest_ns;
-    record_write(call, entry, known.appends ? APPENDED : WROTE, from, streak->end = from + result);
+    entry->mtime_ns = time_of_change();
+    streak->end = from + result;
+    record_write(call, entry, known.appends ? APPENDED : WROTE, from, streak->end, entry->mtime_ns);
     if (streak->end > entry->size) entry->size = streak->end;
     return result;
 }

@@ -92,7 +92,7 @@ async def test_a_damaged_part_is_refused_or_still_a_valid_tree(payloads):
     rng, refused = random.Random(1), 0
     for _ in range(3000):
         try:
-            check_tree(entry for _, entry in combine([damaged(payloads[0], rng), payloads[1]]).listing)
+            check_tree(entry for _, entry, _ in combine([damaged(payloads[0], rng), payloads[1]]).listing)
         except StoreError:
             refused += 1
     assert refused > 1000

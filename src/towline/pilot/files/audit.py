@@ -6,6 +6,7 @@ import os
 import stat
 
 from towline.pilot.files.errors import Unseen
+from towline.pilot.files.model import ROOT
 from towline.pilot.files.mounts import COPY
 from towline.pilot.files.replica import Replica
 
@@ -17,7 +18,7 @@ async def audit(replica: Replica) -> None:
     for count, inode in enumerate(list(replica.model.inodes.values())):
         if count % _FILES_PER_TURN == 0:
             await asyncio.sleep(0)
-        if stat.S_ISDIR(inode.mode):
+        if stat.S_ISDIR(inode.mode) and inode.id != ROOT:
             await _check_names(replica, inode.id)
         elif replica.is_file(inode.id) and not _looks_right(replica, inode.id):
             await check_file(replica, inode.id)

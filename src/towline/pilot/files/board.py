@@ -10,7 +10,7 @@ import secrets
 import struct
 import threading
 from collections.abc import Iterator
-from ctypes import c_char, c_int16, c_int32, c_int64, c_uint64, c_void_p
+from ctypes import c_char, c_int16, c_int32, c_int64, c_uint8, c_uint64, c_void_p
 from pathlib import Path
 from typing import Final
 
@@ -20,13 +20,14 @@ from towline.pilot.files.filters import filters
 SLOTS, MAX_FILES, LOG_BYTES, BLOCK_BYTES, MAX_NODES = 1 << 20, 750_000, 8 << 20, 1 << 16, 1 << 14
 STALE, FOREIGN, QUIET, SOLE, OUTSIDE, UNLOCKED, MAPPED, WRITABLE = (1 << bit for bit in range(8))
 CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED = range(8)
+TIMED, UNCHANGED = 0x100, -(2**63)
 
 _LOG_AT: Final = 12288 + 8 * MAX_NODES  # the header, to a whole page
 _ENTRIES_AT: Final = _LOG_AT + LOG_BYTES
 _RECORD = struct.Struct("HHIQqqqQ")
 _SPINS = 50
 
-# kind, id, a, b, mtime_ns, slot, first string, second string
+# kind, id, a, b, time_ns, slot, first string, second string
 Record = tuple[int, int, int, int, int, int, bytes, bytes]
 
 
@@ -109,6 +110,16 @@ class Entry(ctypes.Structure):
         self.present = first << 32 | last if first < last else 0
 
 
+class Attributes(ctypes.Structure):
+    """What processes are shown of a file, in place of the disk's times and count of links."""
+
+    _fields_ = (
+        ("id", c_uint64),
+        *((name, c_int64) for name in ("noted_ns", "atime_ns", "mtime_ns", "ctime_ns", "btime_ns", "read_ns")),
+        ("nameless", c_uint8),
+    )
+
+
 class _Filter(ctypes.Structure):
     _fields_ = (("flags", c_uint64), ("length", c_uint64), ("code", c_uint64 * 254))
 
@@ -129,17 +140,23 @@ class _Header(ctypes.Structure):
     )
 
 
+_ATTRIBUTES_AT: Final = _ENTRIES_AT + SLOTS * ctypes.sizeof(Entry)
+_WIDENINGS_AT: Final = _ATTRIBUTES_AT + SLOTS * ctypes.sizeof(Attributes)
+
+
 class Board:
     def __init__(self, path: Path, root: Path, epoch: int, *, alone: bool) -> None:
         fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
         try:
-            os.ftruncate(fd, _ENTRIES_AT + SLOTS * ctypes.sizeof(Entry))
+            os.ftruncate(fd, _WIDENINGS_AT + mmap.PAGESIZE)
             self._memory = mmap.mmap(fd, 0)
         finally:
             os.close(fd)
         self.header = _Header.from_buffer(self._memory)
         self.names: Lock = self.header.names
         self._entries = (Entry * SLOTS).from_buffer(self._memory, _ENTRIES_AT)
+        self._attributes = (Attributes * SLOTS).from_buffer(self._memory, _ATTRIBUTES_AT)
+        self.widenings = c_uint64.from_buffer(self._memory, _WIDENINGS_AT)
         self.address = ctypes.addressof(self.header)
         self._stamp = self.header.epoch = first_stamp(epoch)
         self.header.root, self.header.alone, self.header.next_id = bytes(root), alone, secrets.randbits(63)
@@ -157,6 +174,10 @@ class Board:
     def entry(self, slot: int) -> Entry:
         entry: Entry = self._entries[slot]
         return entry
+
+    def attributes(self, slot: int) -> Attributes:
+        attributes: Attributes = self._attributes[slot]
+        return attributes
 
     def _slot_at(self, address: int) -> int:
         return (address - self.address - _ENTRIES_AT) // ctypes.sizeof(Entry)
@@ -188,11 +209,11 @@ class Board:
         log += self._memory[_LOG_AT : _LOG_AT + head - tail - len(log)]
         self.header.log_tail, at = head, 0
         while at < len(log):
-            kind, first_bytes, second_bytes, file_id, a, b, mtime_ns, slot = _RECORD.unpack_from(log, at)
+            kind, first_bytes, second_bytes, file_id, a, b, time_ns, slot = _RECORD.unpack_from(log, at)
             first = at + _RECORD.size
             second = first + first_bytes
             at = second + second_bytes
-            yield kind, file_id, a, b, mtime_ns, slot, log[first:second], log[second:at]
+            yield kind, file_id, a, b, time_ns, slot, log[first:second], log[second:at]
 
 
 def first_stamp(epoch: int) -> int:

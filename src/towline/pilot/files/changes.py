@@ -1,4 +1,7 @@
-"""What one node tells all the others about the files. A file is named by an id that lasts as long as it does."""
+"""What one node tells all the others about the files. A file is named by an id that lasts as long as it does.
+
+`time_ns` is when a change was made. It is later than that of every change to the same file that its node knew of.
+"""
 
 import msgspec
 
@@ -11,18 +14,20 @@ class Created(_Change):
     parent: int
     name: bytes
     mode: int  # with the file's type
-    mtime_ns: int
+    time_ns: int
     target: bytes = b""  # of a symbolic link
 
 
 class Linked(_Change):
     parent: int
     name: bytes
+    time_ns: int
 
 
 class Removed(_Change):
     parent: int
     name: bytes
+    time_ns: int
 
 
 class Renamed(_Change):
@@ -30,6 +35,7 @@ class Renamed(_Change):
     name: bytes
     new_parent: int
     new_name: bytes
+    time_ns: int
 
 
 class Wrote(_Change):
@@ -37,19 +43,23 @@ class Wrote(_Change):
 
     start: int
     end: int
-    mtime_ns: int
+    time_ns: int
     data: bytes = b""  # all of them or none: a small file costs less to send along than to fetch
     appended: bool = False  # with O_APPEND
 
 
 class Resized(_Change):
     size: int
-    mtime_ns: int
+    time_ns: int
 
 
 class Touched(_Change):
-    permissions: int
-    mtime_ns: int
+    """None: left as it is."""
+
+    time_ns: int
+    permissions: int | None
+    atime_ns: int | None
+    mtime_ns: int | None
 
 
 class Claimed(_Change):

@@ -2,14 +2,16 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import os
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from towline.host.tasks import Signal, Tasks
 from towline.net.channel import Channel
 from towline.net.link import Link
+from towline.pilot.files.board import MAPPED
 from towline.pilot.files.disk import read_at, write_at
 from towline.pilot.files.model import AtNode, InChunk, Source
 from towline.pilot.files.replica import UNASKED, Replica
@@ -27,10 +29,11 @@ _LEAST_AHEAD_BYTES, _MOST_AHEAD_BYTES = 1 << 20, 64 << 20
 _RETRY_S = 0.005
 
 Piece = tuple[int, int, int]  # a file's id, and a range of it
+_Answer = tuple[Data, bool]  # a piece's bytes, and whether they are still the ones that were asked for
 
 
 class Read(Message):
-    """-> for each piece its bytes, or None if they are no longer the ones that this node wrote."""
+    """-> for each piece the bytes on this node's disk, and whether all of them are still what this node wrote."""
 
     pieces: list[Piece]
 
@@ -42,18 +45,19 @@ class Content:
         self._room = asyncio.Semaphore(_LOADS_AT_ONCE)
         self._room_to_serve = asyncio.Semaphore(_LOADS_AT_ONCE)
         self._arrived = Signal()
+        self._loading: dict[int, asyncio.Task[None]] = {}  # by the number of the fetch
         self._channels: dict[int, Channel] = {}
         self._dialling: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._served: set[Channel] = set()
         self._small_at_node: dict[int, dict[int, None]] = defaultdict(dict)
-        self._small_in_chunk: dict[Digest, list[int]] = defaultdict(list)
+        self._small_in_chunk: dict[Digest, dict[int, None]] = defaultdict(dict)
 
     def start(self) -> None:
         for file_id in self._replica.missing:
             if (inode := self._replica.model.inodes[file_id]).size < _LOAD_BYTES:
                 for _, _, source in inode.sources.within():
                     assert isinstance(source, InChunk)
-                    self._small_in_chunk[source.chunk].append(file_id)
+                    self._small_in_chunk[source.chunk][file_id] = None
         self._context.peers.listen(_PURPOSE, self._accept)
 
     def close(self) -> None:
@@ -71,25 +75,33 @@ class Content:
 
     async def bring(self, file_id: int, start: int = 0, end: int = END) -> None:
         """Returns once none of the range is missing."""
-        while (missing := self._replica.missing.get(file_id)) and (spans := missing.within(start, end)):
-            if any(fetch == UNASKED for _, _, fetch in spans):
-                # The longer the run that has been read up to here, the more is likely to follow.
-                run_bytes = start - missing.gap_at(start - 1)[0] if start else 0
-                ahead = min(max(2 * run_bytes, _LEAST_AHEAD_BYTES), _MOST_AHEAD_BYTES)
-                self._request([(file_id, start, min(end + ahead, END))])
+        self._request_with_read_ahead(file_id, start, end)
+        while (missing := self._replica.missing.get(file_id)) and (first := missing.first_within(start, end)):
+            if first[2] == UNASKED:
+                self._request_with_read_ahead(file_id, start, end)
             await self._arrived.wait()
 
-    async def try_to_bring(self, file_id: int) -> None:
-        """One round of fetches. What its writer has replaced meanwhile stays missing.
+    def _request_with_read_ahead(self, file_id: int, start: int, end: int) -> None:
+        missing = self._replica.missing.get(file_id)
+        if missing and any(fetch == UNASKED for _, _, fetch in missing.within(start, end)):
+            # The longer the run that has been read up to here, the more is likely to follow.
+            run_bytes = start - missing.gap_at(start - 1)[0] if start else 0
+            ahead = min(max(2 * run_bytes, _LEAST_AHEAD_BYTES), _MOST_AHEAD_BYTES)
+            self._request([(file_id, start, min(end + ahead, END))])
 
-        Later rounds are not waited for: they may need changes that the caller has yet to apply.
+    async def bring_once(self, pieces: Sequence[Piece]) -> None:
+        """One round of fetches, after which a mapping shows these bytes or later ones.
+
+        What has been replaced meanwhile still counts as missing. Later rounds are not waited for: they may need changes
+        that the caller has yet to apply.
         """
-        self._request([(file_id, 0, END)])
-        this_round = self._fetches(file_id) - {UNASKED}
-        await self._arrived.until(lambda: this_round.isdisjoint(self._fetches(file_id)))
-
-    def _fetches(self, file_id: int) -> set[int]:
-        return {fetch for _, _, fetch in self._replica.missing.get(file_id, Spans()).within()}
+        self._request(pieces)
+        fetches = set()
+        for file_id, start, end in pieces:
+            if missing := self._replica.missing.get(file_id):
+                fetches |= {fetch for _, _, fetch in missing.within(start, end)}
+        if loading := [self._loading[number] for number in fetches if number in self._loading]:
+            await asyncio.wait(loading)
 
     async def bring_all(self, file_ids: Iterable[int]) -> None:
         file_ids = list(file_ids)
@@ -118,9 +130,9 @@ class Content:
                 by_holder[_holder(source)][piece] = source.origin if isinstance(source, InChunk) else 0
         for holder, pieces in by_holder.items():
             if isinstance(holder, str):  # the whole chunk comes anyway
-                wider = [
-                    (file_id, max(origin, 0), origin + MAX_CHUNK_BYTES) for (file_id, _, _), origin in pieces.items()
-                ]
+                wider = _joined(
+                    (file_id, origin, origin + MAX_CHUNK_BYTES) for (file_id, _, _), origin in pieces.items()
+                )
                 wider += [(file_id, 0, END) for file_id in self._small_in_chunk.pop(holder, ())]
                 loads = [self._held_by(holder, wider)]
             else:
@@ -130,7 +142,11 @@ class Content:
                 number = next(self._numbers)
                 for file_id, start, end in load:
                     self._replica.missing[file_id].set(start, end, number)
-                self._tasks.start(self._load(number, holder, load))
+                self._loading[number] = task = self._tasks.start(self._load(number, holder, load))
+                task.add_done_callback(functools.partial(self._on_loaded, number))
+
+    def _on_loaded(self, number: int, _: object) -> None:
+        del self._loading[number]
 
     def _held_by(self, holder: Digest | int | None, ranges: Iterable[Piece]) -> dict[Piece, int]:
         return {
@@ -155,23 +171,22 @@ class Content:
 
     async def _load(self, number: int, holder: Digest | int | None, load: dict[Piece, int]) -> None:
         async with self._room:
-            answers: list[Data | None]
+            answers: list[_Answer]
             if holder is None:
-                answers = [bytes(end - start) for _, start, end in load]
+                answers = [(bytes(end - start), True) for _, start, end in load]
             elif isinstance(holder, int):
                 answers = await self._read_from(holder, list(load))
             else:
                 chunk = memoryview(await self._get(holder))
-                answers = [chunk[start - origin : end - origin] for (_, start, end), origin in load.items()]
-                if any(len(data or b"") != end - start for data, (_, start, end) in zip(answers, load, strict=True)):
+                if any(end - origin > len(chunk) for (_, _, end), origin in load.items()):
                     raise StoreError(f"invalid tree: an extent runs past the end of chunk {holder}", "invalid")
-            for count, (piece, data) in enumerate(zip(load, answers, strict=True)):
-                if data is not None:
-                    await self._fill(number, piece, memoryview(data))
+                answers = [(chunk[start - origin : end - origin], True) for (_, start, end), origin in load.items()]
+            for count, (file_id, run) in enumerate(itertools.groupby(zip(load, answers, strict=True), _file_of)):
+                await self._fill(number, file_id, list(run))
                 if count % 32 == 0:
                     self._arrived.notify()
                     await asyncio.sleep(0)
-        if None in answers:  # a change that supersedes them is on its way
+        if not all(is_current for _, is_current in answers):  # a change that supersedes them is on its way
             await asyncio.sleep(_RETRY_S)
             for piece in load:
                 for start, end in self._still_awaited(number, piece):
@@ -183,25 +198,28 @@ class Content:
         missing = self._replica.missing.get(piece[0])
         return [(start, end) for start, end, fetch in missing.within(*piece[1:]) if fetch == number] if missing else []
 
-    async def _fill(self, number: int, piece: Piece, data: memoryview) -> None:
-        replica, (file_id, origin, _) = self._replica, piece
-        if not self._still_awaited(number, piece):
+    async def _fill(self, number: int, file_id: int, answers: list[tuple[Piece, _Answer]]) -> None:
+        replica = self._replica
+        if not any(self._still_awaited(number, piece) for piece, _ in answers):
             return
         with replica.pinned(file_id):
             inode, fd = replica.model.inodes[file_id], await replica.open(file_id, os.O_RDWR)
+            entry, present = replica.entry(file_id), []
             try:
-                async with replica.entry(file_id).lock:
+                async with entry.lock:
                     replica.drain()
                     replica.verify(inode, fd)
-                    ranges = self._still_awaited(number, piece)
-                    for start, end in ranges:
-                        await replica.preserve(file_id, start, end, fd)
-                        await write_at(fd, data[start - origin : end - origin], start)
+                    for piece, (data, is_current) in answers:
+                        # A mapping cannot wait for the change that supersedes them, and must not show older bytes.
+                        ranges = self._still_awaited(number, piece) if is_current or entry.flags & MAPPED else []
+                        for start, end in ranges:
+                            await replica.preserve(file_id, start, end, fd)
+                            await write_at(fd, memoryview(data)[start - piece[1] : end - piece[1]], start)
+                        present += ranges if is_current else []
                     replica.restore_times(inode, fd)
                     os.close(fd)  # before the file may be executed
                     fd = -1
-                    for start, end in ranges:
-                        replica.mark_present(file_id, start, end)
+                    replica.mark_present(file_id, present)
             finally:
                 if fd >= 0:
                     os.close(fd)
@@ -215,13 +233,13 @@ class Content:
                     raise
             await asyncio.sleep(0.5)
 
-    async def _read_from(self, node: int, pieces: list[Piece]) -> list[Data | None]:
+    async def _read_from(self, node: int, pieces: list[Piece]) -> list[_Answer]:
         while True:
             async with self._dialling[node]:
                 if node not in self._channels or not self._channels[node].is_open:
                     self._channels[node] = Channel(await dial(self._context.peers, node, _PURPOSE))
             with contextlib.suppress(OSError):
-                return list(await self._channels[node].call(Read(pieces=pieces), list[memoryview | None]))
+                return list(await self._channels[node].call(Read(pieces=pieces), list[tuple[memoryview, bool]]))
             await asyncio.sleep(_RETRY_S)
 
     async def _accept(self, _: int, link: Link) -> None:
@@ -231,32 +249,49 @@ class Content:
         finally:
             self._served.discard(channel)
 
-    async def _serve(self, _: Channel, request: Read) -> list[bytearray | None]:
+    async def _serve(self, _: Channel, request: Read) -> list[_Answer]:
         if sum(abs(end - start) for _, start, end in request.pieces) > _LOAD_BYTES:
             raise Refusal("a read of file content is too large", "too_large")
         return await self._tasks.start(self._read_all_own(request.pieces))  # so that it ends with the incarnation
 
-    async def _read_all_own(self, pieces: list[Piece]) -> list[bytearray | None]:
+    async def _read_all_own(self, pieces: list[Piece]) -> list[_Answer]:
+        answers: list[_Answer] = []
         async with self._room_to_serve:
-            return [await self._read_own(*piece) for piece in pieces]
+            for file_id, run in itertools.groupby(pieces, lambda piece: piece[0]):
+                answers += await self._read_own(file_id, [piece[1:] for piece in run])
+        return answers
 
-    async def _read_own(self, file_id: int, start: int, end: int) -> bytearray | None:
+    async def _read_own(self, file_id: int, ranges: list[tuple[int, int]]) -> list[_Answer]:
         replica = self._replica
         if not replica.is_file(file_id):
-            return None
-        data = bytearray(end - start)
+            return [(bytes(end - start), False) for start, end in ranges]
+        answers: list[_Answer] = []
         with replica.pinned(file_id):
             fd = await replica.open(file_id, os.O_RDONLY)
             try:
                 async with replica.entry(file_id).lock:
                     replica.drain()
-                    spans = replica.model.inodes[file_id].sources.within(start, end)
-                    if sum(high - low for low, high, source in spans if _is_own(source)) != len(data):
-                        return None
-                    await read_at(fd, memoryview(data), start)
+                    inode = replica.model.inodes[file_id]
+                    for start, end in ranges:
+                        data, spans = bytearray(end - start), inode.sources.within(start, end)
+                        await read_at(fd, memoryview(data)[: max(inode.size - start, 0)], start)
+                        own_bytes = sum(high - low for low, high, source in spans if _is_own(source))
+                        answers.append((data, own_bytes == len(data)))
             finally:
                 os.close(fd)
-        return data
+        return answers
+
+
+def _file_of(answered: tuple[Piece, _Answer]) -> int:
+    return answered[0][0]
+
+
+def _joined(pieces: Iterable[Piece]) -> list[Piece]:
+    """The same bytes, in ranges that do not overlap."""
+    files: dict[int, Spans[None]] = defaultdict(Spans)
+    for file_id, start, end in pieces:
+        files[file_id].set(max(start, 0), end, None)
+    return [(file_id, start, end) for file_id, spans in files.items() for start, end, _ in spans.within()]
 
 
 def _is_own(source: Source) -> bool:

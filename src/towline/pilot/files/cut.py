@@ -8,6 +8,7 @@ import asyncio
 import os
 import stat
 import tempfile
+import time
 from collections.abc import Callable
 from typing import IO
 
@@ -19,7 +20,7 @@ from towline.pilot.files.disk import read_at, write_at
 from towline.pilot.files.errors import CannotFollow, Unseen
 from towline.pilot.files.model import AtNode, Fresh, InChunk, Inode
 from towline.pilot.files.replica import Replica
-from towline.pilot.files.snapshot import PART_VERSION, Part
+from towline.pilot.files.snapshot import PART_VERSION, History, Part
 from towline.pilot.files.spans import END, Spans
 from towline.pilot.parts import CannotCut
 from towline.protocol.base import Digest
@@ -70,6 +71,7 @@ class FrozenFiles:
     def __init__(self, cuts: Cuts, unwanted: set[int]) -> None:
         self._cuts, self._replica, self._unwanted = cuts, cuts.replica, unwanted
         self._view, self._number = self._replica.model.view(), self._replica.fresh.cuts
+        self._frozen_ns = max(time.time_ns(), self._replica.board.header.latest_ns)
         self._in_place: dict[int, Spans[None]] = {}  # what is still needed from a file itself
         self._aside: dict[int, Spans[int]] = {}  # what to add to an offset in a file, to get that in the spool
         self._spool: IO[bytes] | None = None
@@ -87,15 +89,15 @@ class FrozenFiles:
 
     async def set_aside(self, file_id: int, start: int, end: int, fd: int | None) -> None:
         needed = self.in_place(file_id)
-        if not needed.within(start, end):
+        if not needed.first_within(start, end):
             return
         own_fd = await self._replica.open(file_id, os.O_RDONLY) if fd is None else os.dup(fd)
         end = min(-(-end // _SET_ASIDE_BYTES) * _SET_ASIDE_BYTES, END)
         try:
-            while needed.within(start, end) and self in self._cuts.frozen:
+            while needed.first_within(start, end) and self in self._cuts.frozen:
                 async with self._reading:
-                    for low, high, _ in needed.within(start, end)[:1]:
-                        await self._copy_to_spool(file_id, own_fd, low, min(high, low + MAX_CHUNK_BYTES))
+                    if first := needed.first_within(start, end):
+                        await self._copy_to_spool(file_id, own_fd, first[0], min(first[1], first[0] + MAX_CHUNK_BYTES))
         finally:
             os.close(own_fd)
 
@@ -165,12 +167,20 @@ class FrozenFiles:
                 part.ids.append(inode.id)
                 part.entries.append(_entry(path, first_path, inode))
                 part.rewritten += [inode.id] * inode.is_rewritten
+                part.history.append(History(inode.btime_ns, inode.atime_ns, inode.changed_ns))
+            if read_ns := self._read_ns(inode):
+                part.read_ns[inode.id] = read_ns
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
         part.fingerprint = fingerprint.digest()
         part.outside = self._cuts.outside if self._cuts.leads else {}
         part.paths = self._replica.mounts.paths if self._cuts.leads else None
         return part, fresh
+
+    def _read_ns(self, inode: Inode) -> int:
+        """The access time that a read on this node had given the file by the cut, or 0."""
+        shown = self._replica.attributes(inode.id) if inode.id in self._replica.slots else None
+        return int(shown.read_ns) if shown and shown.id == inode.id and shown.read_ns <= self._frozen_ns else 0
 
     async def _put(self, ranges: list[tuple[int, int, int]], writer: Writer) -> list[tuple[int, Extent]]:
         """Small ranges share a chunk. A large one starts its own, so that equal files give equal chunks."""

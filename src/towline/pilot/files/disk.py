@@ -5,7 +5,6 @@ import errno
 import fcntl
 import os
 import signal
-import stat
 from collections.abc import Callable
 
 from towline.pilot.files.errors import CannotFollow, readable
@@ -13,7 +12,6 @@ from towline.pilot.files.errors import CannotFollow, readable
 _IN_THREAD_ABOVE_BYTES = 256 << 10
 _MOVED = (errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP)
 _OBSTACLES = {
-    errno.EACCES: "is in a directory that its owner may not search",
     errno.ETXTBSY: "was overwritten on one node while another was running it",
     errno.ENAMETOOLONG: "has too long a path",
 }
@@ -22,13 +20,9 @@ _Transfer = Callable[[int, list[memoryview], int], int]
 
 
 def open_if_same(at: int, path: bytes, flags: int, inode: int) -> int | None:
-    """Opens a file whatever its mode. None: the path no longer leads to that inode."""
-    flags |= os.O_NOATIME | os.O_NONBLOCK
+    """None: the path no longer leads to that inode. Raises PermissionError if a mode forbids it."""
     try:
-        try:
-            fd = os.open(path, flags | os.O_NOFOLLOW, dir_fd=at)
-        except PermissionError:
-            fd = _open_despite_mode(at, path, flags)
+        fd = os.open(path, flags | os.O_NOATIME | os.O_NONBLOCK | os.O_NOFOLLOW, dir_fd=at)
     except OSError as error:
         if error.errno in _MOVED:
             return None
@@ -39,19 +33,6 @@ def open_if_same(at: int, path: bytes, flags: int, inode: int) -> int | None:
         return fd
     os.close(fd)
     return None
-
-
-def _open_despite_mode(at: int, path: bytes, flags: int) -> int:
-    handle = os.open(path, os.O_PATH | os.O_NOFOLLOW, dir_fd=at)
-    try:
-        same, mode = f"/proc/self/fd/{handle}", stat.S_IMODE(os.fstat(handle).st_mode)
-        os.chmod(same, mode | 0o600)
-        try:
-            return os.open(same, flags)
-        finally:
-            os.chmod(same, mode)
-    finally:
-        os.close(handle)
 
 
 def is_in_use(fd: int, lease: int) -> bool:
@@ -88,9 +69,17 @@ def _transfer(call: _Transfer, fd: int, buffer: memoryview, offset: int) -> None
 async def _transfer_aside(call: _Transfer, fd: int, buffer: memoryview, offset: int) -> None:
     if len(buffer) <= _IN_THREAD_ABOVE_BYTES:
         return _transfer(call, fd, buffer, offset)
-    running = asyncio.get_running_loop().run_in_executor(None, _transfer, call, fd, buffer, offset)
+    # The thread has a descriptor of its own: the caller's may be closed, and its number reused, while it runs.
+    running = asyncio.get_running_loop().run_in_executor(None, _transfer_and_close, call, os.dup(fd), buffer, offset)
     try:
         await asyncio.shield(running)
     except asyncio.CancelledError:
-        await asyncio.wait([running])  # the caller is about to close the descriptor
+        await asyncio.wait([running])  # the caller is about to release the file's lock
         raise
+
+
+def _transfer_and_close(call: _Transfer, fd: int, buffer: memoryview, offset: int) -> None:
+    try:
+        _transfer(call, fd, buffer, offset)
+    finally:
+        os.close(fd)

@@ -1,23 +1,26 @@
 """Keeps this node's replica in step with the others, and shows the ranks how far it is (native/files/stamp.h)."""
 
 import asyncio
-import itertools
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 
 from towline.host.tasks import Signal, Tasks
 from towline.net.link import Link
 from towline.pilot.files.board import Bell
 from towline.pilot.files.changes import (
     Change,
-    ContentChange,
     Created,
     Marked,
     NameChange,
+    Resized,
+    Touched,
+    Wrote,
     decode_changes,
     encode_changes,
 )
+from towline.pilot.files.content import Content
 from towline.pilot.files.hub import Applied, Batch, Hub, Note, Settled
+from towline.pilot.files.kept_current import KeptCurrent
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.staging import Staged, Stager
 from towline.pilot.files.wire import Wire, dial
@@ -28,6 +31,7 @@ _BATCH_CHANGES = 256  # of at most 16 KiB each
 _MAX_UNSETTLED_BYTES = 4 << 20  # beyond this the log is left to fill, and processes wait
 _BATCHES_PER_REPORT = 16
 _CHANGES_PER_TURN = 32  # of the lock on names, and of the event loop
+_WRITES_AT_ONCE = 64  # to one file, which count as one change
 _URGENT_PACE_S, _ALONE_PACE_S, _QUIET_PACE_S = 0.001, 0.02, 1.0
 
 
@@ -36,10 +40,10 @@ class Exchange:
 
     on_note: Callable[[Note], None]
     on_change: Callable[[Change, int], Awaitable[None]]
-    after_batch: Callable[[list[Change], int], Awaitable[None]]  # before the batch counts as applied
 
-    def __init__(self, context: NodeContext, replica: Replica, tasks: Tasks) -> None:
+    def __init__(self, context: NodeContext, replica: Replica, content: Content, tasks: Tasks) -> None:
         self._context, self._replica, self._tasks = context, replica, tasks
+        self._content, self.kept_current = content, KeptCurrent(replica, content)
         self.node, self.nodes = context.node, len(context.launch.nodes)
         self._inbox: asyncio.Queue[Note] = asyncio.Queue()  # bounded by every node's _MAX_UNSETTLED_BYTES
         self._arrived: deque[tuple[list[Change], Staged]] = deque()  # for the other nodes' batches in the inbox
@@ -176,27 +180,49 @@ class Exchange:
         changes, staged = self._arrived.popleft()
         await staged.ready()
         self._header.applying_from = self._header.applying_from or self._replica.board.stamp()
-        await self._apply_in_turns(changes, staged, batch.origin)
+        todo = deque(changes)
+        while todo:
+            self._replica.drain()  # most of the work, without keeping the processes out
+            async with self._replica.board.names:
+                self._replica.drain()
+                must_catch_up = await self._apply_some(todo, staged, batch.origin)
+            if must_catch_up or not todo:
+                await self.kept_current.catch_up()
+            await asyncio.sleep(0)
         self._continuing.add(batch.origin) if batch.continued else self._continuing.discard(batch.origin)
         if not self._continuing:
             self._header.applying_from = 0
-        await self.after_batch(changes, batch.origin)
 
-    async def _apply_in_turns(self, changes: Iterable[Change], staged: Staged, origin: int) -> None:
-        replica, rest = self._replica, iter(changes)
-        while turn := list(itertools.islice(rest, _CHANGES_PER_TURN)):
-            replica.drain()  # most of the work, without keeping the processes out
-            async with replica.board.names:
-                replica.drain()
-                for change in turn:
-                    if isinstance(change, Created) and change.id in staged.writes:
-                        staged.place(change, origin)
-                    elif change is staged.writes.get(change.id):
-                        continue
-                    elif isinstance(change, NameChange):
-                        replica.apply_names(change)
-                    elif isinstance(change, ContentChange):
-                        await replica.apply_content(change, origin)
-                    else:
-                        await self.on_change(change, origin)
-            await asyncio.sleep(0)
+    async def _apply_some(self, todo: deque[Change], staged: Staged, origin: int) -> bool:
+        """True if the next change must wait for content."""
+        replica = self._replica
+        for _ in range(_CHANGES_PER_TURN):
+            if not todo:
+                break
+            if self.kept_current.must_come_before(todo[0]):
+                return True
+            change = todo.popleft()
+            if isinstance(change, NameChange):
+                if not (isinstance(change, Created) and change.id in staged.writes and staged.place(change, origin)):
+                    await replica.apply_names(change)
+            elif change is staged.writes.get(change.id):
+                continue
+            elif isinstance(change, Wrote | Resized):
+                await replica.apply_content([change, *self._take_further_writes(change, todo)], origin)
+                self._content.note_written(change.id, origin)
+                self.kept_current.on_applied(change)
+            elif isinstance(change, Touched):
+                await replica.apply_touch(change)
+            else:
+                await self.on_change(change, origin)
+        return False
+
+    def _take_further_writes(self, change: Wrote | Resized, todo: deque[Change]) -> list[Wrote]:
+        writes: list[Wrote] = []
+        if isinstance(change, Wrote) and todo and todo[0].id == change.id and not self.kept_current.includes(change.id):
+            while todo and len(writes) < _WRITES_AT_ONCE and isinstance(write := todo[0], Wrote):
+                if write.id != change.id:
+                    break
+                writes.append(write)
+                todo.popleft()
+        return writes

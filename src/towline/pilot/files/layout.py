@@ -8,11 +8,11 @@ from pathlib import Path
 from towline.pilot.files.board import MAX_FILES
 from towline.pilot.files.changes import Created, Linked
 from towline.pilot.files.errors import CannotFollow
-from towline.pilot.files.model import TOPS, WORK, InChunk
+from towline.pilot.files.model import ROOT, TOPS, WORK, InChunk, Inode
 from towline.pilot.files.mounts import COPY, Mounts
 from towline.pilot.files.replica import Replica
-from towline.pilot.files.snapshot import SavedFiles
-from towline.store.tree import File, HardLink, Symlink
+from towline.pilot.files.snapshot import History, SavedFiles
+from towline.store.tree import Directory, File, HardLink, Symlink
 
 
 def lay_out(replica: Replica, saved: SavedFiles, own_directories: Iterable[Path]) -> None:
@@ -21,42 +21,50 @@ def lay_out(replica: Replica, saved: SavedFiles, own_directories: Iterable[Path]
         raise CannotFollow(f"the working directory has {len(listing):,} files, and the limit is {MAX_FILES:,}")
     replica.mounts = Mounts(replica.root, saved.paths, own_directories)
     replica.mounts.write_table()
-    model, ids = replica.model, {}
+    model, ids = replica.model, {b"": ROOT}
     directories = []
-    for file_id, entry in listing:
+    for file_id, entry, history in listing:
         parent, _, name = entry.path.rpartition(b"/")
-        ids[entry.path] = file_id
-        if isinstance(entry, HardLink):
-            model.change_names(Linked(ids[entry.target], ids[parent], name))
-            replica.link(entry.target, entry.path)
+        ids[entry.path] = file_id = ids[entry.target] if isinstance(entry, HardLink) else file_id
+        if isinstance(entry, HardLink) or file_id in model.inodes:  # a tree has no hard links to symbolic links
+            model.change_names(Linked(file_id, ids[parent], name, 0))
+            replica.link(model.path(file_id), entry.path)
             continue
         if isinstance(entry, Symlink):
-            if file_id in model.inodes:  # a tree has no hard links to symbolic links
-                model.change_names(Linked(file_id, ids[parent], name))
-                replica.link(model.path(file_id), entry.path)
-                continue
-            model.change_names(Created(file_id, ids[parent], name, stat.S_IFLNK | 0o777, entry.mtime_ns, entry.target))
+            model.change_names(Created(file_id, ids[parent], name, stat.S_IFLNK | 0o777, 0, entry.target))
         elif isinstance(entry, File):
-            model.change_names(Created(file_id, ids[parent], name, stat.S_IFREG | entry.mode, entry.mtime_ns))
-            inode = model.inodes[file_id]
-            inode.size = entry.size_bytes
-            for extent in entry.extents:
-                source = InChunk(extent.chunk, extent.offset - extent.chunk_offset)
-                inode.sources.set(extent.offset, extent.offset + extent.length, source)
+            model.change_names(Created(file_id, ids[parent], name, stat.S_IFREG | entry.mode, 0))
+            _set_content(model.inodes[file_id], entry)
         else:
-            directories.append((file_id, entry))
-            if parent:
-                model.change_names(Created(file_id, ids[parent], name, stat.S_IFDIR | 0o700, 0))
+            directories.append((file_id, entry, history))
+            model.change_names(Created(file_id, ids[parent], name, stat.S_IFDIR | 0o700, 0))
+        _set_history(model.inodes[file_id], entry, history)
         replica.place(model.inodes[file_id], entry.path)
     for file_id in saved.rewritten:
         if file_id in model.inodes:
             model.inodes[file_id].is_rewritten = True
     if saved.paths:
         _nest_working_directory(replica, saved.paths.directory)
-    for file_id, directory in reversed(directories):  # last, as one may be read-only
+    for file_id, directory, history in reversed(directories):  # last, as one may be read-only
         inode = model.inodes[file_id]
-        inode.mode, inode.mtime_ns = stat.S_IFDIR | directory.mode, directory.mtime_ns
+        model.set_mode(inode, stat.S_IFDIR | directory.mode)
+        _set_history(inode, directory, history)
         replica.set_attributes(inode, directory.path)
+        replica.show(inode)
+    model.latest_ns = max(history.changed_ns for _, _, history in listing)
+    replica.note_latest()
+
+
+def _set_content(inode: Inode, file: File) -> None:
+    inode.size = file.size_bytes
+    for extent in file.extents:
+        source = InChunk(extent.chunk, extent.offset - extent.chunk_offset)
+        inode.sources.set(extent.offset, extent.offset + extent.length, source)
+
+
+def _set_history(inode: Inode, entry: Directory | File | Symlink, history: History) -> None:
+    inode.btime_ns, inode.atime_ns, inode.mtime_ns = history.btime_ns, history.atime_ns, entry.mtime_ns
+    inode.changed_ns = history.changed_ns
 
 
 def _nest_working_directory(replica: Replica, directory: bytes) -> None:

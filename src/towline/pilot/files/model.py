@@ -1,15 +1,16 @@
 """The job's files as every node knows them: names, sizes, and who holds each byte. Nothing here touches a disk."""
 
 import stat
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import msgspec
 
-from towline.pilot.files.changes import ContentChange, Created, Linked, NameChange, Removed, Resized, Wrote
-from towline.pilot.files.spans import Spans
+from towline.pilot.files.changes import Created, Linked, NameChange, Removed, Resized, Touched, Wrote
+from towline.pilot.files.spans import END, Spans
 from towline.protocol.base import Digest
 
-WORK, SCRATCH, UNLINKED = 1, 2, 3
+ROOT = 15  # holds the TOPS; ROOT_ID in native/files/board.h
+WORK, SCRATCH, UNLINKED = 1, 2, 3  # a job may remove SCRATCH, and give its name to another file
 SUBMITTER = 4  # what the input directory's links lead to, by its path on the submitter's machine (`mounts.py`)
 TOPS = {WORK: b"work", SUBMITTER: b"submitter", SCRATCH: b"scratch", UNLINKED: b"unlinked"}
 
@@ -38,17 +39,34 @@ Source = AtNode | Fresh | InChunk
 
 
 class Inode(msgspec.Struct, gc=False):
-    """Kept from the garbage collector, whose passes would otherwise stall the proxy for longer with every file."""
+    """Kept from the garbage collector, whose passes would otherwise stall the proxy for longer with every file.
+
+    Of two changes to the mode or to a time, the one that was made later wins, in whichever order they arrive.
+    """
 
     id: int
     mode: int
+    btime_ns: int
+    atime_ns: int
     mtime_ns: int
+    changed_ns: int  # 0 for an input that the job has left alone
     target: bytes = b""
     size: int = 0
     links: tuple[tuple[int, bytes], ...] = ()
     children: dict[bytes, int] = {}
     sources: Spans[Source] = msgspec.field(default_factory=Spans)  # what has none reads as zeros
     is_rewritten: bool = False  # the job has renamed it, or changed its content other than by appending
+    mode_set_ns: int = 0
+    atime_set_ns: int = 0
+    mtime_set_ns: int = 0
+
+    @property
+    def ctime_ns(self) -> int:
+        return self.changed_ns or self.btime_ns
+
+    @property
+    def is_nameless(self) -> bool:
+        return self.links[0][0] == UNLINKED
 
     def copy(self) -> "Inode":
         return msgspec.structs.replace(self, children=dict(self.children), sources=self.sources.copy())
@@ -67,7 +85,9 @@ class View:
 
     def walk(self) -> Iterator[tuple[bytes, Inode]]:
         """Every name, parents first, and in the same order on all nodes. The model may change between steps."""
-        todo = [(name, top) for top, name in reversed(TOPS.items())]
+        root = self.get(ROOT)
+        assert root is not None
+        todo = [(name, root.children[name]) for name in reversed(TOPS.values()) if name in root.children]
         while todo:
             path, file_id = todo.pop()
             inode = self.get(file_id)
@@ -82,7 +102,9 @@ def unlinked_name(file_id: int) -> bytes:
 
 class Model:
     def __init__(self) -> None:
-        self.inodes = {top: Inode(top, stat.S_IFDIR | 0o755, 0) for top in TOPS}
+        self.inodes = {ROOT: Inode(ROOT, stat.S_IFDIR | 0o700, 0, 0, 0, 0)}
+        self.restricted: set[int] = set()  # those whose mode keeps their owner from reading, writing or searching
+        self.latest_ns = 0  # of all changes
         self.views: list[View] = []
 
     def view(self) -> View:
@@ -93,10 +115,10 @@ class Model:
     def path(self, file_id: int, name: bytes | None = None) -> bytes:
         """One of a file's paths, or that of `name` in a directory, from the job's directory."""
         names = [] if name is None else [name]
-        while file_id not in TOPS:
+        while file_id != ROOT:
             file_id, own_name = self.inodes[file_id].links[0]
             names.append(own_name)
-        return b"/".join([TOPS[file_id], *reversed(names)])
+        return b"/".join(reversed(names))
 
     def to_change(self, file_id: int) -> Inode:
         inode = self.inodes[file_id]
@@ -106,54 +128,102 @@ class Model:
         return inode
 
     def change_names(self, change: NameChange) -> None:
+        time_ns = change.time_ns
         if isinstance(change, Created):
-            self.inodes[change.id] = Inode(change.id, change.mode, change.mtime_ns, change.target)
+            inode = Inode(change.id, change.mode, time_ns, time_ns, time_ns, time_ns, change.target)
+            inode.atime_set_ns = inode.mtime_set_ns = time_ns
+            self.inodes[change.id] = inode
+            self.set_mode(inode, change.mode)
             for view in self.views:
                 view.earlier[change.id] = None
         if isinstance(change, Created | Linked):
-            self._link(change.id, change.parent, change.name)
+            self._link(change.id, change.parent, change.name, time_ns)
         elif isinstance(change, Removed):
-            self._displace(change.parent, change.name)
+            self._displace(change.parent, change.name, time_ns)
         else:
             if change.new_name in self.inodes[change.new_parent].children:
-                self._displace(change.new_parent, change.new_name)
-            self._unlink(change.parent, change.name)
-            self._link(change.id, change.new_parent, change.new_name)
-            self.to_change(change.id).is_rewritten = True
+                self._displace(change.new_parent, change.new_name, time_ns)
+            self._unlink(change.parent, change.name, time_ns)
+            self._link(change.id, change.new_parent, change.new_name, time_ns)
+            self.inodes[change.id].is_rewritten = True
 
-    def change_content(self, change: ContentChange, source: Source) -> None:
+    def create_again(self, change: Created) -> None:
+        """Two nodes have created one file at once."""
         inode = self.to_change(change.id)
-        inode.mtime_ns = change.mtime_ns
+        inode.btime_ns = min(inode.btime_ns, change.time_ns)
+        self.touch(Touched(change.id, change.time_ns, None, change.time_ns, change.time_ns))
+        self.note_modified(change.parent, change.time_ns)
+
+    def change_content(
+        self, change: Wrote | Resized, source: Source, parts: Iterable[tuple[int, int]] | None = None
+    ) -> None:
+        """`parts`: those of the change's range that it sets, if not all."""
+        inode = self.note_modified(change.id, change.time_ns)
         if isinstance(change, Wrote):
-            inode.sources.set(change.start, change.end, source)
+            for start, end in [(change.start, change.end)] if parts is None else parts:
+                inode.sources.set(start, end, source)
             inode.size = max(inode.size, change.end)
             inode.is_rewritten |= not change.appended
-        elif isinstance(change, Resized):
-            inode.sources.clear(change.size)
-            inode.size, inode.is_rewritten = change.size, True
         else:
-            inode.mode = stat.S_IFMT(inode.mode) | change.permissions
+            for start, end in [(change.size, END)] if parts is None else parts:
+                inode.sources.clear(start, end)
+            inode.size, inode.is_rewritten = change.size, True
 
-    def forget_unlinked(self, file_id: int) -> None:
-        self._unlink(UNLINKED, unlinked_name(file_id))
-        del self.inodes[self.to_change(file_id).id]
+    def touch(self, change: Touched) -> None:
+        inode, time_ns = self.to_change(change.id), change.time_ns
+        self._note_changed(inode, time_ns)
+        if change.permissions is not None:
+            mode = stat.S_IFMT(inode.mode) | change.permissions
+            inode.mode_set_ns, mode = max((inode.mode_set_ns, inode.mode), (time_ns, mode))
+            self.set_mode(inode, mode)
+        if change.atime_ns is not None:
+            inode.atime_set_ns, inode.atime_ns = max((inode.atime_set_ns, inode.atime_ns), (time_ns, change.atime_ns))
+        if change.mtime_ns is not None:
+            inode.mtime_set_ns, inode.mtime_ns = max((inode.mtime_set_ns, inode.mtime_ns), (time_ns, change.mtime_ns))
 
-    def _link(self, file_id: int, parent: int, name: bytes) -> None:
-        self.to_change(parent).children[name] = file_id
-        self.inodes[file_id].links += ((parent, name),)
-
-    def _unlink(self, parent: int, name: bytes) -> Inode:
-        inode = self.inodes[self.to_change(parent).children.pop(name)]
-        inode.links = tuple(link for link in inode.links if link != (parent, name))
+    def note_modified(self, file_id: int, time_ns: int) -> Inode:
+        inode = self.to_change(file_id)
+        self._note_changed(inode, time_ns)
+        if time_ns > inode.mtime_set_ns or (time_ns == inode.mtime_set_ns and time_ns > inode.mtime_ns):
+            inode.mtime_set_ns = inode.mtime_ns = time_ns
         return inode
 
-    def _displace(self, parent: int, name: bytes) -> None:
+    def set_mode(self, inode: Inode, mode: int) -> None:
+        inode.mode, needed = mode, 0o700 if stat.S_ISDIR(mode) else 0o600
+        self.restricted.discard(inode.id) if mode & needed == needed else self.restricted.add(inode.id)
+
+    def forget_unlinked(self, file_id: int) -> None:
+        self._forget(self._unlink(UNLINKED, unlinked_name(file_id), 0))
+
+    def _note_changed(self, inode: Inode, time_ns: int) -> None:
+        if time_ns > inode.changed_ns:
+            inode.changed_ns = time_ns
+        if time_ns > self.latest_ns:
+            self.latest_ns = time_ns
+
+    def _link(self, file_id: int, parent: int, name: bytes, time_ns: int) -> None:
+        self.note_modified(parent, time_ns).children[name] = file_id
+        inode = self.to_change(file_id)
+        inode.links += ((parent, name),)
+        self._note_changed(inode, time_ns)
+
+    def _unlink(self, parent: int, name: bytes, time_ns: int) -> Inode:
+        inode = self.to_change(self.note_modified(parent, time_ns).children.pop(name))
+        inode.links = tuple(link for link in inode.links if link != (parent, name)) if len(inode.links) > 1 else ()
+        self._note_changed(inode, time_ns)
+        return inode
+
+    def _displace(self, parent: int, name: bytes, time_ns: int) -> None:
         """A file that loses its last name lives on in UNLINKED, until no node has it open."""
-        inode = self._unlink(parent, name)
+        inode = self._unlink(parent, name, time_ns)
         if stat.S_ISDIR(inode.mode):
-            del self.inodes[self.to_change(inode.id).id]
+            self._forget(inode)
         elif not inode.links:
-            self._link(inode.id, UNLINKED, unlinked_name(inode.id))
+            self._link(inode.id, UNLINKED, unlinked_name(inode.id), 0)
+
+    def _forget(self, inode: Inode) -> None:
+        del self.inodes[inode.id]
+        self.restricted.discard(inode.id)
 
 
 def is_library(path: bytes) -> bool:

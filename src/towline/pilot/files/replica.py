@@ -8,19 +8,18 @@ confirmed them, so all nodes arrive at the same result.
 import contextlib
 import os
 import stat
-from collections import Counter, deque
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
-from towline.pilot.files import board as records
-from towline.pilot.files.board import OUTSIDE, STALE, Board, Entry
+from towline.pilot.files.board import OUTSIDE, STALE, Attributes, Board, Entry
 from towline.pilot.files.changes import (
     Change,
     ContentChange,
     Created,
     Linked,
     NameChange,
-    Removed,
     Renamed,
     Resized,
     Touched,
@@ -28,9 +27,12 @@ from towline.pilot.files.changes import (
 )
 from towline.pilot.files.disk import open_if_same, write_now
 from towline.pilot.files.errors import Unseen
-from towline.pilot.files.model import UNLINKED, AtNode, Fresh, Inode, Model, unlinked_name
+from towline.pilot.files.model import ROOT, UNLINKED, AtNode, Fresh, Inode, Model, unlinked_name
+from towline.pilot.files.modes import Modes
 from towline.pilot.files.mounts import Mounts
+from towline.pilot.files.own_changes import changes_from
 from towline.pilot.files.spans import END, Spans
+from towline.pilot.files.unconfirmed import Unconfirmed
 
 UNASKED = 0  # in `missing`; any other value is the number of the fetch that is under way
 _UNREAD_NS = 10**9  # a placeholder's access time lies this far before its mtime, so that the first read moves it
@@ -41,7 +43,8 @@ class Replica:
         self.root, self.board, self.model = root, board, Model()
         self.root_fd = os.open(root, os.O_RDONLY | os.O_DIRECTORY)
         self.mounts = Mounts(root)  # until `lay_out` knows the submitter's paths
-        self.slots: dict[int, int] = {}
+        self.modes = Modes(self.model, board, self.root_fd)
+        self.slots = {ROOT: board.add(os.fstat(self.root_fd), ROOT, OUTSIDE)}
         self.missing: dict[int, Spans[int]] = {}  # where the disk does not hold the file's content
         self.pins: Counter[int] = Counter()
         self.outbox: list[Change] = []
@@ -49,7 +52,7 @@ class Replica:
         self.on_written: Callable[[int, bool], None] = lambda file_id, appended: None  # once a drain, for each file
         self.on_own_change: Callable[[Change], None] | None = None
         self.preserve: Callable[[int, int, int, int], Awaitable[None]]  # comes before this overwrites a range
-        self._unconfirmed: dict[int, deque[ContentChange]] = {}
+        self._unconfirmed: dict[int, Unconfirmed] = {}
 
     def close(self) -> None:
         os.close(self.root_fd)
@@ -72,84 +75,118 @@ class Replica:
         """Under a lock, this brings the model up to date with what that lock guards."""
         if not self.board.has_records:
             return
-        changes: list[NameChange | ContentChange] = []
-        last_write: dict[int, Wrote] = {}
+        changes, any_untimed = changes_from(self.board.take_records(), self.slots)
         written: dict[int, bool] = {}
-        for kind, file_id, a, b, mtime_ns, slot, first, second in self.board.take_records():
-            if kind == records.WROTE or kind == records.APPENDED:
-                written[file_id] = kind == records.APPENDED
-                if (write := last_write.get(file_id)) and write.end == a:
-                    write.end, write.mtime_ns = b, mtime_ns
-                    write.appended &= kind == records.APPENDED
-                    write.data = write.data + second if write.data and second else b""
-                else:
-                    last_write[file_id] = Wrote(file_id, a, b, mtime_ns, second, kind == records.APPENDED)
-                    changes.append(last_write[file_id])
-            elif kind == records.CREATED:
-                self.slots[file_id] = slot
-                changes.append(Created(file_id, a, first, b, mtime_ns, second))
-            elif kind == records.RENAMED:
-                changes.append(Renamed(file_id, a, first, b, second))
-            elif kind == records.LINKED or kind == records.REMOVED:
-                changes.append((Linked if kind == records.LINKED else Removed)(file_id, a, first))
-            else:
-                last_write.pop(file_id, None)
-                changes.append((Resized if kind == records.RESIZED else Touched)(file_id, a, mtime_ns))
         for change in changes:
             if self.on_own_change:
                 self.on_own_change(change)
-            self._adopt(change)
+            if isinstance(change, NameChange):
+                self._change_names(change, show=any_untimed)
+                self.outbox.append(change)
+            elif change.id in self.model.inodes:
+                self._adopt(change)
+                if isinstance(change, Wrote):
+                    written[change.id] = change.appended
         for file_id, appended in written.items():
             self.on_written(file_id, appended)
 
-    def _adopt(self, change: NameChange | ContentChange) -> None:
-        if isinstance(change, NameChange):
-            self._change_names(change)
-        elif change.id in self.model.inodes:
-            self._redo(change)
-            if change.id in self.missing:
-                self._flag_missing(change.id)
-            if not self.board.header.alone:
-                self._unconfirmed.setdefault(change.id, deque()).append(change)
+    def _adopt(self, change: ContentChange) -> None:
+        """It came after all that the model has, whatever its clock said."""
+        inode = self.model.inodes[change.id]
         self.outbox.append(change)
-
-    def _redo(self, change: ContentChange) -> None:
+        if isinstance(change, Touched):
+            set_ns = max(inode.mode_set_ns, inode.atime_set_ns, inode.mtime_set_ns)
+            change.time_ns = max(change.time_ns, set_ns + 1)
+            return self.model.touch(change)
+        change.time_ns = max(change.time_ns, inode.mtime_set_ns + (inode.mtime_ns > inode.mtime_set_ns))
         self.model.change_content(change, self.fresh)
         if missing := self.missing.get(change.id):
-            if isinstance(change, Wrote):
-                missing.clear(change.start, change.end)
-            elif isinstance(change, Resized):
-                missing.clear(change.size)
+            missing.clear(*_range_of(change))
+            self._flag_missing(change.id)
+        if not self.board.header.alone:
+            if change.id not in self._unconfirmed:
+                self._unconfirmed[change.id] = Unconfirmed()
+            self._unconfirmed[change.id].add(change)
 
     def confirm(self, changes: Iterable[Change]) -> None:
         """The hub has given these changes of this node their place."""
         for change in changes:
-            if isinstance(change, ContentChange) and (waiting := self._unconfirmed.get(change.id)):
-                waiting.popleft()
+            if isinstance(change, Wrote | Resized):
+                (waiting := self._unconfirmed[change.id]).confirm_oldest()
                 if not waiting:
                     del self._unconfirmed[change.id]
 
     def _displaced(self, change: NameChange) -> Inode | None:
         if isinstance(change, Renamed):
             return self.model.inodes.get(self.model.inodes[change.new_parent].children.get(change.new_name, 0))
-        return self.model.inodes[change.id] if isinstance(change, Removed) else None
+        return None if isinstance(change, Created | Linked) else self.model.inodes[change.id]
 
-    def _change_names(self, change: NameChange) -> None:
+    def _change_names(self, change: NameChange, *, show: bool) -> None:
         if (displaced := self._displaced(change)) and stat.S_ISDIR(displaced.mode):
             del self.slots[displaced.id]
         self.model.change_names(change)
+        if show:
+            for file_id in (change.id, displaced.id if displaced else 0):
+                if file_id in self.slots:
+                    self._show_naming(self.model.inodes[file_id])
+            for parent in _parents(change):
+                self.show(self.model.inodes[parent])
+
+    # What processes are shown.
+
+    def attributes(self, file_id: int) -> Attributes:
+        return self.board.attributes(self.slots[file_id])
+
+    def show(self, inode: Inode) -> None:
+        """After a drain under the file's lock, or for a directory under the lock on names."""
+        shown = self.attributes(inode.id)
+        if shown.id != inode.id or shown.atime_ns != inode.atime_ns:
+            shown.atime_ns, shown.read_ns = inode.atime_ns, 0
+        shown.mtime_ns, shown.ctime_ns, shown.btime_ns = inode.mtime_ns, inode.ctime_ns, inode.btime_ns
+        shown.noted_ns = self.entry(inode.id).mtime_ns
+        if shown.id != inode.id:
+            shown.nameless, shown.id = inode.id != ROOT and inode.is_nameless, inode.id
+        self.note_latest()
+
+    def _show_naming(self, inode: Inode) -> None:
+        """Leaves alone what a write may be changing meanwhile."""
+        shown = self.attributes(inode.id)
+        if shown.id != inode.id:
+            self.show(inode)
+            shown.noted_ns = inode.mtime_ns
+        shown.nameless = inode.is_nameless
+        shown.ctime_ns = max(shown.ctime_ns, inode.ctime_ns)
+
+    def note_latest(self) -> None:
+        """So that this node's next change gets a later time than all others so far."""
+        if self.model.latest_ns > self.board.header.latest_ns:
+            self.board.header.latest_ns = self.model.latest_ns
 
     # What other nodes did. The caller holds the lock on names, and has drained under it.
 
-    def apply_names(self, change: NameChange) -> None:
-        model, at = self.model, self.root_fd
-        path = model.path(change.parent, change.name)
-        if isinstance(change, Created):
-            if change.id not in model.inodes:  # else two nodes created it at once
+    async def apply_names(self, change: NameChange) -> None:
+        model = self.model
+        if isinstance(change, Created) and change.id in model.inodes:
+            async with self.entry(change.id).lock:
+                self.drain()
+                model.create_again(change)
+                self.show(model.inodes[change.id])
+                return self.show(model.inodes[change.parent])
+        source = [model.inodes[change.id].links[0][0]] if isinstance(change, Linked) else []
+        # Moving a directory changes its entry for "..", which needs the right to write to it.
+        moved = [change.id] if isinstance(change, Renamed) and stat.S_ISDIR(model.inodes[change.id].mode) else []
+        with self.modes.way_to(*_parents(change), *source, *moved):
+            if isinstance(change, Created):
                 model.change_names(change)
-                self.place(model.inodes[change.id], path)
-            return
-        displaced = self._displaced(change)
+                self.place(model.inodes[change.id], model.path(change.id))
+                self.show(model.inodes[change.parent])
+            else:
+                self._change_names_on_disk(change)
+                self._change_names(change, show=True)
+
+    def _change_names_on_disk(self, change: NameChange) -> None:
+        model, at = self.model, self.root_fd
+        path, displaced = model.path(change.parent, change.name), self._displaced(change)
         is_directory = displaced is not None and stat.S_ISDIR(displaced.mode)
         if displaced and not is_directory and len(displaced.links) == 1:
             self.link(model.path(displaced.id), model.path(UNLINKED, unlinked_name(displaced.id)))
@@ -161,7 +198,6 @@ class Replica:
             (os.rmdir if is_directory else os.unlink)(path, dir_fd=at)
         if displaced and is_directory:
             self.board.remove(self.slots[displaced.id])
-        self._change_names(change)
 
     def link(self, old: bytes, new: bytes) -> None:
         os.link(old, new, src_dir_fd=self.root_fd, dst_dir_fd=self.root_fd, follow_symlinks=False)
@@ -177,49 +213,77 @@ class Replica:
                 for start, end, _ in inode.sources.within():
                     self._mark_missing(inode.id, start, end)
                 if inode.size != status.st_size or inode.mode != status.st_mode:
-                    self._conform(inode, fd, status)
+                    return self._conform(inode, fd, status)
             finally:
                 os.close(fd)
-            return
-        if stat.S_ISDIR(inode.mode):
-            os.mkdir(path, dir_fd=at)
         else:
-            os.symlink(self.mounts.link_on_disk(inode.target), path, dir_fd=at)
-        self.set_attributes(inode, path)
-        self.slots[inode.id] = self.board.add(os.lstat(path, dir_fd=at), inode.id)
+            if stat.S_ISDIR(inode.mode):
+                os.mkdir(path, dir_fd=at)
+            else:
+                os.symlink(self.mounts.link_on_disk(inode.target), path, dir_fd=at)
+            self.set_attributes(inode, path)
+            self.slots[inode.id] = self.board.add(os.lstat(path, dir_fd=at), inode.id)
+        self.show(inode)
 
     def set_attributes(self, inode: Inode, path: bytes) -> None:
-        """Of a directory or a symbolic link."""
+        """On the disk, of a directory or a symbolic link."""
         if is_directory := stat.S_ISDIR(inode.mode):  # the working directory is reached through a link
             os.chmod(path, stat.S_IMODE(inode.mode), dir_fd=self.root_fd)
         os.utime(path, ns=(inode.mtime_ns, inode.mtime_ns), dir_fd=self.root_fd, follow_symlinks=is_directory)
 
-    async def apply_content(self, change: ContentChange, origin: int) -> None:
-        inode = self.model.inodes.get(change.id)
-        if inode is None:
+    async def apply_touch(self, change: Touched) -> None:
+        if (inode := self.model.inodes.get(change.id)) is None:
             return
         async with self.entry(change.id).lock:
             self.drain()
-            if not stat.S_ISREG(inode.mode):
-                self._apply_before_own(change, origin)
-                return self.set_attributes(inode, self.model.path(inode.id))
-            with self.opened(inode.id, os.O_RDONLY if isinstance(change, Touched) else os.O_RDWR) as fd:
-                status = self.verify(inode, fd)
-                if isinstance(change, Resized):
-                    await self.preserve(inode.id, change.size, END, fd)
-                    self._mark_missing(inode.id, change.size, inode.size)
-                elif isinstance(change, Wrote):
-                    self._mark_missing(inode.id, change.start, change.end)
-                    if change.data and change.id not in self._unconfirmed:
-                        await self.preserve(inode.id, change.start, change.end, fd)
-                        self._warn_readers(inode.id)
-                        write_now(fd, change.data, change.start)
-                        self.missing[inode.id].clear(change.start, change.end)
-                self._apply_before_own(change, origin)
+            if change.atime_ns is not None:
+                self.attributes(inode.id).read_ns = 0
+            if stat.S_ISREG(inode.mode):
+                with self.opened(inode.id, os.O_RDONLY) as fd:
+                    status = self.verify(inode, fd)
+                    self.model.touch(change)
+                    self._conform(inode, fd, status)
+            else:
+                with self.modes.way_to(inode.links[0][0]):
+                    self.model.touch(change)
+                    self.set_attributes(inode, self.model.path(inode.id))
+                self.show(inode)
+
+    async def apply_content(self, changes: Sequence[Wrote | Resized], origin: int) -> None:
+        """The changes are to one file: some writes, or one change of size."""
+        if (inode := self.model.inodes.get(changes[0].id)) is None:
+            return
+        async with self.entry(inode.id).lock:
+            self.drain()
+            with self.opened(inode.id, os.O_RDWR) as fd:
+                status, source = self.verify(inode, fd), AtNode(origin)
+                for change in changes:
+                    await self._apply_before_own(change, source, inode, fd)
                 self._conform(inode, fd, status)
 
+    async def _apply_before_own(self, change: Wrote | Resized, source: AtNode, inode: Inode, fd: int) -> None:
+        own, size = self._unconfirmed.get(inode.id), inode.size
+        parts = own.untouched(*_range_of(change)) if own else [_range_of(change)]
+        for start, end in parts:
+            if isinstance(change, Resized):
+                await self.preserve(inode.id, start, end, fd)
+                self._mark_missing(inode.id, start, min(end, size))
+            elif change.data:
+                await self.preserve(inode.id, start, end, fd)
+                self._warn_readers(inode.id)
+                write_now(fd, change.data[start - change.start : end - change.start], start)
+                if missing := self.missing.get(inode.id):
+                    missing.clear(start, end)
+            else:
+                self._mark_missing(inode.id, start, end)
+        self.model.change_content(change, source, parts)
+        if own:
+            inode.size = own.size_after(inode.size, size)
+
     def _mark_missing(self, file_id: int, start: int, end: int) -> None:
-        self.missing.setdefault(file_id, Spans()).set(start, end, UNASKED)
+        if file_id not in self.missing:
+            self.missing[file_id] = Spans()
+        self.missing[file_id].set(start, end, UNASKED)
 
     def _warn_readers(self, file_id: int) -> None:
         """They take no lock, but read again if the version has changed meanwhile."""
@@ -227,11 +291,6 @@ class Replica:
         entry.flags |= STALE
         entry.present = 0
         entry.version = self.board.stamp()
-
-    def _apply_before_own(self, change: ContentChange, origin: int) -> None:
-        self.model.change_content(change, AtNode(origin))
-        for own in self._unconfirmed.get(change.id, ()):
-            self._redo(own)
 
     def _conform(self, inode: Inode, fd: int, status: os.stat_result) -> None:
         """Gives the file on disk the model's size and attributes."""
@@ -246,6 +305,7 @@ class Replica:
     def restore_times(self, inode: Inode, fd: int) -> None:
         os.utime(fd, ns=(inode.mtime_ns - _UNREAD_NS, inode.mtime_ns))
         self.entry(inode.id).note(os.fstat(fd))
+        self.show(inode)
 
     def _flag_missing(self, file_id: int) -> None:
         if missing := self.missing.get(file_id):
@@ -254,8 +314,9 @@ class Replica:
             self.missing.pop(file_id, None)
             self.entry(file_id).flags &= ~STALE
 
-    def mark_present(self, file_id: int, start: int, end: int) -> None:
-        self.missing[file_id].clear(start, end)
+    def mark_present(self, file_id: int, ranges: Iterable[tuple[int, int]]) -> None:
+        for start, end in ranges:
+            self.missing[file_id].clear(start, end)
         self._flag_missing(file_id)
 
     def forget_unlinked(self, file_id: int) -> None:
@@ -283,8 +344,11 @@ class Replica:
         if entry.lock.torn:  # a process was killed in a call, which may or may not have happened
             entry.lock.torn = 0
             entry.note(status)
-            self._adopt(Wrote(inode.id, min(inode.size, status.st_size), status.st_size, status.st_mtime_ns))
-            self._adopt(Resized(inode.id, status.st_size, status.st_mtime_ns))
+            size, time_ns = status.st_size, time.time_ns()
+            self._adopt(Wrote(inode.id, min(inode.size, size), size, time_ns, appended=True))
+            if size < inode.size:
+                self._adopt(Resized(inode.id, size, time_ns))
+            self.show(inode)
         if not entry.is_as_noted(status):
             raise Unseen(self.model.path(inode.id), "changed")
         if inode.id in self.missing and entry.was_read_unseen(status):
@@ -293,8 +357,12 @@ class Replica:
 
     @contextlib.contextmanager
     def opened(self, file_id: int, flags: int) -> Iterator[int]:
-        """Needs the lock on names."""
-        fd = self._try_open(file_id, flags)
+        """Needs the lock on names and the file's, and a drain under both."""
+        try:
+            fd = self._try_open(file_id, flags)
+        except PermissionError:
+            with self.modes.way_into(file_id):
+                fd = self._try_open(file_id, flags)
         if fd is None:
             raise Unseen(self.model.path(file_id), "removed")
         try:
@@ -304,12 +372,22 @@ class Replica:
 
     async def open(self, file_id: int, flags: int) -> int:
         """For a caller that holds no lock."""
-        if (fd := self._try_open(file_id, flags)) is None:
-            async with self.board.names:
+        with contextlib.suppress(PermissionError):
+            if (fd := self._try_open(file_id, flags)) is not None:
+                return fd
+        with self.pinned(file_id):
+            async with self.board.names, self.entry(file_id).lock:
                 self.drain()
                 with self.opened(file_id, flags) as found:
                     return os.dup(found)
-        return fd
 
     def _try_open(self, file_id: int, flags: int) -> int | None:
         return open_if_same(self.root_fd, self.model.path(file_id), flags, self.entry(file_id).inode)
+
+
+def _range_of(change: Wrote | Resized) -> tuple[int, int]:
+    return (change.start, change.end) if isinstance(change, Wrote) else (change.size, END)
+
+
+def _parents(change: NameChange) -> tuple[int, ...]:
+    return (change.parent, change.new_parent) if isinstance(change, Renamed) else (change.parent,)

@@ -10,6 +10,7 @@ import enum
 import errno
 import logging
 import os
+import re
 import socket
 import struct
 from dataclasses import dataclass
@@ -33,7 +34,7 @@ from towline.pilot.files.outside import Outside
 from towline.pilot.files.outside_inputs import OutsideInputs
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.token_holder import TokenHolder
-from towline.pilot.files.unobserved import reads_by_itself
+from towline.pilot.files.unobserved import interpreter_of, is_code, reads_by_itself
 from towline.pilot.parts import NodeContext
 
 log = logging.getLogger(__name__)
@@ -43,6 +44,8 @@ _ANSWER = struct.Struct("q")
 _MAX_REQUEST_BYTES = 16 << 10
 _LONGEST_WAIT_S, _WARN_AFTER_S = 0.02, 30.0
 _MOST_TO_REMEMBER = MAX_FILES // 2
+_MOST_INTERPRETERS = 6  # scripts that name scripts, as far as Linux follows them, and then a loader
+_OWN_DESCRIPTORS = re.compile(rb"^/(dev|proc/self|proc/thread-self)/fd/")
 _ASK_AGAIN = 0
 _LOCK_EXCLUSIVE, _LOCK_WHOLE_FILE = 1, 2
 _OUTSIDE_NAME, _OUTSIDE_PERHAPS = 1, 2
@@ -165,7 +168,7 @@ class Requests:
                 await self.markers.on_closed(file_id, rank=detail)
                 return int(self._header.epoch)
             case Kind.EXECUTE:
-                await self.prepare_to_execute(real_path, preloaded=bool(detail))
+                await self._prepare_to_execute(real_path, thread, preloaded=bool(detail))
                 return int(self._header.epoch)
             case Kind.WRITE_OUTSIDE:
                 return await self._write_outside(
@@ -227,9 +230,21 @@ class Requests:
             await self.claims.forbid(file_id)
             self.replica.entry(file_id).flags |= MAPPED
 
-    async def prepare_to_execute(self, path: bytes, *, preloaded: bool) -> None:
+    async def _prepare_to_execute(self, path: bytes, thread: int, *, preloaded: bool) -> None:
         await self.bring_whole(path)
-        if (self.replica.missing or self.claims.any_foreign) and (not preloaded or reads_by_itself(path)):
+        for _ in range(_MOST_INTERPRETERS):
+            if not (self.replica.missing or self.claims.any_foreign):
+                return
+            preloaded = preloaded and not reads_by_itself(path)
+            if not preloaded or (interpreter := interpreter_of(path)) is None:
+                break
+            is_script = not is_code(path)
+            with contextlib.suppress(OSError):  # the process has gone, or the call is about to fail by itself
+                path = _as_found_by(thread, interpreter)
+                await self.bring_whole(path)
+            if not is_script:
+                break
+        if not preloaded:
             for file_id in list(self.replica.model.inodes):
                 await self.claims.recall(file_id)
             await self.content.bring_all(self.replica.missing)
@@ -270,3 +285,8 @@ class Requests:
 
 def _join(real_parent: bytes, given_path: bytes) -> bytes:
     return os.path.join(real_parent, os.path.basename(given_path.rstrip(b"/")))
+
+
+def _as_found_by(thread: int, path: bytes) -> bytes:
+    """A path by which this process reaches what the kernel finds for another."""
+    return os.path.join(b"/proc/%d/cwd" % thread, _OWN_DESCRIPTORS.sub(b"/proc/%d/fd/" % thread, path))

@@ -3,10 +3,11 @@
 import asyncio
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import Annotated
 
 import msgspec
 
-from towline.pilot.files.model import SUBMITTER, TOPS, WORK
+from towline.pilot.files.model import SCRATCH, SUBMITTER, TOPS, WORK
 from towline.pilot.files.mounts import SHOWN_ROOT
 from towline.protocol.base import Digest
 from towline.store.api import Reader, StoreError, Writer
@@ -33,6 +34,16 @@ _SUBMITTER = TOPS[SUBMITTER]
 _FIRST_ID = 16  # the inputs are numbered from here, in the order of their tree
 _MOST_INPUTS = 1 << 24  # a file that the job makes has a random id of 63 bits
 
+_Time = Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)]
+
+
+class History(msgspec.Struct, array_like=True, gc=False):
+    """The times that a tree does not hold of a file. The fields are as in `model.Inode`."""
+
+    btime_ns: _Time
+    atime_ns: _Time
+    changed_ns: _Time
+
 
 class Part(Versioned):
     """The payload of one node's manifest."""
@@ -45,9 +56,11 @@ class Part(Versioned):
     outside: dict[bytes, bytes] = {}  # by path: the fingerprints of what the job has read from elsewhere
     paths: SubmitterPaths | None = None
     rewritten: list[int] = []  # ids, as in `Inode.is_rewritten`
+    history: list[History] = []  # of the entries
+    read_ns: dict[int, _Time] = {}  # by file id: the access times that reads on this node have set
 
 
-Listing = list[tuple[int, Entry]]
+Listing = list[tuple[int, Entry, History]]
 
 
 @dataclass
@@ -68,14 +81,17 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
     if (
         lead is None
         or len(lead.ids) != len(lead.entries)
+        or len(lead.history) not in (0, len(lead.entries))
         or any(part.fingerprint != lead.fingerprint for part in parts)
     ):
         raise StoreError("invalid saved files: the nodes disagree about the directory", "invalid")
-    listing = list(zip(lead.ids, lead.entries, strict=True))
+    listing = list(zip(lead.ids, lead.entries, lead.history or map(_history_of, lead.entries), strict=True))
     if lead.version == 3:
-        listing.append((SUBMITTER, Directory(_SUBMITTER)))
+        listing.append((SUBMITTER, Directory(_SUBMITTER), History(0, 0, 0)))
     data_bytes = 0
-    for file_id, entry in listing:
+    reads_ns = dict(sorted((read for part in parts for read in part.read_ns.items()), reverse=True))  # each first read
+    for file_id, entry, history in listing:
+        history.atime_ns = reads_ns.get(file_id, history.atime_ns)
         if isinstance(entry, File):
             entry.extents = [extent for part in parts for extent in part.extents.get(file_id, ())]
             entry.extents.sort(key=lambda extent: extent.offset)
@@ -83,12 +99,17 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
     check_tree(lead.entries)
     if lead.paths:
         check_paths(lead.paths)
-    tops = {
-        entry.path: file_id for file_id, entry in listing if b"/" not in entry.path and isinstance(entry, Directory)
-    }
-    if data_bytes != lead.data_bytes or tops != {name: top for top, name in TOPS.items()}:
+    tops = {entry.path: (file_id, type(entry)) for file_id, entry, _ in listing if b"/" not in entry.path}
+    tops[TOPS[SCRATCH]] = SCRATCH, Directory  # the job may have removed or replaced it
+    if data_bytes != lead.data_bytes or tops != {name: (top, Directory) for top, name in TOPS.items()}:
         raise StoreError("invalid saved files: a node's part is missing", "invalid")
     return SavedFiles(listing, lead.paths, lead.rewritten, lead.outside)
+
+
+def _history_of(entry: Entry) -> History:
+    """For a file of which only the modification time is known."""
+    mtime_ns = 0 if isinstance(entry, HardLink) else entry.mtime_ns
+    return History(mtime_ns, mtime_ns, 0)
 
 
 async def _get_parts(parts: Sequence[Digest], reader: Reader) -> SavedFiles:
@@ -110,12 +131,14 @@ async def get_saved(saved: Sequence[Digest], reader: Reader) -> SavedFiles:
         return await _get_parts(saved[1:], reader)
     tree = await read_tree(reader, saved[0])
     work_mode = tree.paths.mode if tree.paths else 0o755
-    listing: Listing = [(top, Directory(name, work_mode if top == WORK else 0o755)) for top, name in TOPS.items()]
+    newest_ns = max((_history_of(entry).btime_ns for entry in tree.inside), default=0)  # a tree has no time for its top
+    tops = {top: Directory(name, work_mode if top == WORK else 0o755, newest_ns) for top, name in TOPS.items()}
+    listing: Listing = [(top, entry, _history_of(entry)) for top, entry in tops.items()]
     for file_id, entry in enumerate(tree.entries, _FIRST_ID):
         entry.path = _path_in_job(entry.path)
         if isinstance(entry, HardLink):
             entry.target = _path_in_job(entry.target)
-        listing.append((file_id, entry))
+        listing.append((file_id, entry, _history_of(entry)))
     return SavedFiles(listing, tree.paths)
 
 
@@ -123,7 +146,7 @@ async def merge(parts: Sequence[Digest], reader: Reader, writer: Writer) -> Dige
     """The working directory and its links' targets as one tree, from what every node stored at one cut."""
     saved = await _get_parts(parts, reader)
     tree, rewritten, shown_work = Tree([], saved.paths), set(saved.rewritten), SHOWN_ROOT + b"/" + _WORK
-    for file_id, entry in saved.listing:
+    for file_id, entry, _ in saved.listing:
         if file_id == WORK and saved.paths and isinstance(entry, Directory):
             tree.paths = msgspec.structs.replace(saved.paths, mode=entry.mode)
         if not entry.path.startswith((_WORK, _SUBMITTER + b"/")):

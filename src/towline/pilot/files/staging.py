@@ -13,10 +13,10 @@ from ctypes import c_char_p, c_int, c_int64, c_void_p
 
 from towline.host.native import NATIVE_DIR
 from towline.pilot.files.changes import Change, Created, Wrote
-from towline.pilot.files.model import AtNode
+from towline.pilot.files.model import UNLINKED, AtNode
 from towline.pilot.files.replica import Replica
 
-_STAGED = struct.Struct("QQQQq16x")
+_STAGED = struct.Struct("QQQQqq24x")
 _DIRECTORIES = 4  # the kernel makes one file at a time in each
 _FILES_PER_THREAD, _IN_THREADS_FROM_FILES = 64, 8
 
@@ -25,7 +25,7 @@ _FILES_PER_THREAD, _IN_THREADS_FROM_FILES = 64, 8
 def _library(kind: type[ctypes.CDLL]) -> ctypes.CDLL:
     library = kind(str(NATIVE_DIR / "libtowline-board.so"))
     library.stage_files.argtypes = [c_int, c_void_p, c_int64, c_char_p]
-    library.place_staged.argtypes = [c_void_p, c_int, c_void_p, c_int, c_char_p, c_int64]
+    library.place_staged.argtypes = [c_void_p, c_int, c_void_p, c_int, c_char_p, c_int64, c_int]
     return library
 
 
@@ -60,20 +60,24 @@ class Staged:
         for running in self.running:
             _checked(await asyncio.shield(running))
 
-    def place(self, created: Created, origin: int) -> None:
-        """Needs the lock on names."""
+    def place(self, created: Created, origin: int) -> bool:
+        """Needs the lock on names. False if the file is there already: two nodes have created it at once."""
         replica, (directory, number, address) = self._replica, self.places[created.id]
         model, board = replica.model, replica.board
-        if created.id in model.inodes:  # two nodes created it at once
+        if created.id in model.inodes:
             del self.writes[created.id]
-            return os.unlink(f"{number:x}", dir_fd=directory)
+            os.unlink(f"{number:x}", dir_fd=directory)
+            return False
         model.change_names(created)
         model.change_content(self.writes[created.id], AtNode(origin))
-        path = model.path(created.parent, created.name)
-        slot = _library(ctypes.PyDLL).place_staged(
-            board.address, directory, address, replica.root_fd, path, board.stamp()
-        )
+        path, nameless = model.path(created.id), created.parent == UNLINKED
+        with replica.modes.way_to(created.parent):
+            slot = _library(ctypes.PyDLL).place_staged(
+                board.address, directory, address, replica.root_fd, path, board.stamp(), nameless
+            )
         replica.slots[created.id] = _checked(slot)
+        replica.show(model.inodes[created.parent])
+        return True
 
 
 class Stager:
@@ -100,7 +104,7 @@ class Stager:
         staged.memory.append(memory)
         for at, (created, wrote) in zip(itertools.count(0, _STAGED.size), files):
             number = next(self._numbers)
-            _STAGED.pack_into(memory, at, created.id, number, created.mode, wrote.end, wrote.mtime_ns)
+            _STAGED.pack_into(memory, at, created.id, number, created.mode, wrote.end, created.time_ns, wrote.time_ns)
             staged.writes[created.id] = wrote
             staged.places[created.id] = directory, number, ctypes.addressof(memory) + at
         data = b"".join(wrote.data for _, wrote in files)

@@ -1,5 +1,6 @@
 """Recognises programs whose use of files the shim will not see."""
 
+import contextlib
 import os
 import struct
 
@@ -7,6 +8,38 @@ _HEAD_BYTES, _NAMES_BYTES = 8192, 4096
 _ELF_64 = b"\x7fELF\x02"
 _PT_INTERP = 3
 _GO_SECTIONS = (b".go.buildinfo\0", b".gopclntab\0")  # Debian's builds have no Go build id
+
+
+def _head(program: bytes) -> bytes:
+    try:
+        fd = os.open(program, os.O_RDONLY | os.O_NONBLOCK)
+    except OSError:
+        return b""
+    try:
+        return os.pread(fd, _HEAD_BYTES, 0)
+    except OSError:
+        return b""
+    finally:
+        os.close(fd)
+
+
+def is_code(path: bytes) -> bool:
+    return _head(path).startswith(_ELF_64)
+
+
+def interpreter_of(program: bytes) -> bytes | None:
+    """The other file that the kernel reads to start a program: what its `#!` line names, or its dynamic loader."""
+    head = _head(program)
+    if head.startswith(b"#!"):
+        return next(iter(head[2:].partition(b"\n")[0].partition(b"\0")[0].split()), None)
+    if head.startswith(_ELF_64):
+        with contextlib.suppress(struct.error, OverflowError):
+            segments, segment_bytes, count = struct.unpack_from("<32xQ14xHH", head)
+            for at in range(count):
+                kind, offset = struct.unpack_from("<I4xQ", head, segments + at * segment_bytes)
+                if kind == _PT_INTERP:
+                    return head[offset:].partition(b"\0")[0] or None
+    return None
 
 
 def reads_by_itself(program: bytes) -> bool:

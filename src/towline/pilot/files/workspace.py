@@ -1,6 +1,7 @@
 """The working directory as a part of an incarnation on one node. docs/files.md says how it works."""
 
 import asyncio
+import contextlib
 import logging
 import os
 from collections.abc import Mapping, Sequence
@@ -9,21 +10,17 @@ from pathlib import Path
 from towline.host.native import NATIVE_DIR
 from towline.host.tasks import Tasks
 from towline.pilot.directories import remove_tree
-from towline.pilot.files.board import MAPPED, OUTSIDE, Board
+from towline.pilot.files.board import OUTSIDE, Board
 from towline.pilot.files.changes import (
     Change,
     Claimed,
     Dropped,
-    Linked,
     Marked,
     ReadOutside,
     Recalled,
     Released,
-    Renamed,
-    Resized,
     Semaphore,
     Stuck,
-    Wrote,
 )
 from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
@@ -43,6 +40,7 @@ from towline.pilot.files.requests import Requests
 from towline.pilot.files.snapshot import get_saved
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.unlinked import Unlinked
+from towline.pilot.files.unobserved import is_code
 from towline.pilot.parts import Frozen, NodeContext, RankSetup
 from towline.protocol.base import Digest
 
@@ -72,12 +70,12 @@ class Workspace:
 
         tasks = self._tasks = Tasks(self._on_error)
         replica = self._replica = Replica(root, board)
-        exchange = self._exchange = Exchange(context, replica, tasks)
+        self._content = Content(context, replica, tasks)
+        exchange = self._exchange = Exchange(context, replica, self._content, tasks)
         self._token = TokenHolder(replica, exchange, tasks)
         self._locks = Locks(replica, exchange, tasks)
         self._deadlocks = Deadlocks(replica, exchange)
         self._claims = Claims(replica, exchange)
-        self._content = Content(context, replica, tasks)
         self._inputs = OutsideInputs(context, exchange)
         self._cuts = Cuts(replica, self._inputs.fingerprints, leads=context.node == 0, on_error=self._on_error)
         self._unlinked = Unlinked(replica, exchange, self._on_forgotten)
@@ -98,7 +96,7 @@ class Workspace:
             self._deadlocks,
             tasks,
         )
-        exchange.on_note, exchange.on_change, exchange.after_batch = self._on_note, self._on_change, self._after_batch
+        exchange.on_note, exchange.on_change = self._on_note, self._on_change
         replica.preserve = self._cuts.preserve
         if not alone:
             replica.on_written = self._claims.on_written
@@ -152,10 +150,17 @@ class Workspace:
         return self._replica.mounts.shown_path(real)
 
     async def materialize(self, path: Path) -> None:
-        """Brings a file to this node and keeps it current, for a reader that does not ask, such as a mapping."""
-        programs = (self.cwd / program.executable for program in self._context.launch.spec.programs)
-        is_code = path in programs or is_library(bytes(path))  # which needs no round trip to stay current
-        await self._requests.bring_whole(bytes(path), keep_current=not is_code)
+        """Brings a file's present content to this node, for a reader that does not ask, such as the loader.
+
+        Unless it is code, which nobody rewrites while it runs, it is then kept current, as a mapping needs.
+        """
+        await self._requests.bring_whole(bytes(path))
+        if not is_code(bytes(path)):
+            await self._requests.bring_whole(bytes(path), keep_current=True)
+
+    def all_readable(self) -> contextlib.AbstractContextManager[None]:
+        """For while processes are restored: they may have files open that their modes no longer let anyone reach."""
+        return self._replica.modes.all_readable()
 
     def locate(self, device: int, inode: int) -> Path | None:
         """A path that one of the job's files has now, though the name by which it was opened may be gone."""
@@ -236,17 +241,6 @@ class Workspace:
             self._deadlocks.on_stuck(change, origin)
         elif isinstance(change, Claimed | Recalled | Released):
             await self._claims.on_change(change, origin)
-
-    async def _after_batch(self, changes: list[Change], origin: int) -> None:
-        replica = self._replica
-        for file_id in {
-            change.id: None for change in changes if isinstance(change, Wrote | Resized | Renamed | Linked)
-        }:
-            if file_id in replica.missing:
-                self._content.note_written(file_id, origin)
-                links = replica.model.inodes[file_id].links
-                if replica.entry(file_id).flags & MAPPED or any(is_library(name) for _, name in links):
-                    await self._content.try_to_bring(file_id)
 
     def _on_forgotten(self, file_id: int) -> None:
         self._claims.forget(file_id)

@@ -1,0 +1,51 @@
+"""Brings other nodes' writes at once, for the files that are read here without any call that could wait for them."""
+
+from towline.pilot.files.board import MAPPED
+from towline.pilot.files.changes import Change, Linked, NameChange, Renamed, Resized, Wrote
+from towline.pilot.files.content import Content
+from towline.pilot.files.model import is_library
+from towline.pilot.files.replica import Replica
+from towline.pilot.files.spans import END
+
+
+class KeptCurrent:
+    """Such content must be on the disk before anything that came after it can be seen."""
+
+    def __init__(self, replica: Replica, content: Content) -> None:
+        self._replica, self._content = replica, content
+        self._owed: list[tuple[int, int, int]] = []  # ranges of files, in the order in which they were written
+        self._waited: Change | None = None  # the last that content had to come before
+
+    def includes(self, file_id: int) -> bool:
+        replica = self._replica
+        if file_id not in replica.slots:
+            return False
+        links = replica.model.inodes[file_id].links
+        return bool(replica.entry(file_id).flags & MAPPED) or any(is_library(name) for _, name in links)
+
+    def must_come_before(self, change: Change) -> bool:
+        """Whether to `catch_up` before applying this change, which a process might otherwise see too early."""
+        if change is self._waited:
+            return False
+        new_name = (
+            change.new_name if isinstance(change, Renamed) else change.name if isinstance(change, Linked) else b""
+        )
+        if new_name and change.id in self._replica.missing and is_library(new_name):
+            self._owed.append((change.id, 0, END))
+        if not self._owed:
+            return False
+        if isinstance(change, Wrote) and self.includes(change.id):
+            change.data = b""  # it is fetched behind the others
+        self._waited = change
+        return isinstance(change, NameChange)
+
+    def on_applied(self, change: Wrote | Resized) -> None:
+        if change.id in self._replica.missing and self.includes(change.id):
+            start, end = (change.start, change.end) if isinstance(change, Wrote) else (change.size, END)
+            self._owed.append((change.id, start, end))
+
+    async def catch_up(self) -> None:
+        """The caller holds no lock."""
+        if self._owed:
+            owed, self._owed = self._owed, []
+            await self._content.bring_once(owed)

@@ -1,0 +1,62 @@
+"""Turns the records that this node's processes have logged into changes."""
+
+import struct
+import time
+from collections.abc import Iterable
+
+from towline.pilot.files import board
+from towline.pilot.files.board import TIMED, UNCHANGED, Record
+from towline.pilot.files.changes import (
+    ContentChange,
+    Created,
+    Linked,
+    NameChange,
+    Removed,
+    Renamed,
+    Resized,
+    Touched,
+    Wrote,
+)
+
+_NEW_TIMES = struct.Struct("qq")
+
+
+def changes_from(records: Iterable[Record], slots: dict[int, int]) -> tuple[list[NameChange | ContentChange], bool]:
+    """A run of writes becomes one change. Notes each new file's slot.
+
+    Also says whether any record is from the first release's library, which keeps no times but a file's mtime.
+    """
+    changes: list[NameChange | ContentChange] = []
+    last_write: dict[int, Wrote] = {}
+    any_untimed = False
+    for marked_kind, file_id, a, b, time_ns, slot, first, second in records:
+        kind = marked_kind & ~TIMED
+        if kind == marked_kind:
+            any_untimed = True
+            if kind in (board.LINKED, board.REMOVED, board.RENAMED):
+                time_ns = time.time_ns()
+        if kind == board.WROTE or kind == board.APPENDED:
+            if (write := last_write.get(file_id)) and write.end == a:
+                write.end, write.time_ns = b, time_ns
+                write.data = write.data + second if write.data and second else b""
+                write.appended &= kind == board.APPENDED
+            else:
+                last_write[file_id] = Wrote(file_id, a, b, time_ns, second, kind == board.APPENDED)
+                changes.append(last_write[file_id])
+        elif kind == board.CREATED:
+            slots[file_id] = slot
+            changes.append(Created(file_id, a, first, b, time_ns, second))
+        elif kind == board.RENAMED:
+            changes.append(Renamed(file_id, a, first, b, second, time_ns))
+        elif kind == board.LINKED or kind == board.REMOVED:
+            changes.append((Linked if kind == board.LINKED else Removed)(file_id, a, first, time_ns))
+        else:
+            last_write.pop(file_id, None)
+            if kind == board.RESIZED:
+                changes.append(Resized(file_id, a, time_ns))
+            elif kind == marked_kind:
+                changes.append(Touched(file_id, 0, a, None, time_ns))
+            else:
+                values = [None if value == UNCHANGED else value for value in (a, *_NEW_TIMES.unpack(second))]
+                changes.append(Touched(file_id, time_ns, *values))
+    return changes, any_untimed
