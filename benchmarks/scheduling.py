@@ -1,6 +1,7 @@
 """The scheduler's figures, on a simulated clock.
 
 python -m benchmarks.scheduling traces [NAME ...] [--policies towline chained no-migration] [--seeds 5] [--queued 150]
+python -m benchmarks.scheduling hardware     the ensemble with each bandwidth scaled at random
 python -m benchmarks.scheduling variants     the ensemble with other limits, rates and first guesses
 python -m benchmarks.scheduling random       seeded random traces, against the better of the other policies
 python -m benchmarks.scheduling pilot-size   one node, one member, or the scheduler's choice
@@ -9,6 +10,7 @@ python -m benchmarks.scheduling scale        the cost of a pass at 1, 3 and 10 t
 
 import argparse
 import copy
+import random
 import statistics
 import time
 from collections import defaultdict
@@ -19,19 +21,22 @@ from pathlib import Path
 import msgspec
 
 from tests.support.traces import HOUR_S, random_trace
+from towline.sim.limit import limit_of
+from towline.sim.model.costs import Costs
 from towline.sim.simulate import simulate, site_configs
-from towline.sim.trace import LognormalWait, load_trace
+from towline.sim.trace import Fault, LognormalWait, load_trace
 
 TRACES = Path(__file__).parent / "traces"
+USUAL = ["ensemble", "storm", "fragmented", "mixed"]
 OTHERS = ["no-migration", "chained"]
 CLOSE = 0.85  # a random trace on which one run of Towline is further ahead than this is not run again
 
 
-def measure(trace, seed, policy="towline", described_by=None, **told):
-    """The policy is told of the sites as `described_by` another trace, and `told` changes that for every batch site."""
+def measure(trace, seed, policy="towline", **told):
+    """`told` changes what the policy is told of every batch site."""
     sites = {
         name: msgspec.structs.replace(config, **told) if config.kind == "batch" else config
-        for name, config in site_configs(described_by or trace).items()
+        for name, config in site_configs(trace).items()
     }
     began_s = time.process_time()
     outcome = simulate(trace, seed, policy, sites=sites)
@@ -40,7 +45,10 @@ def measure(trace, seed, policy="towline", described_by=None, **told):
         if job.first_start_s is not None:
             waits_s[job.member.user].append(job.first_start_s - job.member.submit_s)
     at_limits = [[each for each in job.interruptions if _is_at_wall_limit(each)] for job in outcome.members]
+    limit = limit_of(trace, seed, Costs())
     return msgspec.structs.asdict(outcome.summary) | {
+        "limit_s": limit and limit.limit_s,
+        "attainable_s": limit and limit.attainable_s,
         "wrong": len(outcome.ended_wrongly),
         "cpu_s": time.process_time() - began_s,
         "waits_s": waits_s,
@@ -83,6 +91,18 @@ def show(label, runs):
         + (f"; {wrong} MEMBERS ENDED WRONGLY" if wrong else ""),
         flush=True,
     )
+    if runs[0]["limit_s"]:
+        print(f"  limit {mean('limit_s') / HOUR_S:.2f} h, attainable {mean('attainable_s') / HOUR_S:.2f} h")
+    for key, whose in (
+        ("lost_s", "mean member"),
+        ("last_lost_s", "last members"),
+        ("needless_waits_s", "needless waits"),
+    ):
+        hours = {cause: statistics.mean(run[key][cause] for run in runs) / HOUR_S for cause in runs[0][key]}
+        print(
+            f"  {whose}: "
+            + (", ".join(f"{cause} {each:.2f}" for cause, each in hours.items() if each > 0.005) or "none")
+        )
 
 
 def start(pool, args, trace, policy="towline", **told):
@@ -90,9 +110,9 @@ def start(pool, args, trace, policy="towline", **told):
 
 
 def traces(pool, args):
-    loaded = {name: load_trace(TRACES / f"{name}.json") for name in args.names}
+    loaded = {name: load_trace(TRACES / f"{name}.json") for name in args.names or USUAL}
     started = {
-        (name, policy): start(pool, args, trace, policy, max_queued_pilots=args.queued)
+        (name, policy): start(pool, args, trace, policy, **({"max_queued_pilots": args.queued} if args.queued else {}))
         for name, trace in loaded.items()
         for policy in args.policies
     }
@@ -144,10 +164,16 @@ def ensemble_variants():
     def few_requests(trace, kestrel, marlin, pool):
         kestrel.max_pilots_queued_or_running = marlin.max_pilots_queued_or_running = 60
 
-    changes = (fewer_nodes, more_nodes, riskier, slow_links, long_tails, few_requests)
+    def lost_storage(trace, *sites):
+        trace.faults.append(Fault(kind="storage_lost", site="marlin", at_s=18 * HOUR_S, duration_s=2400))
+
+    def no_limit_enforced(trace, *sites):
+        for site in sites:
+            site.granted_node_limit = 2 * site.node_limit
+
+    changes = (lost_storage, no_limit_enforced, fewer_nodes, more_nodes, riskier, slow_links, long_tails, few_requests)
     cases = {change.__name__.replace("_", " "): (variant(change), {}) for change in changes}
     cases["no first guesses"] = (base, {"queue_wait_s": None, "preemptions_per_pilot_hour": None})
-    cases["sites that would grant twice their node limit"] = (variant(more_nodes), {"described_by": base})
     return cases
 
 
@@ -155,10 +181,32 @@ def variants(pool, args):
     started = {
         f"{name}, {policy}": start(pool, args, trace, policy, **told)
         for name, (trace, told) in ensemble_variants().items()
-        for policy in ("towline", "no-migration")
+        if not args.names or name in args.names
+        for policy in args.policies
     }
     for label, futures in started.items():
         show(label, [future.result() for future in futures])
+
+
+def scaled_ensemble(number):
+    """Each bandwidth is multiplied by a draw from 0.25 to 2, even in its logarithm."""
+    trace, luck = load_trace(TRACES / "ensemble.json"), random.Random(number)
+    for site in trace.sites:
+        site.uplink_bytes_s *= 2 ** luck.uniform(-2, 1)
+        site.storage_bytes_s *= 2 ** luck.uniform(-2, 1)
+        site.node_bytes_s *= 2 ** luck.uniform(-2, 1)
+    for link in trace.links:
+        link.bytes_s *= 2 ** luck.uniform(-2, 1)
+    return trace
+
+
+def hardware(pool, args):
+    numbers = range(args.first, args.first + (args.count or 20))
+    runs = [future.result() for future in [pool.submit(measure, scaled_ensemble(each), each) for each in numbers]]
+    over_h = [(run["makespan_s"] - run["attainable_s"]) / HOUR_S for run in runs]
+    print("hours over attainable:", " ".join(f"{each:.2f}" for each in over_h))
+    print(f"median {statistics.median(over_h):.2f}, worst {max(over_h):.2f}")
+    show("all draws", runs)
 
 
 def _makespan_s(number, seed, policy):
@@ -209,7 +257,7 @@ def report_random(results):
 
 
 def random_traces(pool, args):
-    report_random(list(pool.map(partial(_judge, args.seeds), range(args.first, args.first + args.count))))
+    report_random(list(pool.map(partial(_judge, args.seeds), range(args.first, args.first + (args.count or 200)))))
 
 
 def pilot_size(pool, args):
@@ -256,19 +304,23 @@ def main():
     commands = {
         "traces": traces,
         "variants": variants,
+        "hardware": hardware,
         "random": random_traces,
         "pilot-size": pilot_size,
         "scale": scale,
     }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("command", choices=commands)
-    parser.add_argument("names", nargs="*", default=["ensemble", "storm", "fragmented", "mixed"])
+    parser.add_argument(
+        "names",
+        nargs="*",
+    )
     parser.add_argument("--policies", nargs="+", default=["towline"])
     parser.add_argument("--seeds", type=int, default=5)
     parser.add_argument("--queued", type=int, help="the most requests that may wait at once at a batch site")
     parser.add_argument("--waits", action="store_true", help="list the waits of each user, for the first seed")
     parser.add_argument("--first", type=int, default=10_000, help="the first seed of the random traces")
-    parser.add_argument("--count", type=int, default=200)
+    parser.add_argument("--count", type=int, help="default: 200 random traces, or 20 draws of hardware")
     parser.add_argument("--processes", type=int, default=5)
     args = parser.parse_args()
     with ProcessPoolExecutor(args.processes) as pool:
