@@ -91,7 +91,7 @@ def random_script(rng):
         lambda n: f"ln -sfT {rng.choice(DIRECTORIES)}{rng.choice(NAMES)} {path()}",
         lambda n: f"p={path()}; test ! -L $p && ln -T $p {path()}",
         lambda n: f"chmod {rng.choice([700, 750, 755])} {content()}",
-        lambda n: f"readlink {path()}; realpath -e {content()}",
+        lambda n: f"readlink {path()}; p={content()}; test -e $p && realpath $p",
         lambda n: f"stat -c %F {path()}; test -e {content()}",
         lambda n: f"(cd {path()} && pwd && pwd -P && ls)",
         lambda n: f"ls {path()}/",
