@@ -1,13 +1,17 @@
 """Commands that get at a job's files."""
 
+import os
+import sys
+import time
 from collections.abc import Sequence
+from dataclasses import replace
 from pathlib import Path
 
 import click
 
-from towline.cli.common import connect, harmless, job_ids, note, progress_bar
+from towline.cli.common import connect, harmless, job_ids, json_option, note, print_json, progress_bar
+from towline.client.looking import committed_name
 from towline.protocol.base import JobId
-from towline.protocol.jobs import ENDED, JobStatus
 
 
 @click.command()
@@ -29,7 +33,8 @@ def fetch(ids: list[JobId], directory: Path, include: tuple[str, ...], exclude: 
         with progress_bar("Fetching") as progress:
             fetched = client.fetch_all(places, progress, include=include, exclude=exclude)
     for job in fetched.jobs:
-        if what := _unfinished_files(job):
+        if job.state != "completed":
+            what = committed_name(job)
             note(f"job {job.id} {'' if job.state == 'failed' else 'is '}{job.state}: {places[job.id]} holds {what}")
     note_set_aside(fetched.set_aside)
     if include and not fetched.written_files + fetched.present_files:
@@ -41,16 +46,49 @@ def fetch(ids: list[JobId], directory: Path, include: tuple[str, ...], exclude: 
         )
 
 
-def _unfinished_files(job: JobStatus) -> str | None:
-    if job.state == "completed":
-        return None
-    if not job.snapshot:
-        return "its inputs"
-    if job.checkpoints and not (job.state in ENDED and job.partial):
-        return f"checkpoint {job.checkpoints[-1].number}"
-    return "its files as they stood"
+@click.command()
+@click.argument("job", metavar="ID")
+@click.argument("path", default=".", metavar="[PATH]")
+@click.option("-l", "--long", is_flag=True, help="With sizes and times. This is the default on a terminal.")
+@json_option
+def ls(job: JobId, path: str, long: bool, as_json: bool) -> None:
+    """List a job's files. For a job that runs, as they are now."""
+    with connect() as client:
+        files = client.ls(job, path, note)
+    if as_json:
+        return print_json(
+            [replace(file, name=_shown(file.name), target=file.target and _shown(file.target)) for file in files]
+        )
+    is_long, width = long or sys.stdout.isatty(), max((len(f"{file.size_bytes:,}") for file in files), default=0)
+    for file in files:
+        name = harmless(_shown(file.name)).replace("\n", " ")
+        if is_long:
+            size = f"{file.size_bytes:,}" if file.kind == "file" else ""
+            when = time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(file.modified_at))
+            name += "/" if file.kind == "directory" else f" -> {harmless(_shown(file.target))}" if file.target else ""
+            name = f"{' ' if file.counted else '*'} {size:>{width}}  {when}  {name}"
+        click.echo(name)
+    if fresh := [_shown(file.name) for file in files if not file.counted]:
+        these = "those marked * have" if is_long else ", ".join(fresh[:5]) + " and more" * (len(fresh) > 5) + ":"
+        note(f"{these} changed since the last checkpoint, and not counted yet")
+
+
+@click.command()
+@click.argument("job", metavar="ID")
+@click.argument("path")
+@click.option("-f", "--follow", is_flag=True, help="Also print what is added, until the job ends.")
+def cat(job: JobId, path: str, follow: bool) -> None:
+    """Print one of a job's files. For a job that runs, as it is now."""
+    with connect() as client:
+        for data in client.cat(job, path, follow=follow, on_note=note):
+            sys.stdout.buffer.write(data)
+            sys.stdout.buffer.flush()
+
+
+def _shown(name: str) -> str:
+    return os.fsencode(name).decode(errors="backslashreplace")
 
 
 def note_set_aside(paths: Sequence[Path]) -> None:
     for path in paths:
-        note(harmless(f"a file of yours was in the way of the job's. Your version is now {path}"))
+        note(f"a file of yours was in the way of the job's. Your version is now {path}")

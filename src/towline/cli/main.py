@@ -13,7 +13,7 @@ from towline.protocol.base import Refusal
 _SECTIONS = {
     "Running jobs": {"launch": ["run", "submit"], "jobs": ["wait", "logs", "cancel", "rerun", "remove"]},
     "Steering them": {"control": ["checkpoint", "hold", "release"]},
-    "Their files": {"files": ["fetch"]},
+    "Their files": {"files": ["fetch", "ls", "cat"]},
     "Looking at them": {"inspect": ["status", "history", "why", "sites", "pilots", "web"]},
     "Running a deployment": {
         "deploy": ["init", "export", "add-user", "revoke", "up", "down", "drain", "accept-loss", "completion"],

@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import os
 import secrets
 import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
@@ -11,7 +12,7 @@ from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 import uvloop
 
-from towline.client import download, output, upload
+from towline.client import download, looking, output, upload
 from towline.client.job import Job
 from towline.client.members import Member, expand
 from towline.client.names import find_jobs
@@ -153,6 +154,21 @@ class Client:
         jobs = self._run(find_jobs(self._session, list(directories)))
         places = [(jobs[name], Path(directory)) for name, directory in directories.items()]
         return self._run(download.fetch(self._session, places, patterns, progress))
+
+    def ls(self, job: JobId, path: str = ".", on_note: looking.Tell = lambda _: None) -> list[looking.FileStatus]:
+        """What a directory of the job holds, or the one file. For a job that runs, as it is now.
+
+        `on_note` hears what is shown, when that is not the job's output or its present state.
+        """
+        return self._run(looking.list_files(self._session, job, os.fsencode(path), on_note))
+
+    def cat(
+        self, job: JobId, path: str, *, follow: bool = False, on_note: looking.Tell = lambda _: None
+    ) -> Iterator[bytes]:
+        """A file of the job, in pieces. With `follow`, also what is added to it, until the job has ended."""
+        if follow:
+            return self._iterate(looking.FileFollower(self._session, os.fsencode(path), on_note).follow(job))
+        return self._iterate(looking.read_file(self._session, job, os.fsencode(path), on_note))
 
     def update_inputs(self, job: JobId, directory: Path | str, progress: Progress | None = None) -> list[Path]:
         """Does to the directory that was submitted what the job did to its copy.

@@ -18,10 +18,11 @@ from towline.pilot.station import Station
 from towline.pilot.uplink import Uplink
 from towline.protocol.base import Incarnation, PilotId, Refusal
 from towline.protocol.levels import LEVEL
+from towline.protocol.looking import ListFiles, ReadFile
 from towline.protocol.orders import Broken, Gone, Launch, Report, Stop
 from towline.protocol.pilot import Join, NodeOrders, NodeReports, Release, Warned
 from towline.protocol.site import NodeInfo
-from towline.protocol.snapshot import Follow, Printed
+from towline.protocol.snapshot import Follow
 
 log = logging.getLogger(__name__)
 
@@ -172,11 +173,11 @@ class Proxy:
         elif link.peer.role == "agent":
             await lifeline.hold(link, self._instance)
         elif link.peer.is_person:
-            await Channel(link, Follow, self._follow).wait_closed()
+            await Channel(link, Follow | ListFiles | ReadFile, self._show).wait_closed()
         else:
             link.close()
 
-    async def _follow(self, channel: Channel, request: Follow) -> list[Printed]:
+    async def _show(self, channel: Channel, request: Follow | ListFiles | ReadFile) -> object:
         tenant = self._tenants.get(request.incarnation)
         if (
             not tenant
@@ -185,4 +186,8 @@ class Proxy:
             or not channel.peer.may_see(tenant.member.context.launch.user)
         ):
             raise Refusal(f"job {request.incarnation.job} is not led from here", "not_here")
-        return await tenant.lead.follow(request)
+        if isinstance(request, Follow):
+            return await tenant.lead.follow(request)
+        if not (files := getattr(tenant.member, "files", None)):
+            raise Refusal(f"job {request.incarnation.job} is still starting", "not_here")
+        return await files.looking.answer(request)

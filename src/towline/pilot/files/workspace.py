@@ -31,6 +31,7 @@ from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.hub import Grant, Note, Probe, Probed, Revoke
 from towline.pilot.files.layout import lay_out
 from towline.pilot.files.locks import Locks
+from towline.pilot.files.looking import Looking
 from towline.pilot.files.markers import Markers
 from towline.pilot.files.model import is_library
 from towline.pilot.files.outside import Outside
@@ -71,6 +72,7 @@ class Workspace:
         tasks = self._tasks = Tasks(self._on_error)
         replica = self._replica = Replica(root, board)
         self._content = Content(context, replica, tasks)
+        self.looking = Looking(replica, self._content)
         exchange = self._exchange = Exchange(context, replica, self._content, tasks)
         self._token = TokenHolder(replica, exchange, tasks)
         self._locks = Locks(replica, exchange, tasks)

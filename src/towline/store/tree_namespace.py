@@ -1,0 +1,70 @@
+"""Looks paths up in a tree as the job did, through its links."""
+
+import os
+from collections import defaultdict
+from collections.abc import Iterator
+
+import msgspec
+
+from towline.store.tree import Directory, Entry, File, HardLink, Symlink, Tree, follow_links, is_within
+
+_NO_DIRECTORY = b"/work"  # stands in for the path of a directory whose tree does not have it
+
+Named = Directory | File | Symlink
+
+
+class Namespace:
+    """A tree by absolute paths, in which each hard link is the file that it names."""
+
+    def __init__(self, tree: Tree) -> None:
+        self.paths = tree.paths
+        self.directory = tree.paths.directory if tree.paths else _NO_DIRECTORY
+        self.entries: dict[bytes, Named] = {}  # parents first
+        self._children: dict[bytes, list[bytes]] = defaultdict(list)
+        for entry in tree.entries:
+            path = os.path.join(self.directory, entry.path)
+            self.put(
+                path, self.entries[os.path.join(self.directory, entry.target)] if isinstance(entry, HardLink) else entry
+            )
+
+    def put(self, path: bytes, entry: Named) -> None:
+        if path not in self.entries:
+            parent, _, name = path.rpartition(b"/")
+            self._children[parent].append(name)
+        self.entries[path] = entry
+
+    def resolve(self, path: bytes) -> bytes:
+        return follow_links(path, lambda at: link.target if isinstance(link := self.entries.get(at), Symlink) else None)
+
+    def travels(self, path: bytes) -> bool:
+        """Whether the path is among the job's files, and not merely on the way to them."""
+        tops = (self.directory, *(self.paths.targets if self.paths else ()))
+        return any(is_within(path, top) for top in tops)
+
+    def names_in(self, directory: bytes) -> list[bytes]:
+        return self._children.get(directory, [])
+
+    def walk(self) -> Iterator[tuple[bytes, Named]]:
+        """Every path from the directory, parents first. A link is what it leads to, if the tree has that."""
+        todo = [(b"", self.directory, frozenset([self.directory]))]
+        while todo:
+            prefix, directory, above = todo.pop()
+            for name in self.names_in(directory):
+                entry = self.entries[real := directory + b"/" + name]
+                if isinstance(entry, Symlink):
+                    end = self.resolve(real)
+                    if end in self.entries and end not in above and self.travels(end):
+                        real, entry = end, self.entries[end]
+                yield prefix + name, entry
+                if isinstance(entry, Directory):
+                    todo.append((prefix + name + b"/", real, above | {real}))
+
+    def to_tree(self) -> Tree:
+        start, first_names = len(self.directory) + 1, dict[int, bytes]()
+        inside = [(path[start:], entry) for path, entry in self.entries.items() if is_within(path, self.directory)]
+        outside = [(path, entry) for path, entry in self.entries.items() if not is_within(path, self.directory)]
+        entries: list[Entry] = []
+        for path, entry in inside + outside:
+            first = first_names.setdefault(id(entry), path) if isinstance(entry, File) else path
+            entries.append(msgspec.structs.replace(entry, path=path) if first == path else HardLink(path, first))
+        return Tree(entries, self.paths)
