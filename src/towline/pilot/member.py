@@ -202,7 +202,8 @@ class Member:
         await self._output.start(ranks, snapshot.output if snapshot else [])
         await self._changes.until(lambda: context.page.leased)
         if snapshot and IMAGES in saved:
-            await self._crew.load(self._phase, saved[IMAGES])
+            with self.files.all_readable():
+                await self._crew.load(self._phase, saved[IMAGES])
             self._restored, self.signals = True, snapshot.signals
         self._read_ahead.clear()
 
