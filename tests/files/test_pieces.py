@@ -1,15 +1,19 @@
 """Seeded properties of the parts that need no process."""
 
+import asyncio
 import itertools
 import random
 import shutil
+import threading
 from collections import deque
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 import pytest
 
 from towline.pilot.files.board import Token
+from towline.pilot.files.disk import read_at
 from towline.pilot.files.hub import Applied, Batch, Grant, Hub, Revoke, Settled, Want, Yield
 from towline.pilot.files.snapshot import combine, decode_part
 from towline.pilot.files.spans import Spans
@@ -19,10 +23,12 @@ from towline.store.tree import check_tree
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_spans_behave_like_a_value_for_each_byte(seed):
+def test_spans_behave_like_a_value_for_each_byte(seed, monkeypatch):
+    monkeypatch.setattr("towline.pilot.files.spans._BLOCK_SPANS", 1 + seed % 5)
     rng, spans, plain = random.Random(seed), Spans(), [None] * 60
     for _ in range(300):
         start, end, value = *sorted(rng.choices(range(61), k=2)), rng.choice([None, 1, 2])
+        end = min(end, start + rng.choice([2, 5, 60]))
         spans.clear(start, end) if value is None else spans.set(start, end, value)
         plain[start:end] = [value] * (end - start)
         found = spans.within()
@@ -30,6 +36,21 @@ def test_spans_behave_like_a_value_for_each_byte(seed):
         assert all((one[1], one[2]) != (two[0], two[2]) for one, two in itertools.pairwise(found))
         low, high = spans.gap_at(at := rng.randrange(60))
         assert (low <= at < high) == (plain[at] is None) and not any(plain[low:high])
+        assert spans.first_within(at) == next(iter(spans.within(at, 60)), None)
+
+
+async def test_a_transfer_in_a_thread_outlives_its_callers_descriptor(tmp_path):
+    (tmp_path / "f").write_bytes(data := random.Random(1).randbytes(1 << 20))
+    loop, begin, into = asyncio.get_running_loop(), threading.Event(), memoryview(bytearray(len(data)))
+    loop.set_default_executor(threads := ThreadPoolExecutor(1))
+    threads.submit(begin.wait)
+    with (tmp_path / "f").open() as file:
+        reading = asyncio.create_task(read_at(file.fileno(), into, 0))
+        await asyncio.sleep(0)
+    with open("/dev/zero"):  # it gets the same number
+        begin.set()
+        await reading
+    assert into == data
 
 
 @pytest.mark.parametrize("seed", range(30))

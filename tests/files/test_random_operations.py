@@ -4,10 +4,8 @@ Set TOWLINE_FILE_SEEDS for a longer search.
 """
 
 import asyncio
-import json
 import os
 import random
-import shutil
 import stat
 import subprocess
 import sys
@@ -16,14 +14,10 @@ from pathlib import Path
 import pytest
 
 from tests.files.nodes import Puppet
-from tests.support.rig import Rig
-from towline.protocol.jobs import Stored
-from towline.protocol.orders import CutFailed, CutStored, Exited, Started, TakeCut
 
 NAMES = ["a", "b", "c", "d", "d/a", "d/b", "d/d", "d/d/a", "e", "e/a", "lib.so"]
 HANDLES = 4
 STEPS = 400
-RANKS = 4
 SEEDS = int(os.environ.get("TOWLINE_FILE_SEEDS", 0))
 OPEN_FLAGS = [
     os.O_RDONLY,
@@ -138,42 +132,11 @@ async def test_the_job_sees_and_leaves_what_a_plain_directory_would(job, tmp_pat
     assert describe(await job.fetch()) == describe(plain)
 
 
-@pytest.mark.parametrize("seed", range(SEEDS or 1))
-async def test_ranks_at_three_sites_with_cuts_and_kills_match_stock_mpiexec(tmp_path, seed):
-    """In each step one rank uses the shared names, while all use directories of their own. Files stay open."""
-    rng, inputs = random.Random(seed), tmp_path / "inputs"
-    inputs.mkdir()
-    steps = [
-        [rng.randrange(RANKS), operation(rng, "shared"), [operation(rng, "own") for _ in range(RANKS)]]
-        for _ in range(STEPS)
-    ]
-    (inputs / "steps.json").write_text(json.dumps([HELPERS, steps]))
-    shutil.copy(Path(__file__).with_name("programs") / "replay.py", inputs)
-    plain = shutil.copytree(inputs, tmp_path / "plain")
-    stock = [Path(sys.executable).with_name("mpiexec"), "-n", str(RANKS), sys.executable, "replay.py", "0"]
-    subprocess.run(stock, cwd=plain, check=True, timeout=300)
-
-    async with Rig(tmp_path / "rig", ["a", "b", "c"]) as rig:
-        nodes, checkpoint = await rig.add_nodes("a", "b", "c"), None
-        spec = await rig.spec(RANKS, sys.executable, "replay.py", "0.015", inputs=inputs)
-        for _ in range(6):
-            run = rig.launch(spec, rng.sample(nodes, rng.choice([1, 2, 3, 3])), checkpoint)
-            await run.report(Started)
-            for cut in range(1, rng.choice([2, 3])):
-                await asyncio.sleep(rng.uniform(0.1, 0.5))
-                run.nodes[0].order(TakeCut(incarnation=run.incarnation, cut=cut))
-                answer = await run.report(CutStored | CutFailed | Exited, lambda r, n=cut: getattr(r, "cut", n) == n)
-                if isinstance(answer, CutStored):
-                    checkpoint = Stored(root=answer.root, sites=answer.sites)
-            await asyncio.sleep(rng.uniform(0, 0.3))
-            await run.stop()
-        assert checkpoint
-        exited = await rig.launch(spec, nodes, checkpoint).report(Exited)
-        assert exited.failure is None
-        output = await rig.fetch(exited)
-    for rank in range(RANKS):
-        assert (output / f"seen{rank}").read_text() == (plain / f"seen{rank}").read_text()
-    assert describe(output) == describe(plain)
+@pytest.mark.parametrize("seed", range(1, 1 + (SEEDS or 4)))
+def test_a_random_program_gives_what_it_does_under_mpiexec_through_cuts_and_kills(seed):
+    command = [sys.executable, "-m", "tests.files.against_stock", str(seed), "1"]
+    done = subprocess.run(command, cwd=Path(__file__).parents[2], stdout=subprocess.PIPE, text=True)
+    assert done.returncode == 0 and " 0 restores" not in done.stdout, done.stdout
 
 
 @pytest.mark.parametrize("seed", range(SEEDS or 2))

@@ -1,12 +1,17 @@
 """What cannot be followed fails the job with its cause."""
 
+import asyncio
 import errno
 import secrets
+import shutil
 
 import pytest
 
+from tests.support.lab import wait_until
+from tests.support.rig import Rig
 from towline.pilot.files.board import MAX_FILES
 from towline.pilot.parts import CannotCut
+from towline.protocol.orders import Exited
 
 
 @pytest.mark.parametrize(
@@ -141,3 +146,27 @@ async def test_an_optional_call_fails_as_where_it_is_missing(job, call, error):
     )
     assert (await a.attempt(call)).errno == error
     assert (await job.fetch() / "f").read_text() == "content"
+
+
+@pytest.mark.parametrize("can_be_made", [True, False])
+async def test_what_is_open_in_a_writable_directory_is_restored_where_that_is_missing(tmp_path, can_be_made):
+    local, gate = tmp_path / "local", tmp_path / "gate"
+    script = f"""
+        mkdir -p {local}/a {local}/b; echo settings > {local}/a/in; echo state > {local}/b/state
+        exec 3>> {local}/a/log 4< {local}/a/in 5<> {local}/b/state {f"6< {local}/b; cd {local}/b" * can_be_made}
+        touch {local}/ready; until [ -e {gate} ]; do sleep 0.05; done
+        echo line >&3; cat <&4; cat <&5
+    """
+    async with Rig(tmp_path / "rig") as rig:
+        nodes = await rig.add_nodes("a")
+        spec = await rig.spec(1, "sh", "-ec", script, env={"TOWLINE_WRITABLE": str(local)})
+        run = rig.launch(spec, nodes)
+        await asyncio.to_thread(wait_until, (local / "ready").exists)
+        checkpoint = await run.cut()
+        await run.stop()
+        shutil.rmtree(local)
+        if not can_be_made:
+            local.touch()
+        gate.touch()
+        assert await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited)) == "settings\nstate\n"
+    assert not can_be_made or (local / "a/log").read_text() == "line\n"

@@ -146,6 +146,7 @@ def _capture_process(
         layout=[*map(found.field, (26, 27, 45, 46, 47)), report.brk, *map(found.field, (28, 48, 49, 50, 51))],
         auxv=procfs.read(pid, "auxv"),
         cwd=files.roots.place(procfs.link(pid, "cwd")),
+        cwd_may_be_absent=files.is_in_writable(procfs.link(pid, "cwd")),
         umask=int(status[b"Umask"], 8),
         limits=limits,
         hard_limits=hard_limits,

@@ -24,6 +24,7 @@ from towline.pilot.image.sockets import Sockets
 Identity = tuple[int, int]  # device and inode
 
 _PLAIN_DEVICES = (b"/dev/null", b"/dev/zero", b"/dev/full", b"/dev/random", b"/dev/urandom")
+_MOST_SPARE_BYTES = 16 << 20  # copied while the ranks are parked
 _LOCK = re.compile(rb"^lock:\s+\d+: (\w+) +\w+ +(\w+) +\S+ \S+ (\d+) (\w+)", re.MULTILINE)
 _WATCH = re.compile(rb"tfd: *(\d+) events: *(\w+) data: *(\w+)")
 
@@ -55,6 +56,9 @@ class OpenFiles:
         self.sockets.close()
         for file in filter(None, self.unnamed):
             file.close()
+
+    def is_in_writable(self, path: bytes) -> bool:
+        return (path + b"/").startswith(self._writable) and not self.roots.place(path).root
 
     def number_unnamed(self, file: Identity, path: bytes, *, writable: bool) -> int:
         if writable:
@@ -114,7 +118,8 @@ class OpenFiles:
         elif stat.S_ISREG(found.st_mode) and path.startswith(b"/"):
             self._classify_regular(file, path, handle, found)
         elif stat.S_ISDIR(found.st_mode) and found.st_nlink:
-            file.place = place
+            file.place, file.may_be_absent = place, self.is_in_writable(path)
+            file.flags |= os.O_DIRECTORY * file.may_be_absent
             if place.root != "job":  # where the files library gives positions that hold on every node
                 file.offset = _directory_offset(handle, file.offset, path)
         elif path.startswith(b"pipe:"):
@@ -155,9 +160,17 @@ class OpenFiles:
                     self._spill(handle, file.number)
             return
         file.place = self.roots.place(path)
-        if file.place.root or (path + b"/").startswith(self._writable):
+        if file.place.root:
             return
-        if file.flags & os.O_ACCMODE != os.O_RDONLY:
+        access, is_small = file.flags & os.O_ACCMODE, found.st_size <= _MOST_SPARE_BYTES
+        if self.is_in_writable(path) and (is_small or access != os.O_RDONLY):
+            file.may_be_absent = True
+            if is_small and access != os.O_WRONLY:
+                file.spare = len(self.unnamed)
+                self.unnamed.append(None)
+                self._spill(handle, file.spare)
+            return
+        if access != os.O_RDONLY:
             raise Unsupported(
                 f"has {os.fsdecode(path)} open for writing, outside its working and scratch directories, where a"
                 " restart cannot undo what it writes. Keep the file in one of those"

@@ -70,6 +70,8 @@ class OpenFile(Record):
     number: int = 0
     watches: list[tuple[int, int, int]] = []  # epoll: descriptor, events, data
     setting: bytes = b""  # timerfd: struct itimerspec
+    may_be_absent: bool = False  # it lies in a directory of TOWLINE_WRITABLE, which may be a node's own
+    spare: int | None = None  # which of the rank's unnamed files holds its content for that case
 
 
 class Lock(msgspec.Struct, array_like=True):
@@ -122,6 +124,7 @@ class ProcessState(Record):
     hard_limits: dict[int, int] = {}
     pending_signals: list[int] = []  # version 4 has only their numbers
     pending_infos: list[bytes] = []  # a siginfo_t for each, in order
+    cwd_may_be_absent: bool = False  # as for an open file
 
 
 class ProcessImage(Record):

@@ -8,10 +8,13 @@ import contextlib
 import fcntl
 import os
 import re
+import secrets
 import select
+import shutil
 import socket
 import stat
 import struct
+import tempfile
 import threading
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -51,6 +54,8 @@ def reopen_all(
                 path = b"/proc/self/fd/%d" % (pipes if file.kind == "pipe" else unnamed)[file.number].fileno()
             elif file.place:
                 path = copies[file.place.path] if file.kind == "copy" else roots.path(file.place)
+            if file.may_be_absent and not os.path.exists(path):
+                path = _make_again(file, path, unnamed, stack)
             if file.kind == "socket":
                 fd = sockets[file.number].detach()
                 os.set_blocking(fd, not file.flags & os.O_NONBLOCK)
@@ -94,6 +99,26 @@ def _listen(puppet: Puppet, fd: int, address: bytes) -> None:
 
 def _as_seen_by(pid: int, path: bytes) -> bytes:
     return os.path.join(b"/proc/%d/cwd" % pid, re.sub(rb"^/(dev|proc/self)/fd/", b"/proc/%d/fd/" % pid, path))
+
+
+def _make_again(file: OpenFile, path: bytes, unnamed: Sequence[BinaryIO], stack: contextlib.ExitStack) -> bytes:
+    """For what the program has open in a writable directory that this node lacks. Returns the path to open."""
+    if file.flags & os.O_DIRECTORY:
+        os.makedirs(path, exist_ok=True)
+        return path
+    spare = stack.enter_context(tempfile.TemporaryFile()) if file.spare is None else unnamed[file.spare]  # noqa: SIM115
+    spare.flush()
+    nameless = b"/proc/self/fd/%d" % spare.fileno()
+    try:
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+        draft = b"%s.%s" % (path, secrets.token_hex(8).encode())  # other ranks may be making it too
+        shutil.copyfile(nameless, draft)
+        with contextlib.suppress(FileExistsError):
+            os.link(draft, path)
+        os.unlink(draft)
+    except OSError:  # it cannot be made at this site, and the user has said that its changes may be left behind
+        return nameless
+    return path
 
 
 def open_despite_modes(path: bytes, flags: int) -> int:
@@ -140,7 +165,7 @@ def _open(file: OpenFile, path: bytes, stdio: Sequence[int], pid: int) -> int:
     if file.kind == "kernel":  # it describes the host, so it is right for it to change or to be gone
         path = path.replace(b"/proc/self/", b"/proc/%d/" % pid)
         path = path if os.path.exists(path) else os.fsencode(os.devnull)
-    # Outside the roots, only the user's own writable files can be missing, such as a log on a node's disk.
+    # In the first release's images, only the flags show a writable file of the user's that may be absent.
     create = os.O_CREAT if file.kind == "path" and file.place and not file.place.root and file.flags & 3 else 0
     flags = file.flags & ~_ONLY_AT_FIRST_OPEN
     fd = open_despite_modes(path, flags) if file.place and file.place.root else os.open(path, flags | create, 0o666)

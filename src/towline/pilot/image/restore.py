@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import resource
 import socket
@@ -140,6 +141,8 @@ class Restoration:
             await self.roots.materialize(place)
         limits.lift_for_restore(puppet.pid)
         await self._run(rebuild.map_memory, puppet, state, locate, [file.fileno() for file in unnamed])
+        if state.cwd_may_be_absent:
+            await self._run(functools.partial(os.makedirs, state.cwd.path, exist_ok=True))
         await self._run(rebuild.change_directory, puppet, self.roots.path(state.cwd))
         remaining = iter(state.pages)
 

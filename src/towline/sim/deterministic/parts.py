@@ -4,6 +4,7 @@ Each keeps to its own contract and no more, so a cut is consistent only if the r
 """
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any, cast
@@ -155,6 +156,9 @@ class Workspace(_Part):
         for rank, digest in whole.blocks.items():
             if rank in tenant.files:
                 self._stored[bytes(await reader.get(digest))] = digest
+
+    def all_readable(self) -> contextlib.AbstractContextManager[None]:
+        return contextlib.nullcontext()
 
     async def whole_set(self) -> None:
         tenant, written = self._tenant, asyncio.get_running_loop().create_future()

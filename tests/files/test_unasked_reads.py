@@ -1,0 +1,59 @@
+"""What is read without a call, by a mapping or by the kernel, is as current as what `read` gives."""
+
+import asyncio
+
+import pytest
+
+MAP = "import mmap; fd = os.open('f', os.O_RDWR); mapped = mmap.mmap(fd, 0, prot=mmap.PROT_READ)"
+
+
+@pytest.mark.parametrize("overwritten_bytes", [1, 100_000])
+async def test_a_mapping_is_never_older_than_a_write_that_a_third_node_has_since_changed(job, overwritten_bytes):
+    (job.inputs / "f").write_bytes(bytes(100_000))
+    nodes = await job.start(3, delay_s=0.01)
+    for node in nodes:
+        await node(MAP)
+    changer, writer, reader = nodes
+    for step in range(1, 11):
+        await writer("os.pwrite(fd, bytes([step]) * 100_000, 0)", step=step)
+        change = "os.pwrite(fd, bytes([step]) * size, 100_000 - size)"
+        looked = reader("mapped[0], mapped[-1]")
+        _, seen = await asyncio.gather(changer(change, step=step, size=overwritten_bytes), looked)
+        assert seen == (step, step)
+
+
+@pytest.mark.parametrize("sign", ["Path(f'done{step}').touch()", "os.pwrite(fd, bytes([step]), 0)"])
+async def test_a_mapping_is_current_once_a_later_name_or_byte_shows(job, sign):
+    (job.inputs / "f").write_bytes(bytes(200_000))
+    writer, reader = await job.start(2, delay_s=0.01)
+    for node in (writer, reader):
+        await node(MAP)
+    for step in range(1, 6):
+        wait = "while not os.access(f'done{step}', os.F_OK) and mapped[0] != step: pass\nseen = mapped[-1]"
+        write = f"time.sleep(0.05), os.pwrite(fd, bytes([step]) * 100_000, 100_000), {sign}"
+        await asyncio.gather(reader(wait, step=step), writer(write, step=step))
+        assert await reader("seen") == step
+
+
+async def test_a_library_that_is_renamed_into_place_is_whole_once_its_name_shows(job):
+    a, b = await job.start(2, delay_s=0.01)
+    await a.shell("echo 'int f(void) { return 7; } char t[300000] = {1};' | cc -shared -fPIC -x c -o $TMPDIR/built -")
+    for step in range(5):
+        load = "while not os.access(name, os.F_OK): pass\nassert ctypes.CDLL(name).f() == 7"
+        name = f"./kernel{step}.so"
+        await asyncio.gather(b(load, name=name), a.shell(f"sleep 0.05; cp $TMPDIR/built draft; mv draft {name}"))
+
+
+@pytest.mark.parametrize(
+    "build",
+    [
+        "cp /bin/sh shell; printf '#!./shell\\necho 7' > program",
+        "cp /bin/sh shell; printf '#!/dev/fd/800/work/shell\\necho 7' > one; chmod +x one; echo '#!one' > program",
+        "cp /lib64/ld-linux-x86-64.so.2 loader;"
+        " echo 'int puts(); int main() { puts(\"7\"); }' | cc -x c - -o program -Wl,--dynamic-linker=./loader",
+    ],
+)
+async def test_the_kernel_finds_an_interpreter_that_another_node_wrote(job, build):
+    a, b = await job.start(2)
+    await a.shell(f"{build}; chmod +x program")
+    assert await b("subprocess.check_output('./program')") == b"7\n"
