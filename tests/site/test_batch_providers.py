@@ -66,6 +66,7 @@ async def test_pbs_states_and_other_jobs_of_the_account(describe, fake_queue):
         ("sbatch: error: Batch job submission failed: Socket timed out on send/recv operation", False),
         ("sbatch: error: Batch job submission failed: Unable to contact slurm controller (connect failure)", False),
         ("sbatch: error: QOSMaxSubmitJobPerUserLimit", True),
+        ("sbatch: error: no allocation; please contact TACC consulting", True),
         ("qsub: cannot connect to server (errno=15010)", False),
         ("", False),
     ],

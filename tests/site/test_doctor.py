@@ -41,7 +41,7 @@ def test_it_finds_storage_in_memory_and_a_missing_queue_before_any_daemon_runs(d
 
 
 def test_it_shows_why_the_test_pilot_was_refused(describe, start_daemons, monkeypatch):
-    monkeypatch.setattr("towline.doctor.host._IN_MEMORY", ())  # the tests' own directory may be
+    monkeypatch.setattr("towline.doctor.host.IN_MEMORY", ())  # the tests' own directory may be
     home = describe(CommandConfig(submit="echo no such account >&2; exit 2", list="true", cancel="true"))
     for daemon in start_daemons(home).values():
         assert daemon.poll() is None

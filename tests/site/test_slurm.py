@@ -1,15 +1,19 @@
 """Against the real Slurm."""
 
+import json
+import re
 import shutil
 import tempfile
 from pathlib import Path
 
 import pytest
 
+from tests.support.command import TOWLINE
 from tests.support.halo import halo_job
 from tests.support.lab import wait_until
 from tests.support.slurm import deploy, needs_slurm, slurm_clusters
 from towline.client import Client
+from towline.host.home import Home
 
 pytestmark = needs_slurm
 
@@ -84,3 +88,68 @@ def test_a_mistake_in_the_settings_is_shown_to_the_user(directory, settings, wor
         with Client(home.path) as client:
             client.submit(halo_job(directory / "input", ranks=2, run_s=1)[0])
             wait_until(lambda: words in (client.sites()[0].problem or ""), 60, "the problem")
+
+
+def test_a_pilot_that_is_too_long_is_shortened_and_gets_whole_cores_and_the_jobs_memory(directory):
+    with slurm_clusters(directory, ["east"]) as clusters:
+        config = clusters["east"].site_config()
+        config.wall_limit_s = 43200
+        clusters["east"].env |= {
+            "SLURM_JOB_ID": "7",
+            "SLURM_MEM_PER_NODE": "1",
+            "SLURM_NTASKS": "9",
+            "SBATCH_WAIT": "1",
+        }
+        with Client(deploy(directory / "home", clusters, {"east": config}).path) as client:
+            job, expected = halo_job(directory / "input", ranks=4, run_s=2)
+            job.time = None
+            (status,) = client.wait(client.submit(job), 200)
+            assert (status.state, b"".join(client.logs(status.id))) == ("completed", expected)
+            nodes = [pilot.first_node for pilot in client.pilots(include_ended=True) if pilot.first_node]
+        granted = clusters["east"].run("scontrol", "--details", "show", "job")
+        assert set(re.findall(r"CPU_IDs=(\S+) Mem=(\d+)", granted)) == {("0-3", str(nodes[0].memory_bytes >> 20))}
+        assert set(clusters["east"].run("squeue", "-h", "-t", "all", "-o", "%l").split()) == {"1:00:00"}
+
+
+def test_a_pilot_that_is_too_wide_is_reported_and_asked_for_again_narrower(directory):
+    with slurm_clusters(directory, ["east"]) as clusters:
+        config = clusters["east"].site_config(partition="narrow")
+        with Client(deploy(directory / "home", clusters, {"east": config}).path) as client:
+            job, expected = halo_job(directory / "input", ranks=4, run_s=2)
+            (status,) = client.wait(client.submit(job), 200)
+            assert (status.state, b"".join(client.logs(status.id))) == ("completed", expected)
+            pilots = client.pilots(include_ended=True)
+        assert pilots[0].nodes == 2 and "never start" in pilots[0].reason
+        assert {pilot.nodes for pilot in pilots if pilot.started_at} == {1}
+
+
+def test_a_preemptions_whole_grace_time_is_planned_with(directory):
+    with slurm_clusters(directory, ["east"], nodes=1) as clusters:
+        config = clusters["east"].site_config(partition="narrow", notice_signal="TERM")
+        config.notice_s = 25
+        with Client(deploy(directory / "home", clusters, {"east": config}).path) as client:
+            (job,) = client.submit(halo_job(directory / "input", ranks=2, run_s=600)[0])
+            wait_until(lambda: client.status(job).state == "running", 120)
+            clusters["east"].run("sbatch", "--exclusive", "-p", "high", "-o", "/dev/null", "--wrap", "sleep 600")
+            logs = directory / "home/logs/pilots-east"
+            wait_until(lambda: any("warned of a kill in 30 s" in log.read_text() for log in logs.glob("*.log")), 120)
+
+
+def test_init_reads_the_queues_limits_and_doctor_names_each_setting_that_differs(directory):
+    with slurm_clusters(directory, ["east"]) as clusters:
+        east = clusters["east"]
+        east.env["TOWLINE_HOME"] = str(directory / "home")
+        east.run(TOWLINE, "init", "--site", f"east=slurm@{east.login}")
+        site = (home := Home(directory / "home")).deployment.sites["east"]
+        assert (site.slots_per_node, site.node_limit, site.wall_limit_s, site.kill_after_term_s) == (2, 2, 3600, 5)
+        east.run(TOWLINE, "up")
+        found = json.loads(east.run(TOWLINE, "doctor", "--json"))
+        assert {each["check"]: each["verdict"] for each in found}.items() >= {"limits": "ok", "node": "ok"}.items()
+        assert any("3 ranks gave the right answer" in each["text"] for each in found)
+        east.run(TOWLINE, "down")
+
+        site.slots_per_node, site.wall_limit_s, site.provider.partition = 64, 43200, "narrow"
+        home.save(home.deployment)
+        said = east.run(TOWLINE, "doctor", "--no-pilot", check=False)
+        for edit in ("slots_per_node = 2", "max_nodes_per_pilot = 1", "wall_limit_s = 3600", "notice_s = 25", '"TERM"'):
+            assert edit in said

@@ -52,14 +52,16 @@ TaskPlugin=task/none
 MpiDefault=none
 MailProg=/bin/true
 SelectType=select/cons_tres
+SelectTypeParameters=CR_Core_Memory
+DefMemPerCPU=500
 SlurmdParameters=config_overrides
 SchedulerParameters=bf_interval=1,batch_sched_delay=0,sched_interval=1
 PreemptType=preempt/partition_prio
 PreemptMode=CANCEL
-EnforcePartLimits=ALL
 KillWait={kill_wait_s}
 {nodes}
 PartitionName=low Nodes=ALL Default=YES PriorityTier=1 MaxTime=60
+PartitionName=narrow Nodes=ALL PriorityTier=1 MaxTime=60 MaxNodes=1 GraceTime=25
 PartitionName=high Nodes=ALL PriorityTier=2 PreemptMode=off
 """
 
@@ -81,7 +83,10 @@ class Cluster:
                 directory=directory,
                 socket=directory / "munge",
                 kill_wait_s=KILL_WAIT_S,
-                nodes="\n".join(f"NodeName={node} NodeAddr={host} CPUs={SLOTS}" for node, host in hosts.items()),
+                nodes="\n".join(
+                    f"NodeName={node} NodeAddr={host} Sockets=1 CoresPerSocket={SLOTS} ThreadsPerCore=2 RealMemory=4000"
+                    for node, host in hosts.items()
+                ),
             )
         )
         (directory / "key").write_bytes(os.urandom(128))

@@ -19,6 +19,7 @@ from towline.programs.resolve import Resolver
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import JobSpec, SuccessCheck
+from towline.protocol.providers import ScriptSettings
 from towline.protocol.sizes import check_size
 
 _NOT_STORED = "0" * 64
@@ -37,10 +38,13 @@ def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
     """Without a deployment, the job is taken to run on this machine."""
     machine = Machine()
     whole = job.software == "mine" if job.software else bool(deployment and not deployment.is_one_machine)
+    providers = [site.provider for site in deployment.sites.values()] if deployment else []
+    sites_add_commands = any(isinstance(each, ScriptSettings) and each.setup for each in providers)
+    is_judged_here = job.software != "site" and not sites_add_commands
     members, total_bytes = [], 0
     for number, parameters in _rows(job).items():
         try:
-            members.append(_member(job, number, parameters, machine, Bundle(whole=whole), job.software != "site"))
+            members.append(_member(job, number, parameters, machine, Bundle(whole=whole), is_judged_here))
             total_bytes = check_size(members[-1].spec, total_bytes)
         except Refusal as refusal:
             raise Refusal(f"member {number}: {refusal}") if members else refusal from None
@@ -143,7 +147,11 @@ def _check_step(step: str, command: str | None, directory: Path, machine: Machin
     if first and first[1].isdecimal():
         raise Refusal(f"`{step}` takes a shell command, and {first[1]!r} is a number")
     if first and is_judged_here and not machine.which(first[1]) and not _is_the_shells_own(first[1]):
-        hint = f": write ./{first[1]}" if (directory / first[1]).is_file() else ""
+        hint = (
+            f": write ./{first[1]}"
+            if (directory / first[1]).is_file()
+            else ". If the sites have it, use --software site"
+        )
         raise Refusal(f"`{step}` names the command {first[1]!r}, which is not on PATH{hint}")
 
 

@@ -1,5 +1,6 @@
 """Writes a new deployment's `deployment.toml`, with comments for whoever edits it next."""
 
+import asyncio
 import getpass
 import os
 from collections.abc import Sequence
@@ -9,10 +10,16 @@ from towline.embedded import describe_local
 from towline.host.disk import replace_file
 from towline.host.home import Home
 from towline.net.credentials import issue_all
+from towline.net.sockets import is_local
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import DEPLOYMENT_VERSION
+from towline.protocol.providers import SlurmConfig
+from towline.site.providers import slurm
+from towline.site.providers.base import QueueError
+from towline.site.providers.slurm_limits import Limits
 
 FIRST_PORT = 7400
+_ASK_QUEUE_S = 10.0
 
 _BATCH_LIMITS = """\
 slots_per_node = 64  # cores of one node
@@ -47,6 +54,24 @@ PROVIDER_TEMPLATES = {
 }
 
 
+def _slurm_limits() -> Limits | None:
+    try:
+        return asyncio.run(asyncio.wait_for(slurm.limits(SlurmConfig()), _ASK_QUEUE_S))
+    except (QueueError, OSError):
+        return None
+
+
+def _settings_within(limits: Limits) -> str:
+    return (
+        f"# From Slurm's default partition, {limits.partition}. `towline doctor` gives those of any other.\n"
+        f"slots_per_node = {limits.cores_per_node}  # cores of one node\n"
+        f"node_limit = {min(16, limits.nodes)}  # the most nodes to hold at once\n"
+        f"max_nodes_per_pilot = {min(8, limits.nodes_per_job)}\n"
+        f"wall_limit_s = {limits.wall_s or 43200:.0f}\n"
+        f"kill_after_term_s = {limits.kill_wait_s}\n"
+    ) + (f"notice_s = {limits.grace_s}\n" if limits.grace_s else "")
+
+
 @dataclass(frozen=True)
 class SitePlan:
     """The site's daemons listen on `host`, on `first_port` and the next few."""
@@ -68,10 +93,13 @@ class SitePlan:
 
     def site_text(self) -> str:
         settings, provider = PROVIDER_TEMPLATES[self.provider]
+        if self.provider == "slurm" and is_local(f"{self.host}:0") and (limits := _slurm_limits()):
+            settings = _settings_within(limits)
+            provider += 'notice_signal = "TERM"\n' * bool(limits.grace_s and limits.grace_signal_is_term)
         gateways = [f"  {{ address = {self.address(at)}, public = {self.address(at)} }},\n" for at in (2, 3)]
         return (
             f'[sites."{self.name}"]\n{settings}'
-            'node_path = "/tmp"  # a compute node\'s own disk\n'
+            'node_path = "/tmp"  # a compute node\'s own disk, or scratch space if it has none\n'
             f'agents = [{{ address = {self.address(1)}, path = "state/{self.name}/agent" }}]\n'
             "# Checkpoints go here: use large storage that outlives pilots.\n"
             f'stores = [{{ address = {self.address(4)}, path = "state/{self.name}/store" }}]\n'

@@ -2,25 +2,25 @@
 
 import asyncio
 import os
-import re
 import shutil
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import Literal
 
 from towline.doctor.finding import Finding
 from towline.host.home import Home
+from towline.host.resources import IN_MEMORY, file_system
 from towline.host.services import services
 from towline.net.sockets import is_local
 from towline.protocol.deployment import SiteConfig
 from towline.protocol.providers import Ec2Config, PbsConfig, SlurmConfig
-from towline.site.providers import open_provider
+from towline.site.providers import open_provider, slurm
 from towline.site.providers.base import QueueError
 
 _TEST_WRITE_BYTES = 16 << 20
 _LITTLE_SPACE_BYTES = 10 << 30
-_IN_MEMORY = ("tmpfs", "ramfs")
 
 
 def check_host(home: Home, sites: Sequence[str]) -> Iterator[Finding]:
@@ -36,7 +36,9 @@ def check_host(home: Home, sites: Sequence[str]) -> Iterator[Finding]:
             path = home.deployment.coordinators[service.index].path
             yield _check_disk(service.site, service.name, home.resolve(path))
         elif service.kind == "agent":
-            yield asyncio.run(_check_queue(home, service.site))
+            yield (queue := asyncio.run(_check_queue(home, service.site)))
+            if isinstance(site.provider, SlurmConfig) and queue.verdict == "ok":
+                yield asyncio.run(_check_limits(service.site, site, site.provider))
 
 
 def _check_settings(name: str, site: SiteConfig) -> Iterator[Finding]:
@@ -59,22 +61,42 @@ def _check_disk(site: str, daemon: str, path: Path) -> Finding:
             took_s = time.monotonic() - began_s
     except OSError as error:
         return Finding(site, check, "fail", f"cannot write in {directory}: {error.strerror}", "choose another `path`")
-    free_bytes, kind = shutil.disk_usage(directory).free, _file_system(directory)
+    free_bytes, kind = shutil.disk_usage(directory).free, file_system(directory)
     text = f"{path} ({kind}): {free_bytes / 1e9:.0f} GB free, {len(data) / took_s / 1e6:.0f} MB/s synced"
-    if kind in _IN_MEMORY:
+    if kind in IN_MEMORY:
         return Finding(site, check, "fail", text, "that is memory, which a reboot empties: choose a `path` on a disk")
     if free_bytes < _LITTLE_SPACE_BYTES:
         return Finding(site, check, "warn", text, "a job needs room for three checkpoints: choose a larger file system")
     return Finding(site, check, "ok", text)
 
 
-def _file_system(directory: Path) -> str:
-    directory, kind = directory.resolve(), "unknown"
-    for line in Path("/proc/self/mounts").read_text(errors="surrogateescape").splitlines():
-        _, point, point_kind, *_ = line.split(" ")
-        if directory.is_relative_to(re.sub(r"\\([0-7]{3})", lambda code: chr(int(code[1], 8)), point)):
-            kind = point_kind  # a later mount covers an earlier one
-    return kind
+async def _check_limits(name: str, site: SiteConfig, provider: SlurmConfig) -> Finding:
+    try:
+        async with asyncio.timeout(provider.timeout_s):
+            limits = await slurm.limits(provider)
+    except (QueueError, OSError) as error:
+        return Finding(name, "limits", "warn", str(error) or "Slurm did not answer in time", "check `partition`")
+    edits = {}
+    if site.slots_per_node > limits.cores_per_node:
+        edits["slots_per_node"] = limits.cores_per_node
+    if site.max_nodes_per_pilot > limits.nodes_per_job:
+        edits["max_nodes_per_pilot"] = limits.nodes_per_job
+    if site.node_limit > limits.nodes:
+        edits["node_limit"] = limits.nodes
+    if limits.wall_s and (site.wall_limit_s or 0) > limits.wall_s:
+        edits["wall_limit_s"] = int(limits.wall_s)
+    if site.kill_after_term_s != limits.kill_wait_s:
+        edits["kill_after_term_s"] = limits.kill_wait_s
+    if site.notice_s != limits.grace_s:
+        edits["notice_s"] = limits.grace_s
+    remedies = [f"{key} = {value}" for key, value in edits.items()]
+    if limits.grace_s and limits.grace_signal_is_term and provider.notice_signal != "TERM":
+        remedies.append('notice_signal = "TERM" in the provider')
+    if not remedies:
+        return Finding(name, "limits", "ok", f"the settings suit the partition {limits.partition}")
+    verdict: Literal["fail", "warn"] = "fail" if "slots_per_node" in edits else "warn"
+    text = f"the settings do not match the partition {limits.partition}"
+    return Finding(name, "limits", verdict, text, f"set {', '.join(remedies)}")
 
 
 async def _check_queue(home: Home, site: str) -> Finding:

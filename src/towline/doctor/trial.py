@@ -1,4 +1,7 @@
-"""The last check: a small MPI job on a real pilot, which must start, be checkpointed and give the right answer."""
+"""The last check: an MPI job on two nodes of a real pilot, which must be checkpointed and give the right answer.
+
+It gives no estimate of its time, so its pilot asks for the site's whole wall limit.
+"""
 
 import json
 import shlex
@@ -8,32 +11,25 @@ import tempfile
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple
 
 from towline.client import Client, Job, JobStatus
 from towline.doctor.finding import Finding
 from towline.host.home import Home
 from towline.protocol.jobs import ENDED
 from towline.protocol.providers import ScriptSettings
+from towline.protocol.site import NodeInfo
 
 _HALO = Path(__file__).parent.parent / "lab" / "halo.py"
 _SHAPE = {"id": "halo", "run_s": 8, "step_ms": 50, "state_bytes_per_rank": 1e6, "sent_bytes_per_rank_step": 1e5}
 _SCRIPT = """#!/bin/sh
-echo "$(uname -n) $(uname -r) $(getconf _NPROCESSORS_ONLN)"
+uname -r
 IFS=:; for each in $PYTHONS; do
     command -v "$each" >/dev/null && exec "$each" -S halo.py {shape}
 done
 echo "this node has none of $PYTHONS" >&2; exit 1
 """
 _RUN_WITHIN_S = 120.0
-
-
-class _Node(NamedTuple):
-    """The words of the script's first line."""
-
-    host: str
-    kernel: str
-    cores: str
+_LITTLE_MEMORY_BYTES = 500_000_000  # a rank
 
 
 def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Finding]:
@@ -61,8 +57,8 @@ def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Find
                     if status.state in ENDED or is_refused or time.monotonic() > limits_s[site]:
                         del jobs[site]
                         if status.state == "completed":
-                            node = _Node(*b"".join(client.logs(status.id)).decode(errors="replace").split()[:3])
-                            yield from _judge_success(client, site, status, node)
+                            kernel = b"".join(client.logs(status.id)).decode(errors="replace").split()[0]
+                            yield from _judge_success(client, site, status, kernel)
                         else:
                             yield _judge_failure(client, site, status, problems[site])
         finally:
@@ -75,22 +71,24 @@ def _submit(client: Client, site: str) -> str:
     config = client.home.deployment.sites[site]
     own = [config.provider.python] if isinstance(config.provider, ScriptSettings) and config.provider.python else []
     script = _SCRIPT.format(shape=shlex.quote(json.dumps(_SHAPE)))
-    ranks = min(2, config.slots_per_node * config.node_limit)
+    ranks = config.slots_per_node + 1 if config.node_limit > 1 else min(2, config.slots_per_node)
     with tempfile.TemporaryDirectory() as directory:
         shutil.copyfile(_HALO, Path(directory, "halo.py"))
         Path(directory, "trial").write_text(script)
         Path(directory, "trial").chmod(0o755)
         job = Job(command=["./trial"], ranks=ranks, name="doctor", input=directory, sites=[site])
-        job.time, job.checkpoint_every = "1m", "1s"
+        job.checkpoint_every = "1s"
         job.env = {"PYTHONS": ":".join([*own, sys.executable, "python3"])}  # not in the script, so that none travels
         return client.submit(job)[0]
 
 
-def _judge_success(client: Client, site: str, status: JobStatus, node: _Node) -> Iterator[Finding]:
-    traits = f"Linux {node.kernel}, {node.cores} cores"
-    yield Finding(site, "test pilot", "ok", f"an MPI job gave the right answer on {node.host} ({traits})")
-    if int(node.cores) < (slots := client.home.deployment.sites[site].slots_per_node):
-        yield Finding(site, "cores", "warn", f"{slots} ranks would share {node.cores} cores", "lower slots_per_node")
+def _judge_success(client: Client, site: str, status: JobStatus, kernel: str) -> Iterator[Finding]:
+    yield Finding(
+        site, "test pilot", "ok", f"an MPI job of {status.ranks} ranks gave the right answer (Linux {kernel})"
+    )
+    pilots = [pilot for pilot in client.pilots(include_ended=True) if pilot.site == site]
+    if infos := [pilot.first_node for pilot in pilots if pilot.first_node and pilot.first_node.cores]:
+        yield from _judge_node(site, infos[-1])
     if status.checkpoints:
         text = f"its ranks were imaged, and the checkpoint counted at {' and '.join(status.checkpoints[-1].sites)}"
         yield Finding(site, "checkpoint", "ok", text)
@@ -100,9 +98,24 @@ def _judge_success(client: Client, site: str, status: JobStatus, node: _Node) ->
         yield Finding(site, "checkpoint", "fail", f"none counted: {story}", remedy)
 
 
+def _judge_node(site: str, node: NodeInfo) -> Iterator[Finding]:
+    host = node.endpoint.address.rpartition(":")[0]
+    text = f"a pilot's node has {node.cores} cores and {node.memory_bytes / 1e9:.1f} GB, and talks from {host}"
+    if node.cores < node.slots and not node.endpoint.address.startswith("unix:"):
+        yield Finding(site, "node", "warn", f"{text}, so {node.slots} ranks would share cores", "lower slots_per_node")
+    elif node.memory_bytes < _LITTLE_MEMORY_BYTES * node.slots:
+        remedy = "ask the queue for more: set memory_per_node_bytes, or the provider's `options`"
+        yield Finding(site, "node", "warn", f"{text}: under 0.5 GB a rank", remedy)
+    else:
+        yield Finding(site, "node", "ok", text)
+    if node.works_in_memory:
+        remedy = "set node_path to a node's own disk, or to scratch space"
+        yield Finding(site, "node_path", "warn", "it is RAM there, so a job's files take its ranks' memory", remedy)
+
+
 def _judge_failure(client: Client, site: str, status: JobStatus, problem: str | None) -> Finding:
     if problem and not status.incarnations:
-        if "could not be submitted" in problem:
+        if "could not be submitted" in problem or "never start" in problem:
             config = client.home.deployment.sites[site]
             remedy = (
                 f"the queue must allow the provider's account and partition, slots_per_node = {config.slots_per_node}"

@@ -7,8 +7,8 @@ the account's proxies see.
 import contextlib
 import os
 from collections.abc import Sequence
-from pathlib import Path
 
+from towline.host.resources import first_thread_of
 from towline.pilot.directories import MEMORY_PATH, account_directory, try_lock
 
 _MAX_THREADS_PER_CORE = 2
@@ -16,10 +16,7 @@ _MAX_THREADS_PER_CORE = 2
 
 def _placement_order(cpu: int) -> tuple[bool, int]:
     """Whole cores come before their second hardware threads."""
-    with contextlib.suppress(OSError):
-        siblings = Path(f"/sys/devices/system/cpu/cpu{cpu}/topology/thread_siblings_list").read_text()
-        return cpu != int(siblings.replace("-", ",").split(",")[0]), cpu
-    return False, cpu
+    return cpu != first_thread_of(cpu), cpu
 
 
 class CoreClaim:

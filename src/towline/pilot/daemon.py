@@ -4,9 +4,9 @@ import argparse
 import asyncio
 import contextlib
 import gc
+import itertools
 import os
 import signal
-import socket
 import sys
 from pathlib import Path
 
@@ -17,8 +17,10 @@ from towline.host.cpu import can_mask_cpuid, cpu_flags
 from towline.host.daemon import raise_file_limit
 from towline.host.home import Home
 from towline.host.log import log_to_stderr
+from towline.host.resources import IN_MEMORY, core_count, file_system, memory_limit_bytes
+from towline.net.interfaces import fastest_address
 from towline.net.network import Network
-from towline.net.sockets import UNIX, join_address, split_address
+from towline.net.sockets import UNIX, join_address
 from towline.pilot.directories import MEMORY_PATH, HeldDirectory
 from towline.pilot.head_start import HeadStart
 from towline.pilot.proxy import Proxy
@@ -28,6 +30,7 @@ from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.deployment import SiteConfig
 from towline.protocol.identity import Identity
 from towline.protocol.levels import LEVEL
+from towline.protocol.providers import BatchSettings
 from towline.protocol.site import UNMASKED, NodeInfo
 from towline.store.client import StoreClient
 
@@ -39,16 +42,27 @@ def _process_started_s() -> float:
 
 
 def _listen_address(site: SiteConfig, host: str | None, memory_dir: Path) -> str:
-    """By default, this node's address on the network that leads to its agent."""
     agent = site.agents[0].address
     if host is None and agent.startswith(UNIX):
         return f"{UNIX}{memory_dir / 'proxy'}"
-    if host is None:
-        family, kind, _, _, target = socket.getaddrinfo(*split_address(agent), type=socket.SOCK_DGRAM)[0]
-        with socket.socket(family, kind) as probe:
-            probe.connect(target)  # only chooses a route; nothing is sent
-            host = probe.getsockname()[0]
-    return join_address(str(host), 0)
+    return join_address(host or fastest_address([agent, *(gateway.address for gateway in site.gateways)]), 0)
+
+
+def _memory_bytes(site: SiteConfig) -> int:
+    """A queue's script may name a limit that the queue enforces by other means than a control group."""
+    granted_bytes = int(os.environ.get("TOWLINE_MEMORY_MB") or 0) << 20
+    return site.memory_per_node_bytes or min(filter(None, (granted_bytes, memory_limit_bytes())))
+
+
+def _warn_on_signals(site: SiteConfig, proxy: Proxy) -> None:
+    is_notice = isinstance(site.provider, BatchSettings) and site.provider.notice_signal == "TERM"
+    # Such a queue sends SIGTERM as its notice, and again when that has run out.
+    term_leaves_s = itertools.chain(
+        [site.notice_s + site.kill_after_term_s] * is_notice, itertools.repeat(site.kill_after_term_s)
+    )
+    loop = asyncio.get_running_loop()
+    loop.add_signal_handler(signal.SIGTERM, lambda: proxy.warn(next(term_leaves_s)))
+    loop.add_signal_handler(signal.SIGUSR1, proxy.warn, site.notice_s)
 
 
 async def serve(args: argparse.Namespace) -> None:
@@ -65,7 +79,7 @@ async def serve(args: argparse.Namespace) -> None:
         store = StoreClient(network)
         stack.push_async_callback(store.close)
         slots = args.slots or site.slots_per_node
-        memory_bytes = site.memory_per_node_bytes or os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+        memory_bytes = _memory_bytes(site)
         head_start = HeadStart(store, memory_bytes)
         stack.push_async_callback(head_start.close)
         station = Station(
@@ -74,8 +88,7 @@ async def serve(args: argparse.Namespace) -> None:
         station.cache_dir.mkdir()
         proxy = Proxy(network, station, args.pilot, args.node, _process_started_s())
         loop = asyncio.get_running_loop()
-        loop.add_signal_handler(signal.SIGTERM, proxy.warn, site.kill_after_term_s)
-        loop.add_signal_handler(signal.SIGUSR1, proxy.warn, site.notice_s)
+        _warn_on_signals(site, proxy)
         loop.add_signal_handler(signal.SIGINT, proxy.end, "it was interrupted")
         address = _listen_address(site, args.listen, station.memory_dir)
         listener = stack.enter_context(await network.listen(address, proxy.answer))
@@ -84,6 +97,7 @@ async def serve(args: argparse.Namespace) -> None:
         endpoint = Endpoint(args.site, listener.address)
         flags = cpu_flags() + [UNMASKED] * (not can_mask_cpuid())
         info = NodeInfo(endpoint=endpoint, slots=slots, memory_bytes=memory_bytes, cpu_flags=flags, level=LEVEL)
+        info.cores, info.works_in_memory = core_count(), file_system(held[1].path) in IN_MEMORY
         await proxy.run(info)
 
 

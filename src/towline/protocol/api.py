@@ -8,6 +8,7 @@ from typing import Literal
 
 from towline.protocol.base import Digest, JobId, Message, PilotId, Record
 from towline.protocol.jobs import JobSpec, JobStatus
+from towline.protocol.site import NodeInfo
 
 MAX_JOBS_PER_REQUEST = 5_000  # that it makes or changes, so that one commit can hold them
 
@@ -185,6 +186,7 @@ class PilotStatus(Record):
     nodes: int
     slots: int
     requested_at: float  # Unix times, for display only
+    first_node: NodeInfo | None = None
     started_at: float | None = None
     deadline_at: float | None = None
     ended_at: float | None = None

@@ -38,6 +38,7 @@ class BatchSettings(ScriptSettings, kw_only=True):
     """The compute nodes must see the agent's home directory, at the same path."""
 
     env: dict[str, str] = {}  # for the queue's own commands
+    notice_signal: Literal["USR1", "TERM"] = "USR1"  # the first signal of a preemption, `notice_s` before its end
 
 
 class SlurmConfig(BatchSettings, tag="slurm"):
@@ -99,5 +100,6 @@ class Listed(Record):
     nodes: int
     ends_in_s: float | None = None  # until its wall limit
     setup_s: float = 0.0  # how long it may take to set itself up, before its proxies start
-    end: Literal["expired", "preempted", "lost"] | None = None
+    end: Literal["expired", "preempted", "lost", "refused"] | None = None  # `refused`: it could never have started
+    most_nodes: int | None = None  # with `refused`: a request for no more than these may start
     detail: str = ""

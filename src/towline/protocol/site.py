@@ -28,6 +28,8 @@ class NodeInfo(Record):
     memory_bytes: int = 0
     cpu_flags: list[str] = []
     level: int = FIRST_LEVEL  # of the proxy's release
+    cores: int = 0  # whole ones that the proxy may use
+    works_in_memory: bool = False  # its `node_path` is RAM
 
 
 class PilotNews(Record):
@@ -43,6 +45,7 @@ class PilotNews(Record):
     warned: bool = False
     silent_for_s: float | None = None  # one of its proxies, if that is so long that it may be dead
     end: PilotEnd | None = None
+    most_nodes: int | None = None  # it was refused for its size, and a request for no more than these may start
     detail: str = ""
 
 

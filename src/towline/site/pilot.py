@@ -79,6 +79,7 @@ class Pilot:
             warned=self.kill_at_s is not None,
             silent_for_s=self.silence_s(now_s) if self.is_quiet else None,
             end=self.end,
+            most_nodes=self.listed.most_nodes if self.listed else None,
             detail=self.detail,
         )
 

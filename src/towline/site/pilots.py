@@ -175,7 +175,7 @@ class Pilots:
                 del self.links[link]
         for link in pilot.links:
             self._do(Send(link, Release()))
-        if pilot.submission != "due" and end != "refused":
+        if pilot.submission != "due" and (end != "refused" or pilot.listed):
             self._to_cancel[pilot.id] = pilot
             self._cancel_when_clean(pilot, now_s)
         self._on_change(pilot)

@@ -257,7 +257,7 @@ class AgentState:
             self.requests.success()
         elif pilot.state == "ended":
             self.leases.pilot_ended(pilot.id, f"pilot {pilot.id} {PILOT_END_WORDS[pilot.end or 'lost']}")
-            if pilot.end == "lost" and not pilot.whole:
+            if (pilot.end == "lost" or (pilot.end == "refused" and pilot.listed)) and not pilot.whole:
                 self.requests.setback(f"pilot {pilot.id} never ran: {pilot.detail}", self._now_s)
 
     # While there is no connection nothing is kept to send, because the next greeting holds the whole state.

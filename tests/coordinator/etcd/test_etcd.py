@@ -4,6 +4,7 @@ import random
 import re
 import shutil
 import ssl
+import sys
 import time
 
 import psutil
@@ -340,3 +341,17 @@ async def test_calls_to_etcd_do_not_depend_on_the_wall_clock(tmp_path, monkeypat
         process.suspend()
         with pytest.raises(EtcdError):
             await etcd.head()
+
+
+async def test_etcd_runs_within_a_login_nodes_limit_on_address_space(tmp_path):
+    script = f"""
+import asyncio, pathlib, resource
+from towline.coordinator.control.etcd.process import running_etcd
+resource.setrlimit(resource.RLIMIT_AS, (4 << 30, 4 << 30))
+async def main():
+    async with running_etcd(pathlib.Path({str(tmp_path)!r}), "data", None) as etcd:
+        print(await etcd.retry(etcd.barrier, 60))
+asyncio.run(main())
+"""
+    process = await asyncio.create_subprocess_exec(sys.executable, "-c", script, stdout=asyncio.subprocess.PIPE)
+    assert (await process.communicate())[0] == b"True\n"

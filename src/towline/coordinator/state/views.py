@@ -177,6 +177,8 @@ class Views:
             reason = f"being released: {pilot.released}"
         else:
             reason = self._context.scheduler.pilot_reason(self._context.now_s, news.id)
+            if news.state == "queued" and news.detail and news.detail not in reason:
+                reason += f"; the queue says: {news.detail}"
         jobs = self._lifecycle.runs.jobs_on(news.id)
         return PilotStatus(
             id=news.id,
@@ -185,6 +187,7 @@ class Views:
             nodes=news.node_count,
             slots=pilot.slots,
             requested_at=pilot.requested_at,
+            first_node=msgspec.structs.replace(news.nodes[0], cpu_flags=[]) if news.nodes else None,
             started_at=pilot.started_at,
             deadline_at=pilot.deadline_at,
             ended_at=pilot.ended_at,

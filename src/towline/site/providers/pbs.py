@@ -1,6 +1,6 @@
 """Pilots as jobs of PBS Professional or OpenPBS.
 
-Finished jobs are not listed, since history is off by default: a pilot that has ended simply vanishes.
+Finished jobs are not listed, since history is off by default: a pilot that has ended vanishes, and leaves its output.
 """
 
 import getpass
@@ -39,7 +39,8 @@ class _Report(msgspec.Struct):
 class PbsProvider:
     def __init__(self, site: Site, config: PbsConfig) -> None:
         self._site, self._config, self._files = site, config, shell.PilotFiles(site)
-        self._env = os.environ | config.env
+        self._env = os.environ | {"QSCACHE_BYPASS": "true"} | config.env  # a cached qstat denies new jobs
+        self._submitted: dict[PilotId, int] = {}  # the nodes of each, until it has ended
         self._foreign: set[str] = set()  # the account's other jobs, which need not be asked about again
 
     async def submit(self, request: PilotRequest) -> None:
@@ -52,6 +53,7 @@ class PbsProvider:
         except QueueRefusal:
             self._files.remove_script(request.id)
             raise
+        self._submitted[request.id] = request.nodes
 
     def _options(self, request: PilotRequest) -> list[str]:
         site, config = self._site.config, self._config
@@ -69,11 +71,16 @@ class PbsProvider:
         return [*options, *config.options, "-r", "n", "-N", self._site.queue_name(request.id)]
 
     async def poll(self) -> list[Listed]:
+        # PBS delivers a job's output only once the job has ended.
+        have_ended = [id for id in self._submitted if self._files.has_log(id)]
         own = await self._select()
         self._foreign &= set(own)
         ids, listing = [id for id in own if id not in self._foreign], []
         for start in range(0, len(ids), _JOBS_PER_QSTAT):
             listing += await self._describe(ids[start : start + _JOBS_PER_QSTAT])
+        for id in set(have_ended).intersection(self._submitted).difference(listed.id for listed in listing):
+            nodes = self._submitted.pop(id)
+            listing.append(Listed(id=id, state="ended", nodes=nodes, detail=self._files.last_words(id)))
         return listing
 
     async def _select(self, *options: str) -> list[str]:
@@ -119,6 +126,7 @@ class PbsProvider:
         if ids := await self._select("-N", self._site.queue_name(pilot)):
             _check_but_for_gone_jobs(await shell.run(["qdel", *ids], self._env))
         self._files.remove_script(pilot)
+        self._submitted.pop(pilot, None)
 
 
 def _check_but_for_gone_jobs(done: shell.Finished) -> None:

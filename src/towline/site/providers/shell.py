@@ -15,13 +15,13 @@ from pathlib import Path
 
 from towline.host.descriptors import memfd_create
 from towline.protocol.base import PilotId
-from towline.protocol.providers import ScriptSettings
+from towline.protocol.providers import BatchSettings, ScriptSettings
 from towline.site.providers.base import QueueError, QueueRefusal, Site
 
 MAX_OUTPUT_BYTES = 64 << 20
 _KEEP_LOGS_S = 7 * 86400
 # After one of these a request may have been accepted, so it is no refusal.
-_IN_DOUBT = re.compile(r"timed? ?out|connect|contact|communicat|socket|temporarily|zero bytes|end of file", re.I)
+_IN_DOUBT = re.compile(r"timed? ?out|connect|to contact|communicat|socket|temporarily|zero bytes|end of file", re.I)
 
 
 @dataclass
@@ -41,8 +41,10 @@ class Finished:
         return self.stdout
 
     def check_submission(self) -> None:
-        if self.status > 0 and self.stderr.strip() and not _IN_DOUBT.search(self.stderr):
-            raise QueueRefusal(self.complaint)
+        """A centre's own filter may give its reason on stdout."""
+        words = " ".join(f"{self.stdout} {self.stderr}".split())
+        if self.status > 0 and words and not _IN_DOUBT.search(words):
+            raise QueueRefusal(words[-500:])
         self.check()
 
 
@@ -73,7 +75,9 @@ async def run(command: list[str], env: Mapping[str, str], stdin: str = "") -> Fi
 
 
 def setup_lines(settings: ScriptSettings) -> str:
-    return "\n".join(["set -e", *settings.setup, "set +e"])
+    """A login profile may have reset the PATH on which the provider's `env` finds the queue's commands."""
+    path = settings.env.get("PATH") if isinstance(settings, BatchSettings) else None
+    return "\n".join([*([f'PATH={shlex.quote(path)}:"$PATH"'] if path else []), "set -e", *settings.setup, "set +e"])
 
 
 def proxy_line(site: Site, settings: ScriptSettings, pilot: PilotId, node_word: str, home: str | None = None) -> str:
@@ -131,6 +135,9 @@ class PilotFiles:
 
     def remove_script(self, pilot: PilotId) -> None:
         self.log(pilot).with_suffix(".sh").unlink(missing_ok=True)
+
+    def has_log(self, pilot: PilotId) -> bool:
+        return self.log(pilot).exists()
 
     def last_words(self, pilot: PilotId) -> str:
         """The end of its output, which says why a pilot died at birth."""

@@ -1,14 +1,21 @@
-"""Pilots as Slurm jobs. One `squeue` covers them all, and they are cancelled by name."""
+"""Pilots as Slurm jobs. One `squeue` covers them all, and they are cancelled by name.
+
+By default Slurm accepts a job that can never start, and keeps it pending. One that is too long is shortened where it
+stands in the queue. Any other is reported as refused, with Slurm's reason.
+"""
 
 import math
 import os
+import re
 import shlex
 from typing import Literal
 
+from towline.host.clock import now_s
 from towline.protocol.base import PilotId
 from towline.protocol.providers import Listed, PilotRequest, SlurmConfig
 from towline.site.providers import shell
 from towline.site.providers.base import QueueError, Site
+from towline.site.providers.slurm_limits import Limits, read_limits
 
 _RUNNING = {"RUNNING", "COMPLETING", "RESIZING", "SIGNALING", "STAGE_OUT"}
 # A suspended job holds no processor, perhaps for hours, so its ranks are better off elsewhere.
@@ -21,14 +28,47 @@ _ENDED: dict[str, Literal["expired", "preempted", "lost"]] = {
     **dict.fromkeys(("REVOKED", "SPECIAL_EXIT", "REQUEUE_HOLD"), "lost"),
 }
 _FORMAT = "%j|%T|%D|%L|%r"
+_HOPELESS = re.compile(
+    r"Partition(Config|TimeLimit|NodeLimit)|(QOS|Assoc)M\w*Per(Job|JobLimit|Node)|.*Reserved for maintenance.*"
+    r"|BadConstraints|Invalid(Account|QOS)|(Account|QOS)NotAllowed"
+)
+_SHORTEST_WALL_S = 600
+_NEW_REASON_WITHIN_S = 150.0  # Slurm looks at a pending job again every minute or two
+# A user's own defaults for these commands could hide pilots, make many of one, or wait for ever.
+_PERSONAL = ("SQUEUE_", "SCANCEL_", "SINFO_", "SCONTROL_", "SRUN_", "SBATCH_WAIT", "SBATCH_ARRAY", "SBATCH_CLUSTERS")
+_OF_THE_CLUSTER = ("SLURM_CONF", "SLURM_CLUSTERS", "SLURM_JWT")
+
+
+def environment(config: SlurmConfig) -> dict[str, str]:
+    """For the queue's commands. A daemon that runs inside a job must not hand that job's shape to its pilots."""
+    is_in_a_job = "SLURM_JOB_ID" in os.environ
+    env = {
+        name: value
+        for name, value in os.environ.items()
+        if not name.startswith(_PERSONAL)
+        and not (is_in_a_job and name.startswith("SLURM") and not name.startswith(_OF_THE_CLUSTER))
+    }
+    if clusters := _option(config, "clusters", "M") or os.environ.get("SBATCH_CLUSTERS"):
+        env["SLURM_CLUSTERS"] = clusters  # which, unlike an option of sbatch, reaches every command
+    return env | config.env
+
+
+def _option(config: SlurmConfig, name: str, letter: str) -> str | None:
+    found = re.findall(rf"(?:^| )(?:--{name}[= ]|-{letter} ?)(\S+)", " ".join(config.options))
+    return found[-1] if found else None
+
+
+async def limits(config: SlurmConfig) -> Limits:
+    env = environment(config)
+    return await read_limits(env, _option(config, "partition", "p") or config.partition or env.get("SBATCH_PARTITION"))
 
 
 class SlurmProvider:
     def __init__(self, site: Site, config: SlurmConfig) -> None:
         self._site, self._config, self._files = site, config, shell.PilotFiles(site)
-        # A user's own defaults for these commands could hide pilots, or wait for an answer from the keyboard.
-        env = {name: value for name, value in os.environ.items() if not name.startswith(("SQUEUE_", "SCANCEL_"))}
-        self._env = env | config.env
+        self._env = environment(config)
+        self._longest_s = math.inf  # as Slurm has shown
+        self._shortened_at_s: dict[PilotId, float] = {}
 
     async def submit(self, request: PilotRequest) -> None:
         self._files.prepare()
@@ -41,9 +81,12 @@ class SlurmProvider:
             "nodes": request.nodes,
             "ntasks-per-node": 1,
             "cpus-per-task": site.slots_per_node,
+            "threads-per-core": 1,  # or Slurm counts hardware threads, and gives half the cores
             "mem": memory_bytes and f"{memory_bytes >> 20}M",
-            "time": request.wall_s and math.ceil(request.wall_s / 60),
-            "signal": site.notice_s and "USR1@1",  # sent on preemption too, where the site has that enabled
+            "time": request.wall_s and math.ceil(min(request.wall_s, self._longest_s) / 60),
+            "signal": site.notice_s
+            and config.notice_signal == "USR1"
+            and "USR1@1",  # sent on preemption too, where the site has that enabled
             "account": config.account,
             "partition": config.partition,
             "qos": config.qos,
@@ -57,9 +100,12 @@ class SlurmProvider:
     def _script(self, request: PilotRequest) -> str:
         proxy = shell.proxy_line(self._site, self._config, request.id, '"$SLURM_NODEID"')
         each_node = f"--nodes={request.nodes} --ntasks={request.nodes} --ntasks-per-node=1"
-        cores = f"--cpus-per-task={self._site.config.slots_per_node} --cpu-bind=none"
+        cores = f"--cpus-per-task={self._site.config.slots_per_node} --cpu-bind=none --mem=0"  # all of the job's
         srun = f"srun {each_node} {cores} --mpi=none --export=ALL /bin/bash -c {shlex.quote(f'exec {proxy}')}"
-        return shell.batch_script(self._site, f"{srun} &", shell.setup_lines(self._config))
+        start = f"""export TOWLINE_MEMORY_MB=${{SLURM_MEM_PER_NODE:-$((SLURM_MEM_PER_CPU * SLURM_CPUS_ON_NODE))}}
+unset SLURM_CLUSTERS SLURM_MEM_PER_CPU SLURM_MEM_PER_NODE
+{srun} &"""
+        return shell.batch_script(self._site, start, shell.setup_lines(self._config))
 
     async def poll(self) -> list[Listed]:
         options = [f"--user={os.getuid()}", "--all", "--states=all", "--noheader", "--noconvert", f"--format={_FORMAT}"]
@@ -67,7 +113,41 @@ class SlurmProvider:
         for listed in listing:
             if listed.detail.endswith(("FAILED", "COMPLETED")):
                 listed.detail += f"; {self._files.last_words(listed.id)}"
+            elif (
+                listed.state == "queued"
+                and _HOPELESS.fullmatch(listed.detail)
+                and listed.id not in self._shortened_at_s
+            ):
+                await self._mend(listed)
+        self._shortened_at_s = {
+            id: at_s for id, at_s in self._shortened_at_s.items() if at_s > now_s() - _NEW_REASON_WITHIN_S
+        }
         return listing
+
+    async def _mend(self, listed: Listed) -> None:
+        """Shortens the pilot if that is what it needs, and otherwise marks it as refused."""
+        own = ["squeue", "--noheader", "--all", f"--user={os.getuid()}", f"--name={self._site.queue_name(listed.id)}"]
+        job, _, asked = (await shell.run([*own, "--format=%i %l"], self._env)).check().strip().partition(" ")
+        reason, asked_s, change = listed.detail, shell.parse_clock_s(asked) or 0.0, None
+        if reason.startswith("Partition"):  # at first Slurm says PartitionConfig, whichever limit it is
+            allowed = await limits(self._config)
+            self._longest_s = min(self._longest_s, allowed.wall_s or math.inf)
+            listed.most_nodes = allowed.nodes_per_job if listed.nodes > allowed.nodes_per_job else None
+        elif "MaxWallDuration" in reason and asked_s >= 2 * _SHORTEST_WALL_S:
+            self._longest_s = min(self._longest_s, asked_s / 2)
+        elif "PerJob" in reason and listed.nodes > 1:
+            listed.most_nodes = listed.nodes // 2
+        if "maintenance" in reason:  # it passes, so it sets no lasting limit
+            change = f"TimeMin={math.ceil(min(asked_s, 6 * _SHORTEST_WALL_S) / 60)}"
+        elif asked_s > self._longest_s and not listed.most_nodes:
+            change = f"TimeLimit={max(1, int(self._longest_s // 60))}"
+        self._shortened_at_s[listed.id] = now_s()
+        # Some centres allow no edits. The next request is then the shorter one.
+        is_mended = change and not (await shell.run(["scontrol", "update", f"JobId={job}", change], self._env)).status
+        if not is_mended and "maintenance" not in reason:
+            listed.state, listed.end = "ended", "refused"
+            narrower = f" (it may have {listed.most_nodes} nodes)" if listed.most_nodes else ""
+            listed.detail = f"Slurm can never start it: {reason}{narrower}"
 
     def parse(self, text: str) -> list[Listed]:
         listing = []

@@ -5,7 +5,10 @@ Clients reach it only through a Unix socket in the replica's private directory. 
 
 import asyncio
 import contextlib
+import functools
 import os
+import re
+import resource
 import shutil
 import subprocess
 import sys
@@ -22,6 +25,7 @@ _CLIENT_SOCKET, _PRIVATE_PEER_SOCKET = "client:0", "peer:0"
 _ONLY_IN_COORDINATOR_CERTIFICATES = "127.0.0.1"
 _MEMBER_LOG, _SOLO_LOG = "etcd.log", "salvage.log"
 _MAX_LOG_BYTES = 16 << 20
+_QUOTA_BYTES = 8 << 30
 _DIE_WITH_PARENT = """
 import ctypes, os, signal, sys
 ctypes.CDLL(None).prctl(1, signal.SIGKILL)  # PR_SET_PDEATHSIG
@@ -44,6 +48,20 @@ def find_etcd() -> str:
     if not (program := shutil.which("etcd")):
         raise Refusal("several coordinators need the program etcd on PATH (Debian and Ubuntu: etcd-server)")
     return program
+
+
+@functools.cache
+def _version() -> tuple[int, ...]:
+    said = subprocess.run([find_etcd(), "--version"], capture_output=True, text=True, env={})
+    if not (found := re.search(r"Version: (\d+)\.(\d+)", said.stdout)):
+        raise Refusal(f"etcd does not run on this host: {said.stderr.strip()[:300]}")
+    return tuple(map(int, found.groups()))
+
+
+def _quota_bytes() -> int:
+    """etcd maps its whole quota, and a login node may limit a process's address space."""
+    limit_bytes, _ = resource.getrlimit(resource.RLIMIT_AS)
+    return _QUOTA_BYTES if limit_bytes == resource.RLIM_INFINITY else min(_QUOTA_BYTES, limit_bytes // 8)
 
 
 def was_only_a_learner(directory: Path) -> bool:
@@ -71,7 +89,7 @@ def _peer_options(peering: Peering | None) -> dict[str, object]:
         "peer-crl-file": peering.revoked,
         "peer-client-cert-auth": "true",
         "peer-cert-allowed-hostname": _ONLY_IN_COORDINATOR_CERTIFICATES,
-        "experimental-peer-skip-client-san-verification": "true",  # the caller may be behind NAT
+        f"{'experimental-' * (_version() < (3, 6))}peer-skip-client-san-verification": "true",  # for callers behind NAT
         "heartbeat-interval": 100,
         "election-timeout": 700,
         "pre-vote": "true",
@@ -88,7 +106,7 @@ async def running_etcd(directory: Path, data: str, peering: Peering | None) -> A
         "advertise-client-urls": f"unix://{_CLIENT_SOCKET}",
         "max-txn-ops": PART_KEYS + 8,
         "max-request-bytes": 2 * PART_BYTES,
-        "quota-backend-bytes": 8 << 30,
+        "quota-backend-bytes": _quota_bytes(),
         "snapshot-count": 5000,
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "1m",
@@ -107,7 +125,7 @@ async def running_etcd(directory: Path, data: str, peering: Peering | None) -> A
             process = subprocess.Popen(
                 [sys.executable, "-ISc", _DIE_WITH_PARENT, str(os.getpid()), *command],
                 cwd=directory,
-                env={"GOMAXPROCS": "4"},  # no ETCD_* setting or HTTPS_PROXY of the user's
+                env={"GOMAXPROCS": "4", "MALLOC_ARENA_MAX": "1"},  # no ETCD_* setting or HTTPS_PROXY of the user's
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,

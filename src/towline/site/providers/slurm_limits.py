@@ -1,0 +1,57 @@
+"""What a Slurm partition allows, as `sinfo` and `scontrol` tell it."""
+
+import re
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from towline.site.providers import shell
+from towline.site.providers.base import QueueError
+
+
+@dataclass(frozen=True)
+class Limits:
+    partition: str
+    cores_per_node: int  # of its smallest node
+    nodes: int
+    nodes_per_job: int
+    wall_s: float | None
+    kill_wait_s: int
+    grace_s: int  # from the first signal of a preemption
+    grace_signal_is_term: bool
+
+
+async def read_limits(env: Mapping[str, str], partition: str | None) -> Limits:
+    """Of the first partition named, or else of the default one."""
+
+    async def ask(*command: str) -> str:
+        return (await shell.run(list(command), env)).check()
+
+    partitions = [
+        dict(re.findall(r"(\w+)=(\S*)", line))
+        for line in (await ask("scontrol", "-o", "show", "partition")).splitlines()
+    ]
+    name = partition and partition.split(",")[0]
+    found = next(
+        (each for each in partitions if (each.get("PartitionName") == name if name else each.get("Default") == "YES")),
+        None,
+    )
+    if found is None:
+        names = ", ".join(each.get("PartitionName", "") for each in partitions)
+        raise QueueError(f"Slurm has no {f'partition {name}' if name else 'default partition'}; it has {names}")
+    shapes = await ask("sinfo", "--noheader", "--exact", f"--partition={found['PartitionName']}", "--format=%X %Y")
+    cores = [int(sockets) * int(cores) for sockets, cores in re.findall(r"(\d+) (\d+)", shapes)]
+    config = await ask("scontrol", "show", "config")
+    kill_wait = re.search(r"(?m)^KillWait\s*= (\d+)", config)
+    if not (cores and kill_wait and (nodes := shell.parse_count(found.get("TotalNodes", "")))):
+        raise QueueError(f"cannot read the limits of the partition {found['PartitionName']}")
+    is_preemptible = found.get("PreemptMode", "OFF") != "OFF"
+    return Limits(
+        partition=found["PartitionName"],
+        cores_per_node=min(cores),
+        nodes=nodes,
+        nodes_per_job=min(nodes, shell.parse_count(found.get("MaxNodes", "")) or nodes),
+        wall_s=shell.parse_clock_s(found.get("MaxTime", "")),
+        kill_wait_s=int(kill_wait[1]),
+        grace_s=(shell.parse_count(found.get("GraceTime", "")) or 0) if is_preemptible else 0,
+        grace_signal_is_term="send_user_signal" not in config,
+    )

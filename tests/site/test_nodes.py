@@ -1,0 +1,52 @@
+"""What a proxy finds out about its node, and what the queue's commands are run with."""
+
+import socket
+
+import pytest
+
+from towline.host.resources import memory_limit_bytes
+from towline.net import interfaces
+from towline.protocol.providers import SlurmConfig
+from towline.site.providers import slurm
+
+
+@pytest.mark.parametrize(
+    ("groups", "file"),
+    [
+        ("0::/slurm/job_7/step_0\n", "slurm/job_7/memory.max"),
+        ("4:memory:/a/b\n3:cpu:/\n", "memory/a/memory.limit_in_bytes"),
+    ],
+)
+def test_the_memory_limit_is_that_of_the_tightest_control_group(tmp_path, groups, file):
+    for path, text in [
+        ("proc/self/cgroup", groups),
+        (f"sys/fs/cgroup/{file}", "1000\n"),
+        ("sys/fs/cgroup/memory.max", "max\n"),
+    ]:
+        (tmp_path / path).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / path).write_text(text)
+    assert memory_limit_bytes(tmp_path) == 1000
+
+
+def test_a_faster_network_is_taken_only_if_the_sites_hosts_answer_on_it(monkeypatch):
+    unusable = "203.0.113.1"  # no device has it, so binding to it fails and nothing is sent
+    monkeypatch.setattr(interfaces, "_speeds", lambda: {"127.0.0.1": 1000, "127.0.0.2": 100_000, unusable: 200_000})
+    with socket.create_server(("127.0.0.1", 0)) as agent:
+        hosts = [f"127.0.0.1:{agent.getsockname()[1]}"]
+        assert interfaces.fastest_address(hosts) == "127.0.0.2"
+        monkeypatch.setattr(interfaces, "_speeds", lambda: {"127.0.0.1": 1000, "127.0.0.2": 100})
+        assert interfaces.fastest_address(hosts) == "127.0.0.1"
+
+
+def test_only_hardware_has_a_speed(tmp_path, monkeypatch):
+    monkeypatch.setattr(interfaces, "DEVICES", tmp_path)
+    (tmp_path / "lo").mkdir()
+    (tmp_path / "lo/speed").write_text("25000\n")
+    assert interfaces._speeds() == {}
+    (tmp_path / "lo/device").mkdir()
+    assert interfaces._speeds() == {"127.0.0.1": 25000}
+
+
+@pytest.mark.parametrize("options", [["--clusters=big"], ["-M", "big"], ["--exclusive", "--clusters", "big"]])
+def test_the_cluster_that_sbatch_is_given_reaches_every_command(options):
+    assert slurm.environment(SlurmConfig(options=options))["SLURM_CLUSTERS"] == "big"
