@@ -35,8 +35,23 @@ void shim_await_lease(void);
  * below /proc/PID, this kernel's name for it in `room`. */
 const char *shim_host_path(const char *path, char room[128]);
 
-/* The execve system call, on the software that the job brought if the program is one of its own. Returns -errno. */
-long shim_execute(const char *path, char *const *argv, char *const *env);
+/* The execve system call, on the software that the job brought. `path` is where the program's `given` one leads on
+ * this node. Returns -errno. */
+long shim_execute(const char *path, const char *given, char *const *argv, char *const *env);
+/* The submitter's path of this process's program if that is one of the job's own, or else an empty one. */
+const char *shim_program(void);
+/* What /proc/self/exe is to show, for a site's program too. */
+const char *shim_executable(void);
+
+/* What a call does at the end of its path. Mirrored in pilot/software/view.py. */
+enum { SHIM_KEEPS_LINK = 1, SHIM_READS = 2 };
+/* Where an absolute path outside the job's directory leads. Returns 0 for the path itself, 1 for the one in `out`, or
+ * -errno. That may be a file that has just been fetched, so call this and use it in one no-cut section. */
+long shim_find(const char *path, int use, char *out, long room);
+/* False on the machine that submitted the job. There only paths that lead out of the bundle need shim_find. */
+int shim_asks_about_all_paths(void);
+/* If `path` lies among the bundle's copies, the length of what comes before the submitter's path; or else 0. */
+long shim_copies_prefix(const char *path, long length);
 
 /* The calling thread is not parked between these two; they nest. A cut waits for shim_leave, so what lies
  * between may wait for this node's proxy, but never for the program or for another rank. */

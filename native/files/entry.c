@@ -129,7 +129,7 @@ __attribute__((always_inline)) static inline long make_mapped_call(struct call *
     if (changes_descriptors) forget_descriptors();
     long result = dispatch(call);
     if (result == PASS && number == SYS_execve)
-        return shim_execute((char *)call->arg[0], (char **)call->arg[1], (char **)call->arg[2]);
+        return shim_execute((char *)call->arg[0], (char *)call->arg[3], (char **)call->arg[1], (char **)call->arg[2]);
     if (result == PASS) {
         call->result = result = call->cancels && !__libc_single_threaded ? perform_cancellable(call) : perform(call);
         if (number == SYS_openat && result >= 0 && !(call->arg[2] & (O_PATH | O_DIRECTORY))) run(call, on_opened);

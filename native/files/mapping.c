@@ -17,6 +17,8 @@ struct walk {
     const struct mount *mount;    /* that holds `shown` */
     const struct mount *own_row;  /* of `shown` itself */
     int differs;                  /* the kernel, given the path as it is, would have gone another way */
+    int reads;                    /* the call may list the directory where the walk ends */
+    int may_ask;                  /* about a path beside the mounts, which the job may have brought with its software */
 };
 
 static int is_at(struct walk *walk, uint32_t kind) { return walk->own_row && walk->own_row->kind == kind; }
@@ -64,6 +66,7 @@ static long find_start(struct walk *walk, int at) {
     int was_mapped = shown != length || memcmp(walk->out, walk->shown, length);
     move_to(walk, shown == 1 ? 0 : shown);
     walk->differs = walk->mount ? !was_mapped : was_mapped;
+    walk->may_ask |= was_mapped && !walk->mount;
     return 0;
 }
 
@@ -87,7 +90,25 @@ static int is_kernels(struct walk *walk) {
                             (walk->length > 8 && !memcmp(walk->shown, "/dev/fd/", 8)));
 }
 
-/* Goes as far as it can. What is left in `rest` is empty or starts with a slash. */
+/* The walk has left the mounts and the way to them, and this node's links may not be the submitter's. Returns 0 if the
+ * node's own path will do, or else the bits for the one in `out`. */
+static long ask_about_rest(struct walk *walk, enum use use) {
+    static const char *const machines[] = {"/proc", "/sys", "/dev"};
+    for (size_t i = 0; i < sizeof machines / sizeof *machines; i++) {
+        long bytes = strlen(machines[i]);
+        if (!strncmp(walk->shown, machines[i], bytes) && (walk->length == bytes || walk->shown[bytes] == '/')) return 0;
+    }
+    if (walk->length + (long)strlen(walk->rest) >= walk->room) return -ENAMETOOLONG;
+    strcpy(walk->shown + walk->length, walk->rest);
+    walk->may_ask = 0;
+    int asked = (use == LOOKS || use == NAMES ? SHIM_KEEPS_LINK : 0) | (walk->reads ? SHIM_READS : 0);
+    long result = shim_find(walk->shown, asked, walk->out, walk->room);
+    if (result <= 0) return result;
+    return REWRITTEN | RESOLVED | (shim_copies_prefix(walk->out, strlen(walk->out)) ? FETCHED : 0);
+}
+
+/* Goes as far as it can. What is left in `rest` is empty or starts with a slash. Returns 0, an error, or the bits for a
+ * path that is already in `out`. */
 static long take_steps(struct walk *walk, enum use use) {
     for (int links = 0;;) {
         char *name = walk->rest + strspn(walk->rest, "/"), *end = strchrnul(name, '/');
@@ -111,6 +132,8 @@ static long take_steps(struct walk *walk, enum use use) {
         memcpy(walk->shown + walk->length + 1, name, end - name);
         move_to(walk, walk->length + 1 + (end - name));
         walk->rest = end;
+        long answer = walk->may_ask && !walk->mount && !walk->own_row ? ask_about_rest(walk, use) : 0;
+        if (answer) return answer;
         if (is_last && (use == NAMES || (use == LOOKS && !*end))) return 0;
         if (is_on_the_way(walk)) continue;
         int is_submitters = is_at(walk, LINK_ON_THE_WAY);
@@ -140,6 +163,8 @@ static int map(struct walk *walk, int at, int is_relative, enum use use) {
     if (error) return error == -ENAMETOOLONG ? error : 0;
     if ((error = take_steps(walk, use))) return error;
     int has_arrived = !walk->rest[strspn(walk->rest, "/.")] && !strstr(walk->rest, "..");
+    int may_be_brought = walk->may_ask && walk->length && !walk->mount && (walk->reads || !walk->own_row);
+    if (has_arrived && may_be_brought && (error = ask_about_rest(walk, use))) return error;
     if (has_arrived && !walk->mount && (is_at(walk, ON_THE_WAY) || is_at(walk, LINK_ON_THE_WAY)))
         return end_on_the_way(walk, use) ?: REWRITTEN | RESOLVED;
     int is_whole_directory = walk->mount && walk->mount == walk->own_row && walk->mount->is_fixed && use == NAMES;
@@ -147,12 +172,18 @@ static int map(struct walk *walk, int at, int is_relative, enum use use) {
     return RESOLVED | (walk->mount ? IN_MOUNT : 0) | (walk->differs ? REWRITTEN : 0);
 }
 
-int map_path(int at, const char *path, enum use use, char *out, long room) {
+int map_path_for(int at, const char *path, enum use use, int reads, char *out, long room) {
     if (!has_mounts() || !path || !*path) return 0;
+    const char *given = path;
+    if (use != LOOKS && use != NAMES && *shim_program() && !strcmp(path, "/proc/self/exe")) path = shim_program();
+    path += shim_copies_prefix(path, strnlen(path, room));
     long length = strnlen(path, room);
     if (length + 4 > room) return -ENAMETOOLONG;
     char shown[room], rest[room];
     struct walk walk = {.shown = shown, .rest = rest + room - length - 2, .rest_start = rest, .out = out, .room = room};
+    walk.reads = reads;
+    walk.differs = path != given;
+    walk.may_ask = path != given || shim_asks_about_all_paths();
     *walk.rest = '/';
     memcpy(walk.rest + 1, path, length + 1);
     shim_enter(); /* what the kernel reports holds only on this node */

@@ -14,17 +14,19 @@ enum use {
 enum mapped {
     IN_MOUNT = 1,  /* the path leads into a mount. If not, it is this node's own */
     REWRITTEN = 2, /* the kernel would take it to the wrong place, so the call must use `out` */
-    RESOLVED = 4   /* `out` holds an absolute path for it. That is valid on every node, so a cut may come at any time */
+    RESOLVED = 4,  /* `out` holds an absolute path for it. That is valid on every node, so a cut may come at any time */
+    FETCHED = 8    /* it leads to what the job brought, which another node may not have fetched yet */
 };
 
-/* Returns the bits of `enum mapped`, or -ENAMETOOLONG if the walk needs more than `room` bytes. */
-int map_path(int at, const char *path, enum use use, char *out, long room);
+/* Returns the bits of `enum mapped`, -ENAMETOOLONG if the walk needs more than `room` bytes, or another error. */
+int map_path_for(int at, const char *path, enum use use, int reads, char *out, long room);
+static inline int map_path(int at, const char *path, enum use use, char *out, long room) {
+    return map_path_for(at, path, use, 0, out, room);
+}
 /* What a new symbolic link must hold on this node's disk for the kernel to follow it rightly: `text` or `room`. */
 const char *link_on_disk(const char *text, char room[PATH_MAX]);
 /* Maps the call's paths, if it has any, and makes it with `make`. */
 long with_mapped_paths(struct call *call, long (*make)(struct call *));
-/* Makes an execve, with the directories of its LD_LIBRARY_PATH mapped. */
-long execute_with_libraries(struct call *call, long (*make)(struct call *));
 /* Whether the program that is open as `fd` is static or written in Go, and the execve for such a program. */
 int makes_own_calls(int fd);
 long execute_with_real_paths(struct call *call, long (*make)(struct call *));

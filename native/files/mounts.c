@@ -67,7 +67,7 @@ static int is_within(const char *path, long length, const char *directory, long 
 
 long show_path(const char *path, long length, char *out, long room) {
     const char *shown = "";
-    long real_bytes = 0;
+    long real_bytes = shim_copies_prefix(path, length);
     if (is_within(path, length, board->root, strlen(board->root))) {
         shown = ROOT_PATH;
         real_bytes = strlen(board->root);

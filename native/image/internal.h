@@ -154,7 +154,7 @@ char *const *with_pins(char *const *env, void *room);
 #define PINNED(env) with_pins(env, __builtin_alloca(room_for_pins(env))) /* a child of vfork may not allocate */
 
 /* software.c */
-void set_up_executable(const char *loaded);
+void set_up_software(int argc, char **argv, char **env);
 
 /* threads.c */
 void note_revived(struct thread *thread);

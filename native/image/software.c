@@ -1,72 +1,41 @@
-/* A job may bring its own loader, C library and interpreters. Then each exec asks the proxy what to start in its place
- * (pilot/software.py). The answer is the same on every node, so a cut may come between it and the exec. */
-#include "internal.h"
+/* Each exec asks the proxy what to start in its place, and with which libraries (pilot/software/starting.py). */
+#include "software.h"
 #include <fcntl.h>
 #include <limits.h>
-#include <sys/prctl.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 
 enum { ANSWER_BYTES = 16384, MOST_WORDS = 32 };
-static const char OWN_LINK[] = "/proc/self/exe";
-static char program[PATH_MAX], executable[PATH_MAX];
 
-static char *link_of(long fd, char room[32]) {
-    char *at = room + 31;
-    for (*at = 0, *--at = '0' + fd % 10; fd /= 10;) *--at = '0' + fd % 10;
-    return memcpy(at - 14, "/proc/self/fd/", 14);
+static long own_pid; /* a child of vfork shares this, and the count of no-cut sections, with its parent */
+
+static void note_pid(void) { own_pid = SYS(getpid); }
+
+void set_up_software(int argc, char **argv, char **env) {
+    note_pid();
+    pthread_atfork(0, 0, note_pid);
+    shim_on_restore(note_pid);
+    set_up_identity(argc, argv, env);
+    set_up_submitters_paths();
+    set_up_dlopen(variable(env, "LD_LIBRARY_PATH="));
 }
 
-/* The kernel takes the loader for the executable, and after a restore the restorer. */
-void set_up_executable(const char *loaded) {
-    char room[32];
-    long fd = loaded && strlen(loaded) < sizeof program ? SYS(open, strcpy(program, loaded), O_PATH) : -1;
-    NEXT(readlink)(fd < 0 ? OWN_LINK : link_of(fd, room), executable, sizeof executable - 1);
-    if (fd >= 0) SYS(close, fd), (void)SYS(prctl, PR_SET_NAME, strrchr(program, '/') + 1);
-}
-
-EXPORT ssize_t readlink(const char *path, char *target, size_t size) {
-    if (!*executable || strcmp(path, OWN_LINK)) return NEXT(readlink)(path, target, size);
-    size = strnlen(executable, size);
-    return memcpy(target, executable, size), size;
-}
-
-static struct iovec word(const char *text) { return (struct iovec){(void *)(text ?: ""), strlen(text ?: "") + 1}; }
-
-/* Its words end, they fit the tables of shim_execute, and one follows the empty one. */
+/* Its words fit the tables of `execute_as`, and one follows the empty one. */
 static int is_whole(const char *answer, long bytes) {
     long words = 0, empty_at = bytes;
-    if (bytes < 1 || bytes > ANSWER_BYTES || answer[bytes - 1]) return 0;
     for (long at = 0; at < bytes; at += strlen(answer + at) + 1, words++)
         if (!answer[at] && at < empty_at) empty_at = at;
     return words <= MOST_WORDS && empty_at < bytes - 1;
 }
 
-static void find_real_path(const char *path, int flags, char out[PATH_MAX + 1]) {
-    long file = SYS(open, path, O_PATH | O_CLOEXEC | flags);
-    long length = file < 0 ? 0 : SYS(readlink, link_of(file, (char[32]){0}), out, PATH_MAX);
-    out[length < 0 ? 0 : length] = 0;
-    SYS(close, file);
-}
-
-/* Sends the file's real path, the path as given, argv[0], the library path, and the real path without following a last
- * link. -ENOENT: the job brings nothing. */
-static long ask(const char *path, const char *name, const char *libraries, char *answer) {
-    struct sockaddr_un proxy = {AF_UNIX, RUN_DIR "/software.sock"};
-    long fd = SYS(socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC), result;
-    if (fd < 0) return fd;
-    SYS(bind, fd, &proxy, sizeof proxy.sun_family); /* to a name that the kernel picks */
-    if (!(result = SYS(connect, fd, &proxy, sizeof proxy))) {
-        char *link = answer + PATH_MAX + 1;
-        find_real_path(path, 0, answer);
-        find_real_path(path, O_NOFOLLOW, link);
-        struct iovec words[] = {word(answer), word(path), word(name), word(libraries), word(link)};
-        while ((result = SYS(writev, fd, words, 5)) == -EINTR) continue;
-        while (result >= 0 && (result = SYS(recvfrom, fd, answer, ANSWER_BYTES, MSG_TRUNC)) == -EINTR) result = 0;
-        if (result >= 0 && !is_whole(answer, result)) result = -E2BIG;
-    }
+static const char *real_path(const char *path, char out[PATH_MAX + 1]) {
+    char link[32], *at = link + sizeof link - 1;
+    long fd = SYS(open, path, O_PATH | O_CLOEXEC);
+    if (fd < 0) return "";
+    *at = 0;
+    for (long rest = fd; rest || !*at; rest /= 10) *--at = '0' + rest % 10;
+    long length = SYS(readlink, memcpy(at - 14, "/proc/self/fd/", 14), out, PATH_MAX);
     SYS(close, fd);
-    return result;
+    out[length < 0 ? 0 : length] = 0;
+    return out;
 }
 
 static size_t count(char *const *list) {
@@ -76,16 +45,9 @@ static size_t count(char *const *list) {
 }
 
 /* The answer is variables to set, or to drop if empty; an empty word; the file; and the words that replace argv[0]. */
-long shim_execute(const char *path, char *const *argv, char *const *env) {
-    env = PINNED(env);
+static long execute_as(char *answer, long bytes, char *const *argv, char *const *env) {
     size_t arguments = count(argv), variables = count(env), at = 0;
-    char answer[ANSWER_BYTES], *new_argv[arguments + MOST_WORDS], *new_env[variables + MOST_WORDS], *text = answer;
-    if (!path || !shim_active()) return SYS(execve, path, argv, env);
-    if (*program && !strcmp(path, OWN_LINK)) path = program;
-    shim_enter();
-    long bytes = ask(path, arguments ? argv[0] : path, variable(env, "LD_LIBRARY_PATH="), answer);
-    shim_leave();
-    if (bytes < 0) return bytes == -ENOENT ? SYS(execve, path, argv, env) : bytes;
+    char *new_argv[arguments + MOST_WORDS], *new_env[variables + MOST_WORDS], *text = answer;
     memcpy(new_env, env, variables * sizeof *env);
     for (; *text; text += strlen(text) + 1) {
         size_t name = strcspn(text, "=") + 1;
@@ -100,4 +62,29 @@ long shim_execute(const char *path, char *const *argv, char *const *env) {
     for (size_t i = 1; i < arguments; i++) new_argv[at++] = argv[i];
     new_argv[at] = 0;
     return SYS(execve, file, new_argv, new_env);
+}
+
+static long ask_and_execute(const char *path, const char *given, char *const *argv, char *const *env) {
+    char answer[ANSWER_BYTES], *spare = answer + ANSWER_BYTES / 2; /* a child of posix_spawn has a small stack */
+    const char *words[] = {
+        "exec", real_path(path, answer), path, given, argv && *argv ? *argv : given, current_directory(spare, PATH_MAX),
+        variable(env, "LD_LIBRARY_PATH=") ?: "", variable(env, "LD_PRELOAD=") ?: "", 0,
+    };
+    long bytes = ask_about_software(words, KEPT_AS_FILE, answer, sizeof answer);
+    if (bytes == -ENOENT) return SYS(execve, path, argv, env);
+    if (bytes < 0) return bytes;
+    return is_whole(answer, bytes) ? execute_as(answer, bytes, argv, env) : -E2BIG;
+}
+
+/* What the proxy has fetched is only on this node, so no cut may come before the new program has loaded it. */
+long shim_execute(const char *path, const char *given, char *const *argv, char *const *env) {
+    env = PINNED(env);
+    if (!path || !shim_active()) return SYS(execve, path, argv, env);
+    if (*shim_program() && !strcmp(path, "/proc/self/exe")) path = shim_program();
+    shim_enter();
+    int has_own_memory = SYS(getpid) == own_pid;
+    if (!has_own_memory) shim_leave(); /* its parent waits for it in such a section */
+    long error = ask_and_execute(path, given, argv, env);
+    if (has_own_memory) shim_leave();
+    return error;
 }

@@ -24,6 +24,11 @@ def member(directory, *command, **fields):
     return expand(Job(command=list(command), ranks=2, input=str(directory), **fields))[0]
 
 
+def brought(found):
+    """The submitter's files and directories in a member's bundle."""
+    return {source for name, source in found.bundle.items() if name.startswith("root/") and source != b""}
+
+
 @pytest.fixture
 def inputs(tmp_path):
     """Holds `model`, which needs MPICH and a library from elsewhere."""
@@ -36,26 +41,27 @@ def inputs(tmp_path):
 def test_libraries_travel_but_not_glibc_or_mpi(inputs):
     found = member(inputs, "./model")
     assert (found.spec.programs[0].executable, found.spec.programs[0].source) == ("model", "input")
-    assert found.bundle["lib/libhelper.so"] == inputs.parent / "libhelper.so"
+    assert brought(found) == {inputs.parent / "libhelper.so"}
 
 
 def test_a_program_outside_the_inputs_travels(inputs, tmp_path):
     (tmp_path / "empty").mkdir()
     found = member(tmp_path / "empty", str(inputs / "model"))
-    assert (found.spec.programs[0].executable, found.spec.programs[0].source) == ("bin/model", "bundle")
-    assert set(found.bundle) == {"bin/model", "lib/libhelper.so", "settings.msgpack"}
+    assert (found.spec.programs[0].executable, found.spec.programs[0].source) == (f"root{inputs}/model", "bundle")
+    assert brought(found) == {inputs / "model", tmp_path / "libhelper.so"}
 
 
-@pytest.mark.parametrize("search", ["{top}/{{member}}/lib", "lib"])
+@pytest.mark.parametrize("search", ["{top}/{{member}}-lib", "../{{member}}-lib"])
 def test_members_that_share_a_program_each_bring_the_libraries_on_their_own_path(tmp_path, search):
     for number in (1, 2):
-        (tmp_path / f"{number}/lib").mkdir(parents=True)
-        compile_c(tmp_path, f"{number}/lib/libhelper.so", f"int helper(void) {{ return {number}; }}", "-shared")
-    compile_c(tmp_path, "model", MAIN, "-L1/lib", "-lhelper")
+        (tmp_path / f"{number}-lib").mkdir()
+        (tmp_path / f"{number}").mkdir()
+        compile_c(tmp_path, f"{number}-lib/libhelper.so", f"int helper(void) {{ return {number}; }}", "-shared")
+    compile_c(tmp_path, "model", MAIN, "-L1-lib", "-lhelper")
     env = {"LD_LIBRARY_PATH": search.format(top=tmp_path)}
     job = Job(command=[str(tmp_path / "model")], ranks=1, input=f"{tmp_path}/{{member}}", array="1-2", env=env)
-    brought = [each.bundle["lib/libhelper.so"] for each in expand(job)]
-    assert brought == [tmp_path / f"{number}/lib/libhelper.so" for number in (1, 2)]
+    for number, each in enumerate(expand(job), 1):
+        assert brought(each) == {tmp_path / "model", tmp_path / f"{number}-lib/libhelper.so"}
 
 
 def test_an_activated_environment_travels_whatever_its_directory_is_called(tmp_path):
@@ -63,13 +69,13 @@ def test_an_activated_environment_travels_whatever_its_directory_is_called(tmp_p
     subprocess.run([sys.executable, "-m", "venv", "--without-pip", environment], check=True)
     (tmp_path / "in").mkdir()
     script(tmp_path / "in/start.sh", f"#!/bin/sh\n. {environment}/bin/activate\npython model.py\n".encode())
-    assert member(tmp_path / "in", "./start.sh", software="mine").bundle["bin/python"] == environment / "bin/python"
+    assert environment / "lib" in brought(member(tmp_path / "in", "./start.sh", software="mine"))
 
 
 def test_the_libraries_of_a_binary_that_a_script_starts_travel(inputs):
     script(inputs / "start.sh", b'#!/bin/sh\n# was: mpiexec -n 4 model\ncp a b\n"$PWD/model" > log\n')
     for command in (["./start.sh"], ["sh", "start.sh"], ["env", "A=1", "./model"]):
-        assert set(member(inputs, *command).bundle) == {"lib/libhelper.so", "settings.msgpack"}
+        assert brought(member(inputs, *command)) == {inputs.parent / "libhelper.so"}
 
 
 def test_what_cannot_run_is_refused_with_the_remedy(inputs):
@@ -80,6 +86,7 @@ def test_what_cannot_run_is_refused_with_the_remedy(inputs):
     script(inputs / "nested.sh", b"#!/bin/sh\n\n  mpiexec -n 4 ./model\n")
     script(inputs / "cut-short", (inputs / "model").read_bytes()[:100])
     script(inputs / "arm", (inputs / "model").read_bytes().replace(b"\x03\x00\x3e\x00", b"\x03\x00\xb7\x00", 1))
+    script(inputs / "modules.sh", b"#!/bin/bash\nmodule purge; module load netcdf\n./model\n")
     (inputs / "data").touch()
     (inputs.parent / "libhelper.so").unlink()
     causes = {
@@ -88,6 +95,8 @@ def test_what_cannot_run_is_refused_with_the_remedy(inputs):
         "./openmpi": "Open MPI.*mpicc.mpich",
         "./windows.sh": "Windows line endings",
         "./nested.sh": "line 3, calls mpiexec",
+        "./modules.sh": "calls `module load`.*before you submit",
+        "./libmpi.so.40": "is a library",
         "./cut-short": "damaged",
         "./arm": "built for AARCH64",
         "./data": "not executable",
@@ -108,3 +117,11 @@ def test_a_binary_that_uses_avx512_without_asking_is_noticed(tmp_path, option, a
     source = f"double a[4096], b[4096], c[4096]; {attribute} void step(void) {{ {loops} }} int main(void) {{ step(); }}"
     compile_c(tmp_path, "model", source, "-O3", "-mprefer-vector-width=512", option)
     assert member(tmp_path, "./model").spec.compiled_for == needs
+
+
+def test_a_script_that_sets_up_a_sites_modules_itself_is_accepted(tmp_path):
+    script(tmp_path / "a.sh", b"#!/bin/bash -l\nmodule load netcdf\n")
+    script(tmp_path / "b.sh", b"#!/bin/sh\n. /etc/profile.d/modules.sh\nmodule load netcdf\n")
+    script(tmp_path / "c.sh", b"#!/bin/sh\n# module load netcdf\necho module load netcdf\n")
+    for name in ("./a.sh", "./b.sh", "./c.sh"):
+        assert member(tmp_path, name).spec.programs[0].source == "input"

@@ -27,12 +27,12 @@ def commands(**settings):
 def test_a_job_runs_on_pilots_of_several_nodes_which_are_then_released(
     kind, describe, start_daemons, fake_queue, tmp_path
 ):
-    home = describe(kind(env=fake_queue, poll_s=1, setup=["export TZ=Set/Up"]), **BATCH)
+    home = describe(kind(env=fake_queue, poll_s=1, setup=["export PATH=$PATH:/set/up"]), **BATCH)
     start_daemons(home)
-    job, expected = halo_job(tmp_path / "input", ranks=4, run_s=0.5, before="echo $TZ")
+    job, expected = halo_job(tmp_path / "input", ranks=4, run_s=0.5, before="echo ${PATH##*:}")
     with Client(home.path) as client:
         (status,) = client.wait(client.submit(job), 120)
-        assert b"".join(client.logs(status.id)) == b"Set/Up\n" + expected
+        assert b"".join(client.logs(status.id)) == b"/set/up\n" + expected
     provider = open_provider(home, "here")
     wait_until(lambda: not asyncio.run(provider.poll()))
 

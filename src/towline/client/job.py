@@ -63,6 +63,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     max_time: str | None = None
     env: dict[str, str | int | float] = {}
     software: Literal["mine", "site"] | None = None
+    bring: list[str] = []
     checkpoint: Literal["process", "files"] = "process"
     checkpoint_every: str | None = None
     restart_marker: str | None = None
@@ -159,4 +160,5 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         job.name = job.name or path.stem
         job.input = os.path.join(path.parent, os.path.expanduser(job.input))
         job.parameters = job.parameters and os.path.join(path.parent, os.path.expanduser(job.parameters))
+        job.bring = [os.path.join(path.parent, os.path.expanduser(each)) for each in job.bring]
         return job

@@ -12,7 +12,7 @@ from towline.client.job import Job
 from towline.client.placeholders import Values, fill, fill_command
 from towline.client.table import read_parameters
 from towline.client.units import parse_duration, parse_members, parse_size
-from towline.programs.bundle import Bundle
+from towline.programs.bundle import Bundle, Contents, Scope, files_of, identify, survey_for
 from towline.programs.instructions import compiled_for
 from towline.programs.machine import Machine
 from towline.programs.resolve import Resolver
@@ -37,18 +37,26 @@ class Member:
 def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
     """Without a deployment, the job is taken to run on this machine."""
     machine = Machine()
-    whole = job.software == "mine" if job.software else bool(deployment and not deployment.is_one_machine)
     providers = [site.provider for site in deployment.sites.values()] if deployment else []
     sites_add_commands = any(isinstance(each, ScriptSettings) and each.setup for each in providers)
     is_judged_here = job.software != "site" and not sites_add_commands
-    members, total_bytes = [], 0
+    elsewhere = job.software == "mine" or bool(deployment and not deployment.is_one_machine)
+    scope = Scope(own_system=elsewhere and job.software != "site", elsewhere=elsewhere)
+    planned, total_bytes = list[tuple[Member, Contents]](), 0
     for number, parameters in _rows(job).items():
         try:
-            members.append(_member(job, number, parameters, machine, Bundle(whole=whole), is_judged_here))
-            total_bytes = check_size(members[-1].spec, total_bytes)
+            planned.append(_member(job, number, parameters, machine, scope, is_judged_here))
+            total_bytes = check_size(planned[-1][0].spec, total_bytes)
         except Refusal as refusal:
-            raise Refusal(f"member {number}: {refusal}") if members else refusal from None
-    return members
+            raise Refusal(f"member {number}: {refusal}") if planned else refusal from None
+    bundles = {contents: files_of(contents, machine.shell) for contents in {contents for _, contents in planned}}
+    ids = {contents: identify(files) for contents, files in bundles.items()}
+    survey = survey_for(bundles, (member.directory for member, _ in planned))
+    for files in bundles.values():
+        files |= survey
+    for member, contents in planned:
+        member.bundle, member.spec.software_id = bundles[contents], ids[contents]
+    return [member for member, _ in planned]
 
 
 def _rows(job: Job) -> Mapping[int, Values] | Mapping[None, Values]:
@@ -62,13 +70,8 @@ def _rows(job: Job) -> Mapping[int, Values] | Mapping[None, Values]:
 
 
 def _member(
-    job: Job,
-    number: int | None,
-    parameters: Values,
-    machine: Machine,
-    bundle: Bundle,
-    is_judged_here: bool,
-) -> Member:
+    job: Job, number: int | None, parameters: Values, machine: Machine, scope: Scope, is_judged_here: bool
+) -> tuple[Member, Contents]:
     values = parameters if number is None else {**parameters, "member": str(number)}
 
     def optional(text: str | None, *, shell: bool = False) -> str | None:
@@ -80,6 +83,9 @@ def _member(
     directory = directory.resolve()
     env = {name: fill(str(value), values) for name, value in job.env.items()}
     env.update({f"TOWLINE_PARAMETER_{name.upper()}": value for name, value in parameters.items() if value})
+    bundle = Bundle(scope, machine.installations, directory, env)
+    for path in job.bring:
+        bundle.add_asked_for(Path(os.path.abspath(fill(path, values))))
     resolver = Resolver(directory, env, machine, bundle)
     programs = [resolver.resolve(each.ranks, fill_command(each.argv, values)) for each in job.commands]
     before, after = optional(job.before, shell=True), optional(job.after, shell=True)
@@ -90,7 +96,7 @@ def _member(
         if not source.is_file() and not (stdin and before):
             raise Refusal(f"the file {source}, for standard input, does not exist")
         if not stdin:
-            bundle.add("stdin", source)
+            bundle.stdin = source
     resolver.finish()
     _check_step("before", before, directory, machine, is_judged_here)
     _check_step("after", after, directory, machine, is_judged_here)
@@ -98,7 +104,6 @@ def _member(
     _refuse_empty_cells(parameters, texts, resolver.code)
     machine.shell.refuse_secrets(resolver.code, env)
     env = machine.shell.tuning | env
-    files = bundle.finish(machine.shell, env)
     success = optional(job.success_text)
     spec = JobSpec(
         programs=programs,
@@ -130,7 +135,7 @@ def _member(
         after=after,
         success=SuccessCheck(text=success, file=optional(job.success_file)) if success else None,
     )
-    return Member(spec, directory, files, named)
+    return Member(spec, directory, {}, named), bundle.finish()
 
 
 def _refuse_empty_cells(parameters: Values, texts: list[str], code: set[Path]) -> None:

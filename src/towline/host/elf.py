@@ -1,24 +1,81 @@
-"""What an ELF file asks of the dynamic loader."""
+"""What an ELF file asks of the dynamic loader, and where the loader looks for it.
+
+A node reads hundreds of libraries as a job starts. pyelftools takes 10 ms for each, so the few fields are read here.
+"""
 
 import functools
+import mmap
+import os
+import re
+import struct
+import subprocess
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from elftools.elf.elffile import ELFFile
-
 ELF_MAGIC = b"\x7fELF"
+X86_64 = 62
+# glibc travels whole or not at all, and a process finds it beside its loader.
+GLIBC = re.compile(r"ld-linux.*|lib(c|m|mvec|dl|rt|pthread|util|resolv|anl|nss_\w+)\.so\.\d+")
+SYSTEM_LIBRARY_DIRS = ("/lib/x86_64-linux-gnu", "/usr/lib/x86_64-linux-gnu", "/lib64", "/usr/lib64", "/lib", "/usr/lib")
+
+_HEADER, _SEGMENT, _TAG = struct.Struct("<4xB11xHH12xQ14xHH"), struct.Struct("<I4xQQ8xQ"), struct.Struct("<qQ")
+_CLASS_64, _ET_DYN = 2, 3
+_PT_LOAD, _PT_DYNAMIC, _PT_INTERP = 1, 2, 3
+_DT_NEEDED, _DT_STRTAB, _DT_RPATH, _DT_RUNPATH, _DT_FLAGS_1, _DF_1_PIE = 1, 5, 15, 29, 0x6FFFFFFB, 0x8000000
+_ORIGIN = re.compile(r"\$(ORIGIN\b|\{ORIGIN\})")
+_CACHE_LINE = re.compile(r"^\s+(\S+) \(libc6,x86-64(?:, OS ABI[^)]*)?\) => (/.*)$", re.MULTILINE)
 
 
 @dataclass(frozen=True)
 class Linkage:
-    machine: str
-    loader: str | None  # None in a static program, and in most libraries
-    needed: tuple[str, ...]
-    rpath: tuple[str, ...]  # DT_RPATH, which is searched before any library path. DT_RUNPATH comes after.
+    machine: int  # 0 for a file that is not for 64 bits
+    loader: str | None = None  # None in a static program, and in most libraries
+    is_library: bool = False
+    needed: tuple[str, ...] = ()
+    rpath: tuple[str, ...] = ()  # DT_RPATH, which is searched before the library path, also for its libraries' needs
+    runpath: tuple[str, ...] = ()  # DT_RUNPATH, which is searched after it
 
     @property
     def has_fixed_rpath(self) -> bool:
         return any(entry.startswith("/") for entry in self.rpath)
+
+
+@dataclass(frozen=True)
+class Loaded:
+    """A program or library on its way into a process."""
+
+    path: str  # as the loader finds it: a program's real path, and a library's name in the directory that was searched
+    linkage: Linkage
+    needed_by: "Loaded | None" = None
+
+    def search_path(self, library_path: Sequence[str]) -> list[str]:
+        """Where the loader looks for what this file needs, before it turns to the system's directories."""
+        inherited = [] if self.linkage.runpath else self._inherited_rpath()
+        return [*inherited, *library_path, *self._expanded(self.linkage.runpath)]
+
+    def _inherited_rpath(self) -> list[str]:
+        return [*self._expanded(self.linkage.rpath), *(self.needed_by._inherited_rpath() if self.needed_by else ())]
+
+    def _expanded(self, entries: Sequence[str]) -> list[str]:
+        return [_ORIGIN.sub(lambda _: os.path.dirname(self.path), entry) or "." for entry in entries]
+
+
+@functools.cache
+def system_libraries() -> dict[str, str]:
+    """This machine's ld.so.cache: paths by name."""
+    try:
+        listing = subprocess.run(["/sbin/ldconfig", "-p"], env={}, capture_output=True, check=False).stdout
+    except OSError:
+        return {}
+    return dict(reversed(_CACHE_LINE.findall(os.fsdecode(listing))))
+
+
+def system_places(name: str) -> Iterator[str]:
+    """Where this machine's loader looks for a library last."""
+    if cached := system_libraries().get(name):
+        yield cached
+    yield from (f"{directory}/{name}" for directory in SYSTEM_LIBRARY_DIRS)
 
 
 def is_elf(path: Path) -> bool:
@@ -26,24 +83,55 @@ def is_elf(path: Path) -> bool:
         return file.read(4) == ELF_MAGIC
 
 
-def read_linkage(path: Path) -> Linkage:
-    """Raises ValueError for a file that is damaged."""
-    status = path.stat()
-    return _read(path, (status.st_ino, status.st_size, status.st_mtime_ns))
+def read_linkage(path: Path | str) -> Linkage:
+    """Raises ValueError for a file that is damaged, or is no ELF file."""
+    status = os.stat(path)
+    return _read(os.fspath(path), (status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns))
 
 
-@functools.lru_cache(maxsize=4096)
-def _read(path: Path, version: tuple[int, int, int]) -> Linkage:
-    with path.open("rb") as file:
+@functools.lru_cache(maxsize=16384)
+def _read(path: str, version: tuple[int, ...]) -> Linkage:
+    with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
         try:
-            elf = ELFFile(file)
-            loaders = [segment.get_interp_name() for segment in elf.iter_segments("PT_INTERP")]  # type: ignore[attr-defined]
-            tags = [tag for segment in elf.iter_segments("PT_DYNAMIC") for tag in segment.iter_tags()]  # type: ignore[attr-defined]
-            return Linkage(
-                machine=str(elf["e_machine"]),
-                loader=loaders[0] if loaders else None,
-                needed=tuple(tag.needed for tag in tags if tag["d_tag"] == "DT_NEEDED"),
-                rpath=tuple(entry for tag in tags if tag["d_tag"] == "DT_RPATH" for entry in tag.rpath.split(":")),
-            )
-        except Exception as error:  # pyelftools meets wild offsets with errors of every kind
+            return parse_linkage(data)
+        except (struct.error, OverflowError) as error:
             raise ValueError(str(error)) from None
+
+
+def parse_linkage(data: mmap.mmap | bytes) -> Linkage:
+    width, kind, machine, table_at, entry_bytes, count = _HEADER.unpack_from(data)
+    if data[:4] != ELF_MAGIC:
+        raise ValueError("it is no ELF file")
+    if width != _CLASS_64 or machine != X86_64:
+        return Linkage(0 if machine == X86_64 else machine)
+    segments = [_SEGMENT.unpack_from(data, table_at + number * entry_bytes) for number in range(count)]
+    if any(offset + size > len(data) for _, offset, _, size in segments if size):
+        raise ValueError("a segment runs past the end of the file")
+
+    def text_at(offset: int) -> str:
+        return os.fsdecode(data[offset : data.find(b"\0", offset)])
+
+    loader = next((text_at(offset) for what, offset, _, _ in segments if what == _PT_INTERP), None)
+    tags: dict[int, list[int]] = {}
+    for _, offset, _, size in (segment for segment in segments if segment[0] == _PT_DYNAMIC):
+        for tag, value in _TAG.iter_unpack(data[offset : offset + size]):
+            if not tag:
+                break
+            tags.setdefault(tag, []).append(value)
+    if _DT_STRTAB not in tags:
+        return Linkage(machine, loader)
+    address = tags[_DT_STRTAB][0]
+    places = [
+        at + address - start for what, at, start, size in segments if what == _PT_LOAD and 0 <= address - start < size
+    ]
+    if not places:
+        raise ValueError("its table of names lies in no segment")
+
+    def texts(tag: int) -> list[str]:
+        return [text_at(places[0] + value) for value in tags.get(tag, ())]
+
+    rpath, runpath = (
+        tuple(entry for text in texts(tag) for entry in text.split(":")) for tag in (_DT_RPATH, _DT_RUNPATH)
+    )
+    is_library = kind == _ET_DYN and not loader and not tags.get(_DT_FLAGS_1, [0])[0] & _DF_1_PIE
+    return Linkage(machine, loader, is_library, tuple(texts(_DT_NEEDED)), () if runpath else rpath, runpath)

@@ -6,10 +6,11 @@ import shutil
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
+from towline.pilot.bundles import read_software
 from towline.pilot.parts import RankSetup
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.settings import SETTINGS_FILE, ProcessSettings, decode_settings
-from towline.protocol.software import SOFTWARE_FILE
+from towline.protocol.software import FirstSoftware
 
 # What a site's set-up lines, such as `module load`, prepare. The rest of a pilot's environment may hold secrets,
 # differs from site to site, and would make an MPI library look for the queue's own launcher.
@@ -39,24 +40,28 @@ def _search_path(*entries: Path | str | None) -> str:
 def build_environment(
     spec: JobSpec, cwd: Path, bundle: Path | None, setups: Sequence[RankSetup], inherited: Mapping[str, str]
 ) -> dict[str, str]:
-    brings_software = bundle and (bundle / SOFTWARE_FILE).exists()
-    names = _INHERITED if brings_software else _INHERITED + _FOR_SITE_SOFTWARE
+    software, settings = read_software(bundle), read_settings(bundle)
+    own_system = bool(software and software.loaders)
+    names = _INHERITED if own_system else _INHERITED + _FOR_SITE_SOFTWARE
     env = {"PATH": os.defpath} | {name: inherited[name] for name in names if name in inherited}
-    if settings := read_settings(bundle):
+    if settings:
         env.pop("TZ", None)
-        env |= {os.fsdecode(name): os.fsdecode(value) for name, value in settings.env.items()}
+        submitters = {os.fsdecode(name): os.fsdecode(value) for name, value in settings.env.items()}
+        for name in submitters.keys() & env.keys() & {"PATH", "LD_LIBRARY_PATH"}:  # the site's commands come last
+            submitters[name] = ":".join(dict.fromkeys(f"{submitters[name]}:{env[name]}".split(":")))
+        env |= submitters
     # Left unset, the number of threads would follow the node, and with it the program's rounding.
     env["OMP_NUM_THREADS"] = str(spec.cores_per_rank)
     env |= spec.env
     env["PWD"] = str(cwd)
-    if bundle and brings_software:
+    if bundle and isinstance(software, FirstSoftware):
         env["PATH"] = _search_path(bundle / "bin", env["PATH"])
     if spec.member is not None:
         env["TOWLINE_MEMBER"] = str(spec.member)
     preloads = _search_path(*(path for setup in setups for path in setup.preload), env.get("LD_PRELOAD"))
     libraries = _search_path(
         *(path for setup in setups for path in setup.library_dirs),
-        bundle / "lib" if bundle and not brings_software else None,  # else they suit only the job's own loader
+        bundle / "lib" if bundle and not software else None,  # as the first release laid them out
         env.get("LD_LIBRARY_PATH"),
     )
     for setup in setups:

@@ -1,78 +1,212 @@
 """The files that travel with one job, besides its input directory. protocol/software.py has their layout."""
 
 import os
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
+from blake3 import blake3
 
-from towline.programs import glibc
-from towline.programs.elf import Binary, linkage
+from towline.host.elf import Loaded
+from towline.programs import glibc, mentions
+from towline.programs.elf import Binary, library_path
 from towline.programs.environment import Shell
-from towline.programs.python import Python, copy_name
+from towline.programs.installation import Installations
+from towline.programs.parts import Part, is_within
+from towline.programs.survey import survey
 from towline.protocol.base import Refusal
 from towline.protocol.settings import SETTINGS_FILE
-from towline.protocol.software import BUNDLE_PATH, SOFTWARE_FILE, SOFTWARE_VERSION, Loader, Software
+from towline.protocol.software import (
+    BUNDLE_PATH,
+    COPIES,
+    SOFTWARE_FILE,
+    SOFTWARE_VERSION,
+    SURVEY_FILE,
+    Software,
+    encode_software,
+)
+
+WRITABLE_VARIABLE = "TOWLINE_WRITABLE"
+Files = dict[str, Path | bytes]  # by name in the bundle; a path may be a directory
+
+
+@dataclass(frozen=True)
+class Scope:
+    """How much a job brings."""
+
+    own_system: bool  # the C library, commands and Python that it would use on this machine
+    elsewhere: bool  # it may run where this machine's files are not, so it brings plug-ins and data too
+
+
+@dataclass(frozen=True)
+class Contents:
+    """All that decides a bundle's files. Members of an array that have the same contents share these."""
+
+    scope: Scope
+    parts: frozenset[Part]
+    libraries: frozenset[tuple[str, str]]
+    loaders: tuple[tuple[str, Path], ...]  # each with its libc
+    locales: frozenset[str]
+    stdin: Path | None
 
 
 class Bundle:
-    """With `whole`, the job brings the C library, commands and Python that it would use on this machine."""
+    def __init__(self, scope: Scope, installations: Installations, directory: Path, env: Mapping[str, str]) -> None:
+        """`directory` is the input directory, and `env` what the job sets itself."""
+        self.scope, self._installations, self._directory = scope, installations, directory
+        self._env = {**os.environ, **env}
+        self.library_path = library_path(directory, env)
+        named = filter(None, env.get(WRITABLE_VARIABLE, "").split(":"))
+        self._left_to_sites = list(map(os.path.realpath, named))
+        self._parts: set[Part] = set()
+        self._binaries: set[tuple[str, bool]] = set()
+        self._libraries: dict[str, str] = {}
+        self._loaders: dict[str, Path] = {}
+        self.stdin: Path | None = None
 
-    def __init__(self, *, whole: bool) -> None:
-        self.whole = whole
-        self.files: dict[str, Path | bytes] = {}  # a path may be a directory
-        self._optional: dict[str, Path] = {}  # gives way to a file of the same name that the program needs
-        self._software = Software(version=SOFTWARE_VERSION, loaders={}, aliases={}, pythons=[], fixed_rpaths=[], env={})
+    def add(self, part: Part | None) -> None:
+        if part is None or part in self._parts:
+            return
+        if self._comes_anyway(part.path):
+            part = self._installations.without_files(part)
+        self._parts.add(part)
+        self.add_needs(self._installations.needs_of(part, self.library_path))
 
-    def add(self, name: str, path: Path) -> None:
-        first = self.files.setdefault(name, path)
-        if isinstance(first, Path) and first != path and not first.samefile(path):
-            raise Refusal(f"the job needs two different files called {path.name}: {first} and {path}")
+    def _comes_anyway(self, path: str) -> bool:
+        return is_within(path, str(self._directory))
 
-    def add_binary(self, binary: Binary, *, needed: bool) -> None:
-        """What a program runs on. It is `needed` if the job is seen to run it, and not only to name it."""
-        for name, path in binary.libraries.items():
-            if needed:
-                self.add(f"lib/{name}", path)
-            else:
-                self._optional.setdefault(f"lib/{name}", path)
-        loaders = self._software.loaders
-        if self.whole and binary.libc and binary.loader not in loaders:
-            directory = f"glibc/{len(loaders)}"
-            files = glibc.glibc_files(binary.loader, binary.libc)
-            self.files |= {f"{directory}/{name}": path for name, path in files.items()}
-            loader = f"{directory}/{os.path.basename(binary.loader)}"
-            loaders[binary.loader] = Loader(path=loader, takes_argv0=glibc.takes_argv0(binary.loader))
+    def add_needs(self, libraries: Mapping[str, Loaded]) -> None:
+        for name, found in libraries.items():
+            part = self._installations.file(found.path)
+            if not self._comes_anyway(part.path):
+                self._libraries.setdefault(name, found.path)
+                self._parts.add(part)
 
-    def add_command(self, path: Path, names: list[str], *, on_path: bool) -> str:
-        """`names` are the paths by which the job may run it. Returns its name in the bundle."""
-        name = copy_name(path)
-        self.files[name] = path
-        if on_path:
-            self._optional.setdefault(f"bin/{os.path.basename(names[0])}", path)
-            names = [*names, f"{BUNDLE_PATH}/bin/{os.path.basename(names[0])}"]
-        self._software.aliases = dict.fromkeys(names, name) | self._software.aliases
-        return name
+    def add_file(self, path: Path) -> str:
+        """Returns its name in the bundle."""
+        part = self._installations.file(str(path))
+        self.add(part)
+        return COPIES + part.path
 
-    def add_python(self, python: Python, files: Mapping[str, Path | bytes]) -> None:
-        self.files |= files
-        self._optional = {f"lib/{name}": path for name, path in python.libraries.items()} | self._optional
-        names = map(copy_name, (python.executable, python.base_executable))
-        self._software.pythons = sorted({*self._software.pythons, *names})
-        self._software.env["PYTHONUSERBASE"] = f"{BUNDLE_PATH}/{copy_name(python.user_base)}"
+    def add_asked_for(self, path: Path) -> None:
+        if not os.access(path, os.R_OK):
+            raise Refusal(
+                f"{path}, which the job is to bring, {'cannot be read' if path.exists() else 'does not exist'}"
+            )
+        if not path.is_dir():
+            self.add_file(path)
+        elif part := self._installations.directory(str(path), float("inf")):
+            self.add(part)
+        else:
+            raise Refusal(f"{path} holds too many files to bring: name the directories in it that the job needs")
 
-    def finish(self, shell: Shell, env: Mapping[str, str]) -> dict[str, Path | bytes]:
-        """`env` is what the job sets itself."""
-        files = self._optional | self.files | {SETTINGS_FILE: shell.settings}
-        if self.whole:
-            software = self._software
-            for name in set(self.files).intersection(self._optional):
-                software.aliases.pop(f"{BUNDLE_PATH}/{name}", None)
-            for locale in sorted(set(glibc.locale_variables({**shell.env, **env}).values())):
-                files |= {f"locale/{name}": part for name, part in glibc.locale_files(locale, glibc.LOCALE_DIR).items()}
-            if "LOCPATH" not in env:
-                software.env["LOCPATH"] = f"{BUNDLE_PATH}/locale"
-            libraries = [(n, path) for n, path in files.items() if n.startswith("lib/") and isinstance(path, Path)]
-            software.fixed_rpaths = sorted(n for n, path in libraries if linkage(path).has_fixed_rpath)
-            files[SOFTWARE_FILE] = msgspec.json.encode(software, order="sorted")
-        return files
+    def add_binary(self, binary: Binary, *, is_program: bool) -> None:
+        """What it runs on. It `is_program` if the job is seen to run it, and not only to name it."""
+        self.add_needs(binary.libraries)
+        if self.scope.own_system and binary.libc and (loader := binary.own.linkage.loader):
+            self._loaders.setdefault(loader, binary.libc)
+        if self.scope.elsewhere:
+            self._add_installation(binary.own, is_program=is_program)
+            for library in binary.libraries.values() if is_program else ():
+                self._add_installation(library, is_program=False)
+
+    def _add_installation(self, binary: Loaded, *, is_program: bool) -> None:
+        if (binary.path, is_program) not in self._binaries:
+            self._binaries.add((binary.path, is_program))
+            self._add_all(self._installations.around(binary, is_program=is_program))
+            self._add_named(self._installations.mentions_in(binary.path), binary)
+
+    def add_named_in(self, text: str) -> None:
+        """For a script or a command line."""
+        if self.scope.elsewhere:
+            self._add_named(mentions.in_text(text, self._env), None)
+
+    def _add_named(self, named: mentions.Mentions, user: Loaded | None) -> None:
+        parts = self._installations.named_by(named, user, self._directory, self.library_path, self._env)
+        self._add_all(part for part in parts if not any(is_within(part.path, top) for top in self._left_to_sites))
+
+    def _add_all(self, parts: Iterable[Part]) -> None:
+        for part in parts:
+            self.add(part)
+
+    def finish(self) -> Contents:
+        locales: Iterable[str] = ()
+        if self.scope.elsewhere:
+            self._add_all(map(self._installations.file, glibc.time_zone_files(self._env)))
+            self._add_all(map(self._installations.way_to, searched_directories(self._env)))
+        if self.scope.own_system:
+            locales = glibc.locale_variables(self._env).values()
+        return Contents(
+            self.scope,
+            frozenset(self._parts),
+            frozenset(self._libraries.items()),
+            tuple(self._loaders.items()),
+            frozenset(locales),
+            self.stdin,
+        )
+
+
+def searched_directories(env: Mapping[str, str]) -> list[str]:
+    entries = (
+        entry for name in ("HOME", "PATH", "LD_LIBRARY_PATH", "PYTHONPATH") for entry in env.get(name, "").split(":")
+    )
+    return [entry for entry in entries if entry.startswith("/")]
+
+
+def files_of(contents: Contents, shell: Shell) -> Files:
+    files: Files = {SETTINGS_FILE: shell.settings(with_paths=contents.scope.own_system or not contents.scope.elsewhere)}
+    if contents.stdin:
+        files["stdin"] = contents.stdin
+    software = _merge(contents.parts)
+    software.libraries = dict(contents.libraries)
+    whole = set(software.whole)
+    for source in (source for part in contents.parts for source in part.sources):
+        if whole.isdisjoint(map(str, Path(source).parents)):
+            files[COPIES + source] = Path(source)
+    for path in (*software.left_behind, *software.links):
+        if not whole.isdisjoint(map(str, Path(path).parents)):
+            files[COPIES + path] = b""
+    for number, (loader, libc) in enumerate(contents.loaders):
+        files |= {f"glibc/{number}/{name}": path for name, path in glibc.glibc_files(loader, libc).items()}
+        software.loaders[loader] = f"glibc/{number}/{os.path.basename(loader)}"
+    for locale in sorted(contents.locales):
+        files |= {f"locale/{name}": part for name, part in glibc.locale_files(locale, glibc.locale_dirs()).items()}
+    if contents.scope.own_system:
+        software.env["LOCPATH"] = f"{BUNDLE_PATH}/locale"
+    return files | {SOFTWARE_FILE: encode_software(software)}
+
+
+def _merge(parts: Iterable[Part]) -> Software:
+    parts = list(parts)
+    sources = {source for part in parts for source in part.sources}
+    whole = {path for part in parts for path in part.whole}
+    return Software(
+        version=SOFTWARE_VERSION,
+        links={path: text for part in parts for path, text in part.links.items()},
+        whole=sorted(path for path in whole if whole.isdisjoint(map(str, Path(path).parents))),
+        left_behind=sorted({path for part in parts for path in part.left_behind} - sources),
+        listable=sorted({path for part in parts for path in part.listable}),
+    )
+
+
+def identify(files: Files) -> str:
+    """The same for a submission and its repeat, whatever has changed in the directories that were surveyed."""
+    digest = blake3()
+    for name, source in sorted(files.items()):
+        content = source if isinstance(source, bytes) else b"%d %d" % _size_and_time(source)
+        digest.update(b"%b\0%d\0%b" % (os.fsencode(name), len(content), content))
+    return digest.hexdigest(16)
+
+
+def _size_and_time(path: Path) -> tuple[int, int]:
+    status = path.stat()
+    return (0, 0) if path.is_dir() else (status.st_size, status.st_mtime_ns)
+
+
+def survey_for(contents: Iterable[Contents], inputs: Iterable[Path]) -> Files:
+    """One for all members of an array."""
+    parts = {part for each in contents if each.scope.elsewhere for part in each.parts}
+    if not parts:
+        return {}
+    searched = {part.path if os.path.isdir(part.path) else os.path.dirname(part.path) for part in parts}
+    return {SURVEY_FILE: survey(set(inputs), searched, {path for part in parts for path in part.whole})}

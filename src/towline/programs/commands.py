@@ -1,6 +1,5 @@
 """The commands and interpreters that a job names. They travel, since a site's may be of other versions."""
 
-import contextlib
 import os
 import re
 import stat
@@ -12,7 +11,6 @@ from towline.programs.bundle import Bundle
 from towline.programs.machine import Machine
 from towline.programs.python import Python
 from towline.protocol.base import Refusal
-from towline.protocol.software import WORK_PATH
 
 MAX_SCRIPT_BYTES = 1 << 20
 _PYTHON = re.compile(r"python(3[\d.]*)?")
@@ -56,7 +54,7 @@ class Commands:
 
     def add_words(self, words: set[str]) -> None:
         for word in sorted(words):
-            if word.endswith("bin/activate"):  # it names its own directory by a path that no site has
+            if word.endswith("bin/activate"):
                 for name in ("python", "python3"):
                     self._add(name, (self._directory / word).with_name(name))
         for word in sorted(words):
@@ -76,24 +74,21 @@ class Commands:
         return self._carried.get(word)
 
     def _carry(self, word: str, path: Path) -> str | None:
-        real = path.parent.resolve() / path.name
-        names = [str(path), str(real)]
-        if is_input := path.is_relative_to(self._directory):
-            names.append(str(WORK_PATH / path.relative_to(self._directory)))
+        is_input = path.is_relative_to(self._directory) and "/" in word
         if _PYTHON.fullmatch(path.name):
-            real = self._add_python(path)
-        elif (is_input and "/" in word) or _OF_THE_SITE.fullmatch(path.name) or not self._add_needs(path):
+            self._add_python(path)
+        elif is_input or _OF_THE_SITE.fullmatch(path.name) or not self._add_needs(path):
             return None
-        return self._bundle.add_command(real, names, on_path="/" not in word)
+        return self._bundle.add_file(path)
 
-    def _add_python(self, path: Path) -> Path:
-        python = self._machine.python(path, self._directory, self._env)
+    def _add_python(self, path: Path) -> None:
+        python = self._machine.python(path, self._env)
         if python not in self.pythons:
             self.pythons.append(python)
-            binary = self._machine.binary(python.base_executable, self._directory, self._env)
-            self._bundle.add_binary(binary, needed=False)
-            self._bundle.add_python(python, python.files(self._directory))
-        return python.executable
+            for part in python.parts:
+                self._bundle.add(part)
+            binary = self._machine.binary(python.base_executable, self._bundle.library_path)
+            self._bundle.add_binary(binary, is_program=False)
 
     def _add_needs(self, path: Path) -> bool:
         """False if the command cannot travel."""
@@ -106,20 +101,15 @@ class Commands:
                 return False
             self.add_interpreter(text)
             self.add_script(text, is_python=False)
+            self._bundle.add_named_in(text)
             return True
         try:
-            self._bundle.add_binary(self._machine.binary(path, self._directory, self._env), needed=False)
+            self._bundle.add_binary(self._machine.binary(path, self._bundle.library_path), is_program=False)
         except Refusal as refusal:
             if refusal.code == "open_mpi":
                 raise
             return False
         return True
-
-    def add_unnamed(self, files: Iterable[Path]) -> None:
-        """What the input directory's other binaries need: a script may build their names."""
-        for path in files:
-            with contextlib.suppress(Refusal, OSError):
-                self._bundle.add_binary(self._machine.binary(path, self._directory, self._env), needed=False)
 
 
 def _quoted(line: str) -> list[str]:

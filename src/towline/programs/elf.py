@@ -1,58 +1,89 @@
 """What a binary needs, and whether Towline can run it."""
 
+import contextlib
 import os
 import re
-import subprocess
+from collections import deque
 from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
-from towline.host.elf import Linkage, read_linkage
+from elftools.elf.enums import ENUM_E_MACHINE
+
+from towline.host.elf import GLIBC, X86_64, Linkage, Loaded, read_linkage, system_places
 from towline.protocol.base import Refusal
 
-# glibc travels whole or not at all (glibc.py), and Towline brings the MPI.
-GLIBC = re.compile(r"ld-linux.*|lib(c|m|mvec|dl|rt|pthread|util|resolv|anl|nss_\w+)\.so\.\d+")
-MPICH = re.compile(r"lib(mpi|mpich)\.so\.12")
+MPICH = re.compile(r"lib(mpi|mpich)\.so\.12")  # Towline brings it
 OPEN_MPI = re.compile(r"lib(mpi\.so\.[2-9]\d|mpi_mpifh\..*|mpi_usempi.*|open-pal\..*)")
-_LDD_LINE = re.compile(r"^\s*(\S+) => (/.*) \(0x", re.MULTILINE)
-_FILES_PER_LDD = 32
+LIBRARY_NAME = re.compile(r".*\.so(\.[\d.]+)?")
 
 
-@dataclass(frozen=True)
+@dataclass
 class Binary:
-    uses_mpi: bool
-    libraries: dict[str, Path]  # those that must travel, by the name under which they are asked for
-    loader: str
-    libc: Path | None
+    """A program or a library, with all that the loader would load for it."""
+
+    own: Loaded
+    libraries: dict[str, Loaded] = field(default_factory=dict)  # by the name that is asked for; not glibc's or MPI's
+    missing: list[str] = field(default_factory=list)
+    libc: Path | None = None
+    uses_mpi: bool = False
+
+    @property
+    def uses_open_mpi(self) -> bool:
+        return any(map(OPEN_MPI.fullmatch, (*self.libraries, *self.missing)))
 
 
-def examine(path: Path, directory: Path, env: Mapping[str, str]) -> Binary:
-    """Libraries are looked up as they would be in `directory` with `env`. Raises Refusal with the remedy."""
+def examine(path: Path, library_path: Sequence[str]) -> Binary:
+    """Raises Refusal, with the remedy, for a program that could not start."""
     own = linkage(path)
-    if own.machine != "EM_X86_64":
-        raise Refusal(f"{path} is built for {own.machine.removeprefix('EM_')}; Towline runs x86-64 programs only")
+    if own.machine != X86_64:
+        name = next((name for name, number in ENUM_E_MACHINE.items() if number == own.machine), "another processor")
+        raise Refusal(f"{path} is built for {name.removeprefix('EM_')}; Towline runs x86-64 programs only")
     if not own.loader:
+        if own.is_library:
+            raise Refusal(f"{path} is a library, not a program: name the program that loads it")
         raise Refusal(
             f"{path} is statically linked, so Towline cannot supply its MPI or take its image. "
             "Link it dynamically: drop -static"
         )
-    needed, found = list(own.needed), locate([path], directory, env)
-    if any(map(OPEN_MPI.fullmatch, (*needed, *found))):
+    binary = follow_needs(Loaded(str(path), own), library_path)
+    if binary.uses_open_mpi:
         raise open_mpi_refusal(path)
-    uses_mpi, libraries = False, dict[str, Path]()
-    while needed:
-        name = needed.pop()
-        if MPICH.fullmatch(name):
-            uses_mpi = True
-        elif name not in libraries and not GLIBC.fullmatch(name):
-            if "/" in name:
-                raise Refusal(f"{path} names the library {name} by its path, so it cannot travel: link it with -l")
-            if name not in found:
-                raise Refusal(f"{path} needs {name}, which is not found. Load its module, or set LD_LIBRARY_PATH")
-            libraries[name] = directory / found[name]
-            needed += linkage(libraries[name]).needed
-    return Binary(uses_mpi, libraries, own.loader, Path(found["libc.so.6"]) if "libc.so.6" in found else None)
+    for name in (*binary.libraries, *binary.missing):
+        if "/" in name:
+            raise Refusal(f"{path} names the library {name} by its path, so it cannot travel: link it with -l")
+    for name in binary.missing:
+        raise Refusal(f"{path} needs {name}, which is not found. Load its module, or set LD_LIBRARY_PATH")
+    return binary
+
+
+def follow_needs(first: Loaded, library_path: Sequence[str]) -> Binary:
+    """In the loader's order. `ldd` would not do: it shows only the first name of a library that has two."""
+    binary, waiting = Binary(first), deque([first])
+    while waiting:
+        user = waiting.popleft()
+        for name in user.linkage.needed:
+            if MPICH.fullmatch(name):
+                binary.uses_mpi = True
+            elif GLIBC.fullmatch(name):
+                if name == "libc.so.6" and not binary.libc and (libc := find_library(name, user, library_path)):
+                    binary.libc = Path(libc.path)
+            elif name not in binary.libraries and name not in binary.missing:
+                if found := find_library(name, user, library_path):
+                    binary.libraries[name] = found
+                    waiting.append(found)
+                else:
+                    binary.missing.append(name)
+    return binary
+
+
+def find_library(name: str, user: Loaded, library_path: Sequence[str]) -> Loaded | None:
+    directories = filter(os.path.isabs, user.search_path(library_path))
+    for path in (*(os.path.join(directory, name) for directory in directories), *system_places(name)):
+        with contextlib.suppress(OSError, ValueError):
+            if (found := read_linkage(path)).machine == X86_64:
+                return Loaded(path, found, user)
+    return None
 
 
 def open_mpi_refusal(path: Path) -> Refusal:
@@ -70,20 +101,7 @@ def linkage(path: Path) -> Linkage:
         raise Refusal(f"{path} is damaged or cut short: {error}") from None
 
 
-def library_path(directory: Path, env: Mapping[str, str]) -> str:
+def library_path(directory: Path, env: Mapping[str, str]) -> tuple[str, ...]:
     """The job's LD_LIBRARY_PATH and then the submitter's, as they read in `directory`."""
     search = [env.get("LD_LIBRARY_PATH", ""), os.environ.get("LD_LIBRARY_PATH", "")]
-    return ":".join(str(directory / entry) for text in search for entry in text.split(":") if entry)
-
-
-def locate(files: Sequence[Path], directory: Path, env: Mapping[str, str]) -> dict[str, str]:
-    """Where each library is that these files need, directly or not."""
-    ldd_env = {**os.environ, "LD_LIBRARY_PATH": library_path(directory, env)}
-
-    def listing(start: int) -> bytes:
-        command = ["ldd", *map(str, files[start : start + _FILES_PER_LDD])]
-        return subprocess.run(command, env=ldd_env, capture_output=True, check=False).stdout
-
-    with ThreadPoolExecutor() as threads:
-        listings = threads.map(listing, range(0, len(files), _FILES_PER_LDD))
-        return dict(_LDD_LINE.findall(os.fsdecode(b"".join(listings))))
+    return tuple(str(directory / entry) for text in search for entry in text.split(":") if entry)

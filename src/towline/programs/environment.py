@@ -32,9 +32,10 @@ _OF_THIS_MACHINE = re.compile(
     # The launcher, MPI and the network, for which Towline stands in
     r"|(PMI|PMIX|HYDRA|HYDI|FI|UCX|PSM[23]?|HWLOC|MPIR|MPICH|I_MPI|OMPI|OPAL|PRTE|TOWLINE)_\w+|MPI_LOCAL\w+"
     # The loader and the C library
-    r"|(LD|GLIBC)_\w+|LOCPATH|GCONV_PATH"
-    r"|PATH|HOME|USER|LOGNAME|SHELL|PYTHON(PATH|HOME|USERBASE)"
+    r"|LD_(?!LIBRARY_PATH$)\w+|GLIBC_\w+|LOCPATH|GCONV_PATH"
 )
+# These lead to this machine's commands and Python, so they stay behind if the job is to use a site's.
+_PATHS = re.compile(r"(LD_LIBRARY_)?PATH|HOME|USER|LOGNAME|SHELL|PYTHON(PATH|HOME|USERBASE)|VIRTUAL_ENV|_*CONDA_\w+")
 _SECRET_NAME = re.compile(
     r"SECRET|PASS(WORD|WD|PHRASE)|CREDENTIAL|TOKEN(?!IZE)|(API|ACCESS|PRIVATE)KEY|^AWS_"
     r"|(^|_)(KEY|AUTH|AUTHORIZATION|COOKIE|WEBHOOK|JWT|BEARER)($|_)|_(PASS|PWD?|PAT|DSN)$|^(BW|OP)_SESSION",
@@ -78,14 +79,15 @@ class Shell:
         self.secrets = frozenset(name for name, value in portable.items() if looks_secret(name, value))
         self.env = {name: value for name, value in portable.items() if name not in self.secrets}
         self.tuning = {name: v for name, v in sorted(self.env.items()) if _TUNING.fullmatch(name) and v.isprintable()}
+        self.umask = _umask()
 
-    @functools.cached_property
-    def settings(self) -> bytes:
+    def settings(self, *, with_paths: bool) -> bytes:
         """The content of a bundle's SETTINGS_FILE."""
+        names = sorted(name for name in self.env if with_paths or not _PATHS.fullmatch(name))
         settings = ProcessSettings(
             version=SETTINGS_VERSION,
-            env={os.fsencode(name): os.fsencode(value) for name, value in sorted(self.env.items())},
-            umask=_umask(),
+            env={os.fsencode(name): os.fsencode(self.env[name]) for name in names},
+            umask=self.umask,
             soft_limits={limit: resource.getrlimit(limit)[0] for limit in _LIMITS},
         )
         return msgspec.msgpack.encode(settings)

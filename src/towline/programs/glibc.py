@@ -1,4 +1,4 @@
-"""The parts of this machine's C library that travel: the loader, the libraries that must match it, and locales."""
+"""The parts of this machine's C library that travel: the loader, the libraries beside it, locales and the time zone."""
 
 import functools
 import os
@@ -7,10 +7,10 @@ import struct
 from collections.abc import Mapping
 from pathlib import Path
 
-from towline.programs.elf import GLIBC
+from towline.host.elf import GLIBC
 from towline.protocol.base import Refusal
 
-LOCALE_DIR = Path("/usr/lib/locale")
+_LOCALE_DIR, _ZONE_DIR = "/usr/lib/locale", "/usr/share/zoneinfo"
 _LOCALE_VARIABLE = re.compile(r"LANG|LC_[A-Z]+")
 # In the archive's order. The seventh entry stands for LC_ALL.
 _CATEGORIES = (
@@ -27,9 +27,14 @@ def glibc_files(loader: str, libc: Path) -> dict[str, Path]:
     return files | {os.path.basename(loader): Path(loader)}
 
 
-@functools.cache
-def takes_argv0(loader: str) -> bool:
-    return b"--argv0" in Path(loader).read_bytes()
+def time_zone_files(env: Mapping[str, str]) -> list[str]:
+    zones = filter(None, [env.get("TZ", "").removeprefix(":")])
+    paths = [os.path.join(env.get("TZDIR", _ZONE_DIR), zone) for zone in zones]
+    return ["/etc/localtime", "/etc/timezone", *filter(os.path.isfile, paths)]
+
+
+def locale_dirs() -> tuple[Path, ...]:
+    return tuple(Path(entry) for entry in (*os.environ.get("LOCPATH", "").split(":"), _LOCALE_DIR) if entry)
 
 
 def locale_variables(env: Mapping[str, str]) -> dict[str, str]:
@@ -37,15 +42,15 @@ def locale_variables(env: Mapping[str, str]) -> dict[str, str]:
 
 
 @functools.cache
-def locale_files(name: str, directory: Path) -> dict[str, Path | bytes]:
+def locale_files(name: str, directories: tuple[Path, ...]) -> dict[str, Path | bytes]:
     """By their paths below a directory on LOCPATH. A locale that is not installed has none, and acts as C."""
     normal = re.sub(r"(?<=\.)[^@]+", lambda charset: re.sub(r"\W|_", "", charset[0]).lower(), name)
     if not re.fullmatch(r"\w[\w.@-]*", name):
         return {}
-    for each in (name, normal):
-        if (directory / each).is_dir():
-            return {each: directory / each}
-    archive = directory / "locale-archive"
+    for path in (directory / each for directory in directories for each in (name, normal)):
+        if path.is_dir():
+            return {path.name: path}
+    archive = directories[-1] / "locale-archive"
     parts = _from_archive(archive.read_bytes(), normal) if archive.exists() else {}
     return {f"{normal}/{category}": data for category, data in parts.items()}
 

@@ -13,7 +13,7 @@ if __name__ == "__main__":
         "base_prefix": sys.base_prefix,
         "base_executable": getattr(sys, "_base_executable", sys.executable),
         "stdlib": os.path.dirname(os.__file__),
-        "user_base": site.getuserbase(),
+        "package_dirs": [*site.getsitepackages(), *[site.getusersitepackages()] * bool(site.ENABLE_USER_SITE)],
         "path": sys.path[not getattr(sys.flags, "safe_path", False) :],
         "editable": [path for module in editable for path in getattr(module, "MAPPING", {}).values()],
     }

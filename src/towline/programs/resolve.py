@@ -1,5 +1,6 @@
 """Turns the commands of a job into programs, and gathers the files that must travel with them."""
 
+import contextlib
 import os
 import re
 from collections.abc import Mapping, Sequence
@@ -8,8 +9,9 @@ from pathlib import Path
 from towline.host.elf import is_elf
 from towline.programs.bundle import Bundle
 from towline.programs.commands import Commands, read_script, words_in
-from towline.programs.elf import open_mpi_refusal
+from towline.programs.elf import linkage, open_mpi_refusal
 from towline.programs.machine import Machine
+from towline.programs.python import modules_in
 from towline.programs.vendor import suits_any_vendor
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import Program
@@ -19,6 +21,12 @@ _INTERPRETER = re.compile(r"(python|pypy|perl|ruby|julia|Rscript|bash|dash|sh|zs
 _SYSTEM_DIRS = (Path("/bin"), Path("/usr/bin"))
 _LAUNCHERS = r"(?:mpiexec|mpirun|srun|aprun)(?:\.\w+)?"
 _LAUNCH_LINE = re.compile(rf"^[ \t]*(?:exec +|time +)?(?:[^\s#=]*/)?({_LAUNCHERS})[ \t]", re.MULTILINE)
+_MODULE_LINE = re.compile(
+    r"(?:^|[;&|]|\bthen|\bdo)[ \t]*(module +(?:load|add|swap|switch|restore)|ml) +[\w.]", re.MULTILINE
+)
+_SETS_UP_MODULES = re.compile(
+    r"\A#!.* (-l|--login)\b|(\.|\bsource) +\S*(profile|modules\.sh|lmod\S*|/init/\w+)\b|\bmodule *\(\)"
+)
 _IMPORT = re.compile(r"^[ \t]*(?:import|from)[ \t]+(.+)", re.MULTILINE)
 
 
@@ -27,7 +35,7 @@ class Resolver:
 
     def __init__(self, directory: Path, env: Mapping[str, str], machine: Machine, bundle: Bundle) -> None:
         self._directory, self._env, self._machine, self._bundle = directory.resolve(), env, machine, bundle
-        self._commands = Commands(self._directory, env, machine, bundle) if bundle.whole else None
+        self._commands = Commands(self._directory, env, machine, bundle) if bundle.scope.own_system else None
         self._modules: set[str] = set()  # that its scripts and arguments may import
         self.code: set[Path] = set()  # the binaries and scripts that the job is seen to run
         self._libraries: set[Path] = set()
@@ -45,7 +53,9 @@ class Resolver:
                 uses_mpi = self._add_binary(path, travels=inside or path.parent not in _SYSTEM_DIRS)
             else:
                 uses_mpi = self._add_script(path, must_name_interpreter=True)
-            if not uses_mpi:
+            if uses_mpi:
+                self._bundle.add_named_in("\n".join(argv[1:]))
+            else:
                 self.add_command_line(argv[1:], is_python=path.name.startswith("python"))
         except OSError as error:
             raise Refusal(f"cannot read {error.filename}: {error.strerror}") from None
@@ -56,11 +66,11 @@ class Resolver:
             if name := self._commands and self._commands.add(executable):
                 return Program(ranks=ranks, argv=list(argv), executable=name, source="bundle")
             return Program(ranks=ranks, argv=list(argv), executable=executable, source="site")
-        self._bundle.add(f"bin/{path.name}", path)
-        return Program(ranks=ranks, argv=list(argv), executable=f"bin/{path.name}", source="bundle")
+        return Program(ranks=ranks, argv=list(argv), executable=self._bundle.add_file(path), source="bundle")
 
     def add_command_line(self, texts: Sequence[str], *, is_python: bool = False) -> None:
         """Takes in what these arguments or shell commands name."""
+        self._refuse_modules("\n".join(texts), "the job's command")
         self._add_mentioned(texts)
         self._modules |= _first_names(texts)
         if self._commands:
@@ -74,27 +84,47 @@ class Resolver:
         return suits_any_vendor(self._started, self._libraries)
 
     def finish(self) -> None:
+        for path in self._machine.binaries_in(self._directory) if self._bundle.scope.elsewhere else ():
+            with contextlib.suppress(Refusal, OSError):  # a script may build its name, or never use it
+                if linkage(path).is_library:
+                    self._bundle.add_file(path)
+                else:
+                    self._bundle.add_binary(self._machine.binary(path, self._bundle.library_path), is_program=False)
         if self._commands:
             self._commands.add("/bin/sh")  # for `system`, `popen` and the steps
-            self._commands.add_unnamed(self._machine.binaries_in(self._directory))
             for python in self._commands.pythons:
-                if "mpi4py" in self._modules and (module := python.open_mpi_module()):
-                    raise open_mpi_refusal(module)
+                if "mpi4py" in self._modules and python.open_mpi_module:
+                    raise open_mpi_refusal(python.open_mpi_module)
 
     def _add_mentioned(self, texts: Sequence[str]) -> None:
-        """Takes in the input directory's binaries and scripts that these arguments or script lines name."""
+        """Takes in the files that these arguments or script lines name, and what those that can run need."""
+        self._bundle.add_named_in("\n".join(texts))
         words = words_in(texts)
-        words |= {word.partition("/")[2] for word in words}  # as in $PWD/model
-        for word in sorted(words):
-            path = self._directory / word.lstrip("/")
-            if not os.path.isfile(path) or path.resolve() in self.code:
-                continue
-            if _INTERPRETER.fullmatch(path.name):
+        paths = {self._directory / word.lstrip("/") for word in words | {word.partition("/")[2] for word in words}}
+        if self._bundle.scope.elsewhere:
+            paths |= {Path(word) for word in words if word.startswith("/") and word.endswith(".py")}
+        for path in sorted(paths):  # also as in $PWD/model
+            if not os.path.isfile(path) or path.resolve() in self.code or _INTERPRETER.fullmatch(path.name):
                 continue
             if os.access(path, os.X_OK) and is_elf(path):
-                self._add_binary(path, travels=True)
+                if linkage(path).is_library:
+                    self._bundle.add_file(path)
+                else:
+                    self._add_binary(path, travels=True)
             elif path.suffix in (".sh", ".py") or os.access(path, os.X_OK):
                 self._add_script(path, must_name_interpreter=False)
+
+    def _refuse_modules(self, text: str, what: str) -> None:
+        """`module` is a shell function. It works here, in bash, if this shell has exported it."""
+        works_here = "BASH_FUNC_module%%" in os.environ and "bash" in text.partition("\n")[0]
+        if (works_here and not self._bundle.scope.elsewhere) or _SETS_UP_MODULES.search(text):
+            return
+        code = "\n".join(line for line in text.splitlines() if not line.lstrip().startswith("#"))
+        if (found := _MODULE_LINE.search(code)) and not self._machine.which(found[1].split()[0]):
+            raise Refusal(
+                f"{what} calls `{found[1]}`, which no rank's shell will know. Load the modules before you submit, and "
+                "drop that line: your environment, and the software that it names, go with the job"
+            )
 
     def _find(self, name: str) -> tuple[Path, bool]:
         path = Path(os.path.normpath(self._directory / name))
@@ -111,11 +141,11 @@ class Resolver:
         return path, path.is_relative_to(self._directory) and not _INTERPRETER.fullmatch(path.name)
 
     def _add_binary(self, path: Path, *, travels: bool) -> bool:
-        binary = self._machine.binary(path, self._directory, self._env)
+        binary = self._machine.binary(path, self._bundle.library_path)
         if travels or binary.uses_mpi:
             self.code.add(path.resolve())
-            self._libraries.update(binary.libraries.values())
-            self._bundle.add_binary(binary, needed=True)
+            self._libraries.update(Path(library.path) for library in binary.libraries.values())
+            self._bundle.add_binary(binary, is_program=True)
         return binary.uses_mpi
 
     def _add_script(self, path: Path, *, must_name_interpreter: bool) -> bool:
@@ -133,6 +163,10 @@ class Resolver:
                 f"{path}, line {line}, calls {launch[1]}, but every rank runs this script. Either call the program "
                 f"directly there, or run the script yourself with `towline run` in the place of {launch[1]}"
             )
+        if path.suffix != ".py":
+            self._refuse_modules(text, str(path))
+        elif self._bundle.scope.elsewhere and not path.resolve().is_relative_to(self._directory):
+            self._bundle.add(modules_in(str(path.resolve().parent), self._machine.installations))
         self._add_mentioned([line for line in text.splitlines() if not line.lstrip().startswith("#")])
         self._modules |= _first_names(_IMPORT.findall(text))
         if self._commands:

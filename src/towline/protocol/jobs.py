@@ -35,6 +35,7 @@ class JobSpec(Record):
     programs: list[Program]
     inputs: Digest  # a tree: the working directory at the start
     bundle: Digest | None = None  # a tree: the programs and libraries that travel with the job (software.py)
+    software_id: str = ""  # stands for the bundle, less what differs between a submission and its repeat
     input_path: str = ""  # where the inputs were on the submitter's machine
     name: str = ""
     member: int | None = None

@@ -1,32 +1,98 @@
-"""The submitter's software in a job's bundle, which the job's processes run on in the place of a site's.
+"""What a job brings from the submitter's machine, besides its input directory: the layout of its bundle.
 
-    bin/NAME     programs that are found on PATH        lib/NAME      their libraries
-    glibc/N/     a loader with its C library            locale/NAME   the submitter's locales
-    root/PATH    what the submitter had at /PATH        software.json a `Software`
+    root/PATH       what the submitter had at /PATH. The job's processes find it at that path.
+    glibc/N/        a loader with its C library        locale/NAME      the submitter's locales
+    software.json   a `Software`                       survey.msgpack   a `Survey`
+    stdin           input for rank 0                   settings.msgpack see settings.py
 
-A bundle without `software.json` has only the job's programs and their libraries.
+The first release wrote bin/NAME and lib/NAME, and a `FirstSoftware` if the job brought its own glibc.
 """
 
-from towline.protocol.base import Record
+import json
+import os
+import re
 
-SOFTWARE_VERSION = 1
+import msgspec
+from blake3 import blake3
+
+from towline.protocol.base import Record, Refusal
+
+SOFTWARE_VERSION = 2
 SOFTWARE_FILE = "software.json"
+SURVEY_FILE = "survey.msgpack"
+COPIES = "root"
+NAME_HASH_BYTES = 8
 
 # As every process of a job sees them, on every node.
 BUNDLE_PATH = "/dev/fd/1023/root-bundle"
+RUN_PATH = "/proc/self/fd/1023"
 JOB_PATH = "/dev/fd/800"
-WORK_PATH = f"{JOB_PATH}/work"
+
+# What an operating system installs. Every machine has its own, and no two are alike.
+SYSTEM_PATH = re.compile(r"/(usr|s?bin|lib\w*|etc|var|run)(/|$)")
+# Never brought unasked.
+SECRET_PATH = re.compile(
+    r"/\.(ssh|aws|azure|gnupg|kube|docker|globus|towline|netrc|pgpass|git-credentials|env|cdsapirc|s3cfg|\w*_history)(/|$)"
+    r"|/\.config/(gcloud|gh|rclone)(/|$)|/keyrings(/|$)|/id_(rsa|dsa|ecdsa|ed25519)$|/(krb5cc|x509up)_[^/]*$"
+)
 
 
-class Loader(Record):
+class Software(Record):
+    """Paths are the submitter's, and hold no links unless they end in one."""
+
+    version: int
+    loaders: dict[str, str] = {}  # paths in the bundle, by the path under which programs ask for them
+    env: dict[str, str] = {}  # only for processes that run on those loaders
+    links: dict[str, str] = {}  # their text. Links that stay inside a whole directory are entries of the tree instead
+    whole: list[str] = []  # nothing else lay at or below these paths than what was brought, or is `left_behind`
+    left_behind: list[str] = []  # the tree has an empty file in the place of each
+    listable: list[str] = []  # directories that came in part, and whose listing need show no more than that
+    libraries: dict[str, str] = {}  # where the job's libraries were found, by name
+
+
+class Listing(msgspec.Struct, array_like=True):
+    """The hashes of the names in one directory, end to end."""
+
+    directories: bytes
+    inodes: list[int]  # of those directories. A node that finds the same number is on the same file system
+    others: bytes
+
+
+class Survey(Record):
+    """What else the submitter had near the job. It tells a file that was not brought from one that did not exist."""
+
+    listings: dict[bytes, Listing]  # by the hash of each directory's path
+
+
+def name_hash(name: str) -> bytes:
+    return blake3(os.fsencode(name)).digest(NAME_HASH_BYTES)
+
+
+class FirstLoader(Record):
     path: str  # in the bundle, beside its C library
     takes_argv0: bool  # from glibc 2.33
 
 
-class Software(Record):
+class FirstSoftware(Record):
+    """Version 1."""
+
     version: int
-    loaders: dict[str, Loader]  # by the path under which programs ask for it
+    loaders: dict[str, FirstLoader]  # by the path under which programs ask for it
     aliases: dict[str, str]  # a path that a process may run, and the file of the bundle that runs in its place
     pythons: list[str]  # files of the bundle that must be told their own path, to find their modules
     fixed_rpaths: list[str]  # libraries of the bundle that would search a site's directories first
     env: dict[str, str]  # only for processes that run on this software
+
+
+def encode_software(software: Software) -> bytes:
+    """With the standard library, which keeps file names that are not UTF-8."""
+    return json.dumps(msgspec.structs.asdict(software), sort_keys=True).encode()
+
+
+def decode_software(data: bytes) -> Software | FirstSoftware:
+    record = json.loads(data)
+    if record["version"] == 1:
+        return msgspec.convert(record, FirstSoftware)
+    if record["version"] != SOFTWARE_VERSION:
+        raise Refusal(f"the job's software has version {record['version']}; this Towline reads {SOFTWARE_VERSION}")
+    return Software(**record)

@@ -1,7 +1,6 @@
 /* The input is the proxy's answer to an exec. */
 #include "harness.h"
-typeof(readlink) shim_readlink;
-#define readlink shim_readlink
+#include "image/questions.c"
 #include "image/software.c"
 
 static const char *reply;
@@ -11,9 +10,14 @@ void *find_hidden(struct hidden_function *function) { abort(); }
 const char *variable(char *const *env, const char *prefix) { return "lib"; }
 size_t room_for_pins(char *const *env) { return 1; }
 char *const *with_pins(char *const *env, void *room) { return env; }
+const char *shim_program(void) { return ""; }
 int shim_active(void) { return 1; }
 void shim_enter(void) {}
 void shim_leave(void) {}
+void shim_on_restore(void (*hook)(void)) {}
+void set_up_identity(int argc, char **argv, char **env) {}
+void set_up_submitters_paths(void) {}
+void set_up_dlopen(const char *library_path) {}
 
 static size_t total_bytes(char **list) { return *list ? strlen(*list) + total_bytes(list + 1) : 0; }
 
@@ -26,7 +30,8 @@ static long pretend(long number, long a, long b, long c, long d, long e, long f)
 }
 
 int LLVMFuzzerTestOneInput(const char *data, size_t size) {
-    reply = data, reply_bytes = size;
-    shim_execute("./a", (char *[]){"a", "b", 0}, (char *[]){"A=1", "B=2", "A=3", 0});
+    reply = data;
+    reply_bytes = size;
+    shim_execute("./a", "./a", (char *[]){"a", "b", 0}, (char *[]){"A=1", "B=2", "A=3", 0});
     return 0;
 }

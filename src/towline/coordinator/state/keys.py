@@ -8,7 +8,7 @@ from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec
 
 _MOST_NAMED = 5
-_WORDS = {"inputs": "input files", "bundle": "program or libraries", "input_path": "input directory"}
+_WORDS = {"inputs": "input files", "software_id": "program, libraries or environment", "input_path": "input directory"}
 
 
 def require_repeat(specs: Sequence[JobSpec], earlier: Sequence[JobSpec | None], owner: str, *, fully: bool) -> None:
@@ -33,6 +33,7 @@ def _in_detail(spec: JobSpec, old: JobSpec) -> list[str]:
     if spec == old:
         return []
     names = [field.name for field in fields(JobSpec) if getattr(spec, field.name) != getattr(old, field.name)]
+    names = [name for name in names if name != "bundle"]  # it lists the submitter's directories, which keep changing
     variables = sorted({name for name, _ in spec.env.items() ^ old.env.items()})
     return [
         *(f"the {_WORDS[name]}" if name in _WORDS else f"`{name}`" for name in names if name != "env"),

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 from pathlib import Path
 
 from towline.pilot.files.changes import Semaphore
@@ -25,6 +26,7 @@ class Outside:
         self._fail, self._exchange, self._root = context.fail, exchange, bytes(root) + b"/"
         writable = [str(context.run_dir), *context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":")]
         self._writable = tuple(os.fsencode(os.path.realpath(path)).rstrip(b"/") + b"/" for path in writable if path)
+        self._copies = re.compile(rb"^%b/bundle-\w+/root(?=/)" % re.escape(bytes(context.cache_dir.resolve())))
         self._semaphores: dict[bytes, int] = {}  # the node that made each
 
     def is_inside(self, real_path: bytes) -> bool:
@@ -36,6 +38,7 @@ class Outside:
             real_path = b"../" + real_path.removeprefix(self._root)
         elif self._allows(real_path):
             return 0
+        real_path = self._copies.sub(b"", real_path)
         is_cache = real_path.startswith(b"/var/cache/") or _CACHES.intersection(real_path.split(b"/"))
         if certain and not is_cache:  # a cache's owner does without it
             self._fail(

@@ -15,17 +15,16 @@ from towline.host.native import NATIVE_DIR
 from towline.pilot.fabric.environment import library_dirs
 from towline.pilot.image.layout import RUN_DIR
 from towline.pilot.image.records import CannotRestore, Place
+from towline.pilot.software.view import JobFiles
 
 _OUR_LIBRARIES = (f"{RUN_DIR}/native", f"{RUN_DIR}/lib")
 _MAX_PINS_BYTES = 4000
 
 
-class LazyFiles(Protocol):
+class LazyFiles(JobFiles, Protocol):
     """The owner of a root whose files may have lost their names, or may not have their contents on this node yet."""
 
     def locate(self, device: int, inode: int, /) -> Path | None: ...
-
-    async def materialize(self, path: Path, /) -> None: ...
 
 
 def _below(path: bytes, directory: bytes) -> bytes | None:

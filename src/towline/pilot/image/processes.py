@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -37,7 +37,7 @@ from towline.pilot.image.refusals import Patience
 from towline.pilot.image.restore import Restoration, read_images
 from towline.pilot.image.tasks import to_the_end
 from towline.pilot.parts import CannotCut, Frozen, NodeContext, RankSetup, Stdio
-from towline.pilot.software import Starter, read_software
+from towline.pilot.software import JobSoftware
 from towline.protocol.base import Digest
 
 _THREADS = 64  # they mostly wait for a rank
@@ -70,6 +70,14 @@ def _identities(stdio: Stdio) -> list[Identity]:
     return [identity(os.fstat(fd)) for fd in _fds(stdio)]
 
 
+def _names_in_bundle(images: Iterable[RankImage]) -> Iterator[bytes]:
+    for image in images:
+        states = [process.state for process in image.processes if process.state]
+        places = [place for state in states for place in (state.cwd, *(each.source for each in state.mappings))]
+        places += [file.place for file in image.files]
+        yield from (place.path for place in places if place and place.root == "bundle")
+
+
 class Processes:
     """Implements `Ranks`. Others save what lies below `roots`; an image names such files relative to their root.
 
@@ -84,8 +92,7 @@ class Processes:
         self._writable = [os.fsencode(os.path.realpath(path)) for path in writable if path]
         self._stable = StablePaths(context.run_dir, roots)
         self._settings = read_settings(roots.get("bundle"))
-        software = read_software(roots.get("bundle"))
-        self._starter = software and Starter(software, roots, context.run_dir, self._stable.of_path)
+        self._software = JobSoftware(context, roots, lazy_files, self._stable.of_path)
         self._copies = Copies(context.reader, context.cache_dir)
         self._threads = ThreadPoolExecutor(_THREADS, "image")
         self._describing = ThreadPoolExecutor(_DESCRIBING_THREADS, "image")
@@ -105,17 +112,20 @@ class Processes:
     def rank_setup(self, rank: int) -> RankSetup:
         launch = self._context.launch
         env = {"TOWLINE_RUN_DIR": layout.RUN_DIR, "TOWLINE_RANK": str(rank)}
-        return RankSetup(env=env | baseline.pin_to(launch.cpu_flags, launch.spec.env), preload=[layout.LIBRARY])
+        return RankSetup(
+            env=env | baseline.pin_to(launch.cpu_flags, launch.spec.env),
+            preload=[layout.LIBRARY],
+            library_dirs=self._software.library_dirs,
+        )
 
     async def spawn(
         self, rank: int, executable: Path, argv: Sequence[str], env: Mapping[str, str], cwd: Path, stdio: Stdio
     ) -> None:
         env = self._stable.of_environment(env, self.rank_setup(rank).env)
         file = self._stable.of_executable(executable, cwd)
-        if self._starter:
-            start = self._starter.start(os.path.realpath(executable), file, argv[0], env.get("LD_LIBRARY_PATH", ""))
-            file, argv = start.file, [*start.words, *argv[1:]]
-            env |= {name: value for name, value in start.env.items() if value}
+        start = await self._software.start(executable, file, argv[0], cwd, env)
+        file, argv = start.file, [*start.words, *argv[1:]]
+        env |= {name: value for name, value in start.env.items() if value}
         pid, ending = await self._keeper.spawn(file, argv, env, cwd, _fds(stdio), settings=self._settings)
         flags = baseline.flags_in_use(self._context.launch.cpu_flags)
         if 0 <= rank < self._context.launch.spec.ranks:
@@ -124,6 +134,7 @@ class Processes:
 
     async def load(self, saved: Sequence[Digest], stdio: Mapping[int, Stdio]) -> None:
         images = await read_images(self._context.reader, saved, stdio.keys())
+        await self._software.restore(_names_in_bundle(images.values()))
         restoration = Restoration(self._context, self._keeper, self._roots, self._copies, self._objects, self._threads)
 
         async def load_rank(rank: int, image: RankImage) -> None:
@@ -288,8 +299,7 @@ class Processes:
     async def close(self) -> None:
         await self._keeper.close()
         self._objects.remove_made()
-        if self._starter:
-            self._starter.close()
+        await self._software.close()
         await together(entry.finishing for entry in self._ranks.values())
         self._frozen = None
         self.release()

@@ -1,78 +1,28 @@
-"""Starts a job's own programs on the loader, C library and interpreters that it brought (protocol/software.py).
+"""Starts the programs of a job that the first release submitted with its own glibc, whose bundle has another layout.
 
 A program is the job's own if it lies in the bundle or the job's directory, or if the bundle has an alias for its
-path. Any other is the site's, and starts as it is. native/image/software.c asks here at each exec.
+path. Any other is the site's, and starts as it is.
 """
 
-import asyncio
 import contextlib
 import os
-import re
-import socket
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field
 from pathlib import Path
 
-import msgspec
-
 from towline.host.elf import ELF_MAGIC, Linkage, read_linkage
-from towline.net.sockets import short_path
-from towline.protocol.base import Refusal
-from towline.protocol.software import BUNDLE_PATH, JOB_PATH, SOFTWARE_FILE, SOFTWARE_VERSION, WORK_PATH, Software
+from towline.pilot.software.starting import COMMAND_VARIABLE, FIRST_LINE, FIRST_LINE_BYTES, PROGRAM_VARIABLE, Start
+from towline.protocol.software import BUNDLE_PATH, JOB_PATH, FirstSoftware
 
-_SOCKET_NAME = "software.sock"
-_PROGRAM_VARIABLE = "TOWLINE_PROGRAM"
-_MAX_QUESTION_BYTES = 1 << 18
-_FIRST_LINE = re.compile(r"#![ \t]*([^\s\0]+)[ \t]*([^\n\0]*?)[ \t]*(?:\n|\Z)")
-_FIRST_LINE_BYTES = 256  # as in the kernel
 _SHOWN_ROOTS = {"job": JOB_PATH, "bundle": BUNDLE_PATH}
 
 
-@dataclass
-class Start:
-    file: str
-    words: list[str]  # in the place of argv[0]
-    env: dict[str, str] = field(default_factory=dict)  # an empty value drops the variable
-
-
-def read_software(bundle: Path | None) -> Software | None:
-    if not bundle or not (bundle / SOFTWARE_FILE).exists():
-        return None
-    record = msgspec.json.decode((bundle / SOFTWARE_FILE).read_bytes())
-    if record["version"] != SOFTWARE_VERSION:
-        raise Refusal(f"the job's software has version {record['version']}; this Towline reads {SOFTWARE_VERSION}")
-    return msgspec.convert(record, Software)
-
-
-class Starter:
-    """`stable` turns a path below one of `roots` into one that any process can open on any node."""
-
-    def __init__(
-        self, software: Software, roots: Mapping[str, Path], run_dir: Path, stable: Callable[[str], str]
-    ) -> None:
+class FirstStarter:
+    def __init__(self, software: FirstSoftware, roots: Mapping[str, Path], stable: Callable[[str], str]) -> None:
         self._software, self._stable = software, stable
         self._bundle = roots["bundle"]
         self._roots = [(path.resolve(), path, _SHOWN_ROOTS[name]) for name, path in roots.items()]
-        if job := roots.get("job"):  # a link leads to the working directory
-            self._roots.insert(0, ((job / "work").resolve(), job / "work", WORK_PATH))
-        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-        with short_path(run_dir / _SOCKET_NAME) as address:
-            self._socket.bind(address)
-        asyncio.get_running_loop().add_reader(self._socket.fileno(), self._answer)
-
-    def close(self) -> None:
-        asyncio.get_running_loop().remove_reader(self._socket.fileno())
-        self._socket.close()
-
-    def _answer(self) -> None:
-        with contextlib.suppress(OSError):  # the process may have been killed meanwhile
-            question, sender = self._socket.recvfrom(_MAX_QUESTION_BYTES)
-            real, name, argv0, library_path, link, *_ = os.fsdecode(question).split("\0")
-            if (own := self._own_file(link, "")) and own.is_relative_to(self._bundle) and link != real:
-                real = link  # such as the Python of an environment in the input directory
-            start = self.start(real, name, argv0, library_path)
-            words = [*(f"{key}={value}" for key, value in start.env.items()), "", start.file, *start.words, ""]
-            self._socket.sendto(os.fsencode("\0".join(words)), sender)
+        if job := roots.get("job"):  # a link may lead to the working directory
+            self._roots.insert(0, ((job / "work").resolve(), job / "work", f"{JOB_PATH}/work"))
 
     def start(self, real: str, name: str, argv0: str, library_path: str) -> Start:
         """`name` is the path as the process gave it, and `real` where that leads on this node, or empty."""
@@ -80,7 +30,7 @@ class Starter:
         if own := self._own_file(real, name):
             with contextlib.suppress(OSError, ValueError):  # the kernel then refuses it in its usual words
                 start = self._start_own(own, name if own.samefile(real or "/") else None, argv0, library_path)
-        start.env = dict.fromkeys((_PROGRAM_VARIABLE, *self._software.env), "") | start.env
+        start.env = dict.fromkeys((PROGRAM_VARIABLE, COMMAND_VARIABLE, *self._software.env), "") | start.env
         return start
 
     def _own_file(self, real: str, name: str) -> Path | None:
@@ -98,13 +48,13 @@ class Starter:
         if not os.access(own, os.X_OK):
             raise PermissionError
         with own.open("rb") as file:
-            head = file.read(_FIRST_LINE_BYTES)
+            head = file.read(FIRST_LINE_BYTES)
         path = self._stable(str(own))
         if head.startswith(ELF_MAGIC):
             linkage = read_linkage(own)
             if linkage.loader in self._software.loaders:
                 return self._through_loader(own, linkage, argv0, library_path)
-        elif (line := _FIRST_LINE.match(os.fsdecode(head))) and (interpreter := self._interpreter(line[1])):
+        elif (line := FIRST_LINE.match(os.fsdecode(head))) and (interpreter := self._interpreter(line[1])):
             start = self._start_own(interpreter, None, line[1], library_path)
             start.words += [*filter(None, [line[2]]), name or path]
             return start
@@ -125,10 +75,10 @@ class Starter:
         ours = [entry for entry in entries if not entry.startswith("/") or entry.startswith(("/proc/", "/dev/"))]
         search = [f"{bundle}/{os.path.dirname(loader.path)}", *ours, f"{bundle}/lib"]
         search += [*(linkage.rpath if linkage.has_fixed_rpath else ()), *entries]
-        words = ["ld.so", "--library-path", ":".join(dict.fromkeys(search))]
+        words = [argv0]
         unsearched = [""] * linkage.has_fixed_rpath + [f"{bundle}/{name}" for name in software.fixed_rpaths]
         if unsearched:
             words += ["--inhibit-rpath", ":".join(unsearched)]
-        if loader.takes_argv0:
-            words += ["--argv0", argv0]
-        return Start(f"{bundle}/{loader.path}", [*words, path], software.env | {_PROGRAM_VARIABLE: path})
+        words += ["--library-path", ":".join(dict.fromkeys(search))]
+        env = {PROGRAM_VARIABLE: path, COMMAND_VARIABLE: own.name}
+        return Start(f"{bundle}/{loader.path}", [*words, path], software.env | env)

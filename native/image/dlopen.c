@@ -1,0 +1,100 @@
+/* The loader opens files by itself, unseen. So the proxy is asked first: it fetches the library and all that it needs,
+ * and says by which name to open it. */
+#include "software.h"
+#include <limits.h>
+#include <link.h>
+
+enum { REMEMBERED = 8 };
+
+/* Kept for life, since the loader may use the answer at any time until it returns. */
+struct opening {
+    struct opening *next;
+    const char *words[MOST_QUESTION_WORDS], *answer;
+};
+
+static _Atomic(struct opening *) openings, latest[REMEMBERED];
+static _Atomic unsigned turn;
+static const char *library_path = ""; /* the loader reads it only at the start */
+
+/* A cut may have come between an answer and the loader's use of it, and this node has fetched nothing yet. */
+static void ask_again(void) {
+    for (int i = 0; i < REMEMBERED; i++)
+        if (latest[i]) ask_about_software(latest[i]->words, NEVER_KEPT, (char[1]){0}, 1);
+}
+
+void set_up_dlopen(const char *given) {
+    if (given) library_path = given;
+    shim_on_restore(ask_again);
+}
+
+static int is_same(const struct opening *opening, const char *const *words, const char *answer) {
+    for (int i = 0; words[i]; i++)
+        if (strcmp(opening->words[i], words[i])) return 0;
+    return !strcmp(opening->answer, answer);
+}
+
+static struct opening *remember(const char *const *words, const char *answer) {
+    struct opening *opening = openings;
+    while (opening && !is_same(opening, words, answer)) opening = opening->next;
+    if (opening) return opening;
+    size_t bytes = sizeof *opening + strlen(answer) + 1;
+    for (int i = 0; words[i]; i++) bytes += strlen(words[i]) + 1;
+    if (!(opening = calloc(1, bytes))) return 0;
+    char *text = (char *)(opening + 1);
+    for (int i = 0; words[i]; i++) {
+        opening->words[i] = text;
+        text = stpcpy(text, words[i]) + 1;
+    }
+    opening->answer = strcpy(text, answer);
+    opening->next = openings;
+    while (!atomic_compare_exchange_weak(&openings, &opening->next, opening)) continue;
+    return opening;
+}
+
+static int is_loaded(const char *name) {
+    void *handle = NEXT(dlopen)(name, RTLD_LAZY | RTLD_NOLOAD);
+    if (handle) dlclose(handle);
+    return handle != 0;
+}
+
+static int is_towlines(const char *library) {
+    const char *rest = strncmp(library, RUN_DIR "/", sizeof RUN_DIR) ? "" : library + sizeof RUN_DIR;
+    return !strncmp(rest, "native/", 7) || (!strncmp(rest, "lib", 3) && rest[3] >= '0' && rest[3] <= '9');
+}
+
+__attribute__((noinline)) static const char *ask(const char *name, const char *user) {
+    char answer[PATH_MAX], directory[PATH_MAX];
+    const char *words[] = {"dlopen", name, user, shim_program(), is_loaders_argument() ? "1" : "", "", library_path, 0};
+    for (;;) {
+        int restores_before = restores;
+        words[5] = current_directory(directory, sizeof directory);
+        if (ask_about_software(words, NEVER_KEPT, answer, sizeof answer) < 0 || *answer == '=') return name;
+        struct opening *opening = remember(words, answer);
+        if (!opening) return name;
+        latest[turn++ % REMEMBERED] = opening;
+        if (restores == restores_before) return opening->answer;
+    }
+}
+
+__attribute__((used)) static const char *name_for_loader(const char *name, void *caller) {
+    Dl_info info;
+    struct link_map *user = 0;
+    if (!name || !*name || !shim_active()) return name;
+    int error = errno;
+    const char *user_name = dladdr1(caller, &info, (void **)&user, RTLD_DL_LINKMAP) && user ? user->l_name : "";
+    if (!is_towlines(user_name) && (strchr(name, '/') || !is_loaded(name))) name = ask(name, user_name);
+    errno = error;
+    return name;
+}
+
+__attribute__((used)) static void *hidden_dlopen(void) { return NEXT(dlopen); }
+__attribute__((used)) static void *hidden_dlmopen(void) { return NEXT(dlmopen); }
+
+/* The loader takes the library that it is to return to for the caller, so these end in a jump. */
+#define OPENER(function, name_register, name_slot) \
+    ".globl " function "\n.type " function ", @function\n" function ":\n.cfi_startproc\n" \
+    "push %rdi\npush %rsi\npush %rdx\n.cfi_adjust_cfa_offset 24\n" \
+    "mov " name_register ", %rdi\nmov 24(%rsp), %rsi\ncall name_for_loader\nmov %rax, " name_slot "(%rsp)\n" \
+    "call hidden_" function "\n" \
+    "pop %rdx\npop %rsi\npop %rdi\n.cfi_adjust_cfa_offset -24\njmp *%rax\n.cfi_endproc\n"
+__asm__(".text\n" OPENER("dlopen", "%rdi", "16") OPENER("dlmopen", "%rsi", "8"));

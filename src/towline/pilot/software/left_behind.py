@@ -1,0 +1,121 @@
+"""Judges a path that the job did not bring. It may not pass as absent if the submitter had it.
+
+The site's file is used if there is one. Otherwise the survey that was taken at submission decides, and where that does
+not reach, the path counts as absent only if the site is on the submitter's file system.
+"""
+
+import enum
+import errno
+import functools
+import os
+import re
+import shutil
+from pathlib import Path
+
+import msgspec
+
+from towline.protocol.software import NAME_HASH_BYTES, SECRET_PATH, SURVEY_FILE, SYSTEM_PATH, Survey, name_hash
+
+# Libraries look here for what they can do without, or for what describes the machine that they run on.
+_OPTIONAL = re.compile(
+    r"/(proc|sys|dev|run|var|etc|boot)(/.*)?|.*/(\.cache|__pycache__|\.git|\.fonts|\.terminfo|\.nv|gconv)(/.*)?"
+    r"|/usr/(local/)?(share|lib)/(locale.*|ssl|ca-certificates|terminfo|fonts|fontconfig|mime|icons|debug|os-release)(/.*)?"
+    r"|.*/lib(cuda|nvidia-|amdhip|hsa-|ze_loader|OpenCL|ibverbs|rdmacm|psm|cxi|nss_)[^/]*"
+    r"|/(usr/)?s?bin/((\w+-linux-gnu-)?(cc|c\+\+|gcc|g\+\+|gfortran|clang|ld|as|objdump)(-\d+)?|nvidia-smi|lsb_release"
+    r"|s(run|batch|queue|control|info|acct|cancel)|q(sub|stat|del)|mpi(run|exec)[\w.]*)"
+)
+_COMMAND = re.compile(r".*/s?bin/([^/]+)")
+
+
+class Was(enum.Enum):
+    """What the submitter had at a path."""
+
+    NOTHING = enum.auto()
+    DIRECTORY = enum.auto()
+    FILE = enum.auto()  # or a link
+    UNKNOWN = enum.auto()
+
+
+class NotBrought(Exception):
+    """Its text is the reason for which the job fails."""
+
+    def __init__(self, path: str, was: Was, site: str) -> None:
+        doubt = "may have existed" if was is Was.UNKNOWN else "existed"
+        shown = os.fsencode(path).decode(errors="backslashreplace")
+        super().__init__(
+            f"the program looked for {shown}, which {doubt} where the job was submitted, but did not go with it and is "
+            f"not the same at {site}. Submit it again with --bring {shown}, or a directory above that. To leave it to "
+            "each site, name it in --env TOWLINE_WRITABLE=PATH."
+        )
+
+
+def _hashes(packed: bytes) -> list[bytes]:
+    return [packed[at : at + NAME_HASH_BYTES] for at in range(0, len(packed), NAME_HASH_BYTES)]
+
+
+class LeftBehind:
+    def __init__(self, bundle: Path, site: str) -> None:
+        self._file, self._site = bundle / SURVEY_FILE, site
+        self.is_surveyed = self._file.exists()  # if not, the job runs where it was submitted
+        self._listing = functools.lru_cache(maxsize=4096)(self._read_listing)
+
+    @functools.cached_property
+    def _survey(self) -> Survey:
+        return msgspec.msgpack.decode(self._file.read_bytes(), type=Survey)
+
+    def _read_listing(self, directory: str) -> dict[bytes, int | None] | None:
+        """Each name's hash, with its inode if it is a directory."""
+        if not self.is_surveyed or not (listing := self._survey.listings.get(name_hash(directory))):
+            return None
+        return dict.fromkeys(_hashes(listing.others)) | dict(
+            zip(_hashes(listing.directories), listing.inodes, strict=True)
+        )
+
+    def was(self, path: str) -> Was:
+        if not self.is_surveyed or _OPTIONAL.fullmatch(path):
+            return Was.NOTHING
+        if self._listing(path) is not None:
+            return Was.DIRECTORY
+        child = path
+        while (names := self._listing(os.path.dirname(child))) is None and child != "/":
+            child = os.path.dirname(child)
+        key = name_hash(os.path.basename(child))
+        if names is not None and key not in names:
+            return Was.NOTHING
+        inode = names and names[key]
+        if child == path:
+            return Was.DIRECTORY if inode else Was.FILE
+        return Was.NOTHING if _site_speaks_for(child, inode or None) else Was.UNKNOWN
+
+    def judge_missing(self, path: str, was: Was) -> str | None:
+        """For a path that the site lacks. Returns one to use in its place, or raises."""
+        if was is Was.NOTHING:
+            return None
+        if SECRET_PATH.search(path):  # libraries try for these by habit
+            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES))
+        if (command := _COMMAND.fullmatch(path)) and (sites := shutil.which(command[1])):
+            return sites
+        raise NotBrought(path, was, self._site)
+
+    def check_listing(self, path: str, sites: str | None) -> None:
+        """The job is about to list a directory that it did not bring, or else the site's in its place."""
+        if (SYSTEM_PATH.match(path) and sites) or not self.is_surveyed or _OPTIONAL.fullmatch(path):
+            return
+        names = self._listing(path)
+        if sites and (names is None or path.count("/") < 2 or self._is_same_directory(path, sites)):
+            return
+        here = set(map(name_hash, os.listdir(sites))) if sites else set()
+        if names is None or not here.issuperset(names):
+            self.judge_missing(path, Was.DIRECTORY)
+
+    def _is_same_directory(self, path: str, sites: str) -> bool:
+        siblings = self._listing(os.path.dirname(path)) or {}
+        return siblings.get(name_hash(os.path.basename(path))) == os.stat(sites).st_ino
+
+
+def _site_speaks_for(directory: str, inode: int | None) -> bool:
+    """Whether what the site lacks below a directory that was not surveyed can be taken for absent."""
+    try:
+        return os.stat(directory).st_ino == inode or bool(SYSTEM_PATH.match(directory))
+    except OSError:
+        return False

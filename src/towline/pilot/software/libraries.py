@@ -1,0 +1,118 @@
+"""Finds a process's libraries as the loader would have on the submitter's machine, and fetches them.
+
+The loader opens files by itself, unseen. So before it runs, all that it will load is worked out here, and it is told
+where that lies: by a search path, and through a directory of links for whatever a path cannot express.
+"""
+
+import contextlib
+import os
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from towline.host.elf import GLIBC, SYSTEM_LIBRARY_DIRS, X86_64, Linkage, Loaded, read_linkage, system_places
+from towline.host.tasks import together
+from towline.pilot.software.left_behind import Was
+from towline.pilot.software.view import Found, View
+
+NO_FILE = Loaded("/", Linkage(X86_64))
+
+
+@dataclass(frozen=True)
+class Library:
+    name: str  # as it is asked for
+    loaded: Loaded
+    found: Found
+    file: str  # what to give the loader, on any node
+    is_beside_its_user: bool = False  # so the loader finds it by that one's $ORIGIN
+
+
+@dataclass
+class Search:
+    """For one exec or dlopen."""
+
+    view: View
+    known: Mapping[str, str]  # where libraries were found at submission
+    towlines: Sequence[Path]  # directories that come before all others
+    library_path: list[str]
+    cwd: str
+    own: bool
+    libraries: dict[str, Library] = field(default_factory=dict)
+    looked_in_job: bool = False  # so the result may change
+
+    async def add_needs(self, users: Sequence[Loaded]) -> None:
+        """Breadth first, as the loader goes."""
+        seen = set(self.libraries)
+        while users:
+            wanted = {name: user for user in reversed(users) for name in user.linkage.needed if name not in seen}
+            names = dict.fromkeys(name for user in users for name in user.linkage.needed if name in wanted)
+            seen.update(names)
+            found = filter(None, await together(self.find(name, wanted[name]) for name in names if "/" not in name))
+            level = {library.name: library for library in found}
+            self.libraries |= level
+            users = [library.loaded for library in level.values()]
+
+    async def find(self, name: str, user: Loaded) -> Library | None:
+        """None if the loader is best left to itself. Raises NotBrought."""
+        if "/" in name:
+            path = os.path.join(self.cwd, name.replace("$ORIGIN", os.path.dirname(user.path)))
+            return await self._try(name, (await self.view.find(path, own=self.own)).shown, user)
+        if GLIBC.fullmatch(name) or any((directory / name).exists() for directory in self.towlines):
+            return None
+        searched = [os.path.join(self.cwd, directory, name) for directory in user.search_path(self.library_path)]
+        known = [self.known[name]] if name in self.known else []
+        system = [f"{directory}/{name}" for directory in SYSTEM_LIBRARY_DIRS]
+        at_site, missed = [], []
+        for path in (*searched, *known, *system):
+            found, _ = self.view.peek(path, own=self.own)
+            self.looked_in_job |= found.where == "job"
+            if found.where != "site":
+                if library := await self._try(name, path, user):
+                    return library
+            elif (was := self.view.was(found.shown, own=self.own)) is Was.FILE and path not in system:
+                return await self._try(name, (await self.view.find(path, own=self.own)).shown, user)
+            elif os.path.exists(found.real):
+                at_site += [path] if path not in system else []
+            elif was is not Was.NOTHING:
+                missed.append((found.shown, was))
+        for path in at_site:
+            if library := await self._try(name, path, user):
+                return library
+        if missed and not any(map(os.path.exists, system_places(name))):
+            self.view.left_behind.judge_missing(*missed[0])
+        return None
+
+    async def _try(self, name: str, path: str, user: Loaded) -> Library | None:
+        view = self.view
+        found, links = view.peek(path, own=self.own)
+        self.looked_in_job |= found.where == "job"
+        if not view.exists(found):
+            return None
+        await view.bring_for_loader(found, links)
+        directory, _ = view.peek(os.path.dirname(path), own=self.own)
+        shown = os.path.join(directory.shown, os.path.basename(path))
+        file = view.stable(found.real.removesuffix(found.shown) + shown)
+        if found.where == "site" or not os.path.exists(found.real.removesuffix(found.shown) + shown):
+            shown, file = (path, path) if found.real == path else (found.shown, view.stable(found.real))
+        try:
+            linkage = read_linkage(found.real)
+        except (OSError, ValueError):  # the loader will say what is wrong with it
+            linkage = NO_FILE.linkage
+        if linkage.machine != X86_64 and "/" not in name:
+            return None
+        relative = [entry for entry in (*user.linkage.rpath, *user.linkage.runpath) if "ORIGIN" in entry]
+        origins = Loaded(user.path, Linkage(X86_64, runpath=tuple(relative))).search_path(())
+        is_beside = os.path.dirname(path) in origins and view.peek(user.path, own=self.own)[0].where == found.where
+        return Library(name, Loaded(shown, linkage, user), found, file, is_beside and file.endswith(f"/{name}"))
+
+
+def link_all(directory: Path, libraries: Sequence[Library]) -> None:
+    directory.mkdir(exist_ok=True)
+    for library in libraries:
+        link = directory / library.name
+        with contextlib.suppress(FileNotFoundError):
+            if os.readlink(link) == library.found.real:
+                continue
+        draft = directory.with_name(f"{directory.name}.draft")
+        draft.symlink_to(library.found.real)
+        draft.rename(link)

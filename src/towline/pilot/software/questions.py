@@ -1,0 +1,170 @@
+"""Answers what a job's processes ask about the submitter's software. native/image/questions.c is the other end.
+
+A question is words that each end in a zero byte: a kind, a key, and then
+
+    path      a `Use`; "1" from a program of the job's own; the path
+    dlopen    the name; the calling library; the program; "1" if it is the loader's argument; a `Caller`
+    exec      the real path; the mapped path; the path as given; argv[0]; a `Caller`
+
+An answer that cannot change is also left under its key in the run directory, where the next process finds it without
+asking. A process of the first release asks only at exec, in four words.
+"""
+
+import asyncio
+import contextlib
+import errno
+import os
+import socket
+from collections.abc import Callable, Iterable, Mapping
+from pathlib import Path
+
+from towline.host.tasks import Tasks, for_each
+from towline.net.sockets import short_path
+from towline.pilot.bundles import BundleFiles, read_software
+from towline.pilot.files.outside import WRITABLE_VARIABLE
+from towline.pilot.parts import NodeContext
+from towline.pilot.software.first_release import FirstStarter
+from towline.pilot.software.left_behind import LeftBehind, NotBrought
+from towline.pilot.software.starting import SHARED_LINKS, Caller, Start, Starter
+from towline.pilot.software.view import JobFiles, Use, View
+from towline.protocol.software import COPIES, SOFTWARE_VERSION, FirstSoftware, Software
+
+_SOCKET_NAME, _ANSWERS, _ALL_PATHS = "software.sock", "answers", "all-paths"
+_MAX_QUESTION_BYTES = 1 << 18
+_MOST_KEPT = {"path": 200_000, "exec": 4_000}
+_AS_IT_IS, _IN_COPIES, _ERROR = "=", "+", "!"
+_RESTORED_AT_ONCE = 16
+_PROGRAMS_ERRORS = (errno.EACCES, errno.ELOOP, errno.ENAMETOOLONG, errno.ENOTDIR)  # any other is this node's fault
+
+
+class JobSoftware:
+    """`stable` turns a path below one of `roots` into one that any process can open on any node."""
+
+    def __init__(
+        self, context: NodeContext, roots: Mapping[str, Path], job: JobFiles | None, stable: Callable[[str], str]
+    ) -> None:
+        self._context, run_dir = context, context.run_dir
+        bundle = roots.get("bundle", context.data_dir / "no-bundle")
+        software = read_software(bundle)
+        self._first = FirstStarter(software, roots, stable) if isinstance(software, FirstSoftware) else None
+        self._files = BundleFiles(bundle, context.reader)
+        self._tasks = Tasks(lambda error: context.break_off(f"the job's software could not be fetched: {error}"))
+        self._kept = dict.fromkeys(_MOST_KEPT, 0)
+        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._view: View | None = None
+        self._starter: Starter | None = None
+        self.library_dirs: list[Path] = []
+        if job and (context.launch.level >= 1 or software):  # otherwise an older process would ask, and in vain
+            self._open_view(
+                software if isinstance(software, Software) else Software(version=SOFTWARE_VERSION), roots, job, stable
+            )
+        if self._starter or self._first:
+            with short_path(run_dir / _SOCKET_NAME) as address:
+                self._socket.bind(address)
+            asyncio.get_running_loop().add_reader(self._socket.fileno(), self._receive)
+
+    def _open_view(
+        self, software: Software, roots: Mapping[str, Path], job: JobFiles, stable: Callable[[str], str]
+    ) -> None:
+        context, bundle = self._context, self._files.path
+        nodes = context.launch.nodes
+        left_behind = LeftBehind(bundle, nodes[context.node].endpoint.site if nodes else "this site")
+        named = filter(None, context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":"))
+        sites_own = [*map(os.path.normpath, named), *map(str, (context.run_dir, context.data_dir, context.cache_dir))]
+        self._view = View(software, self._files, job, left_behind, roots=roots, sites_own=sites_own, stable=stable)
+        self._starter = Starter(software, self._view, bundle, context.run_dir)
+        self.library_dirs = [context.run_dir / SHARED_LINKS]
+        (context.run_dir / _ANSWERS).mkdir()
+        if left_behind.is_surveyed:
+            (context.run_dir / _ALL_PATHS).touch()
+
+    async def close(self) -> None:
+        if self._socket.fileno() >= 0:
+            asyncio.get_running_loop().remove_reader(self._socket.fileno())
+            self._socket.close()
+        await self._tasks.close()
+        await self._files.close()
+
+    async def start(self, executable: Path, name: str, argv0: str, cwd: Path, env: Mapping[str, str]) -> Start:
+        """For a rank's first process. Raises OSError."""
+        caller = Caller(os.path.realpath(cwd), env.get("LD_LIBRARY_PATH", ""), env.get("LD_PRELOAD", ""))
+        try:
+            given = self._view.shown(name) if self._view and not self._first else name
+            return await self._start(os.path.realpath(executable), name, given, argv0, caller)
+        except NotBrought as error:
+            raise OSError(str(error)) from None
+
+    async def _start(self, real: str, path: str, name: str, argv0: str, caller: Caller) -> Start:
+        if self._first:
+            return self._first.start(real, path, argv0, caller.library_path)
+        return await self._starter.start(real, path, name, argv0, caller) if self._starter else Start(path, [argv0])
+
+    async def restore(self, names: Iterable[bytes]) -> None:
+        """Fetches the bundle's files and directories that an image has mapped or open."""
+        view, prefix = self._view, f"{COPIES}/"
+
+        async def bring(name: str) -> None:
+            if view and name.startswith(prefix) and not self._first:
+                if name not in self._files.entries:
+                    self._files.make_directory(name)  # it stood in for one that the site lacked
+                await view.bring(name.removeprefix(COPIES), [], with_children=True)
+
+        await for_each(map(os.fsdecode, set(names)), bring, _RESTORED_AT_ONCE)
+
+    def _receive(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            question, sender = self._socket.recvfrom(_MAX_QUESTION_BYTES)
+            self._tasks.start(self._answer(os.fsdecode(question).split("\0")[:-1], sender))
+
+    async def _answer(self, question: list[str], sender: bytes) -> None:
+        try:
+            answer = await self._decide(question)
+        except NotBrought as error:
+            self._context.fail(str(error))
+            return  # it waits until it is killed, so it cannot go on as if the file were absent
+        except OSError as error:
+            if error.errno not in _PROGRAMS_ERRORS:
+                raise
+            answer = f"{_ERROR}{error.errno}"
+        with contextlib.suppress(OSError):  # the process may have been killed meanwhile
+            self._socket.sendto(os.fsencode(answer + "\0"), sender)
+
+    async def _decide(self, question: list[str]) -> str:
+        match question:
+            case ["path", key, use, own, path] if self._view:
+                return await self._find(self._view, key, path, Use(int(use)), own=bool(own))
+            case ["dlopen", _, name, user, program, via_loader, cwd, library_path] if self._starter:
+                if self._first and "/" not in name and (self._files.path / "lib" / name).exists():
+                    return name
+                caller = Caller(cwd, library_path)
+                return await self._starter.open_library(name, user, program, caller, via_loader=bool(via_loader))
+            case ["exec", key, real, path, name, argv0, cwd, library_path, preload]:
+                start = await self._start(real, path, name, argv0, Caller(cwd, library_path, preload))
+                if start.is_lasting and self._may_keep("exec"):
+                    draft = self._context.run_dir / _ANSWERS / "draft"
+                    draft.write_bytes(os.fsencode(_words_of(start) + "\0"))
+                    draft.rename(draft.with_name(key))
+                return _words_of(start)
+            case [real, name, argv0, library_path] if self._first:
+                return _words_of(self._first.start(real, name, argv0, library_path))
+        return _AS_IT_IS
+
+    async def _find(self, view: View, key: str, path: str, use: Use, *, own: bool) -> str:
+        found = await view.find_data(path, use, own=own)
+        answer = view.stable(found.real) + "/" * path.endswith(("/", "/."))
+        if found.where == "site" and found.real == path:
+            answer = _AS_IT_IS
+        elif found.where == "bundle" and found.shown == path:
+            answer = _IN_COPIES
+        if found.where != "job" and self._may_keep("path"):
+            with contextlib.suppress(OSError):  # another process asked too, or the answer is too long for a link
+                os.symlink(answer, f"{self._context.run_dir}/{_ANSWERS}/{key}")
+        return answer
+
+    def _may_keep(self, kind: str) -> bool:
+        self._kept[kind] += 1
+        return self._kept[kind] <= _MOST_KEPT[kind]
+
+
+def _words_of(start: Start) -> str:
+    return "\0".join([*(f"{key}={value}" for key, value in start.env.items()), "", start.file, *start.words])

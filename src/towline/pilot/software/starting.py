@@ -1,0 +1,195 @@
+"""What the loader is to be given when a process executes a program or opens a library.
+
+A program is the job's own if it lies in the bundle or the job's directory. It runs on the loader and C library that
+the job brought, if any. A site's program runs on the site's.
+"""
+
+import os
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from towline.host.elf import ELF_MAGIC, SYSTEM_LIBRARY_DIRS, Loaded, read_linkage
+from towline.pilot.fabric.environment import library_dirs
+from towline.pilot.software.libraries import NO_FILE, Library, Search, link_all
+from towline.pilot.software.view import Found, View
+from towline.protocol.software import RUN_PATH, Software, name_hash
+
+PROGRAM_VARIABLE = "TOWLINE_PROGRAM"  # the path of a program of the job's own
+COMMAND_VARIABLE = "TOWLINE_COMMAND"  # the name that `ps` is to show, for one that starts as the loader's argument
+SHARED_LINKS = "libraries"  # in the run directory, and on every process's LD_LIBRARY_PATH
+FIRST_LINE = re.compile(r"#![ \t]*([^\s\0]+)[ \t]*([^\n\0]*?)[ \t]*(?:\n|\Z)")
+FIRST_LINE_BYTES = 256  # as in the kernel
+_MOST_INTERPRETERS = 4
+_LONGEST_SEARCH_PATH = 6000  # so that an answer fits a process's buffer
+_TOWLINES = (f"{RUN_PATH}/native", f"{RUN_PATH}/lib")
+
+
+@dataclass
+class Start:
+    file: str
+    words: list[str]  # in the place of argv[0]
+    env: dict[str, str] = field(default_factory=dict)  # an empty value drops the variable
+    is_lasting: bool = False  # the same question will always get this answer on this node
+
+
+@dataclass(frozen=True)
+class Caller:
+    """What a process has that bears on the loader."""
+
+    cwd: str
+    library_path: str
+    preload: str = ""
+
+
+def _entries(text: str, separators: str = "[:;]") -> list[str]:
+    return [entry for entry in re.split(separators, text) if entry]
+
+
+class Starter:
+    def __init__(self, software: Software, view: View, bundle: Path, run_dir: Path) -> None:
+        self._software, self._view, self._run_dir = software, view, run_dir
+        self._bundle = view.stable(str(bundle))
+        (run_dir / SHARED_LINKS).mkdir()
+
+    def _search(self, caller: Caller, *, own: bool) -> Search:
+        entries = [self._view.shown(each) for each in _entries(caller.library_path) if not each.startswith(_TOWLINES)]
+        return Search(self._view, self._software.libraries, library_dirs(), entries, self._view.shown(caller.cwd), own)
+
+    def _links_of(self, program: str, caller: Caller) -> str:
+        return "libraries-" + name_hash(f"{program}\0{caller.library_path}").hex()
+
+    async def start(self, real: str, path: str, name: str, argv0: str, caller: Caller) -> Start:
+        """`name` is the path as the process gave it, `path` what that was mapped to, and `real` where this leads."""
+        view = self._view
+        is_plain = path.startswith("/") and view.shown(real) == real
+        found = await view.find(path if is_plain else real or os.path.join(caller.cwd, path))
+        if is_plain and found.where != "site":
+            path = view.stable(found.real)
+        start = await self._start(found, path, name, argv0, caller)
+        start.env = dict.fromkeys((PROGRAM_VARIABLE, COMMAND_VARIABLE, *self._software.env), "") | start.env
+        return start
+
+    async def _start(self, found: Found, file: str, name: str, argv0: str, caller: Caller, depth: int = 0) -> Start:
+        """`file` leads the kernel to it."""
+        view = self._view
+        start = Start(file, [argv0], is_lasting=found.where != "job")
+        await view.bring_for_loader(found, [])
+        if not os.path.isfile(found.real) or not os.access(found.real, os.R_OK | os.X_OK):
+            return Start(file, [argv0])  # the kernel refuses it in its usual words
+        with open(found.real, "rb") as opened:
+            head = opened.read(FIRST_LINE_BYTES)
+        if head.startswith(ELF_MAGIC):
+            try:
+                program = Loaded(found.shown, read_linkage(found.real))
+            except ValueError:
+                return start
+            if program.linkage.loader:
+                start = await self._start_binary(program, found, start, caller)
+        elif found.where != "site" and depth < _MOST_INTERPRETERS and (line := FIRST_LINE.match(os.fsdecode(head))):
+            interpreter = await view.find(os.path.join(view.shown(caller.cwd), line[1]))
+            inner = await self._start(interpreter, view.stable(interpreter.real), line[1], line[1], caller, depth + 1)
+            inner.words += [*filter(None, [line[2]]), name]
+            inner.is_lasting &= start.is_lasting
+            if inner.file != line[1] or COMMAND_VARIABLE in inner.env or file != name:
+                start = inner
+        if COMMAND_VARIABLE in start.env:
+            start.env[COMMAND_VARIABLE] = os.path.basename(name)
+        return start
+
+    async def _start_binary(self, program: Loaded, found: Found, start: Start, caller: Caller) -> Start:
+        """`start` is how the kernel would start it."""
+        view, is_own = self._view, found.where != "site"
+        preloads = _entries(caller.preload, "[: ]")
+        added = [each for each in preloads if not each.startswith(_TOWLINES)]
+        search = self._search(caller, own=is_own or bool(added))
+        if not (is_own or added or any(view.is_jobs(os.path.join(search.cwd, each)) for each in search.library_path)):
+            return start
+        first = {each: library for each in added if (library := await search.find(each, program))}
+        search.libraries |= {name: library for name, library in first.items() if "/" not in name}
+        await search.add_needs([program, *(library.loaded for library in first.values())])
+        start.is_lasting &= not search.looked_in_job
+        if first:
+            start.env["LD_PRELOAD"] = ":".join(first[each].file if each in first else each for each in preloads)
+        if is_own:
+            start.env[PROGRAM_VARIABLE] = found.shown
+        own_loader = self._software.loaders.get(program.linkage.loader or "") if is_own else None
+        moved = [library for library in search.libraries.values() if library.found.where != "site"]
+        if not own_loader and found.where != "bundle" and all(library.is_beside_its_user for library in moved):
+            return start
+        loader = f"{self._bundle}/{own_loader}" if own_loader else program.linkage.loader or ""
+        options = self._loader_options(program, search, caller, [os.path.dirname(loader)] if own_loader else [])
+        env = {PROGRAM_VARIABLE: found.shown, COMMAND_VARIABLE: ""}
+        env |= start.env | (self._software.env if own_loader else {})
+        return Start(loader, [*start.words, *options, view.stable(found.real)], env, start.is_lasting)
+
+    def _loader_options(self, program: Loaded, search: Search, caller: Caller, glibc: list[str]) -> list[str]:
+        """The search path comes last: native/image/identity.c may write argv[0] over it."""
+        libraries = list(search.libraries.values())
+        directories = self._directories_of(libraries)
+        linked = [library for library in libraries if not self._is_first_in(directories, library)]
+        links = self._links_of(program.path, caller)
+        link_all(self._run_dir / links, linked)
+        entries = _entries(caller.library_path)
+        towlines = [each for each in entries if each.startswith(_TOWLINES) and each != f"{RUN_PATH}/{SHARED_LINKS}"]
+        sites = [each for each in entries if not each.startswith(_TOWLINES)]
+        path = [f"{RUN_PATH}/{links}", *glibc, *towlines, *directories]
+        path += sites if len(":".join(sites)) < _LONGEST_SEARCH_PATH else []
+        # A DT_RPATH would be searched before all these, and a site may have another version there.
+        fixed = [""] * program.linkage.has_fixed_rpath + [
+            f"{RUN_PATH}/{links}/{library.name}" if library in linked else library.file
+            for library in libraries
+            if library.loaded.linkage.has_fixed_rpath
+        ]
+        while len(":".join(fixed)) > _LONGEST_SEARCH_PATH // 2:
+            fixed.pop()
+        return [*(["--inhibit-rpath", ":".join(fixed)] if fixed else []), "--library-path", ":".join(path)]
+
+    def _directories_of(self, libraries: Sequence[Library]) -> dict[str, str]:
+        """The submitter's name of each, by the loader's. A library loaded from there can find the data beside it.
+
+        The system's are left out. Other processes fetch libraries into them, which must not hide a plug-in's own.
+        """
+        directories = {os.path.dirname(each.file): os.path.dirname(each.loaded.path) for each in libraries}
+        directories = {file: shown for file, shown in directories.items() if shown not in SYSTEM_LIBRARY_DIRS}
+        while len(":".join(directories)) > _LONGEST_SEARCH_PATH:
+            directories.popitem()
+        return directories
+
+    def _is_first_in(self, directories: dict[str, str], library: Library) -> bool:
+        for directory, shown in directories.items():
+            if f"{directory}/{library.name}" == library.file:
+                return True
+            if self._view.exists(self._view.peek(f"{shown}/{library.name}")[0]):
+                return False
+        return False
+
+    async def open_library(self, name: str, user: str, program: str, caller: Caller, *, via_loader: bool) -> str:
+        """The name to give dlopen. `user` is the library that calls it, or empty for the program."""
+        search = self._search(caller, own=bool(program))
+        loaded = NO_FILE
+        for path in filter(None, (program, user)):
+            loaded = await self._already_loaded(os.path.join(search.cwd, path), loaded)
+        if not (library := await search.find(name, loaded)):
+            return self._view.stable(self._view.peek(name, own=search.own)[0].real) if name.startswith("/") else name
+        await search.add_needs([library.loaded])
+        linked: dict[Loaded, Library] = {}
+        for each in search.libraries.values():
+            is_found = each.is_beside_its_user or (each.found.where == "site" and library.found.where == "site")
+            if not is_found or each.loaded.needed_by in linked:
+                linked[each.loaded] = each
+        links = self._links_of(program, caller) if via_loader else SHARED_LINKS
+        link_all(self._run_dir / links, list(linked.values()))
+        return library.file
+
+    async def _already_loaded(self, path: str, needed_by: Loaded) -> Loaded:
+        """Its run paths count for what it opens."""
+        if path.startswith(f"{RUN_PATH}/libraries"):
+            path = os.path.realpath(self._run_dir / path.removeprefix(f"{RUN_PATH}/"))
+        found, links = self._view.peek(path)
+        try:
+            await self._view.bring_for_loader(found, links)
+            return Loaded(self._view.shown(path), read_linkage(found.real), needed_by)
+        except (FileNotFoundError, ValueError):  # removed or rewritten since
+            return needed_by

@@ -1,0 +1,224 @@
+"""Where a path of the submitter's leads on this node.
+
+The job's own directory comes first, then what its bundle holds, and then the site (left_behind.py). Below a directory
+that was brought whole, the site's files are never seen.
+"""
+
+import enum
+import errno
+import os
+import re
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal, Protocol
+
+from towline.pilot.bundles import BundleFiles
+from towline.pilot.software.left_behind import LeftBehind, Was
+from towline.protocol.software import BUNDLE_PATH, COPIES, JOB_PATH, SYSTEM_PATH, Software
+from towline.store.tree import MAX_LINKS, Directory, Symlink
+
+# A site's program runs on the site's C library, and must not meet the submitter's system libraries or their data.
+_FOR_ALL_PROGRAMS = re.compile(r"/(usr/(local/)?)?s?bin(/|$)|/etc/|/usr/share/zoneinfo/")
+_KERNELS = ("/proc/", "/sys/", "/dev/")
+
+
+class JobFiles(Protocol):
+    """The job's own directory."""
+
+    def real_path(self, shown: bytes, /) -> Path | None: ...
+
+    def shown_path(self, real: bytes, /) -> bytes: ...
+
+    async def materialize(self, path: Path, /) -> None: ...
+
+
+class Use(enum.IntFlag):
+    """What a call does at the end of its path. Mirrored in native/shim.h."""
+
+    FOLLOW = 0
+    KEEP_LINK = 1
+    READ = 2  # the file, or the names in the directory
+
+
+@dataclass(frozen=True)
+class Found:
+    """There may be no file: the call that uses `real` then fails as it should."""
+
+    where: Literal["job", "bundle", "site"]
+    shown: str  # the submitter's path, with no links
+    real: str  # on this node
+
+
+def _is_within(path: str, directory: str) -> bool:
+    return path.startswith(directory) and path[len(directory) : len(directory) + 1] in ("", "/")
+
+
+class View:
+    def __init__(
+        self,
+        software: Software,
+        files: BundleFiles,
+        job: JobFiles,
+        left_behind: LeftBehind,
+        *,
+        roots: Mapping[str, Path],
+        sites_own: list[str],
+        stable: Callable[[str], str],
+    ) -> None:
+        """`sites_own` are paths that are never judged. `stable` gives the name of a real path on every node."""
+        self._files, self._job, self.left_behind = files, job, left_behind
+        self._sites_own, self.stable = sites_own, stable
+        self._links, self._whole = software.links, set(software.whole)
+        self._withheld, self._listable = set(software.left_behind), set(software.listable)
+        self._copies = f"{files.path}/{COPIES}"
+        bundle, job_root = files.path, roots["job"]
+        self._copies_names = (
+            self._copies,
+            f"{bundle.resolve()}/{COPIES}",
+            stable(self._copies),
+            f"{BUNDLE_PATH}/{COPIES}",
+        )
+        self._job_names = (str(job_root), str(job_root.resolve()), stable(str(job_root)), JOB_PATH)
+
+    def shown(self, path: str) -> str:
+        """The submitter's name for a path that may be this node's."""
+        for name in self._copies_names:
+            if _is_within(path, name):
+                return path[len(name) :] or "/"
+        for name in self._job_names:
+            if _is_within(path, name):
+                return os.fsdecode(self._job.shown_path(os.fsencode(self._job_names[1] + path[len(name) :])))
+        return path
+
+    def is_jobs(self, path: str) -> bool:
+        return self._job.real_path(os.fsencode(self.shown(path))) is not None
+
+    def peek(self, path: str, use: Use = Use.FOLLOW, *, own: bool = True) -> tuple[Found, list[str]]:
+        """Fetches and judges nothing. Also returns the links on the way. `own`: a program of the job's asks."""
+        path = self.shown(path)
+        place, names, links = "", path.split("/"), list[str]()
+        while True:
+            if real := self._job.real_path(os.fsencode("/".join((place, *names)))):
+                return Found("job", self.shown(str(real)), str(real)), links
+            place, text = self._walk_to_link(place, names, use, own)
+            if text is None:
+                break
+            if len(links) == MAX_LINKS:
+                raise OSError(errno.ELOOP, os.strerror(errno.ELOOP))
+            links.append(place)
+            place, names = "" if text.startswith("/") else place.rpartition("/")[0], [*text.split("/"), *names]
+        place = place or "/"
+        if self._is_brought(place, own):
+            return Found("bundle", place, self._copies + place), links
+        return Found("site", place, path if os.path.lexists(path) else place), links
+
+    def _walk_to_link(self, place: str, names: list[str], use: Use, own: bool) -> tuple[str, str | None]:
+        """Takes steps off `names`. Returns where they end, and the text of the link there if it is to be followed."""
+        while names:
+            if (name := names.pop(0)) == "..":
+                place = place.rpartition("/")[0]
+            elif name not in ("", "."):
+                place = f"{place}/{name}"
+                if (names or not use & Use.KEEP_LINK) and (text := self._link_at(place, own)):
+                    return place, text
+        return place, None
+
+    def _link_at(self, path: str, own: bool) -> str | None:
+        if not self._is_visible(path, own):
+            return None
+        entry = self._files.entries.get(COPIES + path)
+        return self._links.get(path) or (os.fsdecode(entry.target) if isinstance(entry, Symlink) else None)
+
+    def _is_visible(self, path: str, own: bool) -> bool:
+        if path.startswith(_KERNELS) and not path.startswith("/dev/shm/"):
+            return False
+        return own or not SYSTEM_PATH.match(path) or bool(_FOR_ALL_PROGRAMS.match(path))
+
+    def _is_left_to_site(self, path: str) -> bool:
+        return any(_is_within(path, directory) for directory in self._sites_own)
+
+    def _is_brought(self, path: str, own: bool) -> bool:
+        if not self._is_visible(path, own):
+            return False
+        if path in self._listable or (path in self._links and not os.path.islink(path)):
+            return True
+        while path and path not in self._withheld:
+            if path in self._whole:
+                return True
+            path = path.rpartition("/")[0]
+        return False
+
+    def exists(self, found: Found) -> bool:
+        return COPIES + found.shown in self._files.entries if found.where == "bundle" else os.path.exists(found.real)
+
+    def was(self, path: str, *, own: bool) -> Was:
+        """What the submitter had at a path that did not come."""
+        if not self._is_visible(path, own):
+            return Was.NOTHING
+        if isinstance(self._files.entries.get(COPIES + path), Directory):
+            return Was.DIRECTORY
+        if self._is_left_to_site(path):
+            return Was.NOTHING
+        if not self._withheld.isdisjoint((path, *map(str, Path(path).parents))):
+            return Was.UNKNOWN if self.left_behind.is_surveyed else Was.NOTHING
+        return self.left_behind.was(path)
+
+    async def find(self, path: str, use: Use = Use.FOLLOW, *, own: bool = True) -> Found:
+        """Fetches what the bundle has there. Raises NotBrought, or OSError with an error for the caller's call."""
+        found, links = self.peek(path, use, own=own)
+        if found.where == "site":
+            return self._judge(found, use, own)
+        if found.where == "bundle":
+            await self.bring(found.shown, links, with_children=Use.READ in use)
+        return found
+
+    async def find_data(self, path: str, use: Use, *, own: bool) -> Found:
+        """As `find`, but where the job has left a directory to the sites, their files come first."""
+        is_left = self._is_left_to_site(os.path.normpath(path))
+        if is_left and (os.path.lexists(path) or not self.exists(self.peek(path, use, own=own)[0])):
+            return Found("site", path, path)
+        return await self.find(path, use, own=own)
+
+    async def bring(self, path: str, links: list[str], *, with_children: bool = False) -> None:
+        files = self._files
+        for link in (*links, path):
+            if text := self._link_at(link, own=True):
+                files.make_link(COPIES + link, text)
+        if COPIES + path in files.entries and path not in self._links:
+            await files.bring(COPIES + path)
+        elif isinstance(files.entries.get(parent := os.path.dirname(COPIES + path)), Directory):
+            files.make_directory(parent)  # so that an attempt to create the file is seen, and refused
+        is_directory = path in self._listable or isinstance(files.entries.get(COPIES + path), Directory)
+        if with_children and is_directory and self._is_brought(path, own=True):
+            files.make_directory(COPIES + path)
+            for link in (link for link in self._links if link.rpartition("/")[0] == path):
+                files.make_link(COPIES + link, self._links[link])
+            children = (name.removeprefix(COPIES) for name in files.children(COPIES + path))
+            await files.bring_all(COPIES + c for c in children if c not in self._withheld and c not in self._links)
+
+    async def bring_for_loader(self, found: Found, links: list[str]) -> None:
+        if found.where == "job":
+            await self._job.materialize(Path(found.real))
+        elif found.where == "bundle":
+            await self.bring(found.shown, links)
+
+    def _judge(self, found: Found, use: Use, own: bool) -> Found:
+        path, is_here = found.shown, os.path.lexists(found.real)
+        if is_here and not (Use.READ in use and os.path.isdir(found.real)):
+            return found
+        if (was := self.was(path, own=own)) is Was.DIRECTORY:
+            if Use.READ in use:
+                self.left_behind.check_listing(path, found.real if is_here else None)
+            return found if is_here else self._stand_in(path, path)
+        if not is_here and (other := self.left_behind.judge_missing(path, was)):
+            return Found("site", other, other)
+        parent = os.path.dirname(path)
+        if not is_here and not os.path.isdir(parent) and self.was(parent, own=own) is Was.DIRECTORY:
+            return self._stand_in(path, parent)
+        return found
+
+    def _stand_in(self, path: str, directory: str) -> Found:
+        """For a directory that the site lacks, which a process may enter or pass through."""
+        self._files.make_directory(COPIES + directory)
+        return Found("bundle", path, self._copies + path)

@@ -1,0 +1,137 @@
+"""Chooses what goes with a job's binaries and scripts: their plug-ins, their data, and the files that they name.
+
+A wrong choice costs time or fails the job with a remedy. It never changes a result, since a node can tell what was
+left behind from what did not exist (survey.py).
+"""
+
+import functools
+import os
+import re
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+
+from towline.host.elf import GLIBC, SYSTEM_LIBRARY_DIRS, X86_64, Linkage, Loaded, read_linkage
+from towline.programs import mentions, parts
+from towline.programs.elf import LIBRARY_NAME, MPICH, OPEN_MPI, find_library, follow_needs
+from towline.programs.environment import Shell
+from towline.programs.mentions import Mentions
+from towline.programs.parts import Part, is_common, is_private, is_within
+from towline.protocol.software import SECRET_PATH, SYSTEM_PATH
+
+# The most that goes unasked
+PROGRAM_DIRECTORY_BYTES = 4 << 30  # in each directory of the installation of a job's own program
+LIBRARY_DIRECTORY_BYTES = 1 << 30  # in the libraries beside one that it needs
+DATA_BYTES = 256 << 20  # in any other directory or file
+
+STANDARD_DIRECTORIES = ("bin", "lib", "lib64", "libexec", "share", "etc", "plugins")
+_BELOW_A_PREFIX = re.compile(r"(.*)/(?:s?bin|lib|lib64|libexec)(?:/[^/]+){0,2}")
+_INSTALLED_DATA = re.compile(r".*/(lib|lib64|libexec|share|etc|plugins?)(/.*)?")
+# The system's libraries name these, and mean the machine's that they run on.
+_OF_THE_MACHINE = re.compile(
+    r"/(var|run|proc|sys|dev|boot)/.*|/(usr/)?s?bin/.*"
+    r"|/etc/(passwd|group|g?shadow|host\w*|resolv.*|nss.*|ld\.so.*|[mf]s?tab|machine-id|.*[-_](release|version)|profile.*"
+    r"|(ssl|pki|ssh|selinux|security|pam\.d|slurm|munge|krb5.*|libibverbs\.d|ucx|towline)(/.*)?)"
+    r"|/usr/(share|lib)/(locale|ssl|ca-certificates|terminfo|fonts|zoneinfo|debug)(/.*)?|.*/(gconv|libibverbs|krb5|sasl2)(/.*)?"
+)
+_SECRET_FILE = re.compile(r"secret|token|passw|credential|\.(pem|key|p12|keytab)$", re.IGNORECASE)
+
+
+class Installations:
+    """Each answer is worked out once for all members of an array. `parts` compare by identity."""
+
+    def __init__(self, shell: Shell) -> None:
+        self._shell = shell
+        self._variables = frozenset(name for name, value in shell.env.items() if "/" in value and len(name) > 3)
+        self.file = functools.cache(parts.one_file)
+        self.way_to = functools.cache(parts.way_to)
+        self.directory = functools.cache(parts.directory)
+        self.without_files = functools.cache(lambda part: Part(part.path, links=part.links, libraries=part.libraries))
+        self.around = functools.cache(self._around)
+        self.needs_of = functools.cache(self._needs_of)
+        self.mentions_in = functools.cache(lambda path: mentions.in_binary(path, self._variables))
+        self._plugins_in = functools.cache(self._find_plugins)
+        self._named = functools.cache(self._find_named)
+
+    def _around(self, binary: Loaded, *, is_program: bool) -> list[Part]:
+        """The rest of its installation. A library, or a command that a script only names, takes less of it along."""
+        real = os.path.realpath(binary.path)
+        searched = [os.path.dirname(real), *filter(os.path.isabs, Loaded(binary.path, binary.linkage).search_path(()))]
+        found = list(map(self._plugins_in, searched))
+        if below := _BELOW_A_PREFIX.fullmatch(os.path.dirname(real)):
+            found += self._below(below[1] or "/", real, is_program=is_program)
+        if is_program:  # such as WM_PROJECT_DIR, which lies far above OpenFOAM's programs
+            tops = {os.path.realpath(self._shell.env[name]) for name in self._variables}
+            for top in sorted(top for top in tops if is_within(real, top) and not is_common(top)):
+                found += self._below(top, real, is_program=True)
+        return list(filter(None, found))
+
+    def _below(self, prefix: str, binary: str, *, is_program: bool) -> Iterator[Part | None]:
+        stem = re.sub(r"^lib|[._-].*", "", os.path.basename(binary))
+        for name in STANDARD_DIRECTORIES:
+            if not os.path.isdir(path := os.path.join(prefix, name)):
+                continue
+            if not is_common(prefix) and not is_common(os.path.realpath(path)):
+                if is_program or name in ("share", "etc", "plugins"):
+                    yield self.directory(path, PROGRAM_DIRECTORY_BYTES if is_program else DATA_BYTES)
+            elif is_program and stem and os.path.isdir(own := os.path.join(path, stem)):
+                yield self.directory(own, PROGRAM_DIRECTORY_BYTES)
+
+    def _find_plugins(self, directory: str) -> Part | None:
+        if not os.path.isdir(directory) or os.path.realpath(directory) in SYSTEM_LIBRARY_DIRS:
+            return None
+        part = parts.directory(directory, LIBRARY_DIRECTORY_BYTES, _is_library)
+        return part if part and part.libraries else None
+
+    def _needs_of(self, part: Part, library_path: Sequence[str]) -> dict[str, Loaded]:
+        """What its libraries need, by name. One whose needs are not met would not load here either."""
+        needs: dict[str, Loaded] = {}
+        for path in part.libraries:
+            try:
+                linkage = read_linkage(path)
+            except (OSError, ValueError):  # such as a linker script
+                continue
+            if linkage.machine == X86_64 and not all(map(needs.__contains__, filter(_travels, linkage.needed))):
+                binary = follow_needs(Loaded(path, linkage), library_path)
+                needs = {name: found for name, found in binary.libraries.items() if _travels(name)} | needs
+        return needs
+
+    def named_by(
+        self, named: Mentions, user: Loaded | None, directory: Path, library_path: Sequence[str], env: Mapping[str, str]
+    ) -> Iterator[Part]:
+        """`user` is the binary that names them, or None for a script. Relative paths start at `directory`."""
+        is_systems = bool(user and SYSTEM_PATH.match(user.path) and not user.path.startswith("/usr/local/"))
+        values = (entry for name in named.variables for entry in env.get(name, "").split(":") if entry.startswith("/"))
+        starts = [Path("/")] if is_systems else [directory, *([Path(user.path).parent] if user else [])]
+        for mention in (*named.paths, *values):
+            if is_systems and (mention.startswith(("/etc/", "..")) or not _INSTALLED_DATA.fullmatch(mention)):
+                continue
+            for start in [Path("/")] if mention.startswith("/") else starts:
+                if part := self._named(mention, start, is_packed=bool(user) and not is_systems):
+                    yield part
+        for name in () if is_systems else filter(_travels, named.libraries):
+            if found := find_library(name, user or _NO_BINARY, library_path):
+                yield self.file(found.path)
+
+    def _find_named(self, mention: str, start: Path, *, is_packed: bool) -> Part | None:
+        if not (path := mentions.existing_path(mention, start, is_packed=is_packed)):
+            return None
+        real = os.path.realpath(path)
+        if _OF_THE_MACHINE.fullmatch(real) or SECRET_PATH.search(real) or not os.access(real, os.R_OK):
+            return None
+        if os.path.isdir(real):
+            is_installed = _INSTALLED_DATA.fullmatch(real) and not is_common(real)
+            return self.directory(path, DATA_BYTES) if is_installed else None
+        if _SECRET_FILE.search(os.path.basename(real)) or is_private(real, self._shell.umask):
+            return None
+        return self.file(path) if os.path.isfile(real) and os.path.getsize(real) <= DATA_BYTES else None
+
+
+_NO_BINARY = Loaded("/", Linkage(X86_64))
+
+
+def _is_library(path: str) -> bool:
+    return bool(LIBRARY_NAME.fullmatch(path)) and os.path.isfile(path)
+
+
+def _travels(name: str) -> bool:
+    return "/" not in name and not any(kind.fullmatch(name) for kind in (GLIBC, MPICH, OPEN_MPI))

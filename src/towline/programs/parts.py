@@ -1,0 +1,174 @@
+"""Files and directories of this machine, each with what it takes to show it to a job at the same path."""
+
+import os
+import re
+import stat
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from towline.host.elf import SYSTEM_LIBRARY_DIRS
+from towline.host.home import Home
+from towline.programs.elf import LIBRARY_NAME
+from towline.protocol.software import SECRET_PATH
+
+MOST_FILES = 500_000  # in one directory
+_MOST_LINKS = 40
+_NOT_FOR_RUNNING = re.compile(r".*(/share/(doc|man|info)|/lib[^/]*\.a|/\.git)")
+# These hold many users' or many programs' files.
+_COMMON = {
+    *("/", "/usr", "/usr/local", "/var/tmp", "/dev/shm", *SYSTEM_LIBRARY_DIRS),
+    *(
+        f"{top}/{name}"
+        for top in ("/usr", "/usr/local")
+        for name in ("bin", "sbin", "lib", "lib64", "libexec", "share")
+    ),
+    *("/usr/local/etc", "/usr/include", "/usr/local/include", "/var/lib", "/var/cache", "/var/log"),
+}
+
+
+@dataclass(eq=False)
+class Part:
+    """The fields are as in `protocol.software.Software`."""
+
+    path: str  # where the links lead
+    sources: list[str] = field(default_factory=list)  # files, and directories that are stored with all below them
+    links: dict[str, str] = field(default_factory=dict)
+    whole: list[str] = field(default_factory=list)
+    left_behind: list[str] = field(default_factory=list)
+    listable: list[str] = field(default_factory=list)
+    libraries: list[str] = field(default_factory=list)  # among its files: the job may load any of them
+    size_bytes: int = 0
+
+
+class TooLarge(Exception):
+    pass
+
+
+def is_within(path: str, directory: str) -> bool:
+    return path == directory or path.startswith(directory.rstrip("/") + "/")
+
+
+def is_common(directory: str) -> bool:
+    """Whether it is no one installation's: a home, a system directory, or one that holds these."""
+    home = os.path.realpath(os.path.expanduser("~"))
+    personal = (f"{home}/{name}" for name in ("share", "etc", ".local/share", ".config", ".cache"))
+    return directory in _COMMON or directory.count("/") < 2 or any(is_within(each, directory) for each in personal)
+
+
+def follow(path: str, links: dict[str, str]) -> str:
+    """The real path. Adds the links on the way to `links`."""
+    place, names, passed = "", path.split("/"), 0
+    while names:
+        name = names.pop(0)
+        if name == "..":
+            place = place.rpartition("/")[0]
+        elif name in ("", "."):
+            continue
+        elif os.path.islink(f"{place}/{name}") and (passed := passed + 1) <= _MOST_LINKS:
+            text = links[f"{place}/{name}"] = os.readlink(f"{place}/{name}")
+            names[:0] = text.split("/")
+            place = "" if text.startswith("/") else place
+        else:
+            place = f"{place}/{name}"
+    return place or "/"
+
+
+def way_to(path: str) -> Part:
+    """Only the links."""
+    part = Part(path)
+    part.path = follow(path, part.links)
+    return part
+
+
+def one_file(path: str) -> Part:
+    """If there is none, the job will find none there either."""
+    part = way_to(path)
+    if os.path.isfile(part.path):
+        _add_file(part, part.path, os.stat(part.path))
+    else:
+        part.whole.append(part.path)
+    return part
+
+
+def directory(path: str, most_bytes: float, wanted: Callable[[str], bool] | None = None) -> Part | None:
+    """None if it is too large. With `wanted`, only those of its entries go whose paths that accepts."""
+    part = way_to(path)
+    walk = _Walk(part, most_bytes)
+    try:
+        if wanted:
+            part.listable.append(part.path)
+            for entry in filter(wanted, [entry.path for entry in os.scandir(part.path)]):
+                walk.add(follow(entry, part.links))
+        else:
+            walk.add_directory(part.path)
+    except (TooLarge, PermissionError):
+        return None
+    return part
+
+
+def _add_file(part: Part, path: str, status: os.stat_result, *, is_source: bool = True) -> None:
+    part.size_bytes += status.st_size
+    if is_source:
+        part.sources.append(path)
+        part.whole.append(path)
+    if ".so" in path and LIBRARY_NAME.fullmatch(path):
+        part.libraries.append(path)
+
+
+class _Walk:
+    def __init__(self, part: Part, most_bytes: float) -> None:
+        self._part, self._most_bytes = part, most_bytes
+        self._seen: set[str] = set()
+        self._tops: list[str] = []
+        self._count = 0
+
+    def add(self, path: str) -> None:
+        """For where a link leads. What may not go is simply not brought."""
+        if path in self._seen or self._stays(path) or any(is_within(path, top) for top in self._tops):
+            return
+        self._seen.add(path)
+        if os.path.isfile(path):
+            self._add_file(path, os.stat(path), is_source=True)
+        elif os.path.isdir(path) and not is_common(path) and not any(is_within(s, path) for s in self._tops):
+            self.add_directory(path)
+
+    def add_directory(self, top: str) -> None:
+        part, waiting, elsewhere = self._part, [top], []
+        part.sources.append(top)
+        part.whole.append(top)
+        self._tops.append(top)
+        while waiting:
+            for entry in list(os.scandir(waiting.pop())):
+                path = entry.path
+                if entry.is_symlink():
+                    target = os.path.realpath(path)
+                    if not is_within(target, top):
+                        elsewhere.append(follow(path, part.links))
+                elif self._stays(path) or not (entry.is_dir() or entry.is_file()):
+                    part.left_behind.append(path)
+                elif entry.is_dir():
+                    waiting.append(path)
+                else:
+                    self._add_file(path, entry.stat(), is_source=False)
+        for target in elsewhere:
+            self.add(target)
+
+    def _add_file(self, path: str, status: os.stat_result, *, is_source: bool) -> None:
+        _add_file(self._part, path, status, is_source=is_source)
+        self._count += 1
+        if self._part.size_bytes > self._most_bytes or self._count > MOST_FILES:
+            raise TooLarge
+
+    def _stays(self, path: str) -> bool:
+        if _NOT_FOR_RUNNING.fullmatch(path) or SECRET_PATH.search(path):
+            return True
+        if path.endswith("/credentials") and Home(Path(path).parent).file.exists():  # Towline's own
+            return True
+        return not os.access(path, os.R_OK) or path.startswith(("/proc/", "/sys/", "/dev/"))
+
+
+def is_private(path: str, umask: int) -> bool:
+    """Whether its owner has closed a file to others, though new files are open to them."""
+    others = stat.S_IRGRP | stat.S_IROTH
+    return not os.stat(path).st_mode & others and umask & others != others

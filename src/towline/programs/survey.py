@@ -1,0 +1,72 @@
+"""Lists the directories near a job, so that a node can tell a file that was left behind from one that did not exist.
+
+Only hashes of names leave this machine. Where the survey does not reach, a node takes nothing for absent.
+"""
+
+import itertools
+import os
+from collections import deque
+from collections.abc import Collection, Iterable
+from pathlib import Path
+
+import msgspec
+
+from towline.host.clock import now_s
+from towline.host.elf import SYSTEM_LIBRARY_DIRS
+from towline.protocol.software import SECRET_PATH, Listing, Survey, name_hash
+
+MOST_NAMES_IN_ONE = 100_000
+# For the directories around the job's own. Each may take a round trip to a file server.
+MOST_NEARBY, MOST_NEARBY_NAMES, MOST_NEARBY_S = 1_000, 100_000, 2.0
+_SYSTEM = (*SYSTEM_LIBRARY_DIRS, "/usr/share", "/usr/local/share", "/usr/local/lib", "/usr/libexec", "/opt")
+
+
+class _Surveyor:
+    def __init__(self) -> None:
+        self.listings: dict[bytes, Listing] = {}
+        self.names = 0
+        self._subdirectories: dict[str, list[str]] = {}
+
+    def visit(self, directory: str) -> list[str]:
+        """Lists it, once. Returns the directories in it."""
+        if directory not in self._subdirectories:
+            self._subdirectories[directory] = []
+            try:
+                with os.scandir(directory) as scan:
+                    entries = sorted(itertools.islice(scan, MOST_NAMES_IN_ONE + 1), key=lambda entry: entry.name)
+            except OSError:
+                return []
+            if len(entries) <= MOST_NAMES_IN_ONE:
+                folders = [entry for entry in entries if entry.is_dir(follow_symlinks=False)]
+                others = [entry for entry in entries if not entry.is_dir(follow_symlinks=False)]
+                self.listings[name_hash(directory)] = Listing(
+                    _hashes(folders), [entry.inode() for entry in folders], _hashes(others)
+                )
+                self.names += len(entries)
+                self._subdirectories[directory] = [entry.path for entry in folders]
+        return self._subdirectories[directory]
+
+
+def _hashes(entries: Iterable[os.DirEntry[str]]) -> bytes:
+    return b"".join(name_hash(entry.name) for entry in entries)
+
+
+def survey(inputs: Collection[Path], searched: Iterable[str], whole: Collection[str]) -> bytes:
+    """The content of a bundle's SURVEY_FILE. The job may look in `searched`, and has all of `inputs` and `whole`."""
+    surveyor, known = _Surveyor(), {*whole, *map(str, inputs)}
+    home = os.path.realpath(os.path.expanduser("~"))
+    parents = sorted({str(path.parent) for path in inputs})
+    for path in {Path(os.path.realpath(each)) for each in (home, *parents, *searched, *_SYSTEM)}:
+        for directory in itertools.takewhile(lambda each: each not in known, map(str, (*reversed(path.parents), path))):
+            surveyor.visit(directory)
+    # Breadth first, so that the nearest come first. /tmp and /home are other people's too.
+    starts = [*parents[:1], home, *(os.path.dirname(parent) for parent in parents[:1])]
+    waiting = deque(start for start in dict.fromkeys(starts) if start.count("/") > 1 or start == home != "/")
+    end_s, most_names = now_s() + MOST_NEARBY_S, surveyor.names + MOST_NEARBY_NAMES
+    for _ in range(MOST_NEARBY):
+        if not waiting or surveyor.names > most_names or now_s() > end_s:
+            break
+        below = [path for path in surveyor.visit(waiting.popleft()) if path not in known]
+        waiting += [path for path in below if not SECRET_PATH.search(path) and not path.endswith(("/.git", "/.cache"))]
+        known.update(below)
+    return msgspec.msgpack.encode(Survey(listings=dict(sorted(surveyor.listings.items()))))
