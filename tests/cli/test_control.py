@@ -2,6 +2,7 @@ import json
 import subprocess
 
 from tests.support.command import TOWLINE
+from tests.support.lab import wait_until
 
 
 def status(towline, job):
@@ -38,3 +39,20 @@ def test_a_job_is_saved_held_released_timed_out_and_goes_on_from_its_checkpoint(
     first, second = (tmp_path / "out/pid").read_text().split()
     assert first == second
     assert "has completed" in towline("rerun", "--from-checkpoint", 3, status=1).stderr
+
+
+def test_a_throttled_array_runs_so_many_members_at_once(towline):
+    assert "1-300%20" in towline("submit", "-n", 1, "--array", "1-6%0", "true", status=2).stderr
+    towline("submit", "-n", 1, "--array", "1-6%2", "--", "sleep", "600")
+
+    def states():
+        return [job["state"] for job in json.loads(towline("status", "--json").stdout)]
+
+    wait_until(lambda: states() == ["running"] * 2 + ["queued"] * 4)
+    assert "2 at a time" in status(towline, 3)["reason"]
+    towline("cancel", 1, 3)
+    towline("hold", 2)
+    expected = ["cancelled", "queued", "cancelled", "running", "running", "queued"]
+    wait_until(lambda: states() == expected)
+    towline("release", 2)
+    assert states() == expected and "2 at a time" in status(towline, 2)["reason"]

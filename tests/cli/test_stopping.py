@@ -14,6 +14,8 @@ from tests.support.command import TOWLINE
 from tests.support.lab import wait_until
 from towline.host.home import Home
 from towline.host.supervisor import running_pid
+from towline.protocol.providers import PilotRequest
+from towline.site.memory import KnownPilot, Memory, save_memory
 
 FIVE_FILES = "for i in 1 2 3 4 5; do echo $i > out.$PMI_RANK.$i; done; echo started"
 
@@ -123,3 +125,11 @@ def test_a_job_whose_input_does_not_fit_the_nodes_disk_fails_with_the_cause(towl
     )
     said = towline("run", "-n", 1, "--", "cksum", "input", status=1).stderr
     assert "3 times in a row" in said and "No space left on device" in said
+
+
+def test_down_says_that_a_queues_pilots_may_still_hold_nodes(towline):
+    towline("init", "--site", "kestrel=slurm@127.0.0.1")
+    home = Home(towline.home)
+    memory = Memory(pilots=[KnownPilot(request=PilotRequest(id="p", nodes=2))])
+    save_memory(home.resolve(home.deployment.sites["kestrel"].agents[0].path) / "agent.json", memory)
+    assert "1 pilot may still be in the queue at kestrel" in towline("down").stderr

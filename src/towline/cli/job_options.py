@@ -17,7 +17,9 @@ F = TypeVar("F", bound=Callable[..., Any])
 _OPTIONS = [
     click.option("-n", "-np", "ranks", type=click.IntRange(1), metavar="N", help="Ranks."),
     click.option("--input", metavar="DIR", help="Copied in as the working directory. Default: the current one."),
-    click.option("--array", metavar="1-300", help="One job per member. {member} stands for its number."),
+    click.option(
+        "--array", metavar="1-300", help="One job per member. {member} stands for its number. 1-300%20: 20 at a time."
+    ),
     click.option("--parameters", metavar="CSV", help="One job per row. {column} stands for the row's value."),
     click.option("--name", help="Shown in listings."),
     click.option("--time", metavar="D", help="Estimated run time."),

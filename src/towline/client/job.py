@@ -10,13 +10,13 @@ from typing import Literal
 
 import msgspec
 
-from towline.client.units import parse_duration, parse_members, parse_size
+from towline.client.units import parse_array, parse_duration, parse_size
 from towline.host.text import read_text
 from towline.host.toml import read_toml
 from towline.protocol.base import Refusal
 
 _PARSERS: dict[str, Callable[[str], object]] = {
-    "array": parse_members,
+    "array": parse_array,
     "time": parse_duration,
     "max_time": parse_duration,
     "checkpoint_every": parse_duration,

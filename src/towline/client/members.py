@@ -11,7 +11,7 @@ from pathlib import Path
 from towline.client.job import Job
 from towline.client.placeholders import Values, fill, fill_command
 from towline.client.table import read_parameters
-from towline.client.units import parse_duration, parse_members, parse_size
+from towline.client.units import parse_array, parse_duration, parse_size
 from towline.programs.bundle import Bundle, Contents, Scope, files_of, identify, survey_for
 from towline.programs.instructions import compiled_for
 from towline.programs.machine import Machine
@@ -59,8 +59,13 @@ def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
     return [member for member, _ in planned]
 
 
+@functools.lru_cache(maxsize=1)
+def _members_at_once(array: str | None) -> int | None:
+    return parse_array(array)[1] if array else None
+
+
 def _rows(job: Job) -> Mapping[int, Values] | Mapping[None, Values]:
-    numbers = parse_members(job.array) if job.array else None
+    numbers = parse_array(job.array)[0] if job.array else None
     if not job.parameters:
         return {number: {} for number in numbers} if numbers else {None: {}}
     table = read_parameters(Path(job.parameters))
@@ -112,6 +117,7 @@ def _member(
         input_path=str(directory),
         name=fill(job.name, values) or os.path.basename(programs[0].argv[0]),
         member=number,
+        members_at_once=_members_at_once(job.array),
         env=env,
         time_s=parse_duration(job.time) if job.time else None,
         checkpoint=job.checkpoint,

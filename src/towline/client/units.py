@@ -33,6 +33,14 @@ def parse_size(text: str) -> int:
     return int(float(size[1]) * 1024 ** ("kmgt".index(size[2]) + 1))
 
 
+def parse_array(text: str) -> tuple[list[int], int | None]:
+    """The members, and how many may run at once if `%N` follows them."""
+    members, sign, limit = text.partition("%")
+    if sign and not re.fullmatch(r"\s*[1-9][0-9]{0,8}\s*", limit):
+        raise ValueError(f"in {text!r}, % must be followed by how many members may run at once, as in 1-300%20")
+    return parse_members(members), int(limit) if sign else None
+
+
 def parse_members(text: str) -> list[int]:
     """`1-300`, `1,5,9-12`, or with a step `0-100:10`."""
     members: list[int] = []

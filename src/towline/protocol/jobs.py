@@ -39,6 +39,7 @@ class JobSpec(Record):
     input_path: str = ""  # where the inputs were on the submitter's machine
     name: str = ""
     member: int | None = None
+    members_at_once: int | None = None  # of its submission, the most that may run
     env: dict[str, str] = {}
     time_s: float | None = None
     max_time_s: float | None = None  # it fails once it has run this long, over all its incarnations

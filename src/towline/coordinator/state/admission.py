@@ -55,6 +55,7 @@ def _check_spec(spec: JobSpec) -> None:
         ("checkpoint interval", spec.checkpoint_every_s),
     ):
         _require(value_s is None or 0 < value_s < math.inf, f"the {what} must be above zero")
+    _require(spec.members_at_once is None or spec.members_at_once > 0, "at least one member must be let run")
     _require(spec.cores_per_rank > 0, "a rank needs at least one core")
     _require(spec.memory_per_rank_bytes is None or spec.memory_per_rank_bytes > 0, "a rank needs some memory")
     _require(0 <= spec.retries <= MAX_RETRIES, f"retries must be 0 to {MAX_RETRIES}")

@@ -11,6 +11,7 @@ from towline.coordinator.state.outcomes import Outcomes
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.runs import Runs
 from towline.coordinator.state.signals import Signals
+from towline.coordinator.state.throttles import Throttles
 from towline.coordinator.state.traffic import Traffic
 from towline.coordinator.state.upkeep import Upkeep
 from towline.protocol import orders
@@ -72,6 +73,7 @@ class Lifecycle:
         self._custody = custody
         self._upkeep = upkeep
         self._epochs = EpochBlocks(context)
+        self._throttles = Throttles(context)
         self.runs = Runs(context, agents, custody)
         self.checkpoints = Checkpoints(context, custody, self.runs, traffic)
         self.outcomes = Outcomes(context, custody, self.runs, self.checkpoints)
@@ -181,10 +183,12 @@ class Lifecycle:
             for what, root in self._needs(job):
                 if self._custody.is_lost(root):
                     self.outcomes.end(job, "failed", f"every copy of {what} has been destroyed; submit it again")
+        self._throttles.advance(job)
         self._announce_obstacle(job)
         if vacated:
             context.tell(events.JobVacated(job=job.id))
-        if job.holds_slots or job.candidates or job.ending or (job.id in self.blocked and not job.held_by):
+        may_clear = job.id in self.blocked and not (job.held_by or self._throttles.obstacle(job))
+        if job.holds_slots or job.candidates or job.ending or may_clear:
             self._busy[job.id] = None
         else:
             self._busy.pop(job.id, None)
@@ -217,7 +221,12 @@ class Lifecycle:
     def _obstacle(self, job: Job) -> str | None:
         """Why the job must not be placed now."""
         held = job.held_by and f"held by {job.held_by}; `towline release {job.id}` lets it go on"
-        if reason := self.outcomes.waits_for(job) or held or self._epochs.obstacle(job):
+        if (
+            reason := self.outcomes.waits_for(job)
+            or held
+            or self._throttles.obstacle(job)
+            or self._epochs.obstacle(job)
+        ):
             return reason
         if self.checkpoints.is_awaited(job):
             return "its newest cut is being copied to a second site"
