@@ -163,6 +163,10 @@ class Checker:
                     require(same, f"job {name} ended with other output than an undisturbed run")
                 elif job.outcome == "cancelled":
                     require(name in user.cancelled, f"job {name} was cancelled by nobody")
+                    if job.output and job.kept:
+                        last, saved = (self._stores.contents[root].state for root in (job.output, job.kept[-1].root))
+                        is_newer = all(last.files[rank][0] >= lines for rank, (lines, _) in saved.files.items())
+                        require(last.job == name and is_newer, f"cancelled job {name} kept files that lack saved work")
                 elif not ("destroyed" in (job.reason or "") and self._stores.was_destroyed(spec.inputs)):
                     require(fails_at >= 0 and "status 1" in (job.reason or ""), f"job {name} failed: {job.reason}")
                     require(job.retries_used == spec.retries, f"job {name} failed with retries left")

@@ -4,7 +4,7 @@ import signal
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
-from towline.protocol.api import Drain
+from towline.protocol.api import Drain, Steer
 from towline.sim.deterministic.agents import Agent
 from towline.sim.deterministic.kernel import Host
 from towline.sim.deterministic.nodes import Node
@@ -39,6 +39,7 @@ class Faults:
             "agent_freeze": self._freeze_agent,
             "agent_disk_full": self._fill_agent_disks,
             "drain": self._drain,
+            "hold": self._hold,
             "site_cut_off": self._cut_off,
             "link_cut": self._cut_link,
             "preemption": self._preempt,
@@ -156,6 +157,12 @@ class Faults:
     def _drain(self, site: str, for_s: float) -> None:
         """No fault, but it starts planned moves and calls them off."""
         self._admin.insist(Drain(site=site, draining=True), Drain(site=site, draining=False), for_s)
+
+    def _hold(self, site: str, for_s: float) -> None:
+        """No fault either. Its cut and its stop cross those that the scheduler orders."""
+        if jobs := list(self._world.checker.jobs):
+            ids = [self._draw.choice(jobs)]
+            self._admin.insist(Steer(action="hold", ids=ids), Steer(action="release", ids=ids), for_s)
 
     def _cut_off(self, site: str, for_s: float) -> None:
         for other in self._sites:
