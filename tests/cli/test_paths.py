@@ -268,6 +268,14 @@ def test_a_log_that_is_rotated_comes_back_under_its_new_name(user):
     assert files_in(user.cwd) == {"a.old": "1\n2", "log": "3"}
 
 
+@pytest.mark.parametrize("software", ["mine", "site"])
+def test_a_child_of_posix_spawn_has_stack_enough_to_start(user, software):
+    code = 'int main(void) { return system("./script") || system("$PWD/script") || system("$PWD/static $PWD/x"); }'
+    prepare(user, f"echo '{code}' | cc -w -x c - -o model; echo 'int main(void) {{}}' | cc -static -x c - -o static")
+    user.script("script", "echo ran")
+    assert run(user, "./model", "--software", software).stdout == "ran\nran\n"
+
+
 def test_what_belongs_to_an_inode_is_kept(user):
     prepare(user, "mkdir output; chmod 2775 output .; echo 1 | tee edited renamed replaced")
     before = {name: (user.cwd / name).stat().st_ino for name in ("edited", "renamed", "replaced")}

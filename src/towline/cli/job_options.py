@@ -21,6 +21,12 @@ _OPTIONS = [
         "--array", metavar="1-300", help="One job per member. {member} stands for its number. 1-300%20: 20 at a time."
     ),
     click.option("--parameters", metavar="CSV", help="One job per row. {column} stands for the row's value."),
+    click.option(
+        "--template", "templates", metavar="FILE[:NAME]", multiple=True, help="Fill those into this input too."
+    ),
+    click.option("--needs", metavar="IDS", multiple=True, help="Wait until these jobs have completed. Repeatable."),
+    click.option("--input-from", metavar="IDS:GLOB[:DIR]", multiple=True, help="Wait, and take their files as inputs."),
+    click.option("--project", metavar="NAME", help="What `towline usage` counts it under."),
     click.option("--name", help="Shown in listings."),
     click.option("--time", metavar="D", help="Estimated run time."),
     click.option("--max-time", metavar="D", help="The job fails once it has run this long."),
@@ -63,7 +69,11 @@ def job_options(command: F) -> F:
 
 def build_job(words: Sequence[str], ranks: int | None, env: Sequence[str], **options: Any) -> Job:
     """Options on the command line take the place of those in a job file."""
-    given = {name: value for name, value in options.items() if value not in (None, ())}
+    given: dict[str, Any] = {
+        name: list(value) if isinstance(value, tuple) else value
+        for name, value in options.items()
+        if value not in (None, ())
+    }
     if "sites" in given:
         given["sites"] = [site for text in given["sites"] for site in text.split(",")]
     if words[0].lower().endswith(".toml"):

@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import datetime
 import os
 import secrets
 import threading
@@ -247,6 +248,11 @@ class Client:
 
     def why(self, job: JobId) -> str:
         return self._call(api.Explain(id=job), str)
+
+    def usage(self, since: datetime.date | None = None) -> list[api.SlotHours]:
+        """By user, project and site, from that day in UTC."""
+        since_day = (since - datetime.date(1970, 1, 1)).days if since else 0
+        return self._call(api.GetAccounts(since_day=since_day), list[api.SlotHours])
 
     def sites(self) -> list[api.SiteStatus]:
         return self._call(api.GetSites(), list[api.SiteStatus])

@@ -14,6 +14,7 @@ from towline.client.units import parse_array, parse_duration, parse_size
 from towline.host.text import read_text
 from towline.host.toml import read_toml
 from towline.protocol.base import Refusal
+from towline.protocol.jobs import PROJECT_NAME
 
 _PARSERS: dict[str, Callable[[str], object]] = {
     "array": parse_array,
@@ -84,6 +85,10 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     success_text: str | None = None
     success_file: str | None = None
     key: str | None = None
+    templates: list[str] = []
+    needs: list[str | int] = []
+    input_from: list[str] = []
+    project: str = ""
 
     def __post_init__(self) -> None:
         if self.programs and (self.command or self.ranks):
@@ -103,6 +108,10 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             raise ValueError("`max_slowdown` must be a number from 1 up, such as 1.5")
         if self.retries < 0:
             raise ValueError("`retries` cannot be negative")
+        if self.project and not PROJECT_NAME.fullmatch(self.project):
+            raise ValueError(
+                "`project` takes up to 80 letters, digits, spaces and . : / @ + - _, from a letter or digit"
+            )
         self._check_restart_rule()
         if self.success_text is not None and not self.success_text.strip():
             raise ValueError("`success_text` is empty")

@@ -5,12 +5,14 @@ import os
 import re
 import subprocess
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from towline.client.job import Job
+from towline.client.needs import Needs
 from towline.client.placeholders import Values, fill, fill_command
 from towline.client.table import read_parameters
+from towline.client.templates import Templates
 from towline.client.units import parse_array, parse_duration, parse_size
 from towline.programs.bundle import Bundle, Contents, Scope, files_of, identify, survey_for
 from towline.programs.instructions import compiled_for
@@ -21,6 +23,7 @@ from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import JobSpec, SuccessCheck
 from towline.protocol.providers import ScriptSettings
 from towline.protocol.sizes import check_size
+from towline.store.tree_in import Filled
 
 _NOT_STORED = "0" * 64
 _OF_LOGIN_SHELLS = ("module", "ml", "source")
@@ -32,6 +35,8 @@ class Member:
     directory: Path
     bundle: dict[str, Path | bytes]
     named: Path | None = None  # the directory as the user named it, perhaps through links
+    filled: Filled = field(default_factory=dict)
+    needs: Needs | None = None  # `spec` gets the ids when the coordinator has been asked
 
 
 def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
@@ -42,13 +47,16 @@ def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
     is_judged_here = job.software != "site" and not sites_add_commands
     elsewhere = job.software == "mine" or bool(deployment and not deployment.is_one_machine)
     scope = Scope(own_system=elsewhere and job.software != "site", elsewhere=elsewhere)
-    planned, total_bytes = list[tuple[Member, Contents]](), 0
+    planned, total_bytes, templates = list[tuple[Member, Contents]](), 0, Templates(job.templates)
     for number, parameters in _rows(job).items():
         try:
             planned.append(_member(job, number, parameters, machine, scope, is_judged_here))
-            total_bytes = check_size(planned[-1][0].spec, total_bytes)
+            member, values = planned[-1][0], _values(number, parameters)
+            total_bytes = check_size(member.spec, total_bytes)
+            member.filled = templates.fill(member.directory, values)
+            member.needs = Needs(job.needs, job.input_from, values) if job.needs or job.input_from else None
         except Refusal as refusal:
-            raise Refusal(f"member {number}: {refusal}") if planned else refusal from None
+            raise Refusal(f"member {number}: {refusal}") if planned and number is not None else refusal from None
     bundles = {contents: files_of(contents, machine.shell) for contents in {contents for _, contents in planned}}
     ids = {contents: identify(files) for contents, files in bundles.items()}
     survey = survey_for(bundles, (member.directory for member, _ in planned))
@@ -74,10 +82,14 @@ def _rows(job: Job) -> Mapping[int, Values] | Mapping[None, Values]:
     return {number: table[number] for number in numbers or table}
 
 
+def _values(number: int | None, parameters: Values) -> Values:
+    return parameters if number is None else {**parameters, "member": str(number)}
+
+
 def _member(
     job: Job, number: int | None, parameters: Values, machine: Machine, scope: Scope, is_judged_here: bool
 ) -> tuple[Member, Contents]:
-    values = parameters if number is None else {**parameters, "member": str(number)}
+    values = _values(number, parameters)
 
     def optional(text: str | None, *, shell: bool = False) -> str | None:
         return fill(text, values, shell=shell) if text else None
@@ -98,7 +110,7 @@ def _member(
     if stdin := optional(job.stdin):
         source = Path(os.path.normpath(directory / stdin))
         stdin = str(source.relative_to(directory)) if source.is_relative_to(directory) else None
-        if not source.is_file() and not (stdin and before):
+        if not source.is_file() and not (stdin and (before or job.input_from or job.templates)):
             raise Refusal(f"the file {source}, for standard input, does not exist")
         if not stdin:
             bundle.stdin = source
@@ -117,6 +129,7 @@ def _member(
         input_path=str(directory),
         name=fill(job.name, values) or os.path.basename(programs[0].argv[0]),
         member=number,
+        project=job.project,
         members_at_once=_members_at_once(job.array),
         env=env,
         time_s=parse_duration(job.time) if job.time else None,

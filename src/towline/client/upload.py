@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 
 from towline.client.members import Member
+from towline.client.names import find_jobs
 from towline.client.session import Session
 from towline.protocol.api import BeginUpload, Submit, UploadPlan
 from towline.protocol.base import Digest, JobId, Refusal
@@ -22,6 +23,10 @@ from towline.store.tree_scan import Scanned, Scanner, mark_shared
 
 async def check(session: Session, members: Sequence[Member], key: str) -> None:
     """Raises the Refusal that submitting would, before any byte is sent."""
+    needed = await find_jobs(session, [name for member in members if member.needs for name in member.needs.names])
+    for member in members:
+        if member.needs:
+            member.needs.put_into(member.spec, needed)
     specs = [member.spec for member in members]
     await session.leader.call(Submit(key=key, specs=specs, uploaded_to="", dry_run=True), list[JobId])
 
@@ -69,9 +74,9 @@ async def _store(
         if (bundle := frozenset(member.bundle.items())) not in bundles:
             earlier_bytes, current_bytes = earlier_bytes + current_bytes, 0
             bundles[bundle] = await uploader.put_files(member.bundle, advance)
-        if member.directory not in inputs:
+        if member.directory not in inputs or member.filled:
             earlier_bytes, current_bytes = earlier_bytes + current_bytes, 0
-            inputs[member.directory] = await uploader.put_inputs(scans[member.directory], advance)
+            inputs[member.directory] = await uploader.put_inputs(scans[member.directory], advance, member.filled)
         specs.append(msgspec.structs.replace(member.spec, inputs=inputs[member.directory], bundle=bundles[bundle]))
     await writer.sync()
     return specs

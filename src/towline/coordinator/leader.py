@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any, TypeVar
 
 from towline.coordinator.control.api import Deposed, Term
+from towline.coordinator.gathering import Gathering
 from towline.coordinator.metrics import COMMIT_SECONDS, EVENTS
 from towline.coordinator.state import instructions as do
 from towline.coordinator.state.bulletin import FIRST_SILENCE_S, READ_LEASE_S
@@ -40,6 +41,7 @@ class Leader:
         self._has_promised = asyncio.Event()
         self._replication: set[asyncio.Future[None]] = set()
         self._stores = StoreErrands(StoreAdmin(network, term.number, lambda: self._revision), self)
+        self._gathering = Gathering(network, self)
         self._has_rivals = len(network.deployment.coordinators) > 1  # else the lock on its disk keeps others out
         self._silent_until_s = began_s + FIRST_SILENCE_S * self._has_rivals
         self._confirmed_s = -math.inf if self._has_rivals else math.inf  # when the last confirmation was asked for
@@ -68,6 +70,7 @@ class Leader:
             for channel in self.agents.values():
                 channel.close("this coordinator no longer leads")
             await self._stores.close()
+            await self._gathering.close()
 
     def give_up(self, error: Exception) -> None:
         if not self._over.done():
@@ -235,6 +238,8 @@ class Leader:
             case do.Log(kind, text, job, epoch):
                 EVENTS.labels(kind).inc()
                 log.info("%s", text, extra={"kind": kind, "job": job, "epoch": epoch} if job else {"kind": kind})
+            case do.GatherInputs():
+                self._gathering.carry_out(instruction)
             case _:
                 self._stores.carry_out(instruction)
 

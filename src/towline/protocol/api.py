@@ -140,6 +140,12 @@ class GetTimeline(Message):
     last_s: float | None = None  # leave out what ended longer ago than this
 
 
+class GetAccounts(Message):
+    """-> list[SlotHours], of the caller's jobs, or for an admin of all."""
+
+    since_day: int = 0  # counted from 1970, in UTC
+
+
 Request = (
     BeginUpload
     | Submit
@@ -158,6 +164,7 @@ Request = (
     | GetSites
     | GetPilots
     | GetTimeline
+    | GetAccounts
 )
 
 
@@ -192,3 +199,10 @@ class PilotStatus(Record):
     ended_at: float | None = None
     jobs: list[JobId] = []
     reason: str = ""  # why it is held, or why it ended
+
+
+class SlotHours(Record):
+    user: str
+    project: str
+    site: str
+    slot_hours: float

@@ -1,8 +1,11 @@
 """What a user asks to run, and what becomes of it."""
 
+import re
 from typing import Literal
 
 from towline.protocol.base import Digest, Endpoint, JobId, Record
+
+PROJECT_NAME = re.compile(r"\w[\w .:/@+-]{0,79}")
 
 JobState = Literal["queued", "starting", "running", "paused", "completed", "failed", "cancelled"]
 ENDED: frozenset[JobState] = frozenset({"completed", "failed", "cancelled"})
@@ -29,6 +32,14 @@ class SuccessCheck(Record):
 
     text: str
     file: str | None = None
+
+
+class InputFrom(Record):
+    """The output files of these jobs that match the pattern become inputs, with their paths, below the directory."""
+
+    jobs: list[JobId]
+    pattern: str
+    directory: str = "."
 
 
 class JobSpec(Record):
@@ -62,6 +73,14 @@ class JobSpec(Record):
     before: str | None = None  # shell commands, run once per job in the working directory
     after: str | None = None
     success: SuccessCheck | None = None
+    project: str = ""
+    needs: list[JobId] = []  # those in `input_from` too
+    input_from: list[InputFrom] = []
+    submitted_inputs: Digest | None = None  # set once `needs` are met, when `inputs` gains the files that it takes
+
+    @property
+    def waits(self) -> bool:
+        return bool(self.needs) and self.submitted_inputs is None
 
     @property
     def ranks(self) -> int:

@@ -86,6 +86,7 @@ class SubmitterPaths(msgspec.Struct):
 class Tree(msgspec.Struct):
     entries: list[Entry]
     paths: SubmitterPaths | None = None
+    supplied: list[int] = []  # in inputs: indexes of files that were not in the directory, but filled in or taken
     # In a job's output only:
     origins: list[int] = []  # for each entry, the index of the same inode in the job's inputs, or -1
     rewritten: list[int] = []  # indexes of the files that the job renamed, or changed other than by appending

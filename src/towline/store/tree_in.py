@@ -11,11 +11,12 @@ from towline.host.tasks import for_each
 from towline.protocol.base import Digest, Refusal
 from towline.store.api import MAX_CHUNK_BYTES, Writer
 from towline.store.tree import Directory, Entry, Extent, File, HardLink, Progress, Symlink, Tree, put_tree
-from towline.store.tree_scan import MAX_ENTRIES, Scanned, Scanner
+from towline.store.tree_scan import MAX_ENTRIES, Found, Scanned, Scanner
 
 PACKED_BELOW_BYTES = 256 << 10  # smaller files share chunks
 _READS_AT_ONCE = 4
 
+Filled = Mapping[bytes, tuple[Path, bytes]]  # by path in the tree: a template, and the text that it has become
 _Version = tuple[int, int, int, int, int]
 
 
@@ -66,25 +67,39 @@ class _Scan:
         self.entries.append(file)
         self.sources.append(_Source(real, _version(status), file))
 
-    def add_inputs(self, scanned: Scanned) -> None:
+    def add_inputs(self, scanned: Scanned, filled: Filled) -> None:
         start = len(scanned.paths.directory) + 1
         outside = {**dict.fromkeys(scanned.paths.directories_on_the_way), **scanned.outside}
         listed = [(real, real[start:], found) for real, found in scanned.inside.items()]
-        for real, path, found in [*listed, *((real, real, outside[real]) for real in sorted(outside))]:
-            if found is None:
-                self.entries.append(Directory(path))
-            elif found.text:
-                self.entries.append(Symlink(path, found.text, found.status.st_mtime_ns))
-            elif stat.S_ISDIR(found.status.st_mode):
-                self.entries.append(Directory(path, stat.S_IMODE(found.status.st_mode), found.status.st_mtime_ns))
-            else:
-                self.add_file(real, path, found.status, may_link=True)
+        for real, path, found in listed:
+            if path not in filled:
+                self.add_found(real, path, found)
+        for path, (template, text) in filled.items():
+            parent = scanned.inside.get(scanned.paths.directory + b"/" + os.path.dirname(path))
+            if b"/" in path and (parent is None or parent.text):
+                raise Refusal(f"a template cannot become {os.fsdecode(path)}, which lies behind a link")
+            status = template.stat()
+            self.add_text(File(path, stat.S_IMODE(status.st_mode), status.st_mtime_ns, len(text)), text)
+        for real in sorted(outside):
+            self.add_found(real, real, outside[real])
+
+    def add_text(self, file: File, text: bytes) -> None:
+        self.entries.append(file)
+        self.sources.append(_Source(file.path, (-1, id(text), len(text), 0, 0), file, text))
+
+    def add_found(self, real: bytes, path: bytes, found: Found | None) -> None:
+        if found is None:
+            self.entries.append(Directory(path))
+        elif found.text:
+            self.entries.append(Symlink(path, found.text, found.status.st_mtime_ns))
+        elif stat.S_ISDIR(found.status.st_mode):
+            self.entries.append(Directory(path, stat.S_IMODE(found.status.st_mode), found.status.st_mtime_ns))
+        else:
+            self.add_file(real, path, found.status, may_link=True)
 
     def add_given(self, path: bytes, source: Path | bytes) -> None:
         if isinstance(source, bytes):
-            file = File(path, size_bytes=len(source))
-            self.entries.append(file)
-            self.sources.append(_Source(path, (-1, id(source), len(source), 0, 0), file, source))
+            self.add_text(File(path, size_bytes=len(source)), source)
         elif source.is_dir():
             self.root, self.mount = os.path.realpath(os.fsencode(source)), path + b"/"
             self.add(self.root, path, {})
@@ -152,7 +167,7 @@ def _read_pieces(pieces: list[_Piece]) -> bytes:
 
 
 class TreeUploader:
-    """Stores directories through one writer, which the caller syncs. A large file that they share is read once."""
+    """Stores directories through one writer, which the caller syncs. A file that they share is read once."""
 
     def __init__(self, writer: Writer) -> None:
         self._writer = writer
@@ -161,12 +176,15 @@ class TreeUploader:
     async def put_directory(self, directory: Path, progress: Progress | None = None) -> Digest:
         return await self.put_inputs(await asyncio.to_thread(Scanner().scan, directory), progress)
 
-    async def put_inputs(self, scanned: Scanned, progress: Progress | None = None) -> Digest:
+    async def put_inputs(
+        self, scanned: Scanned, progress: Progress | None = None, filled: Filled | None = None
+    ) -> Digest:
         """Raises Refusal, with the file's name, if something cannot be read."""
         scan = _Scan()
-        scan.add_inputs(scanned)
+        scan.add_inputs(scanned, filled or {})
         await self._put_content(scan, progress)
-        return await put_tree(self._writer, Tree(scan.entries, scanned.paths))
+        supplied = [index for index, entry in enumerate(scan.entries) if entry.path in filled] if filled else []
+        return await put_tree(self._writer, Tree(scan.entries, scanned.paths, supplied))
 
     async def put_files(self, files: Mapping[str, Path | bytes], progress: Progress | None = None) -> Digest:
         """A tree with each of these files, directories or contents at the given path, in the place of any there."""
@@ -206,7 +224,7 @@ class TreeUploader:
         await for_each(_group_pieces(list(fresh.values())), put_chunk, _READS_AT_ONCE)
         for version, source in fresh.items():
             source.file.extents.sort(key=lambda extent: extent.offset)
-            if source.file.size_bytes >= PACKED_BELOW_BYTES:
+            if source.data is None:
                 self._known[version] = source.file.extents
         for source in scan.sources:
             twin = fresh.get(source.version)

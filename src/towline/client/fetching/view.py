@@ -79,6 +79,7 @@ class View:
         self._targets = set(paths.targets if paths else ())
         self.before = items_of(inputs, self.directory)
         self.after = self.before if output is inputs else items_of(output, self.directory, self.before)
+        self._supplied = set(inputs.supplied)
         self._children: dict[bytes, list[bytes]] = defaultdict(list)
         for path in self.after if self._targets else ():
             self._children[path.rpartition(b"/")[0]].append(path)
@@ -91,6 +92,8 @@ class View:
             | {path: item for path, item in items.items() if self._target_of(path) in writable}
             for items in (self.before, self.after)
         )
+        for item in wanted.values():  # lines that follow what the job was given do not belong after the file here
+            item.was_only_appended_to &= item.inode not in self._supplied
         changed = self._changed([path for path in self._outside() if self._target_of(path) not in writable])
         if changed:
             self._replace_links(wanted, changed, keep_text=True)

@@ -6,7 +6,7 @@ import re
 from towline.protocol.api import MAX_JOBS_PER_REQUEST
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
-from towline.protocol.jobs import JobSpec
+from towline.protocol.jobs import PROJECT_NAME, JobSpec
 from towline.protocol.sizes import check_size
 
 MAX_KEY_CHARS = 1000
@@ -16,6 +16,7 @@ MAX_RETRIES = 1000
 MAX_PRIORITY = 1_000_000
 
 _DIGEST = re.compile(r"[0-9a-f]{64}")
+_JOB_ID = re.compile(r"[1-9][0-9]{0,18}")
 
 
 def check_key(key: str) -> None:
@@ -56,6 +57,14 @@ def _check_spec(spec: JobSpec) -> None:
     ):
         _require(value_s is None or 0 < value_s < math.inf, f"the {what} must be above zero")
     _require(spec.members_at_once is None or spec.members_at_once > 0, "at least one member must be let run")
+    _require(not spec.project or bool(PROJECT_NAME.fullmatch(spec.project)), "that is not a project's name")
+    _require(spec.submitted_inputs is None or bool(_DIGEST.fullmatch(spec.submitted_inputs)), "not a digest")
+    needed = set(spec.needs)
+    _require(len(needed) == len(spec.needs) and all(map(_JOB_ID.fullmatch, needed)), "`needs` must list ids, each once")
+    for taken in spec.input_from:
+        _require(needed.issuperset(taken.jobs), "a job needs those that it takes files from")
+        is_plain = taken.directory == "." or not {"", ".", ".."}.intersection(taken.directory.split("/"))
+        _require(is_plain and "\0" not in taken.directory, "files from other jobs go into the working directory")
     _require(spec.cores_per_rank > 0, "a rank needs at least one core")
     _require(spec.memory_per_rank_bytes is None or spec.memory_per_rank_bytes > 0, "a rank needs some memory")
     _require(0 <= spec.retries <= MAX_RETRIES, f"retries must be 0 to {MAX_RETRIES}")

@@ -13,6 +13,7 @@ from towline.coordinator.state.bulletin import Bulletin
 from towline.coordinator.state.clock_steps import follow_step_back
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Custody
+from towline.coordinator.state.dependencies import Gathered
 from towline.coordinator.state.desk import Desk
 from towline.coordinator.state.experience import Experience
 from towline.coordinator.state.history import History
@@ -68,7 +69,7 @@ class Coordinator:
         self._traffic = Traffic(context)
         self._retention = Retention(context, custody)
         self._upkeep = Upkeep(context, custody)
-        self._lifecycle = Lifecycle(context, agents, custody, self._upkeep, self._traffic)
+        self._lifecycle = Lifecycle(context, agents, custody, self._retention, self._upkeep, self._traffic)
         self._room = Room(context, custody, self._lifecycle)
         self._pilots = Pilots(context, self._lifecycle.runs.pilot_ended, self._lifecycle.runs.missing_pilots)
         self._submissions = Submissions(context, custody, self._retention)
@@ -145,6 +146,9 @@ class Coordinator:
     def copied(self, ticket: int, error: StoreError | None) -> None:
         self._history.check_store(error)
         self._custody.copied(ticket, error)
+
+    def gathered(self, job: JobId, ticket: int, result: Gathered) -> None:
+        self._lifecycle.dependencies.gathered(job, ticket, result)
 
     def probed(self, site: str, result: Usage | StoreError) -> None:
         self._history.check_store(result)

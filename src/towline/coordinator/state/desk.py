@@ -4,11 +4,13 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from towline.coordinator.state.accounts import slot_hours
 from towline.coordinator.state.admission import check_key, check_sites
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.bulletin import Bulletin
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Custody
+from towline.coordinator.state.dependencies import check_needs
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.retention import Retention, submission_name
@@ -47,10 +49,12 @@ class Desk:
             case api.BeginUpload():
                 return self._begin_upload(who, request)
             case api.Submit() if request.dry_run:
+                self._check_needs(who, request)
                 self.submissions.check(who.name, request.specs)
                 self.submissions.check_key_is_free_for(who.name, request.key, request.specs, uploaded=False)
                 return []
             case api.Submit():
+                self._check_needs(who, request)
                 check_sites([request.uploaded_to], self.context.deployment)
                 return _jobs_or_later(
                     self.submissions.submit(who.name, request.key, request.specs, request.uploaded_to)
@@ -82,6 +86,10 @@ class Desk:
                 self._drain(who, request)
             case api.AcceptLoss():
                 raise Refusal("only an admin may accept a loss", "denied")
+            case api.GetAccounts():
+                return slot_hours(
+                    self.context, who, request, [each.job for each in self.lifecycle.runs.active.values()]
+                )
             case api.GetSites():
                 return self.views.sites()
             case api.GetPilots():
@@ -90,6 +98,11 @@ class Desk:
                 statuses = self.bulletin.statuses(self.bulletin.find(who, []))
                 return self.views.timeline(statuses, request.last_s, self.bulletin.withholds)
         return None
+
+    def _check_needs(self, who: Identity, request: api.Submit) -> None:
+        """A repeat is answered even if what it needed has been removed since."""
+        if self.submissions.known(who.name, request.key) is None:
+            check_needs(self.context, who, request.specs)
 
     def _find_one(self, who: Identity, name: JobId) -> Job:
         return self._named(who, [name])[0]
@@ -141,6 +154,9 @@ class Desk:
 
         jobs = self._ended(who, [name for name in ids if not is_removed(name)], "removed")
         for job in jobs:
+            self.lifecycle.dependencies.advance(job)  # it may have ended in this very batch
+        for job in jobs:
+            self.lifecycle.dependencies.refuse_removal(job)
             if job.holds_slots:
                 raise Refusal(f"the ranks of job {job.id} are still being stopped; try again shortly", "busy")
         for job in jobs:

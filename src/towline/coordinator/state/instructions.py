@@ -8,7 +8,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 
 from towline.protocol.base import Digest, JobId, Refusal
-from towline.protocol.jobs import JobStatus
+from towline.protocol.jobs import JobStatus, Stored
 from towline.protocol.orders import Order
 from towline.protocol.site import ReleasePilot, RequestPilot
 from towline.protocol.transfers import Urgency
@@ -58,6 +58,26 @@ class Collect:
 
 
 @dataclass(slots=True)
+class Source:
+    job: JobId
+    output: Stored
+    pattern: str
+    directory: str
+
+
+@dataclass(slots=True)
+class GatherInputs:
+    """Stores a tree of the job's inputs and the sources' files. Answered by `Coordinator.gathered`."""
+
+    ticket: int
+    job: JobId
+    hold: str
+    inputs: Stored
+    sources: list[Source]
+    sites: list[str]  # to write to, best first
+
+
+@dataclass(slots=True)
 class AnswerSubmission:
     ticket: int
     answer: list[JobId] | Refusal
@@ -78,7 +98,9 @@ class Log:
     epoch: int | None = None
 
 
-Instruction = SendOrders | MakeDurable | CallOff | ProbeStorage | Collect | AnswerSubmission | Resign | Log
+Instruction = (
+    SendOrders | MakeDurable | CallOff | ProbeStorage | Collect | GatherInputs | AnswerSubmission | Resign | Log
+)
 
 
 @dataclass(slots=True)

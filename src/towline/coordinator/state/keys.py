@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from msgspec.structs import fields
+from msgspec.structs import fields, replace
 
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec
@@ -30,6 +30,7 @@ def _in_outline(spec: JobSpec, old: JobSpec) -> list[str]:
 
 
 def _in_detail(spec: JobSpec, old: JobSpec) -> list[str]:
+    spec, old = _as_submitted(spec), _as_submitted(old)
     if spec == old:
         return []
     names = [field.name for field in fields(JobSpec) if getattr(spec, field.name) != getattr(old, field.name)]
@@ -39,6 +40,10 @@ def _in_detail(spec: JobSpec, old: JobSpec) -> list[str]:
         *(f"the {_WORDS[name]}" if name in _WORDS else f"`{name}`" for name in names if name != "env"),
         *(f"the variable {name[:80]}" for name in variables),
     ]
+
+
+def _as_submitted(spec: JobSpec) -> JobSpec:
+    return replace(spec, inputs=spec.submitted_inputs, submitted_inputs=None) if spec.submitted_inputs else spec
 
 
 def _refusal(owner: str, difference: str) -> Refusal:

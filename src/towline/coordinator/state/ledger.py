@@ -7,6 +7,7 @@ import msgspec
 
 from towline.coordinator.state.records import (
     RECORDS_VERSION,
+    Account,
     Copies,
     Job,
     Meta,
@@ -61,6 +62,7 @@ class Ledger:
         self.past_pilots = Table("past_pilot", Pilot)
         self.sites = Table("site", Site)
         self.traffic = Table("traffic", TrafficSample)
+        self.accounts = Table("account", Account)
         self.notes = Table("note", bytes)  # opaque, and versioned by whoever writes them
         self._tables: dict[str, Table[Any]] = {
             table.name: table for table in vars(self).values() if isinstance(table, Table)

@@ -5,10 +5,12 @@ from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.controls import Controls
 from towline.coordinator.state.custody import Custody
+from towline.coordinator.state.dependencies import Dependencies
 from towline.coordinator.state.epochs import EpochBlocks
 from towline.coordinator.state.halts import Halts
 from towline.coordinator.state.outcomes import Outcomes
 from towline.coordinator.state.records import Job
+from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.runs import Runs
 from towline.coordinator.state.signals import Signals
 from towline.coordinator.state.throttles import Throttles
@@ -68,7 +70,9 @@ def _failures_in_a_row(job: Job) -> int:
 
 
 class Lifecycle:
-    def __init__(self, context: Context, agents: Agents, custody: Custody, upkeep: Upkeep, traffic: Traffic) -> None:
+    def __init__(
+        self, context: Context, agents: Agents, custody: Custody, retention: Retention, upkeep: Upkeep, traffic: Traffic
+    ) -> None:
         self._context = context
         self._custody = custody
         self._upkeep = upkeep
@@ -77,6 +81,7 @@ class Lifecycle:
         self.runs = Runs(context, agents, custody)
         self.checkpoints = Checkpoints(context, custody, self.runs, traffic)
         self.outcomes = Outcomes(context, custody, self.runs, self.checkpoints)
+        self.dependencies = Dependencies(context, custody, retention, self.outcomes)
         self.halts = Halts(context, self.runs, self.checkpoints, self.outcomes)
         self.controls = Controls(context, self.runs, self.checkpoints, self.halts)
         self.signals = Signals(context, self.runs)
@@ -184,6 +189,7 @@ class Lifecycle:
                 if self._custody.is_lost(root):
                     self.outcomes.end(job, "failed", f"every copy of {what} has been destroyed; submit it again")
         self._throttles.advance(job)
+        self.dependencies.advance(job)
         self._announce_obstacle(job)
         if vacated:
             context.tell(events.JobVacated(job=job.id))
@@ -224,6 +230,7 @@ class Lifecycle:
         if (
             reason := self.outcomes.waits_for(job)
             or held
+            or self.dependencies.obstacle(job)
             or self._throttles.obstacle(job)
             or self._epochs.obstacle(job)
         ):

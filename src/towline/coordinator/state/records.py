@@ -170,6 +170,14 @@ class Submission(Record):
     level: int = FIRST_LEVEL  # of the release that accepted it
 
 
+class Account(Record):
+    """One month of one user's project."""
+
+    user: str
+    project: str
+    slot_s: dict[str, dict[int, float]] = {}  # by site, and by the day since 1970 in UTC
+
+
 class Upload(Record):
     user: str
 

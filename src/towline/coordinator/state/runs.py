@@ -8,6 +8,7 @@
 
 from dataclasses import dataclass, field
 
+from towline.coordinator.state.accounts import charge
 from towline.coordinator.state.agents import Agents, Fences
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Custody
@@ -271,6 +272,7 @@ class Runs:
             if not self._on_pilot[pilot]:
                 del self._on_pilot[pilot]
         run.phase = "gone"
+        charge(context, job, run)
         run.disturbed |= any(self._agents.silent_for_s(site) > context.timing.lease_s for site in active.sites)
         job.false_starts += run.started_at is None
         context.save(job)

@@ -1,0 +1,53 @@
+"""Fills a member's values into input files, such as namelists. The files themselves stay as they are."""
+
+import functools
+import os
+from collections.abc import Sequence
+from pathlib import Path
+
+from towline.client.placeholders import Values, fill
+from towline.protocol.base import Refusal
+from towline.store.tree_in import Filled
+
+MAX_TEMPLATE_BYTES = 4 << 20
+
+
+class Templates:
+    """One serves a whole submission, so that a template that members share is read once."""
+
+    def __init__(self, entries: Sequence[str]) -> None:
+        self._entries = entries
+        self._read = functools.lru_cache(len(entries))(_read)
+
+    def fill(self, directory: Path, values: Values) -> Filled:
+        filled = {}
+        for entry in self._entries:
+            source, _, name = fill(entry, values).partition(":")
+            name = os.path.normpath(name or source)
+            if name.startswith("/") or name.split("/")[0] in ("..", "."):
+                raise Refusal(f"say where in the working directory the template {source} goes, as in {source}:data")
+            if (directory / name).is_dir() or not (directory / name).parent.is_dir():
+                raise Refusal(f"the template {source} cannot become {name}: name a file in a folder that exists")
+            text = self._read(directory / source)
+            try:
+                result = fill(text, values)
+            except Refusal as refusal:
+                raise Refusal(f"in the template {source}: {refusal}") from None
+            if result == text:
+                raise Refusal(f"the template {source} has nothing to fill in. Write {{member}} or {{COLUMN}} in it")
+            filled[os.fsencode(name)] = directory / source, result.encode(errors="surrogateescape")
+        return filled
+
+
+def _read(path: Path) -> str:
+    """Bytes that are not UTF-8, as in an old comment, come out as they went in."""
+    try:
+        if not path.is_file():
+            raise Refusal(f"the template {path} does not exist, or is no file")
+        with path.open("rb") as file:
+            data = file.read(MAX_TEMPLATE_BYTES + 1)
+    except OSError as error:
+        raise Refusal(f"cannot read the template {path}: {error.strerror}") from None
+    if len(data) > MAX_TEMPLATE_BYTES or b"\0" in data:
+        raise Refusal(f"the template {path} must be text of up to {MAX_TEMPLATE_BYTES >> 20} MiB, and not UTF-16")
+    return data.decode(errors="surrogateescape")

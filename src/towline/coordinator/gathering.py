@@ -1,0 +1,80 @@
+"""Stores the inputs of a job that takes files from other jobs' outputs. It reads and writes trees, and no content."""
+
+import asyncio
+import contextlib
+from collections import OrderedDict
+
+import msgspec
+
+from towline.coordinator.state.dependencies import Gathered
+from towline.coordinator.state.instructions import GatherInputs
+from towline.coordinator.stores import Driver
+from towline.host.tasks import Tasks, together
+from towline.net.network import Network
+from towline.protocol.base import Digest, Refusal
+from towline.protocol.jobs import Stored
+from towline.protocol.snapshot import Snapshot
+from towline.protocol.store import Hold
+from towline.store.api import StoreError
+from towline.store.client import StoreClient
+from towline.store.tree import put_tree, read_tree
+from towline.store.tree_join import Join
+from towline.store.tree_namespace import Namespace
+
+_JOBS_AT_ONCE = 8
+_OUTPUTS_AHEAD = 16
+_OUTPUTS_KEPT = 4  # the members of an ensemble all take from the same one
+
+
+class Gathering:
+    def __init__(self, network: Network, driver: Driver) -> None:
+        self._network, self._driver = network, driver
+        self._store: StoreClient | None = None
+        self._tasks = Tasks(lambda error: driver.give_up(error) if isinstance(error, Exception) else None)
+        self._turns = asyncio.Semaphore(_JOBS_AT_ONCE)
+        self._outputs: OrderedDict[Digest, Namespace] = OrderedDict()
+
+    def carry_out(self, order: GatherInputs) -> None:
+        self._store = self._store or StoreClient(self._network)
+        self._tasks.start(self._run(self._store, order))
+
+    async def close(self) -> None:
+        await self._tasks.close()
+        if self._store:
+            await self._store.close()
+
+    async def _run(self, store: StoreClient, order: GatherInputs) -> None:
+        result: Gathered
+        try:
+            async with self._turns:
+                result = await self._gather(store, order)
+        except (StoreError, Refusal) as error:
+            result = error
+        with contextlib.suppress(Refusal):  # the term is over
+            self._driver.apply(lambda state: state.gathered(order.job, order.ticket, result))
+
+    async def _gather(self, store: StoreClient, order: GatherInputs) -> Stored:
+        join = await asyncio.to_thread(Join, await read_tree(store.reader(order.inputs.sites), order.inputs.root))
+        for start in range(0, len(order.sources), _OUTPUTS_AHEAD):
+            sources = order.sources[start : start + _OUTPUTS_AHEAD]
+            outputs = await together(self._output(store, source.output) for source in sources)
+            for source, output in zip(sources, outputs, strict=True):
+                await asyncio.to_thread(join.add, f"job {source.job}", output, source.pattern, source.directory)
+        site = (await store.answering_first(order.sites))[0]
+        writer = store.writer(site, Hold.of_upload(order.hold))
+        root = await put_tree(writer, await asyncio.to_thread(join.tree))
+        await writer.sync()
+        return Stored(root=root, sites=[site])
+
+    async def _output(self, store: StoreClient, stored: Stored) -> Namespace:
+        if (output := self._outputs.get(stored.root)) is None:
+            reader = store.reader(stored.sites)
+            try:
+                snapshot = msgspec.msgpack.decode(await reader.get_manifest(stored.root), type=Snapshot)
+            except msgspec.DecodeError as error:
+                raise StoreError(f"invalid output: {error}", "invalid") from None
+            output = await asyncio.to_thread(Namespace, await read_tree(reader, snapshot.files))
+            self._outputs[stored.root] = output
+            while len(self._outputs) > _OUTPUTS_KEPT:
+                self._outputs.popitem(last=False)
+        return output

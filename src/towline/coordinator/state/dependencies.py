@@ -1,0 +1,194 @@
+"""Jobs that wait for others, and that take files from their outputs.
+
+- A job waits while its spec has `needs` and no `submitted_inputs`. It fails as soon as one of those jobs has ended
+  in any way but completed, so it never starts from partial files.
+- Once all have completed, a new tree is stored: its own inputs, with the files that it takes. One commit, made when
+  that tree is durable at two sites, puts it in the place of the inputs. From then on the job needs no other.
+- Until that commit, the jobs that it needs cannot be removed, so the chunks that the tree names are kept.
+- Nothing else is stored. A new leader starts the work again.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.custody import Copying, Custody
+from towline.coordinator.state.instructions import GatherInputs, Source
+from towline.coordinator.state.outcomes import Outcomes
+from towline.coordinator.state.records import Job
+from towline.coordinator.state.retention import Retention
+from towline.protocol.base import JobId, Refusal
+from towline.protocol.identity import Identity
+from towline.protocol.job_names import as_ranges
+from towline.protocol.jobs import JobSpec, Stored
+from towline.store.api import StoreError
+
+_MOST_REASON_CHARS = 200
+
+Gathered = Stored | StoreError | Refusal
+
+
+@dataclass
+class _Waiting:
+    unfinished: set[JobId]
+    reason: str
+    failure: str | None = None
+    ticket: int | None = None  # of the GatherInputs that is under way
+    retry_at_s: float = 0.0
+    copying: Copying | None = None
+
+
+def check_needs(context: Context, who: Identity, specs: list[JobSpec]) -> None:
+    """For a new submission. Someone else's job is refused exactly like one that does not exist."""
+    for name in {name: None for spec in specs if spec.waits for name in spec.needs}:
+        if (job := context.ledger.jobs.get(name)) is None or not who.may_see(job.user):
+            raise Refusal(f"you have no job {name[:80]}, which this one needs", "unknown_job")
+
+
+class Dependencies:
+    def __init__(self, context: Context, custody: Custody, retention: Retention, outcomes: Outcomes) -> None:
+        self._context, self._custody, self._retention, self._outcomes = context, custody, retention, outcomes
+        self._waiting: dict[JobId, _Waiting] = {}
+        self._needed_by: dict[JobId, dict[JobId, None]] = defaultdict(dict)
+
+    def obstacle(self, job: Job) -> str | None:
+        return self._track(job).reason if self._waits(job) else None
+
+    def refuse_removal(self, job: Job) -> None:
+        if waiting := self._needed_by.get(job.id):
+            text = f"job {job.id} cannot be removed yet, since {_jobs(list(waiting))} must first start from it"
+            raise Refusal(text, "needed")
+
+    def advance(self, job: Job) -> None:
+        if not self._waits(job):
+            self._forget(job)
+            return self._tell_those_waiting(job) if job.outcome else None
+        waiting, context = self._track(job), self._context
+        if waiting.failure:
+            self._outcomes.end(job, "failed", waiting.failure)
+        elif waiting.copying:
+            self._follow_copy(job, waiting, waiting.copying)
+        elif waiting.unfinished or waiting.ticket is not None or context.now_s < waiting.retry_at_s:
+            pass
+        elif context.ledger.specs[job.id].input_from:
+            self._gather(job, waiting)
+        else:
+            self._release(job, context.ledger.specs[job.id].inputs)
+
+    def gathered(self, name: JobId, ticket: int, result: Gathered) -> None:
+        context, waiting = self._context, self._waiting.get(name)
+        if waiting is None or waiting.ticket != ticket:
+            return
+        waiting.ticket = None
+        if isinstance(result, Stored):
+            sites = list(dict.fromkeys([*result.sites, *self._sites_with_parts(name)]))
+            waiting.copying = self._custody.begin(result.root, sites, sites, lambda: context.touch(name))
+        elif isinstance(result, Refusal) or result.code == "invalid":
+            waiting.failure = str(result)
+        else:
+            self._try_again(waiting, str(result))
+        context.touch(name)
+
+    def _waits(self, job: Job) -> bool:
+        return job.outcome is None and self._context.ledger.specs[job.id].waits
+
+    def _track(self, job: Job) -> _Waiting:
+        if (waiting := self._waiting.get(job.id)) is None:
+            needs = self._context.ledger.specs[job.id].needs
+            waiting = self._waiting[job.id] = _Waiting(set(needs), f"it waits for {_jobs(needs)} to complete")
+            for name in needs:
+                self._needed_by[name][job.id] = None
+                self._note(waiting, name)
+        return waiting
+
+    def _note(self, waiting: _Waiting, name: JobId) -> None:
+        needed = self._context.ledger.jobs.get(name)
+        if needed and needed.outcome == "completed":
+            waiting.unfinished.discard(name)
+        elif needed is None or needed.outcome:
+            how = "was removed" if needed is None else "failed" if needed.outcome == "failed" else "was cancelled"
+            waiting.failure = waiting.failure or f"it needs job {name}, which {how}"
+
+    def _tell_those_waiting(self, ended: Job) -> None:
+        for name in self._needed_by.get(ended.id, ()):
+            if ended.id in (waiting := self._waiting[name]).unfinished:
+                self._note(waiting, ended.id)
+                if waiting.failure or not waiting.unfinished:
+                    self._context.due[name] = None
+
+    def _sites_with_parts(self, name: JobId) -> list[str]:
+        """Those that hold most of it come first, so that the least is copied."""
+        ledger, held = self._context.ledger, defaultdict[str, int](int)
+        spec = ledger.specs[name]
+        outputs = [ledger.jobs[giver].output for taken in spec.input_from for giver in taken.jobs]
+        for root in filter(None, [*outputs, spec.inputs]):
+            for site in self._custody.holders(root):
+                held[site] += 1
+        return sorted(held, key=lambda site: (not self._custody.storage[site].reachable, -held[site]))
+
+    def _gather(self, job: Job, waiting: _Waiting) -> None:
+        context, custody, spec = self._context, self._custody, self._context.ledger.specs[job.id]
+        sources = []
+        for taken in spec.input_from:
+            for giver in taken.jobs:
+                if (output := context.ledger.jobs[giver].output) is None or custody.is_lost(output):
+                    return self._outcomes.end(job, "failed", f"every copy of the output of job {giver} is destroyed")
+                sources.append(Source(giver, custody.stored(output), taken.pattern, taken.directory))
+        sites = list(dict.fromkeys([*self._sites_with_parts(job.id), *custody.storage]))
+        sites.sort(key=lambda site: not custody.storage[site].reachable or custody.storage[site].usage.full)
+        self._retention.open_upload(_hold_of(job), _hold_of(job))
+        waiting.ticket = context.new_ticket()
+        if not waiting.retry_at_s:
+            waiting.reason = f"its inputs are being gathered from {_jobs(spec.needs)}"
+        context.instruct(
+            GatherInputs(waiting.ticket, job.id, _hold_of(job), custody.stored(spec.inputs), sources, sites)
+        )
+
+    def _follow_copy(self, job: Job, waiting: _Waiting, copying: Copying) -> None:
+        if copying.durable:
+            self._custody.record(copying)
+            self._release(job, copying.root)
+        elif copying.lost or (
+            copying.trouble and copying.stuck_for_s(self._context.now_s) > self._context.timing.patience_s
+        ):
+            self._custody.end(copying)  # the only copy of the new tree may be the one that is out of reach
+            waiting.copying = None
+            self._try_again(waiting, copying.lost or copying.trouble or "")
+        elif copying.trouble:
+            waiting.reason = f"its inputs are not yet durable: {copying.trouble}"
+
+    def _try_again(self, waiting: _Waiting, problem: str) -> None:
+        waiting.reason = f"its inputs could not be gathered yet: {problem}"
+        waiting.retry_at_s = self._context.now_s + self._context.repeat_s
+
+    def _release(self, job: Job, inputs: str) -> None:
+        context, spec = self._context, self._context.ledger.specs[job.id]
+        context.ledger.specs.put(job.id, replace(spec, inputs=inputs, submitted_inputs=spec.inputs))
+        context.garbage_marks += 1
+        context.promise(job.id)
+        context.narrate(job, "ready", f"{_jobs(spec.needs)} completed" + ", and gave it files" * bool(spec.input_from))
+        self._forget(job)
+
+    def _forget(self, job: Job) -> None:
+        if _hold_of(job) in self._context.ledger.uploads:
+            self._retention.close_upload(_hold_of(job))
+        if (waiting := self._waiting.pop(job.id, None)) is None:
+            return
+        if waiting.copying:
+            self._custody.end(waiting.copying)
+        for name in self._context.ledger.specs[job.id].needs:
+            self._needed_by[name].pop(job.id, None)
+            if not self._needed_by[name]:
+                del self._needed_by[name]
+
+
+def _hold_of(job: Job) -> str:
+    """Also the name under which the hold is counted, which no user can have."""
+    return f"inputs of {job.id}"
+
+
+def _jobs(ids: list[JobId]) -> str:
+    text = as_ranges(ids)
+    return f"job{'s' * (len(ids) > 1)} {text}" if len(text) <= _MOST_REASON_CHARS else f"{len(ids):,} jobs"

@@ -1,0 +1,150 @@
+"""Jobs that wait for others, and take files from them."""
+
+import csv
+import io
+import json
+import os
+
+import pytest
+
+from tests.support.command import Command
+from towline.client import Client, Job
+
+
+@pytest.fixture
+def user(shared_home, tmp_path):
+    (tmp_path / "run").mkdir()
+    return Command(shared_home, tmp_path / "run")
+
+
+def submit(user, script, *options, **keywords):
+    return user("submit", "-n", 1, *options, "--", "sh", "-ec", script, **keywords).stdout.split()
+
+
+def status(user, job):
+    return json.loads(user("status", job, "--json").stdout)
+
+
+def output_of(user, script, *options):
+    [job] = submit(user, script, *options)
+    user("wait", job)
+    return user("logs", job).stdout
+
+
+def test_a_job_waits_and_its_source_stays_until_it_has_its_files(user):
+    [done] = submit(user, "echo kept > a")
+    [slow] = submit(user, "sleep 600")
+    [waiting] = submit(user, "cat a", "--needs", slow, "--input-from", f"{done}:a")
+    [further] = submit(user, "true", "--needs", waiting)
+    user("wait", done)
+    assert status(user, waiting)["state"] == "queued" and slow in status(user, waiting)["reason"]
+    assert f"job {waiting} must first start" in user("remove", done, status=1).stderr
+    user("cancel", slow)
+    user("wait", further, status=1)
+    assert status(user, waiting)["reason"] == f"it needs job {slow}, which was cancelled"
+    assert status(user, further)["reason"] == f"it needs job {waiting}, which failed"
+    assert status(user, waiting)["incarnations"] == []
+    user("remove", done)
+
+
+def test_no_job_starts_from_the_files_of_one_that_failed(user):
+    [failed] = submit(user, "echo half > a; exit 1")
+    assert "which failed" in user("wait", *submit(user, "cat a", "--input-from", f"{failed}:a"), status=1).stderr
+
+
+def test_files_arrive_with_their_paths_and_outlast_their_sources(user, tmp_path):
+    (user.cwd / "grid").write_text("own\n")
+    script = "mkdir h; echo {member} > h/a.nc; echo x > h/b.txt; echo grid{member} > grid; ln -s h/a.nc latest"
+    sources = submit(user, script, "--array", "9-10", "--name", "spinup")
+    taken = ["--input-from", "spinup:9-10:*.nc:m{from:02}", "--input-from", "spinup:10:./grid"]
+    taken += ["--input-from", f"{sources[0]}:latest", "--key", "analysis"]
+    script = "cat m09/h/a.nc m10/h/a.nc grid latest; ls m09/h"
+    assert output_of(user, script, *taken) == "9\n10\ngrid10\n9\na.nc\n"
+    [job] = submit(user, script, *taken)
+    assert job == status(user, "last")["id"]
+    user("remove", *sources)
+    user("wait", *user("rerun", job).stdout.split())
+    assert user("logs", "last").stdout == user("logs", job).stdout
+    user("fetch", job, tmp_path / "out")
+    assert (tmp_path / "out/m09/h/a.nc").read_text() == "9\n"
+
+
+def test_each_member_continues_from_its_own_in_a_job_file_and_from_python(user, monkeypatch):
+    submit(user, "echo {member} > state", "--array", "1-2", "--name", "first")
+    lines = 'name = "second"', 'array = "1-2"', "ranks = 1", 'input_from = ["first:{member}:*"]', 'needs = ["first:1"]'
+    (user.cwd / "job.toml").write_text("\n".join([*lines, 'command = ["sh", "-c", "echo again >> state"]']))
+    user("submit", "job.toml")
+    with Client(user.home) as client:
+        job = Job(command="cat state", ranks=1, input=str(user.cwd), input_from=["second:2:state"], project="tides")
+        [last] = client.wait(client.submit(job))
+        assert b"".join(client.logs(last.id)) == b"2\nagain\n"
+        assert [row.project for row in client.usage()] == ["", "tides"]
+
+
+def test_files_are_taken_from_behind_a_link_and_put_behind_one(user, tmp_path):
+    (tmp_path / "scratch").mkdir()
+    (user.cwd / "out").symlink_to("../scratch")
+    [source] = submit(user, "echo 1 > out/a.nc")
+    assert output_of(user, "cat out/a.nc; readlink out", "--input-from", f"{source}:out/*.nc") == "1\n../scratch\n"
+    assert os.listdir(tmp_path / "scratch") == []
+
+
+@pytest.mark.parametrize(
+    ("taken", "reason"),
+    [("*.nc", "no file in the output of job"), ("a", "each give it a different a"), ("a:f/{from}", "no directory")],
+)
+def test_files_that_cannot_be_given_fail_the_job_before_it_is_placed(user, taken, reason):
+    (user.cwd / "f").touch()
+    sources = ",".join(submit(user, "echo {member} > a", "--array", "1-2"))
+    assert reason in user("wait", *submit(user, "true", "--input-from", f"{sources}:{taken}"), status=1).stderr
+    assert status(user, "last")["incarnations"] == []
+
+
+@pytest.mark.parametrize(
+    ("option", "text", "message"),
+    [
+        ("--needs", "99999", "no job 99999"),
+        ("--needs", "nobody:3", "no job nobody:3"),
+        ("--input-from", "1", "does not say which files"),
+        ("--input-from", "1:a:../up", "lies outside"),
+        ("--input-from", "1:/a", "not a pattern"),
+        ("--input-from", "1:a{from}", "only in the directory"),
+        ("--template", "absent.nml", "does not exist"),
+        ("--project", "=1+1", "project"),
+    ],
+)
+def test_mistakes_are_refused_at_submission(user, option, text, message):
+    done = user("submit", "-n", 1, option, text, "--", "true", status=2 if option == "--project" else 1)
+    assert message in done.stderr
+
+
+def test_each_member_gets_its_namelist_and_the_template_stays(user, tmp_path):
+    template = b" &PARM01\r\n ! caf\xe9\r\n viscAh={viscosity:.1e}, name='{name}', n={member:03} ${HOME} /\r\n"
+    (user.cwd / "data").write_bytes(template)
+    (user.cwd / "data").chmod(0o640)
+    (tmp_path / "other.in").write_text("{member}")
+    (tmp_path / "table.csv").write_text("viscosity,name\n400,a b\n5d3,$(x)\n")
+    options = "--parameters", tmp_path / "table.csv", "--template", "data", "--template", "../other.in:other"
+    user("run", "-n", 1, *options, "--output", tmp_path / "out", "--", "sh", "-c", "stat -c %a data > mode")
+    expected = b" &PARM01\r\n ! caf\xe9\r\n viscAh=5.0e+03, name='$(x)', n=002 ${HOME} /\r\n"
+    assert [(tmp_path / "out/2" / name).read_bytes() for name in ("data", "other", "mode")] == [
+        expected,
+        b"2",
+        b"640\n",
+    ]
+    assert b"viscAh=4.0e+02, name='a b'" in (tmp_path / "out/1/data").read_bytes()
+    user("run", "-n", 1, *options, "--array", "1", "--", "sh", "-c", "echo more >> data")
+    assert (user.cwd / "data.yours").read_bytes() == template
+    (user.cwd / "data").write_text("{viscosty}")
+    assert "template data: there is no parameter" in user("submit", "-n", 1, *options, "true", status=1).stderr
+
+
+def test_usage_by_the_keys_that_are_chosen(user):
+    user("wait", *submit(user, "sleep 1", "--project", "gyre 2", "--cores-per-rank", "2"))
+    rows = {row["project"]: row for row in json.loads(user("usage", "--by", "project,site", "--json").stdout)}
+    assert set(rows["gyre 2"]) == {"project", "site", "slot_hours"} and rows["gyre 2"]["slot_hours"] * 3600 > 2
+    table = list(csv.DictReader(io.StringIO(user("usage", "--csv").stdout)))
+    assert {(row["project"], row["site"]) for row in table} >= {("gyre 2", "local")}
+    assert "gyre 2" in user("usage").stdout
+    assert json.loads(user("usage", "--since", "2999-01-01", "--json").stdout) == []
+    assert "choose from" in user("usage", "--by", "colour", status=2).stderr

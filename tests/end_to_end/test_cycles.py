@@ -1,0 +1,52 @@
+"""The example of cycles gives the bytes of a plain script over mpiexec, through preemptions and a failover."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from tests.support.lab import running_lab, wait_until
+from towline.client import Client
+from towline.protocol.jobs import ENDED
+
+EXAMPLE = Path(__file__).parents[2] / "examples/cycles"
+
+
+def restarts(directory):
+    return {path.name: path.read_bytes() for path in directory.glob("restart.*")}
+
+
+def test_three_cycles_under_preemptions_and_a_failover(tmp_path):
+    example = shutil.copytree(EXAMPLE, tmp_path / "cycles")
+    subprocess.run(["mpicc.mpich", "-O2", "-o", "model/forecast", "model/forecast.c"], cwd=example, check=True)
+    stock = {**os.environ, "MPIEXEC": "mpiexec.mpich -hosts 127.0.0.1 -iface lo", "UCX_TLS": "self,sm"}
+    expected = subprocess.check_output(["./plain.sh", tmp_path / "plain"], cwd=example, env=stock, text=True)
+
+    with running_lab(tmp_path / "lab", coordinators=3, stores=1) as lab, Client(lab.home, patience_s=120) as client:
+        env = lab.env | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
+        options = ["--env", "STEP_MS=50", "--checkpoint-every", "1s", "--project", "tides"]
+        subprocess.run(["./cycle.sh", *options], cwd=example, env=env, check=True)
+
+        def pilot_of(name):
+            job = client.status(name)
+            assert job.state not in ENDED, job
+            alive = {pilot.id for pilot in lab.running()}
+            return job.checkpoints and next((p.id for p in client.pilots() if job.id in p.jobs and p.id in alive), None)
+
+        assert "cannot be removed" in lab.towline("remove", "forecast1:1", check=False).stderr
+        lab.preempt(wait_until(lambda: pilot_of("forecast1:1"), 120))
+        wait_until(lambda: client.status("analysis1").state == "completed", 200)
+        lab.fault("coordinator_crash")
+        lab.kill(wait_until(lambda: pilot_of("forecast3:2"), 300))
+
+        lab.towline("wait", "analysis3", "--timeout", "280s")
+        assert len(client.status("forecast3:2").incarnations) > 1
+        assert "".join(lab.towline("logs", f"analysis{cycle}").stdout for cycle in (1, 2, 3)) == expected
+        used = json.loads(lab.towline("usage", "--by", "project", "--json").stdout)
+        lab.towline("remove", "1-14")
+        lab.towline("fetch", "analysis3", tmp_path / "results", "--include", "restart.*")
+        assert restarts(tmp_path / "results") == restarts(tmp_path / "plain") != {}
+        tides = json.loads(lab.towline("usage", "--by", "project", "--json").stdout)[1]
+        assert tides == used[1] and tides["project"] == "tides" and tides["slot_hours"] * 3600 > 12 * 2 * 7.5
