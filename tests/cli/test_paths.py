@@ -190,6 +190,7 @@ def test_a_socket_is_bound_in_the_jobs_copy(user):
 def test_a_named_pipe_among_the_inputs_is_refused(user):
     os.mkfifo(user.cwd / "fort.20")
     assert "fort.20 is a named pipe" in run(user, "true", status=1).stderr
+    assert "fort.20 is a named pipe" in user("submit", "--dry-run", "-n", 1, "true", status=1).stderr
 
 
 def test_an_input_that_is_1100_folders_deep(user, tmp_path):
@@ -221,6 +222,16 @@ def test_a_fetch_replaces_earlier_results_but_sets_the_users_files_aside(user, t
     prepare(user, "echo edited > ../out/b; echo mine > ../out/c; echo 2 > ../out/d")
     assert f"{out}/b.yours" in user("fetch", *submit(user, "echo 2 | tee a b c d"), out).stderr
     assert files_in(out) == {"a": "2", "b": "2", "c": "2", "d": "2", "b.yours": "edited", "c.yours": "mine"}
+
+
+def test_a_repeated_fetch_writes_only_what_is_missing(user, tmp_path):
+    [job], out = submit(user, "mkdir h empty; echo 1 > h/a.nc; echo 2 > log"), tmp_path / "out"
+    assert "wrote 1 files" in user("fetch", job, out, "--include", "*.nc").stderr
+    assert "wrote 1 files" in user("fetch", job, out).stderr
+    assert "wrote 0 files, with 0.0 MB from the stores; 2 were there" in user("fetch", job, out).stderr
+    prepare(user, "rm ../out/log; rmdir ../out/empty")
+    assert "wrote 1 files" in user("fetch", job, out).stderr
+    assert files_in(out) == {"h/a.nc": "1", "log": "2"} and (out / "empty").is_dir()
 
 
 def test_what_the_user_changed_is_not_removed(user):

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from towline.client.fetching.destination import Fetch, write_job
-from towline.client.fetching.record import prune_records
+from towline.client.fetching.record import count_if_whole, prune_records
 from towline.client.session import Session
 from towline.host.tasks import for_each
 from towline.protocol.api import Pin
@@ -91,8 +91,13 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
     if not job.snapshot:
         inputs = await read_tree(reader, job.inputs.root)
         return await write_job(shared, reader, identity, inputs, inputs, directory)
+    version = f"{identity} {job.snapshot.root} {shared.patterns.include} {shared.patterns.exclude}"
+    root = os.path.realpath(os.fsencode(directory))
+    if not shared.mirrors and (count := await asyncio.to_thread(count_if_whole, root, version)) is not None:
+        shared.present_files += count  # the lists of many small files would be much of their size
+        return []
     async with open_snapshot(session, job) as (output_reader, snapshot):
         output = await read_tree(output_reader, snapshot.files)
         # The first release's trees do not say which directory was submitted, so a fetch has no use for their inputs.
         inputs = await read_tree(reader, job.inputs.root) if output.paths or shared.mirrors else Tree([])
-        return await write_job(shared, output_reader, identity, inputs, output, directory)
+        return await write_job(shared, output_reader, identity, inputs, output, directory, version)

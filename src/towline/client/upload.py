@@ -21,19 +21,19 @@ from towline.store.tree_in import TreeUploader
 from towline.store.tree_scan import Scanned, Scanner, mark_shared
 
 
-async def check(session: Session, members: Sequence[Member], key: str) -> None:
-    """Raises the Refusal that submitting would, before any byte is sent."""
+async def check(session: Session, members: Sequence[Member], key: str) -> dict[Path, Scanned]:
+    """Raises the Refusal that submitting would, before any byte is sent. Returns what the directories hold."""
     needed = await find_jobs(session, [name for member in members if member.needs for name in member.needs.names])
     for member in members:
         if member.needs:
             member.needs.put_into(member.spec, needed)
     specs = [member.spec for member in members]
     await session.leader.call(Submit(key=key, specs=specs, uploaded_to="", dry_run=True), list[JobId])
+    return await asyncio.to_thread(_scan, members, _private_paths(session))
 
 
 async def submit(session: Session, members: Sequence[Member], key: str, progress: Progress | None) -> list[JobId]:
-    await check(session, members, key)
-    scans = await asyncio.to_thread(_scan, members, _private_paths(session))
+    scans = await check(session, members, key)
     plan = await session.leader.call(BeginUpload(key=key, sites=members[0].spec.sites), UploadPlan)
     problems = []
     for site in await session.store.answering_first(plan.sites):

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -24,10 +25,11 @@ from towline.client.fetching.view import View, chosen
 from towline.host.tasks import uninterrupted
 from towline.protocol.base import Refusal
 from towline.store.api import Reader
-from towline.store.tree import Directory, Progress, Tree
+from towline.store.tree import Directory, Progress, Symlink, Tree
 from towline.store.tree_patterns import Patterns
 
 _ATTEMPTS = 5
+_CLOCK_GRAIN_NS, _NS_A_BYTE, _NS_A_FILE = 10**9, 10, 10**6  # for how long a commit may take
 
 
 @dataclass
@@ -50,8 +52,13 @@ class Fetch:
             self.progress(self.done_bytes, self.total_bytes)
 
 
-async def write_job(fetch: Fetch, reader: Reader, job: str, inputs: Tree, output: Tree, directory: Path) -> list[Path]:
-    """`job` tells it from every other job. Returns the new names of the user's files that were in the way."""
+async def write_job(
+    fetch: Fetch, reader: Reader, job: str, inputs: Tree, output: Tree, directory: Path, version: str = ""
+) -> list[Path]:
+    """Returns the new names of the user's files that were in the way.
+
+    `job` tells the job from every other, and `version` this choice of its files from any other.
+    """
     root = os.path.realpath(os.fsencode(directory))
     with naming(root):
         os.makedirs(root, exist_ok=True)
@@ -59,7 +66,7 @@ async def write_job(fetch: Fetch, reader: Reader, job: str, inputs: Tree, output
         attempts = 0
         while True:
             try:
-                return await _attempt(fetch, reader, lambda: _plan(fetch, job, inputs, output, root))
+                return await _attempt(fetch, reader, lambda: _plan(fetch, job, inputs, output, root), version)
             except Refusal as refusal:
                 if refusal.code != "changed_meanwhile" or (attempts := attempts + 1) == _ATTEMPTS:
                     raise
@@ -92,7 +99,9 @@ def _fetched_beside(root: bytes, view: View) -> list[bytes]:
     return [path for path in view.before if path.rpartition(b"/")[0] == parent and has_record(path)]
 
 
-async def _attempt(fetch: Fetch, reader: Reader, make_plan: Callable[[], tuple[Planner, Plan]]) -> list[Path]:
+async def _attempt(
+    fetch: Fetch, reader: Reader, make_plan: Callable[[], tuple[Planner, Plan]], version: str
+) -> list[Path]:
     planner, plan = await asyncio.to_thread(make_plan)
     commit, transfer, record = Commit(planner, plan), Transfer(reader, fetch.copies, fetch.advance), planner.record
     fetch.total_bytes += sum(extent.length for step in plan.files for extent in step.needed)
@@ -106,6 +115,7 @@ async def _attempt(fetch: Fetch, reader: Reader, make_plan: Callable[[], tuple[P
         swept = {planner.root, *record.draft_directories, *(() if fetch.mirrors else directories)}
         commit.remove_drafts(swept, keep_own=True)
         record.draft_directories = sorted(commit.draft_directories)
+        record.whole = ""
         if record.draft_directories:
             save_record(record)
 
@@ -114,6 +124,7 @@ async def _attempt(fetch: Fetch, reader: Reader, make_plan: Callable[[], tuple[P
         commit.run()
         commit.drop_carried()
         record.draft_directories, record.being_written, record.being_changed_in_place = [], {}, []
+        record.whole = version if _is_all_recorded(planner) else ""
         if fetch.mirrors and all(written.job == planner.job for written in record.written.values()):
             drop_record(planner.root)  # nothing fetches that job here again
         else:
@@ -137,6 +148,17 @@ async def _attempt(fetch: Fetch, reader: Reader, make_plan: Callable[[], tuple[P
     return commit.set_aside
 
 
+def _is_all_recorded(planner: Planner) -> bool:
+    """Whether the record alone can tell that a repeat has nothing to do. A link out must be looked at each time."""
+    record = planner.record
+    for real, item in planner.wanted.items():
+        if isinstance(item.entry, Symlink) and item.entry.target.startswith(b"/"):
+            return False
+        if real not in (record.directories if isinstance(item.entry, Directory) else record.written):
+            return False
+    return not planner.updates
+
+
 def _save_intentions(record: Record, job: str, plan: Plan) -> None:
     """If the commit is killed, the next fetch must not take what it wrote for the user's."""
     steps = [step for step in plan.files if step.way is not Way.APPEND]
@@ -146,5 +168,8 @@ def _save_intentions(record: Record, job: str, plan: Plan) -> None:
         for name in step.names
     }
     record.being_changed_in_place = [step.old.path for step in steps if step.way is Way.IN_PLACE and step.old]
+    record.changed_from_ns = time.time_ns() - _CLOCK_GRAIN_NS
+    copied_bytes = sum(extent.length for step in steps if step.way is Way.IN_PLACE for extent in step.needed)
+    record.changed_until_ns = time.time_ns() + _CLOCK_GRAIN_NS + _NS_A_BYTE * copied_bytes + _NS_A_FILE * len(steps)
     if record.being_written:
         save_record(record)

@@ -41,6 +41,9 @@ class Record(msgspec.Struct):
     draft_directories: list[bytes] = []
     being_written: dict[bytes, Written] = {}
     being_changed_in_place: list[bytes] = []
+    changed_from_ns: int = 0  # a change to one of those at any other time is the user's
+    changed_until_ns: int = 0
+    whole: str = ""  # names the version of a job's files, if `written` is all of it and nothing else decides
 
 
 def is_as(entry: File | Symlink, mtime_ns: int, status: os.stat_result, real: bytes) -> bool:
@@ -100,10 +103,22 @@ def load_record(directory: bytes) -> Record:
     for real in record.being_changed_in_place:
         with contextlib.suppress(OSError):
             status, known = os.lstat(real), record.written.get(real)
-            if not (known and is_as(known.entry, known.mtime_ns, status, real)):  # ours, with content that is unknown
+            is_whole = known and is_as(known.entry, known.mtime_ns, status, real)
+            if not is_whole and record.changed_from_ns <= status.st_mtime_ns <= record.changed_until_ns:  # half written
                 record.written[real] = Written(File(real, 0, 0, status.st_size), "", status.st_mtime_ns)
     record.being_written, record.being_changed_in_place = {}, []
     return record
+
+
+def count_if_whole(directory: bytes, version: str) -> int | None:
+    """How many files the directory has of this version, if a fetch left all of it there and nothing has changed."""
+    record = load_record(directory)
+    with contextlib.suppress(OSError):
+        if record.whole == version and all(map(os.path.isdir, record.directories)):
+            written = record.written.items()
+            if all(is_as(each.entry, each.mtime_ns, os.lstat(real), real) for real, each in written):
+                return sum(isinstance(each.entry, File) for _, each in written)
+    return None
 
 
 def save_record(record: Record) -> None:

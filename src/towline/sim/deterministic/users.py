@@ -40,11 +40,13 @@ class Wish:
     after: bool = False
     own_restarts: bool = False
     max_time_s: float | None = None
+    needs: tuple[JobId, ...] = ()
 
     def spec(self, inputs: Digest) -> JobSpec:
         return JobSpec(
             programs=[Program(ranks=self.ranks, argv=["ring", str(self.steps), str(self.fails_at)], executable="ring")],
             inputs=inputs,
+            needs=list(self.needs),
             checkpoint_every_s=self.checkpoint_every_s,
             retries=self.retries,
             max_time_s=self.max_time_s,
@@ -75,7 +77,7 @@ class User:
 
     def __init__(self, world: "World", name: str, wishes: list[Wish], after_s: float = 0.0) -> None:
         self._world, self._kernel, self._wishes = world, world.kernel, wishes
-        self.identity = Identity("user", name)
+        self.identity = Identity("admin" if wishes[0].needs else "user", name)  # to need the jobs of others
         self.specs: list[JobSpec] = []
         self.jobs: list[JobId] = []
         self.cancelled: set[JobId] = set()

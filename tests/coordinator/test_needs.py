@@ -1,0 +1,57 @@
+"""Jobs that wait for others, and the accounts, through changes of leader."""
+
+import pytest
+
+from tests.support.scene import Scene
+from towline.protocol import api
+from towline.protocol.base import Refusal
+from towline.protocol.identity import Identity
+from towline.sim.deterministic.users import Wish
+
+
+@pytest.mark.parametrize("fails_at", [-1, 50])
+def test_a_job_waits_through_failovers_and_holds_no_slots(fails_at):
+    scene = Scene(replicas=3)
+    first = scene.submit(steps=60, fails_at=fails_at)
+    second = scene.submit(steps=10, needs=(first,))
+    scene.until_checkpoints(first, 1)
+    scene.elect(force=True)
+    scene.wait(3)
+    assert scene.status(second).reason == f"it waits for job {first} to complete"
+    scene.until(lambda: scene.record(first).ending, step_s=0.001)
+    assert scene.record(second).run is None
+    scene.elect(force=True)
+    scene.until(lambda: scene.record(second).outcome)
+    scene.wait(3)
+    expected = ("completed", None) if fails_at < 0 else ("failed", f"it needs job {first}, which failed")
+    assert (scene.status(second).state, scene.status(second).reason) == expected
+
+
+def test_nobody_waits_for_the_job_of_another():
+    scene = Scene()
+    spec = Wish(1, 1).spec("0" * 64)
+    spec.needs = [scene.submit()]
+    with pytest.raises(Refusal, match="you have no job 1"):
+        scene.ask(api.Submit(key="k", specs=[spec], uploaded_to="a", dry_run=True), Identity("user", "stranger"))
+
+
+def test_each_incarnation_is_charged_once_through_failovers():
+    scene = Scene(replicas=3)
+    job = scene.submit(ranks=2, steps=120)
+    seen = []
+    for checkpoints in (1, 2, 3):
+        scene.until_checkpoints(job, checkpoints)
+        scene.kill_pilots()
+        scene.elect(force=True)
+        scene.wait(3)
+        seen.append(sum(row.slot_hours for row in scene.ask(api.GetAccounts())))
+    scene.settle()
+    spans = scene.ask(api.GetTimeline()).runs
+    scene.elect(force=True)
+    scene.wait(3)
+    rows = scene.ask(api.GetAccounts())
+    total = sum(row.slot_hours for row in rows)
+    assert len(spans) > 2 and total == pytest.approx(sum(2 * (span.end_s - span.start_s) for span in spans) / 3600)
+    assert 0 < seen[0] < seen[1] < seen[2] < total
+    assert {row.user for row in rows} == {"user0"}
+    assert scene.ask(api.GetAccounts(), Identity("user", "stranger")) == []
