@@ -74,3 +74,12 @@ variable read by an imported module was silently dropped. Every script, module a
 
 A secret-looking variable that the program names was dropped in silence, and the program took its default. It is now a refusal.
 Libraries do not count for this, because HDF5 and NetCDF name the AWS keys.
+
+## Later: everything but secrets
+
+The choice above was wrong in a way that users met at once: `v=MODEL_$k; echo ${!v}` took the default, in silence. A leak
+through a deny-list needs a secret with an ordinary name *and* an ordinary value, and it goes only to the user's own
+deployment. So all variables now go, less the machine's and those that look secret by name or value. For values we count changes
+between small letters, capitals and digits: a quarter of the characters separates over 95% of random 40-character keys from
+every case name that we tried (CESM's, NEMO's, OpenFOAM's, Spack's). The environment lies in the bundle and not in the job's
+record, or an array of 5,000 would store it 5,000 times and `status` would show it.

@@ -31,9 +31,10 @@ const char *shim_run_dir(void);
 /* Returns once the lease is good. Call it before delivering a message or changing a file. */
 void shim_await_lease(void);
 
-/* After a restore the program knows processes by other ids than this kernel does. Returns `path`, or if that lies
- * below /proc/PID, this kernel's name for it in `room`. */
-const char *shim_host_path(const char *path, char room[128]);
+/* After a restore the program knows processes by other ids than this kernel does. For a call on /proc, in its *at form,
+ * this translates its arguments, has `make(call)` make it, and returns the translated result. */
+enum { SHIM_NOT_PROC = -6000 };
+long shim_proc_call(long number, long *arguments, long (*make)(void *), void *call);
 
 /* The execve system call, on the software that the job brought. `path` is where the program's `given` one leads on
  * this node. Returns -errno. */

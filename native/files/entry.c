@@ -120,10 +120,7 @@ static long perform_cancellable(struct call *call) {
 }
 
 __attribute__((always_inline)) static inline long make_mapped_call(struct call *call) {
-    char room[128];
     long number = call->number;
-    if (number == SYS_openat || number == SYS_newfstatat || number == SYS_statx || number == SYS_readlinkat)
-        call->arg[1] = call->arg[1] ? (long)shim_host_path((char *)call->arg[1], room) : 0;
     int changes_descriptors = number == SYS_close || number == SYS_close_range || number == SYS_dup2 ||
                               number == SYS_dup3 || (number == SYS_fcntl && (int)call->arg[1] == F_SETFL);
     if (changes_descriptors) forget_descriptors();
@@ -138,12 +135,19 @@ __attribute__((always_inline)) static inline long make_mapped_call(struct call *
     return result;
 }
 
+static long make_on_proc(void *call) { return make_mapped_call(call); }
+
+static long make_path_call(struct call *call) {
+    long result = shim_proc_call(call->number, call->arg, make_on_proc, call);
+    return result == SHIM_NOT_PROC ? make_mapped_call(call) : result;
+}
+
 __attribute__((always_inline)) static inline long make_call(struct call *call, int cancels) {
     to_at_form(call);
     call->cancels = cancels != 0;
     if (call->number == SYS_read || call->number == SYS_write) return make_mapped_call(call); /* in this frame, for speed */
     if (host_name_call && host_name_call(call->number, call->arg, &call->result)) return call->result;
-    return with_mapped_paths(call, make_mapped_call);
+    return with_mapped_paths(call, make_path_call);
 }
 
 /* Kernels before 5.8 take no flags. There, a job's effective user is its real one, and a link is open to all. */

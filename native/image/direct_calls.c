@@ -90,6 +90,19 @@ EXPORT long wrapped_syscall(long number, long a, long b, long c, long d, long e,
         return getppid();
     case SYS_gettid:
         return gettid();
+    case SYS_getpgid:
+        return getpgid(a);
+    case SYS_getpgrp:
+        return getpgrp();
+    case SYS_getsid:
+        return getsid(a);
+    case SYS_setpgid:
+        return setpgid(a, b);
+    case SYS_setsid:
+        return setsid();
+    case SYS_sched_getaffinity: case SYS_sched_setaffinity: case SYS_sched_getattr: case SYS_sched_setattr:
+    case SYS_prlimit64:
+        return WITH_HOST_PID(raw_syscall(number, host_task(a), b, c, d, 0, 0));
     case SYS_kill:
         return kill(a, b);
     case SYS_tkill:

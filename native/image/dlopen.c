@@ -81,10 +81,25 @@ __attribute__((used)) static const char *name_for_loader(const char *name, void 
     struct link_map *user = 0;
     if (!name || !*name || !shim_active()) return name;
     int error = errno;
-    const char *user_name = dladdr1(caller, &info, (void **)&user, RTLD_DL_LINKMAP) && user ? user->l_name : "";
+    const char *user_name = NEXT(dladdr1)(caller, &info, (void **)&user, RTLD_DL_LINKMAP) && user ? user->l_name : "";
     if (!is_towlines(user_name) && (strchr(name, '/') || !is_loaded(name))) name = ask(name, user_name);
     errno = error;
     return name;
+}
+
+/* A library that asks where it lies is told the submitter's path, which holds on every node. */
+static int show_path_of(int found, Dl_info *info) {
+    static const char inputs[] = RUN_DIR "/root-job/submitter/";
+    const char *name = found ? info->dli_fname : 0;
+    if (name && !strncmp(name, inputs, strlen(inputs))) info->dli_fname += strlen(inputs) - 1;
+    else if (name) info->dli_fname += shim_copies_prefix(name, strlen(name));
+    return found;
+}
+
+EXPORT int dladdr(const void *address, Dl_info *info) { return show_path_of(NEXT(dladdr)(address, info), info); }
+
+EXPORT int dladdr1(const void *address, Dl_info *info, void **more, int flags) {
+    return show_path_of(NEXT(dladdr1)(address, info, more, flags), info);
 }
 
 __attribute__((used)) static void *hidden_dlopen(void) { return NEXT(dlopen); }

@@ -18,8 +18,7 @@ static char *read_layout(struct prctl_mm_map *layout) {
     enum { START_CODE = 26, END_CODE, START_STACK, START_DATA = 45, END_DATA, START_BRK, ARG_START, ARG_END, ENV_START, ENV_END };
     char text[1024];
     unsigned long field[ENV_END + 1] = {0};
-    long fd = SYS(open, "/proc/self/stat", O_RDONLY | O_CLOEXEC), length = SYS(read, fd, text, sizeof text);
-    SYS(close, fd);
+    long length = read_file("/proc/self/stat", text, sizeof text);
     const char *at = length > 0 ? memrchr(text, ')', length) : 0;
     for (int number = 2; at && ++at < text + length && number <= ENV_END;)
         if (*at == ' ') number++;
@@ -61,7 +60,7 @@ void set_up_identity(int argc, char **argv, char **env) {
     if (*program && !strncmp(program, RUN_DIR "/root-job/", sizeof RUN_DIR + 9)) /* in a job of the first release */
         strcat(strcpy(executable, "/dev/fd/800/"), program + sizeof RUN_DIR + 9);
     else if (*program) strcpy(executable, program);
-    else NEXT(readlink)("/proc/self/exe", executable, sizeof executable - 1);
+    else if (SYS(readlink, "/proc/self/exe", executable, sizeof executable - 1) < 0) *executable = 0;
     if (!(via_loader = *program && command)) return;
     SYS(prctl, PR_SET_NAME, command);
     set_executed_name(env, program);

@@ -145,6 +145,8 @@ void to_host_event(struct sigevent *event);
 void load_pids(void);
 int program_pid(int pid);
 int host_pid(int pid);
+int host_task(int id); /* also of a thread */
+int has_other_pids(void); /* than this kernel's: the rank has been restored */
 
 /* environment.c */
 enum { MAX_PINS = 24 };

@@ -38,19 +38,16 @@ int host_pid(int pid) {
     return pid >> HOST_PID_BITS == table.generation ? pid & (NOBODY - 1) : NOBODY;
 }
 
-const char *shim_host_path(const char *path, char room[128]) {
-    if (!table.generation || !path || strncmp(path, "/proc/", 6) || strnlen(path, 112) == 112) return path;
-    char *rest, *start = room + 16;
-    int pid = host_pid(strtol(path + 6, &rest, 10));
-    if (pid <= 0 || pid == NOBODY || (*rest && *rest != '/')) return path;
-    for (strcpy(start, rest); pid; pid /= 10) *--start = '0' + pid % 10;
-    return memcpy(start - 6, "/proc/", 6);
-}
+int has_other_pids(void) { return table.generation != 0; }
+
+/* libc names a process's own threads by the host's ids. */
+int host_task(int id) { return host_pid(id) == NOBODY && !SYS(tgkill, SYS(getpid), id, 0) ? id : host_pid(id); }
 
 /* No handler of the program runs in between either, since one might leave by longjmp. */
 #define ATOMICALLY(call) ({ unsigned long mask = block_signals(); int result = (call); restore_signals(mask); result; })
 
 EXPORT pid_t getpid(void) { return ATOMICALLY(program_pid(SYS(getpid))); }
+EXPORT pid_t gettid(void) { return ATOMICALLY(program_pid(SYS(gettid))); }
 EXPORT pid_t getppid(void) { return ATOMICALLY(program_pid(SYS(getppid))); }
 EXPORT pid_t getpgid(pid_t pid) { return ATOMICALLY(program_pid(NEXT(getpgid)(host_pid(pid)))); }
 EXPORT pid_t getpgrp(void) { return getpgid(0); }
@@ -60,19 +57,33 @@ EXPORT int setpgid(pid_t pid, pid_t group) { return ATOMICALLY(NEXT(setpgid)(hos
 EXPORT int kill(pid_t pid, int signal) { return ATOMICALLY(NEXT(kill)(host_pid(pid), host_signal(signal))); }
 EXPORT int killpg(pid_t group, int signal) { return kill(-group, signal); }
 EXPORT int tgkill(pid_t pid, pid_t tid, int signal) {
-    return ATOMICALLY(NEXT(syscall)(SYS_tgkill, host_pid(pid), tid, host_signal(signal)));
+    return ATOMICALLY(NEXT(syscall)(SYS_tgkill, host_pid(pid), host_task(tid), host_signal(signal)));
 }
 EXPORT int sigqueue(pid_t pid, int signal, union sigval value) {
     return ATOMICALLY(NEXT(sigqueue)(host_pid(pid), host_signal(signal), value));
 }
 
-/* These also take thread ids, which are the host's. */
-static int host_task(int id) { return host_pid(id) == NOBODY && !SYS(tgkill, SYS(getpid), id, 0) ? id : host_pid(id); }
-EXPORT int sched_getaffinity(pid_t id, size_t size, cpu_set_t *set) {
-    return ATOMICALLY(NEXT_AT(sched_getaffinity, "GLIBC_2.3.4")(host_task(id), size, set));
+/* Calls whose first argument is a process or a thread. */
+#define AIMED(function, version, parameters, ...) \
+    EXPORT int function parameters { return ATOMICALLY(NEXT_AT(function, version)(host_task(id), ##__VA_ARGS__)); }
+AIMED(sched_getaffinity, "GLIBC_2.3.4", (pid_t id, size_t size, cpu_set_t *set), size, set)
+AIMED(sched_setaffinity, "GLIBC_2.3.4", (pid_t id, size_t size, const cpu_set_t *set), size, set)
+AIMED(sched_getscheduler, 0, (pid_t id))
+AIMED(sched_setscheduler, 0, (pid_t id, int policy, const struct sched_param *settings), policy, settings)
+AIMED(sched_getparam, 0, (pid_t id, struct sched_param *settings), settings)
+AIMED(sched_setparam, 0, (pid_t id, const struct sched_param *settings), settings)
+AIMED(prlimit, 0, (pid_t id, enum __rlimit_resource limit, const struct rlimit *new, struct rlimit *old), limit, new, old)
+AIMED(prlimit64, 0, (pid_t id, enum __rlimit_resource limit, const struct rlimit64 *new, struct rlimit64 *old), limit,
+      new, old)
+
+static id_t host_owner(int kind, id_t id) { return kind == PRIO_USER ? id : (id_t)host_task(id); }
+
+EXPORT int getpriority(__priority_which_t kind, id_t id) {
+    return ATOMICALLY(NEXT(getpriority)(kind, host_owner(kind, id)));
 }
-EXPORT int sched_setaffinity(pid_t id, size_t size, const cpu_set_t *set) {
-    return ATOMICALLY(NEXT_AT(sched_setaffinity, "GLIBC_2.3.4")(host_task(id), size, set));
+
+EXPORT int setpriority(__priority_which_t kind, id_t id, int nice) {
+    return ATOMICALLY(NEXT(setpriority)(kind, host_owner(kind, id), nice));
 }
 
 /* ---- waiting ---- */

@@ -43,6 +43,7 @@ EXPORT int siginterrupt(int signal, int interrupts) {
 void to_host_event(struct sigevent *event) {
     if (event && (event->sigev_notify == SIGEV_SIGNAL || event->sigev_notify == SIGEV_THREAD_ID))
         event->sigev_signo = host_signal(event->sigev_signo);
+    if (event && event->sigev_notify == SIGEV_THREAD_ID) event->_sigev_un._tid = host_task(event->_sigev_un._tid);
 }
 
 #define STARTS_REQUEST(name, type) \

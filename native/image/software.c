@@ -27,12 +27,11 @@ static int is_whole(const char *answer, long bytes) {
 }
 
 static const char *real_path(const char *path, char out[PATH_MAX + 1]) {
-    char link[32], *at = link + sizeof link - 1;
+    char link[32];
     long fd = SYS(open, path, O_PATH | O_CLOEXEC);
     if (fd < 0) return "";
-    *at = 0;
-    for (long rest = fd; rest || !*at; rest /= 10) *--at = '0' + rest % 10;
-    long length = SYS(readlink, memcpy(at - 14, "/proc/self/fd/", 14), out, PATH_MAX);
+    put_decimal(stpcpy(link, "/proc/self/fd/"), fd);
+    long length = SYS(readlink, link, out, PATH_MAX);
     SYS(close, fd);
     out[length < 0 ? 0 : length] = 0;
     return out;

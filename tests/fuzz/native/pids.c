@@ -5,8 +5,18 @@
 #include <setjmp.h>
 #include <signal.h>
 #include <stdlib.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #define getpid shim_getpid
+#define gettid shim_gettid
+#define sched_getscheduler shim_sched_getscheduler
+#define sched_setscheduler shim_sched_setscheduler
+#define sched_getparam shim_sched_getparam
+#define sched_setparam shim_sched_setparam
+#define prlimit shim_prlimit
+#define prlimit64 shim_prlimit64
+#define getpriority shim_getpriority
+#define setpriority shim_setpriority
 #define getppid shim_getppid
 #define getpgid shim_getpgid
 #define getpgrp shim_getpgrp
@@ -28,12 +38,17 @@ static jmp_buf refused;
 #define abort() longjmp(refused, 1)
 #include "image/pids.c"
 #undef abort
+#include "image/proc.c"
+#include "image/text.c"
 
 static const char *file;
 static size_t file_bytes;
 
 void *find_hidden(struct hidden_function *function) { abort(); }
 void note_child_collected(int pid, struct rusage *usage) { abort(); }
+void shim_enter(void) {}
+void shim_leave(void) {}
+const char *shim_executable(void) { return ""; }
 int shim_rank(void) { return 3; }
 int host_signal(int signal) { abort(); }
 int program_signal(int signal) { abort(); }
@@ -57,8 +72,12 @@ int LLVMFuzzerTestOneInput(const char *data, size_t size) {
     load_pids();
     for (int i = 0; i < table.count; i++) table.pair[i].host &= NOBODY - 1; /* as the kernel gives them */
     program_pid(pid), host_pid(pid);
-    const char *found = shim_host_path(path, room);
-    assert(found == path || (!strncmp(found, "/proc/", 6) && atoi(found + 6) == host_pid(pid)));
+    if (to_host_path(AT_FDCWD, path, room)) assert(!strncmp(room, "/proc/", 6) && strlen(room) < sizeof room);
+    char *translated = malloc(7 * length + 16); /* the same bytes stand for a file's text */
+    translate_stat(path, translated);
+    translate_status(path, translated);
+    translate_children(path, translated);
+    free(translated);
     free(path);
     return 0;
 }

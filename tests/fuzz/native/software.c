@@ -11,6 +11,7 @@ const char *variable(char *const *env, const char *prefix) { return "lib"; }
 size_t room_for_pins(char *const *env) { return 1; }
 char *const *with_pins(char *const *env, void *room) { return env; }
 const char *shim_program(void) { return ""; }
+char *put_decimal(char *out, unsigned long number) { return strcpy(out, "0") + 1; }
 int shim_active(void) { return 1; }
 void shim_enter(void) {}
 void shim_leave(void) {}

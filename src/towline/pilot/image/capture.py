@@ -17,7 +17,7 @@ from towline.pilot.image.parking import Parked
 from towline.pilot.image.pending import read_pending
 from towline.pilot.image.pids import MAX_PROCESSES, PidTable
 from towline.pilot.image.puppet import Call, Puppet
-from towline.pilot.image.records import ProcessImage, ProcessState, RankImage, Timer
+from towline.pilot.image.records import OpenFile, Place, ProcessImage, ProcessState, RankImage, Timer
 from towline.pilot.image.refusals import Unsupported
 from towline.pilot.parts import CannotCut
 
@@ -112,6 +112,8 @@ def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, no
                 if file.number not in tree:
                     raise Unsupported("holds a pidfd of a thread, or of a process outside the rank. Close it")
                 file.number = pids.program_pid(file.number)
+            elif file.kind == "kernel" and file.place:
+                _name_by_program_pid(file, file.place.path, tree, pids)
     except Unsupported as error:
         raise CannotCut(f"rank {captured.rank} {error}") from None
     image.files, image.pipes, image.sockets = captured.files.files, captured.files.pipes, captured.files.sockets.ends
@@ -154,6 +156,12 @@ def _capture_process(
         descriptors=files.note(puppet, report),
         mappings=space.mappings,
     )
+
+
+def _name_by_program_pid(file: OpenFile, path: bytes, tree: Sequence[int], pids: PidTable) -> None:
+    """A file below /proc/PID is saved as one below /proc/self, with the id of the process that is meant."""
+    if (found := re.fullmatch(rb"/proc/(\d+)(/.*)?", path)) and int(found[1]) in tree:
+        file.place, file.number = Place(None, b"/proc/self" + (found[2] or b"/")), pids.program_pid(int(found[1]))
 
 
 def _pending_signals(pid: int, report: Report, found: procfs.Stat, status: dict[bytes, bytes]) -> int:

@@ -62,7 +62,8 @@ def reopen_all(
             elif file.kind == "pidfd":
                 fd = event_files.open_process(file, host_pids.get(file.number))
             else:
-                fd = _open(file, path, stdio, users[index][0][0].pid)
+                holder = users[index][0][0].pid
+                fd = _open(file, path, stdio, host_pids.get(file.number, holder) if file.kind == "kernel" else holder)
             try:
                 for puppet, descriptor in users[index]:
                     puppet.give(fd, descriptor.number, close_on_exec=descriptor.close_on_exec)

@@ -1,0 +1,218 @@
+/* /proc as a rank knows it. After a move its names and the ids in its files are this node's, so they are translated
+ * as pids.c translates calls. And a process's `exe` names its program, not the loader or the restorer. */
+#include "software.h"
+#include <dirent.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/statfs.h>
+
+enum { LONGEST_PATH = 128, ID_DIGITS = 10, TEXT_BYTES = 1 << 20 };
+
+static int is_digit(char c) { return c >= '0' && c <= '9'; }
+
+static int ends_with(const char *start, const char *end, const char *ending) {
+    long bytes = strlen(ending);
+    return end - start >= bytes && !memcmp(end - bytes, ending, bytes);
+}
+
+/* Whether the names in the directory from `start` to `end`, which has a last slash, are ids. */
+static int holds_ids(const char *start, const char *end) {
+    return (end - start == 6 && ends_with(start, end, "/proc/")) || ends_with(start, end, "/task/");
+}
+
+/* Puts this node's path of a descriptor or of the current directory into `out`, if that lies in /proc. */
+static int locate_in_proc(int fd, char out[LONGEST_PATH]) {
+    char link[32] = "/proc/self/cwd";
+    if (fd != AT_FDCWD) put_decimal(stpcpy(link, "/proc/self/fd/"), (unsigned)fd);
+    long length = SYS(readlink, link, out, LONGEST_PATH - 2);
+    if (length < 5 || length == LONGEST_PATH - 2) return 0;
+    strcpy(out + length, "/");
+    return !strncmp(out, "/proc/", 6);
+}
+
+/* Appends `rest` to the directory in `out`, with each id in it translated. Returns 0 if it does not fit. */
+static int append_translated(char out[LONGEST_PATH], const char *rest, int (*translate)(int)) {
+    char *end = out + strlen(out);
+    while (*rest) {
+        size_t length = strcspn(rest, "/");
+        if (end + length + ID_DIGITS + 2 > out + LONGEST_PATH) return 0;
+        int is_id = length && length <= ID_DIGITS && strspn(rest, "0123456789") == length && holds_ids(out, end);
+        if (is_id && atol(rest) <= INT_MAX) end = put_decimal(end, translate(atol(rest)));
+        else end = mempcpy(end, rest, length);
+        rest += length;
+        if (*rest) *end++ = '/';
+        rest += strspn(rest, "/");
+    }
+    *end = 0;
+    return 1;
+}
+
+/* This kernel's name for a path, if that leads into /proc. */
+static int to_host_path(int at, const char *path, char out[LONGEST_PATH]) {
+    *out = 0;
+    if (*path == '/') return !strncmp(path, "/proc/", 6) && append_translated(out, path, host_task);
+    return *path && locate_in_proc(at, out) && append_translated(out, path, host_task);
+}
+
+/* ---- files that hold ids ---- */
+
+/* Copies the id at `*text` to `out` as the program knows it. */
+static char *copy_id(const char **text, char *out) { return put_decimal(out, program_pid(strtol(*text, (char **)text, 10))); }
+
+/* Its id, and after the name and the state those of its parent, group and session. */
+static char *translate_stat(const char *text, char *out) {
+    out = copy_id(&text, out);
+    const char *name_end = strrchr(text, ')');
+    if (!name_end || strlen(name_end) < 4) return stpcpy(out, text);
+    out = mempcpy(out, text, name_end + 3 - text);
+    text = name_end + 3;
+    for (int field = 0; field < 3 && *text == ' ' && is_digit(text[1]); field++) {
+        *out++ = *text++;
+        out = copy_id(&text, out);
+    }
+    return stpcpy(out, text);
+}
+
+/* A line of `status`, or all of `children`. */
+static char *translate_line(const char **text, char *out, int has_ids) {
+    while (**text && **text != '\n')
+        if (has_ids && is_digit(**text)) out = copy_id(text, out);
+        else *out++ = *(*text)++;
+    if (**text) *out++ = *(*text)++;
+    return out;
+}
+
+static char *translate_status(const char *text, char *out) {
+    static const char *const keys[] = {"Tgid:", "Pid:", "PPid:", "TracerPid:", "NStgid:", "NSpid:", "NSpgid:", "NSsid:"};
+    while (*text) {
+        int has_ids = 0;
+        for (size_t i = 0; i < sizeof keys / sizeof *keys; i++) has_ids |= !strncmp(text, keys[i], strlen(keys[i]));
+        out = translate_line(&text, out, has_ids);
+    }
+    return out;
+}
+
+static char *translate_children(const char *text, char *out) { return translate_line(&text, out, 1); }
+
+/* Makes `fd` a file in memory that holds the translated text. */
+static void translate_file(int fd, int flags, char *(*translate)(const char *, char *)) {
+    long room = SYS(mmap, 0, 8 * TEXT_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (room < 0) return;
+    char *text = (char *)room, *translated = text + TEXT_BYTES;
+    long length = 0, more, copy = SYS(memfd_create, "proc", MFD_CLOEXEC);
+    while (copy >= 0 && (more = SYS(pread64, fd, text + length, TEXT_BYTES - 1 - length, length)) > 0) length += more;
+    if (length) {
+        SYS(pwrite64, copy, translated, translate(text, translated) - translated, 0);
+        SYS(dup3, copy, fd, flags & O_CLOEXEC);
+    }
+    SYS(close, copy);
+    SYS(munmap, room, 8 * TEXT_BYTES);
+}
+
+static void translate_opened(int fd, int flags, const char *path) {
+    const char *name = strrchr(path, '/') + 1;
+    if (flags & (O_ACCMODE | O_PATH) || name == path + 6) return; /* /proc/stat is the machine's */
+    if (!strcmp(name, "stat")) translate_file(fd, flags, translate_stat);
+    if (!strcmp(name, "status")) translate_file(fd, flags, translate_status);
+    if (!strcmp(name, "children")) translate_file(fd, flags, translate_children);
+}
+
+/* ---- listings and links ---- */
+
+/* The kernel is given half the room, since an entry of 24 bytes or more grows by 16 at most. */
+static long list_ids(int fd, char *out, unsigned room) {
+    long bytes = SYS(getdents64, fd, out + room / 2 - room / 2 % 8, room / 2), used = 0;
+    for (char *at = out + room / 2 - room / 2 % 8, *end = at + bytes; at < end;) {
+        struct dirent64 entry;
+        memcpy(&entry, at, ((struct dirent64 *)at)->d_reclen);
+        at += entry.d_reclen;
+        if (is_digit(*entry.d_name)) put_decimal(entry.d_name, program_pid(atoi(entry.d_name)));
+        entry.d_reclen = (offsetof(struct dirent64, d_name) + strlen(entry.d_name) + 8) / 8 * 8;
+        memcpy(out + used, &entry, entry.d_reclen);
+        used += entry.d_reclen;
+    }
+    return bytes < 0 ? bytes : used;
+}
+
+static long put_link(const char *text, char *out, long room) {
+    long length = strnlen(text, room);
+    memcpy(out, text, length);
+    return length;
+}
+
+/* `path` is /proc/ID/exe. Another process's program is named in its environment. Returns 0 if it is not. */
+__attribute__((noinline)) static long read_executable(char path[LONGEST_PATH], char *out, long room) {
+    static const char key[] = "\0TOWLINE_PROGRAM=";
+    if (!is_digit(path[6]) || atoi(path + 6) == SYS(getpid)) return put_link(shim_executable(), out, room);
+    char environment[LONGEST_PATH + 8];
+    strcpy(mempcpy(environment, path, strlen(path) - strlen("exe")), "environ");
+    long text = SYS(mmap, 0, TEXT_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (text < 0) return 0;
+    long length = read_file(environment, (char *)text + 1, TEXT_BYTES - 2);
+    const char *found = length > 0 ? memmem((char *)text, length + 1, key, sizeof key - 1) : 0;
+    length = found ? put_link(found + sizeof key - 1, out, room) : 0;
+    SYS(munmap, text, TEXT_BYTES);
+    return length;
+}
+
+/* Returns 0 for a link that needs no translation. */
+static long read_link(char path[LONGEST_PATH], char *out, long room) {
+    char host[LONGEST_PATH] = "/proc/", known[LONGEST_PATH] = "";
+    if (ends_with(path, path + strlen(path), "/exe")) return read_executable(path, out, room);
+    if (strcmp(path, "/proc/self") && strcmp(path, "/proc/thread-self")) return 0;
+    if (SYS(readlink, path, host + 6, LONGEST_PATH / 2) <= 0) return 0;
+    return append_translated(known, host, program_pid) ? put_link(known + 6, out, room) : 0;
+}
+
+/* ---- calls ---- */
+
+static int lists_ids(int fd) {
+    char path[LONGEST_PATH];
+    struct statfs system;
+    if (SYS(fstatfs, fd, &system) || system.f_type != PROC_SUPER_MAGIC) return 0;
+    return locate_in_proc(fd, path) && holds_ids(path, path + strlen(path));
+}
+
+/* Where a call has its path, or -1. One that is not first comes after a directory's descriptor. */
+static int path_index(long number) {
+    switch (number) {
+    case SYS_openat: case SYS_newfstatat: case SYS_statx: case SYS_readlinkat: case SYS_faccessat: case SYS_faccessat2:
+        return 1;
+    case SYS_access: case SYS_chdir: case SYS_statfs:
+        return 0;
+    default:
+        return -1;
+    }
+}
+
+static long translate_call(long number, long *arguments, int index, long (*make)(void *), void *call) {
+    char path[LONGEST_PATH];
+    long given = arguments[index], result = 0;
+    if (!to_host_path(index ? arguments[0] : AT_FDCWD, (char *)given, path)) return SHIM_NOT_PROC;
+    if (number == SYS_readlinkat && (int)arguments[3] > 0) result = read_link(path, (char *)arguments[2], (int)arguments[3]);
+    if (result) return result;
+    if (strstr(path, "/fd/") && !is_digit(path[6])) return SHIM_NOT_PROC;
+    arguments[index] = (long)path;
+    int may_block = strstr(path, "/fd/") != 0; /* on a pipe. The path is then stale at worst, as it would be anyway */
+    if (may_block) shim_leave();
+    result = make(call);
+    if (may_block) shim_enter();
+    arguments[index] = given;
+    if (number == SYS_openat && result >= 0) translate_opened(result, arguments[2], path);
+    return result;
+}
+
+long shim_proc_call(long number, long *arguments, long (*make)(void *), void *call) {
+    int index = path_index(number);
+    const char *path = index < 0 ? 0 : (char *)arguments[index];
+    int is_exe = number == SYS_readlinkat && path && ends_with(path, path + strlen(path), "exe");
+    if (!is_exe && !(has_other_pids() && (path || number == SYS_getdents64))) return SHIM_NOT_PROC;
+    long result = SHIM_NOT_PROC;
+    shim_enter(); /* this node's ids must not rest in memory at a cut */
+    if (path) result = translate_call(number, arguments, index, make, call);
+    else if (lists_ids(arguments[0])) result = list_ids(arguments[0], (char *)arguments[1], arguments[2]);
+    shim_leave();
+    return result;
+}

@@ -1,0 +1,74 @@
+"""A process has one id and one command line, whoever asks and however, before a move and after it."""
+
+import pytest
+
+from tests.programs.test_resolve import script
+
+CHECKS = r"""
+import ctypes, os, resource, subprocess, sys, threading, time
+
+def output(*command):
+    return subprocess.check_output(command, text=True).split()
+
+def check(child):
+    pid, ids = os.getpid(), [os.getppid(), os.getpgrp(), os.getsid(0)]
+    assert os.readlink("/proc/self") == str(pid) == str(threading.get_native_id())
+    assert os.listdir("/proc/self/task") == [str(pid)]
+    assert ctypes.CDLL(None).syscall(121, 0) == ids[1]  # getpgid
+    number, _, rest = open(f"/proc/{pid}/stat").read().partition(" ")
+    assert [int(number), *map(int, rest.rpartition(")")[2].split()[1:4])] == [pid, *ids]
+    status = dict(line.split(":", 1) for line in open(f"/proc/{child.pid}/status"))
+    assert (int(status["Pid"]), int(status["PPid"])) == (child.pid, pid)
+    assert str(child.pid) in open(f"/proc/{pid}/task/{pid}/children").read().split()
+    assert {str(pid), str(child.pid)} <= set(os.listdir("/proc")) and os.access(f"/proc/{child.pid}", os.R_OK)
+    assert open(f"/proc/{child.pid}/cmdline").read() == "napper\0" "1000\0"
+    assert os.path.basename(os.readlink(f"/proc/{child.pid}/exe")) == "sleep" or os.environ["SOFTWARE"] == "site"
+    assert os.path.realpath("/proc/self/exe") == os.path.realpath(sys.executable)
+    assert output("ps", "-o", "pid=,ppid=,comm=,args=", "-p", str(child.pid)) == [
+        str(child.pid), str(pid), "sleep", "napper", "1000"
+    ]
+    assert str(child.pid) in output("pgrep", "-P", str(pid), "-x", "sleep")
+    assert output("ps", "-o", "comm=,args=", "-p", str(ids[0])) == ["go.sh", "/bin/bash", "./go.sh", "an", "argument"]
+    assert output("sh", "-c", "echo $PPID") == [str(pid)]
+    assert os.getpriority(os.PRIO_PROCESS, child.pid) == os.getpriority(os.PRIO_PROCESS, 0)
+    assert resource.prlimit(child.pid, resource.RLIMIT_STACK) == resource.getrlimit(resource.RLIMIT_STACK)
+
+def nap():
+    return subprocess.Popen(["napper", "1000"], executable="sleep")
+
+early = nap()
+time.sleep(0.5)
+held = os.open(f"/proc/{early.pid}", os.O_RDONLY)
+ended = subprocess.Popen(["true"])
+ended.wait()
+check(early)
+while not os.path.exists(os.environ["HURRY"]):
+    time.sleep(0.1)
+late = nap()
+time.sleep(0.5)
+assert late.pid > 1 << 22 and not os.path.exists(f"/proc/{ended.pid}")
+assert open(os.open("stat", os.O_RDONLY, dir_fd=held)).read().split()[0] == str(early.pid)
+for child in (early, late):
+    check(child)
+subprocess.run(["pkill", "-P", str(os.getpid()), "-x", "sleep"], check=True)
+print(early.wait(), late.wait())
+"""
+WAITS = """#!/bin/bash
+set -e
+(until [ -e "$HURRY" ]; do sleep 0.1; done; sleep 1; echo written >record) &
+writer=$!
+(while ps -p $writer >/dev/null; do sleep 0.05; done; cat record >archive) &
+/usr/bin/python3 checks.py  # sleep ps pgrep pkill
+wait
+cat archive
+"""
+
+
+@pytest.mark.parametrize("software", ["mine", "site"])
+def test_ids_and_command_lines_agree_through_a_move(lab, submit, tmp_path, software):
+    (tmp_path / "in").mkdir()
+    (tmp_path / "in/checks.py").write_text(CHECKS)
+    script(tmp_path / "in/go.sh", WAITS.encode())
+    job = submit(1, ["./go.sh", "an argument"], "--software", software, "--env", f"SOFTWARE={software}")
+    job.suffer(lab.kill, lab.preempt)
+    assert job.finish(tmp_path / "out")[1] == "-15 -15\nwritten\n"
