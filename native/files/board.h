@@ -54,6 +54,9 @@ struct attributes {
     int64_t atime_ns, mtime_ns, ctime_ns, btime_ns;
     int64_t read_ns;  /* if not 0: the access time that a read on this node has given it */
     uint8_t nameless; /* its only link is the hidden one */
+    /* On an unwatched node the disk's access time shows a raw read of missing content, unless one of these is set. */
+    _Atomic uint8_t excused; /* this library has moved it */
+    _Atomic int32_t readers; /* or may be doing so now */
 };
 
 struct filter {

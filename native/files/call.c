@@ -135,6 +135,8 @@ long consent(struct call *call, struct request request, int64_t current) {
 long need(struct call *call, struct request request) { return consent(call, request, 0); }
 
 long consent_for_path(struct call *call, struct request request, int at, const char *path) {
+    request.from = shim_rank();
+    request.to = request.to ?: RANK_GIVEN;
     long verdict = consent(call, request, board->epoch);
     call->path_at = at, call->path = path;
     return verdict;
@@ -193,7 +195,7 @@ int is_writable_outside(const struct stat *status) {
 struct entry *entry_of_fd(int fd, struct stat *status) {
     if (SYS(fstat, fd, status)) status->st_mode = 0;
     struct entry *entry = S_ISREG(status->st_mode) ? entry_of(status) : 0;
-    if (entry && !entry->used) entry->used |= USED;
+    if (entry && !entry->used && !board->unwatched) entry->used |= USED;
     return entry;
 }
 

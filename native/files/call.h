@@ -27,8 +27,9 @@ enum {
 
 /* Mirrored in pilot/files/requests.py. */
 enum { RING, DRAIN, TOKEN, RECALL, FETCH, PRESERVE, LOCK, CLOSED, EXECUTE, WRITE_OUTSIDE, UNSEEN, UNSUPPORTED,
-       MAP, KILLED, READ_OUTSIDE, STUCK };
+       MAP, KILLED, READ_OUTSIDE, STUCK, UNWATCHED };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS };
+enum { RANK_GIVEN = 1, RANK_GIVEN_NO_FILE }; /* `to` of a request about a path; `from` is then the rank */
 enum { LOCK_EXCLUSIVE = 1, LOCK_WHOLE_FILE = 2 };
 enum { SHARED_MAPPING, SPECIAL_FILE, NAMING_NAMELESS, TOO_MANY_FILES };
 struct request {

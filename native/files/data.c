@@ -12,6 +12,26 @@ static long make_present(struct call *call, struct entry *entry, int64_t from, i
     return consent(call, (struct request){FETCH, entry->id, from, to}, entry->version);
 }
 
+/* Makes a call that reads `fd`. On an unwatched node it must not pass for a raw read: see pilot/files/unwatched.py. */
+static long perform_read(struct call *call, struct entry *entry, int fd) {
+    if (!board->unwatched) return perform(call);
+    long result;
+    if (entry->flags & STALE) {
+        hold(call, &entry->lock); /* other users of the descriptor change its flags too */
+        long flags = SYS(fcntl, fd, F_GETFL);
+        SYS(fcntl, fd, F_SETFL, flags | O_NOATIME);
+        result = perform(call);
+        SYS(fcntl, fd, F_SETFL, flags);
+        return result;
+    }
+    struct attributes *attributes = attributes_of(entry);
+    attributes->readers++;
+    result = perform(call);
+    if (entry->flags & (STALE | FOREIGN)) attributes->excused = 1;
+    attributes->readers--;
+    return result;
+}
+
 /* Readers do not lock each other out. One that another node's change overtook may have read a placeholder's zeros,
  * so it reads again, under the lock. */
 long on_read(struct call *call) {
@@ -23,7 +43,8 @@ long on_read(struct call *call) {
     if (call->raced) hold(call, &entry->lock), version = entry->version;
     int64_t from = entry->flags & STALE ? offset_of(call) : 0;
     long result = mend_if_torn(call, entry, status.st_size);
-    if (!result) result = make_present(call, entry, from, end_of(from, bytes_of(call))) ?: perform(call);
+    if (!result) result = make_present(call, entry, from, end_of(from, bytes_of(call)));
+    if (!result) result = perform_read(call, entry, call->arg[0]);
     if (result >= 0) note_read(entry, call->arg[0]);
     if (result <= 0 || version == entry->version) return result;
     if (!is_positioned(call)) SYS(lseek, call->arg[0], -result, SEEK_CUR);
@@ -63,7 +84,7 @@ long on_map(struct call *call) {
         stamp_disk(entry, call->arg[4], "", AT_EMPTY_PATH);
     }
     note_read(entry, call->arg[4]);
-    return make_present(call, entry, call->arg[5], INT64_MAX) ?: perform(call);
+    return make_present(call, entry, call->arg[5], INT64_MAX) ?: perform_read(call, entry, call->arg[4]);
 }
 
 static int is_as_noted(struct entry *entry, const struct stat *status) {
@@ -103,6 +124,7 @@ static long touch(struct call *call, struct entry *entry, int at, const char *pa
     if (times.atime_ns != UNCHANGED) {
         attributes->atime_ns = times.atime_ns;
         attributes->read_ns = 0;
+        attributes->excused = 1;
     }
     struct record what = {TOUCHED, .second_bytes = sizeof times, .a = mode, .time_ns = now_ns};
     record(call, entry, what, "", (char *)&times);
@@ -128,7 +150,7 @@ static long change(struct call *call, struct entry *entry, struct stat *status, 
         long verdict = consent(call, (struct request){PRESERVE, entry->id, from, to}, cut);
         if (verdict) return verdict;
     }
-    entry->used |= USED;
+    if (!board->unwatched) entry->used |= USED;
     if (kind == TOUCHED) return touch(call, entry, at, path, flags);
     long result = perform(call);
     if (result < 0 || (size < 0 && !result)) return result;

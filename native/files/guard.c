@@ -5,6 +5,8 @@
 
 enum { GUARDED = 800 }; /* the filters' error for a system call that Linux does not have */
 
+static long report_unwatched(struct call *call) { return consent(call, (struct request){UNWATCHED}, board->epoch); }
+
 /* A filter is inherited by children and through exec, but a restored process has none. */
 int raise_guard(void) {
     if (SYS(tuxcall) == -GUARDED) return 1;
@@ -13,7 +15,10 @@ int raise_guard(void) {
         long listener = SYS(seccomp, SECCOMP_SET_MODE_FILTER, filter->flags,
                             &((struct sock_fprog){filter->length, filter->code}));
         if (listener < 0) continue;
-        if (!(filter->flags & SECCOMP_FILTER_FLAG_NEW_LISTENER)) return board->unwatched = 1;
+        if (!(filter->flags & SECCOMP_FILTER_FLAG_NEW_LISTENER)) {
+            board->unwatched = 1;
+            return !run(&(struct call){0}, report_unwatched);
+        }
         long error = give_to_proxy(listener);
         SYS(close, listener);
         return !error;

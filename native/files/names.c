@@ -55,7 +55,10 @@ static uint64_t fresh_id(void) { return hash_name(board->next_id++, "") >> 1; }
 /* While the token is shared no name is removed, and all nodes that create one name must arrive at one file. */
 static uint64_t id_for(struct place *place) {
     if (board->token == EXCLUSIVE_TOKEN) return fresh_id();
-    return hash_name(hash_name(board->tenure, "") ^ place->parent->id, place->name) >> 1;
+    uint64_t seed = hash_name(board->tenure, "") ^ place->parent->id;
+    /* Unmixed, as in the first release, directories with neighbouring ids give one id to "a" and "b". */
+    if (shim_level() > 0) seed = hash_name(seed, "");
+    return hash_name(seed, place->name) >> 1;
 }
 
 /* Makes the call, which puts a new file, directory or symbolic link at `place`. */

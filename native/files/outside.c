@@ -4,6 +4,8 @@
 
 long change_name_outside(struct call *call, int at, const char *path) {
     struct request request = {WRITE_OUTSIDE, .detail = OUTSIDE_NAME};
+    if (call->number == SYS_mkdirat || call->number == SYS_symlinkat || call->number == SYS_mknodat)
+        request.to = RANK_GIVEN_NO_FILE;
     return consent_for_path(call, request, at, path) ?: PASS;
 }
 
@@ -23,7 +25,8 @@ long open_outside(struct call *call, const char *path, const struct stat *status
 /* After an open that gave `result`, of a file that may be an input from outside. */
 long on_opened(struct call *call) {
     const char *path = (char *)call->arg[1];
-    for (const char *part = board->not_data; *part; part += strlen(part) + 1)
+    int may_be_private = !strncmp(path, "/dev/shm/", strlen("/dev/shm/"));
+    for (const char *part = board->not_data; *part && !may_be_private; part += strlen(part) + 1)
         if (*part == '/' ? !strncmp(path, part, strlen(part)) : strstr(path, part) != 0) return call->result;
     struct stat status;
     if (SYS(fstat, call->result, &status) || !S_ISREG(status.st_mode) || !status.st_nlink ||

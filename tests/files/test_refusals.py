@@ -4,6 +4,8 @@ import asyncio
 import errno
 import secrets
 import shutil
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -170,3 +172,33 @@ async def test_what_is_open_in_a_writable_directory_is_restored_where_that_is_mi
         gate.touch()
         assert await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited)) == "settings\nstate\n"
     assert not can_be_made or (local / "a/log").read_text() == "line\n"
+
+
+async def test_a_file_in_shared_memory_is_for_the_rank_that_made_it_and_moves_with_it(tmp_path):
+    name, gate = f"/dev/shm/towline-test-{secrets.token_hex(8)}", tmp_path / "gate"
+    script = f"""
+        cat <<END\n$(seq 3 | xargs)\nEND
+        echo kept > {name}; echo more >> {name}; until [ -e {gate} ]; do sleep 0.05; done; cat {name}
+    """
+    async with Rig(tmp_path / "rig") as rig:
+        nodes, spec = await rig.add_nodes("a"), await rig.spec(1, "ksh93", "-ec", script)
+        run = rig.launch(spec, nodes)
+        await asyncio.to_thread(wait_until, Path(name).exists)
+        checkpoint = await run.cut()
+        await run.stop()
+        await asyncio.to_thread(wait_until, lambda: not Path(name).exists())
+        gate.touch()
+        run = rig.launch(spec, nodes, checkpoint)
+        assert await rig.printed(await run.report(Exited)) == "1 2 3\nkept\nmore\n"
+        await run.stop()
+        share = f"[ $PMI_RANK = 1 ] || echo 1 > {name}; until [ -e {name} ]; do sleep 0.05; done; cat {name}; sleep 9"
+        failed = await rig.launch(await rig.spec(2, "sh", "-c", share), nodes).report(Exited)
+        assert f"two ranks use {name}" in failed.failure
+
+
+async def test_what_else_is_in_shared_memory_may_not_be_changed(job):
+    (a,) = await job.start(1)
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as other:
+        for change in ("open(path, 'w')", "os.unlink(path)", "os.mkdir(path + '.d')"):
+            assert (await a.attempt(change, path=other.name)).errno == errno.EROFS
+            assert other.name in job.failures.pop()

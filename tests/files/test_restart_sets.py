@@ -5,6 +5,8 @@ import random
 
 import pytest
 
+from tests.coordinator.test_reasons import break_each_incarnation
+from tests.support.scene import Scene
 from towline.client import Job
 from towline.pilot.files import markers
 
@@ -182,3 +184,39 @@ async def test_so_does_a_set_that_never_stays_whole(watched, monkeypatch):
         await a.shell("echo > status; echo > m.0; echo > status")
         await b.shell("echo > m.1")
     assert "status was changed" in (reason := watched.job.failures.pop()) and "--restart-files" in reason
+
+
+@pytest.mark.parametrize(
+    "start_anew",
+    [": > out/history", "rm -f out/history", ": > new; mv new out/history", "true"],
+    ids=["truncated", "removed", "replaced", "overwritten"],
+)
+async def test_records_from_before_a_restart_are_kept_if_the_program_starts_their_file_anew(job, start_anew):
+    (job.inputs / "out").mkdir()
+    (job.inputs / "settings").write_text("given")
+    saved = None
+    for start in range(3):
+        _, rank = await job.start(2, saved, checkpoint="files", restart_marker="done")
+        await rank.shell(f"{start_anew}; [ ! -e moved ] || mv moved moved.{start}; echo set > settings")
+        for step in range(2):
+            record = f"echo {start}.{step} | dd of=out/history bs=4 seek={step} conv=notrunc status=none"
+            await rank.shell(f"{record}; echo {start}{step} | tee state done moved settings; echo line >> log")
+            saved = await job.cut()
+            job.store.keep_only(*saved)
+    output = await job.fetch(saved)
+    histories = [output / f"out/history{end}" for end in (".before-restart-1", ".before-restart-2", "")]
+    assert [history.read_text() for history in histories] == [f"{start}.0\n{start}.1\n" for start in range(3)]
+    assert sorted(output.rglob("*before-restart*")) == histories[:2]
+    assert await rank.shell("ls out") == "history\n"
+
+
+def test_a_job_whose_pilots_all_end_before_its_marker_is_closed_says_so():
+    scene = Scene()
+    job = scene.submit(steps=5000, checkpoint="files", restart_marker="restart.dat")
+
+    def names_the_marker():
+        break_each_incarnation(scene, lambda member: member.break_off("its pilot ended", "network"))
+        return "restart marker restart.dat" in (scene.status(job).reason or "")
+
+    scene.until(names_the_marker, step_s=0.1)
+    assert len(scene.status(job).incarnations) <= 6

@@ -275,3 +275,13 @@ async def test_a_file_is_never_seen_before_one_that_was_written_first(job):
     follow = "n = 0\nwhile n < 3000:\n if n := len(Path('log').read_bytes()): assert Path(f'{n}').read_text() == 'data'"
     write = "for n in range(1, 3001): Path(f'{n}').write_text('data'), os.write(log, b'.')"
     await asyncio.gather(b(follow), a(write))
+
+
+async def test_like_names_in_neighbouring_directories_are_different_files(job):
+    for directory in "pqrs":
+        (job.inputs / directory).mkdir()
+    a, b = await job.start(2)
+    await a.shell(
+        "for place in . $TMPDIR p q r s; do for name in a b c d; do echo $place$name > $place/$name; done; done"
+    )
+    assert await b.shell("cat {.,$TMPDIR,p,q,r,s}/[abcd] | sort -u | wc -l") == "24\n"

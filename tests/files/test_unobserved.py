@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.rig import Rig
-from towline.pilot.files import filters
+from towline.pilot.files import filters, unwatched
 from towline.pilot.files.unobserved import reads_by_itself
 from towline.pilot.parts import CannotCut
 from towline.protocol.orders import Exited, Started
@@ -105,14 +105,52 @@ async def test_a_raw_read_gets_the_right_bytes_or_an_error(job, raw, call, statu
     await job.cut()
 
 
-async def test_on_an_old_kernel_a_raw_read_of_a_placeholder_is_found_out(job, raw, monkeypatch):
+@pytest.mark.parametrize("call", ["r", "p"])
+@pytest.mark.parametrize("before", ["true", "head -c1 far", "echo more | dd of=far seek=9999999 bs=1 status=none"])
+async def test_on_an_old_kernel_a_raw_read_of_a_placeholder_is_found_out(job, raw, monkeypatch, call, before):
     monkeypatch.setattr(filters, "can_notify", lambda: False)
     a, b = await job.start(2)
-    await b("Path('far').write_text('A' * 99999)")
-    await a.shell(f"{raw}/dynamic r far")
+    await b("Path('far').write_text('A' * 9_000_000)")
+    await a.shell(before)
+    await job.cut()
+    await a.shell(f"{raw}/dynamic {call} far || true")
     with pytest.raises(CannotCut, match="far was read"):
         await job.cut()
     assert "raw system calls" in job.failures.pop()
+
+
+async def test_so_is_one_of_a_log_that_another_node_writes_without_notice(job, raw, monkeypatch):
+    monkeypatch.setattr(filters, "can_notify", lambda: False)
+    a, b = await job.start(2)
+    for _ in range(3):
+        await b.shell("echo line >> log")
+    await a.shell(f"{raw}/dynamic r log || true")
+    with pytest.raises(CannotCut, match="log was read"):
+        await job.cut()
+    job.failures.pop()
+
+
+async def test_on_an_old_kernel_ordinary_reads_never_pass_for_raw_ones(job, monkeypatch):
+    monkeypatch.setattr(filters, "can_notify", lambda: False)
+    a, b = await job.start(2)
+    await b("fd = os.open('f', os.O_CREAT | os.O_WRONLY); os.write(fd, bytes(9_000_000))")
+    read = "fd = os.open('f', os.O_RDONLY)\nwhile os.pread(fd, 1, 0) != b'!': os.pread(fd, 9, 20_000); os.utime(fd)"
+    write = "for _ in range(200): os.pwrite(fd, bytes(30_000), 0), time.sleep(0.002)\nos.pwrite(fd, b'!', 0)"
+    await asyncio.gather(a(read), (await job.process(0))(read.replace("os.utime(fd)", "0")), b(write))
+    await job.cut()
+
+
+async def test_with_neither_a_new_kernel_nor_access_times_all_content_is_kept_on_the_node(job, raw, monkeypatch):
+    monkeypatch.setattr(filters, "can_notify", lambda: False)
+    monkeypatch.setattr(unwatched, "keeps_access_times", lambda _: False)
+    (job.inputs / "input").write_text("I" * (17 << 20))
+    a, b = await job.start(2)
+    assert await a.shell(f"{raw}/dynamic r input || echo $?") == f"{ord('I')}\n"
+    await b("fd = os.open('far', os.O_CREAT | os.O_WRONLY)")
+    for letter in b"ABCD":
+        await b("os.pwrite(fd, bytes([letter]) * 99999, 0)", letter=letter)
+        assert await a.shell(f"{raw}/dynamic r far || echo $?") == f"{letter}\n"
+    await job.cut()
 
 
 async def test_a_program_without_the_shim_reads_the_right_bytes(job, raw, kernel):

@@ -50,6 +50,11 @@ class Views:
         setbacks = None
         if job.setbacks >= SETBACKS_WORTH_TELLING:
             setbacks = f"it has restarted {job.setbacks} times with no checkpoint between, last because {job.setback}"
+            if marker := self._ledger.specs[job.id].restart_marker:
+                setbacks += (
+                    f". A checkpoint needs a file that matches the restart marker {marker} to be written and closed"
+                    " within one pilot's time. If the program keeps it open, use --checkpoint process"
+                )
         if active.run.phase == "starting":
             return "starting", setbacks
         trouble = self._custody.short_of_room.get(job.id) or lifecycle.checkpoints.trouble(job)

@@ -33,7 +33,7 @@ def _looks_right(replica: Replica, file_id: int) -> bool:
             and status.st_mode == replica.model.inodes[file_id].mode
             and entry.is_as_noted(status)
             and not (entry.lock.owner or entry.lock.torn)  # a process may have died before its record
-            and not (file_id in replica.missing and entry.was_read_unseen(status))
+            and not replica.was_read_unseen(file_id, status)
         )
     return False
 

@@ -101,10 +101,6 @@ class Entry(ctypes.Structure):
     def is_as_noted(self, status: os.stat_result) -> bool:
         return bool(self.size == status.st_size and (self.unstamped or self.mtime_ns == status.st_mtime_ns))
 
-    def was_read_unseen(self, status: os.stat_result) -> bool:
-        """For a file with missing content, whose access time the proxy keeps before its mtime."""
-        return status.st_atime_ns >= status.st_mtime_ns and not self.used
-
     def show_present(self, start: int, end: int) -> None:
         first, last = -(-start // BLOCK_BYTES), min(end // BLOCK_BYTES, 2**32 - 1)
         self.present = first << 32 | last if first < last else 0
@@ -117,6 +113,8 @@ class Attributes(ctypes.Structure):
         ("id", c_uint64),
         *((name, c_int64) for name in ("noted_ns", "atime_ns", "mtime_ns", "ctime_ns", "btime_ns", "read_ns")),
         ("nameless", c_uint8),
+        ("excused", c_uint8),
+        ("readers", c_int32),
     )
 
 

@@ -14,6 +14,8 @@ from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.model import is_library
 from towline.pilot.files.replica import Replica
 
+_ALL = 0  # in place of a file's id
+
 
 class Claims:
     def __init__(self, replica: Replica, exchange: Exchange) -> None:
@@ -27,7 +29,7 @@ class Claims:
 
     def on_written(self, file_id: int, appended: bool) -> None:
         """Comes in the drain that found the write, so the claim travels with it, and messages wait for both."""
-        if file_id in self._contended or self._releasing.locked():
+        if file_id in self._contended or _ALL in self._contended or self._releasing.locked():
             return
         if file_id not in self._own:
             if file_id not in self._written_before or is_library(self._replica.model.path(file_id)):
@@ -47,7 +49,7 @@ class Claims:
             self._released.notify()
         elif change.id in self._replica.slots:
             self._foreign[origin].add(change.id)
-            self._replica.entry(change.id).flags |= FOREIGN
+            await self._replica.expect_no_reads(change.id)
 
     async def recall(self, file_id: int) -> None:
         if self._is_foreign(file_id) and file_id not in self._contended:
@@ -61,6 +63,10 @@ class Claims:
         await self._give_up(file_id)
         await self._exchange.settle()
         await self.recall(file_id)
+
+    async def forbid_all(self) -> None:
+        await self.forbid(_ALL)
+        await self._released.until(lambda: not self.any_foreign)
 
     def forget(self, file_id: int) -> None:
         for files in (self._written_before, self._contended, self._own, *self._foreign.values()):
@@ -78,7 +84,7 @@ class Claims:
         """Ends all claims at once: who lists or reads one of this node's files tends to go on to the next."""
         self._contended.add(file_id)
         async with self._releasing:
-            if file_id not in self._own:
+            if file_id not in self._own and not (file_id == _ALL and self._own):
                 return
             while self._own:
                 entry = self._replica.entry(self._own.pop())

@@ -11,7 +11,6 @@ from collections.abc import Iterable, Sequence
 from towline.host.tasks import Signal, Tasks
 from towline.net.channel import Channel
 from towline.net.link import Link
-from towline.pilot.files.board import MAPPED
 from towline.pilot.files.disk import read_at, write_at
 from towline.pilot.files.model import AtNode, InChunk, Source
 from towline.pilot.files.replica import UNASKED, Replica
@@ -211,7 +210,9 @@ class Content:
                     replica.verify(inode, fd)
                     for piece, (data, is_current) in answers:
                         # A mapping cannot wait for the change that supersedes them, and must not show older bytes.
-                        ranges = self._still_awaited(number, piece) if is_current or entry.flags & MAPPED else []
+                        ranges = (
+                            self._still_awaited(number, piece) if is_current or replica.may_be_mapped(file_id) else []
+                        )
                         for start, end in ranges:
                             await replica.preserve(file_id, start, end, fd)
                             await write_at(fd, memoryview(data)[start - piece[1] : end - piece[1]], start)

@@ -17,6 +17,7 @@ from blake3 import blake3
 
 from towline.pilot.files.audit import audit
 from towline.pilot.files.disk import read_at, write_at
+from towline.pilot.files.earlier_versions import EarlierVersions
 from towline.pilot.files.errors import CannotFollow, Unseen
 from towline.pilot.files.model import AtNode, Fresh, InChunk, Inode
 from towline.pilot.files.replica import Replica
@@ -39,6 +40,7 @@ class Cuts:
     ) -> None:
         self.replica, self.leads, self.on_error = replica, leads, on_error
         self.outside = outside
+        self.earlier: EarlierVersions | None = None
         self.frozen: list[FrozenFiles] = []
 
     def freeze(self, unwanted: set[int]) -> "FrozenFiles":
@@ -129,6 +131,8 @@ class FrozenFiles:
     async def store(self, writer: Writer) -> Digest:
         try:
             part, fresh = await self._list()
+            if earlier := self._cuts.earlier:
+                part.earlier = await earlier.update(self._view, self._number)
             stored = await self._put(fresh, writer)
             self._stop_guarding()
             await audit(self._replica)
@@ -138,6 +142,7 @@ class FrozenFiles:
         for file_id, extent in stored:
             part.extents.setdefault(file_id, []).append(extent)
         chunks = {extent.chunk: None for extents in part.extents.values() for extent in extents}
+        chunks |= {extent.chunk: None for file in (earlier.needed if earlier else ()) for extent in file.extents}
         manifest = await writer.put_manifest(msgspec.msgpack.encode(part), chunks)
         if stored:
             await writer.sync()  # only then may a later cut name these chunks without putting them

@@ -1,6 +1,5 @@
 """Brings other nodes' writes at once, for the files that are read here without any call that could wait for them."""
 
-from towline.pilot.files.board import MAPPED
 from towline.pilot.files.changes import Change, Linked, NameChange, Renamed, Resized, Wrote
 from towline.pilot.files.content import Content
 from towline.pilot.files.model import is_library
@@ -21,7 +20,7 @@ class KeptCurrent:
         if file_id not in replica.slots:
             return False
         links = replica.model.inodes[file_id].links
-        return bool(replica.entry(file_id).flags & MAPPED) or any(is_library(name) for _, name in links)
+        return replica.may_be_mapped(file_id) or any(is_library(name) for _, name in links)
 
     def must_come_before(self, change: Change) -> bool:
         """Whether to `catch_up` before applying this change, which a process might otherwise see too early."""

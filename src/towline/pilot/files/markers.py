@@ -56,6 +56,9 @@ class Markers:
         self._parked = asyncio.Event()
         self._uneven, self._spoiled = _Misses(), _Misses()
 
+    def is_named_restart_file(self, path: bytes) -> bool:
+        return self._rule.may_belong(path) if self._context.launch.spec.restart_files else self._rule.is_marker(path)
+
     async def whole_set(self) -> None:
         if not self._replica.board.header.watching:
             self._require_leases()

@@ -19,6 +19,7 @@ class AtNode(msgspec.Struct, frozen=True, gc=False):
     """Another node wrote these bytes."""
 
     node: int
+    cuts: int  # before it did, if that matters; else 0
 
 
 class Fresh(msgspec.Struct, frozen=True, gc=False):
@@ -130,6 +131,7 @@ class Model:
     def change_names(self, change: NameChange) -> None:
         time_ns = change.time_ns
         if isinstance(change, Created):
+            _require(change.id not in self.inodes)
             inode = Inode(change.id, change.mode, time_ns, time_ns, time_ns, time_ns, change.target)
             inode.atime_set_ns = inode.mtime_set_ns = time_ns
             self.inodes[change.id] = inode
@@ -150,6 +152,7 @@ class Model:
     def create_again(self, change: Created) -> None:
         """Two nodes have created one file at once."""
         inode = self.to_change(change.id)
+        _require((change.parent, change.name) in inode.links)
         inode.btime_ns = min(inode.btime_ns, change.time_ns)
         self.touch(Touched(change.id, change.time_ns, None, change.time_ns, change.time_ns))
         self.note_modified(change.parent, change.time_ns)
@@ -224,6 +227,12 @@ class Model:
     def _forget(self, inode: Inode) -> None:
         del self.inodes[inode.id]
         self.restricted.discard(inode.id)
+
+
+def _require(ids_are_distinct: bool) -> None:
+    """The first release's library can give two new files one id. A restart draws other ids."""
+    if not ids_are_distinct:
+        raise RuntimeError("two new files got the same id")
 
 
 def is_library(path: bytes) -> bool:

@@ -9,13 +9,13 @@ from towline.pilot.files.changes import Semaphore
 from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.model import TOPS
-from towline.pilot.parts import NodeContext
-
-WRITABLE_VARIABLE = "TOWLINE_WRITABLE"
+from towline.pilot.image.node_objects import NodeObjects, is_shared_memory
+from towline.pilot.parts import WRITABLE_VARIABLE, NodeContext
 
 _KERNEL = (b"/dev/", b"/proc/", b"/sys/")
 _SHARED_MEMORY = b"/dev/shm/"
-_RUNTIMES = (b"sem.", b"mpich", b"__KMP", b"pym-", b"ucx")  # their objects in shared memory end with the process
+# Any other file that the job makes in shared memory is for one rank alone, since it moves with that rank's image.
+_SHARED_BY_RANKS = (b"sem.", b"mpich", b"__KMP", b"pym-", b"ucx")
 _SEMAPHORES, _PYTHON_SEMAPHORES = b"/dev/shm/sem.", b"/dev/shm/sem.mp-"  # Python's have random names
 _MOST_SEMAPHORES = 10_000
 _CACHES = {b"__pycache__", b".cache", b".config"}
@@ -27,13 +27,21 @@ class Outside:
         writable = [str(context.run_dir), *context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":")]
         self._writable = tuple(os.fsencode(os.path.realpath(path)).rstrip(b"/") + b"/" for path in writable if path)
         self._copies = re.compile(rb"^%b/bundle-\w+/root(?=/)" % re.escape(bytes(context.cache_dir.resolve())))
+        self._objects, self._first_rank = NodeObjects(context.run_dir), context.launch.nodes[context.node].ranks[0]
         self._semaphores: dict[bytes, int] = {}  # the node that made each
 
     def is_inside(self, real_path: bytes) -> bool:
         return real_path.startswith(tuple(self._root + top + b"/" for top in TOPS.values()))
 
-    def judge(self, real_path: bytes, *, certain: bool = True) -> int:
+    def judge(self, real_path: bytes, *, certain: bool = True, rank: int | None = None, is_file: bool = True) -> int:
         """The error for a call that changes the path, or 0. Not `certain`: it only opens it for reading and writing."""
+        if self.is_one_ranks(real_path):
+            rank = self._first_rank if rank is None else rank
+            if is_file and not os.path.lexists(real_path):
+                self._objects.note_made(rank, real_path)
+            if self._objects.has_made(rank, real_path):
+                return 0
+            self.check_reader(real_path, rank)
         if real_path.startswith(self._root):
             real_path = b"../" + real_path.removeprefix(self._root)
         elif self._allows(real_path):
@@ -48,6 +56,19 @@ class Outside:
             )
         return errno.EROFS
 
+    def is_one_ranks(self, real_path: bytes) -> bool:
+        name = os.path.basename(real_path)
+        return is_shared_memory(real_path) and not name.startswith(_SHARED_BY_RANKS) and not self.is_named(real_path)
+
+    def check_reader(self, real_path: bytes, rank: int | None) -> None:
+        if rank is None or not self.is_one_ranks(real_path) or self._objects.has_made(rank, real_path):
+            return
+        if self._objects.has_made(None, real_path):
+            self._fail(
+                f"two ranks use {readable(real_path)}, but a move may put them on different nodes. Keep the file in"
+                " $TMPDIR, which all ranks share."
+            )
+
     def is_named(self, real_path: bytes) -> bool:
         """Whether the job has said that what happens there does no harm."""
         return (real_path + b"/").startswith(self._writable)
@@ -60,7 +81,7 @@ class Outside:
                 self._exchange.flush(Semaphore(0, real_path))
             self.on_semaphore(real_path, self._exchange.node)
         if real_path.startswith(_SHARED_MEMORY):
-            return real_path.removeprefix(_SHARED_MEMORY).startswith(_RUNTIMES)
+            return real_path.removeprefix(_SHARED_MEMORY).startswith(_SHARED_BY_RANKS)
         return real_path.startswith(_KERNEL)
 
     def on_semaphore(self, path: bytes, node: int) -> None:

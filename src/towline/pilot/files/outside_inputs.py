@@ -8,8 +8,7 @@ from towline.host.fingerprint import fingerprint_of, version_of
 from towline.pilot.files.changes import ReadOutside
 from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
-from towline.pilot.files.outside import WRITABLE_VARIABLE
-from towline.pilot.parts import NodeContext
+from towline.pilot.parts import WRITABLE_VARIABLE, NodeContext
 
 # Software and settings, which differ between sites by design. Processes have this list too, and do not ask about them.
 # One that starts with a slash is the start of a path, and any other is a part of one.

@@ -13,7 +13,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
-from towline.pilot.files.board import OUTSIDE, STALE, Attributes, Board, Entry
+from towline.pilot.files.board import FOREIGN, MAPPED, OUTSIDE, STALE, Attributes, Board, Entry
 from towline.pilot.files.changes import (
     Change,
     ContentChange,
@@ -35,7 +35,7 @@ from towline.pilot.files.spans import END, Spans
 from towline.pilot.files.unconfirmed import Unconfirmed
 
 UNASKED = 0  # in `missing`; any other value is the number of the fetch that is under way
-_UNREAD_NS = 10**9  # a placeholder's access time lies this far before its mtime, so that the first read moves it
+_UNREAD_NS = 0  # the access time on the disk of a file that may lack content, until something reads it
 
 
 class Replica:
@@ -49,6 +49,8 @@ class Replica:
         self.pins: Counter[int] = Counter()
         self.outbox: list[Change] = []
         self.fresh = Fresh(0)
+        self.dates_foreign_writes = False  # which costs a span for each cut in a file that grows
+        self.keeps_all_current = False
         self.on_written: Callable[[int, bool], None] = lambda file_id, appended: None  # once a drain, for each file
         self.on_own_change: Callable[[Change], None] | None = None
         self.preserve: Callable[[int, int, int, int], Awaitable[None]]  # comes before this overwrites a range
@@ -65,6 +67,9 @@ class Replica:
         """None for what is not one of the job's files."""
         entry = self.board.find(status.st_dev, status.st_ino)
         return int(entry.id) if entry and not entry.flags & OUTSIDE else None
+
+    def may_be_mapped(self, file_id: int) -> bool:
+        return self.keeps_all_current or bool(self.entry(file_id).flags & MAPPED)
 
     def is_file(self, file_id: int) -> bool:
         return file_id in self.model.inodes and stat.S_ISREG(self.model.inodes[file_id].mode)
@@ -231,6 +236,9 @@ class Replica:
             os.chmod(path, stat.S_IMODE(inode.mode), dir_fd=self.root_fd)
         os.utime(path, ns=(inode.mtime_ns, inode.mtime_ns), dir_fd=self.root_fd, follow_symlinks=is_directory)
 
+    def written_at(self, origin: int) -> AtNode:
+        return AtNode(origin, self.fresh.cuts if self.dates_foreign_writes else 0)
+
     async def apply_touch(self, change: Touched) -> None:
         if (inode := self.model.inodes.get(change.id)) is None:
             return
@@ -256,7 +264,7 @@ class Replica:
         async with self.entry(inode.id).lock:
             self.drain()
             with self.opened(inode.id, os.O_RDWR) as fd:
-                status, source = self.verify(inode, fd), AtNode(origin)
+                status, source = self.verify(inode, fd), self.written_at(origin)
                 for change in changes:
                     await self._apply_before_own(change, source, inode, fd)
                 self._conform(inode, fd, status)
@@ -303,7 +311,8 @@ class Replica:
         self._flag_missing(inode.id)
 
     def restore_times(self, inode: Inode, fd: int) -> None:
-        os.utime(fd, ns=(inode.mtime_ns - _UNREAD_NS, inode.mtime_ns))
+        self.attributes(inode.id).excused = False
+        os.utime(fd, ns=(_UNREAD_NS, inode.mtime_ns))
         self.entry(inode.id).note(os.fstat(fd))
         self.show(inode)
 
@@ -351,9 +360,30 @@ class Replica:
             self.show(inode)
         if not entry.is_as_noted(status):
             raise Unseen(self.model.path(inode.id), "changed")
-        if inode.id in self.missing and entry.was_read_unseen(status):
+        if self.was_read_unseen(inode.id, status):
             raise Unseen(self.model.path(inode.id), "read")
         return status
+
+    def was_read_unseen(self, file_id: int, status: os.stat_result) -> bool:
+        """Whether something has read the file by itself while it was not current here."""
+        if status.st_atime_ns == _UNREAD_NS:
+            return False
+        entry, attributes = self.entry(file_id), self.attributes(file_id)
+        is_behind = file_id in self.missing or (self.board.header.unwatched and entry.flags & FOREIGN)
+        return bool(is_behind and not (entry.used or attributes.readers or attributes.excused))
+
+    async def expect_no_reads(self, file_id: int) -> None:
+        """Marks the file as claimed by another node. Needs the lock on names."""
+        entry = self.entry(file_id)
+        if not self.board.header.unwatched or entry.flags & FOREIGN:
+            entry.flags |= FOREIGN
+            return
+        async with entry.lock:
+            self.drain()
+            with self.opened(file_id, os.O_RDONLY) as fd:
+                self.verify(inode := self.model.inodes[file_id], fd)
+                entry.flags |= FOREIGN
+                self.restore_times(inode, fd)
 
     @contextlib.contextmanager
     def opened(self, file_id: int, flags: int) -> Iterator[int]:

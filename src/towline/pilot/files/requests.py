@@ -35,6 +35,8 @@ from towline.pilot.files.outside_inputs import OutsideInputs
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.unobserved import interpreter_of, is_code, reads_by_itself
+from towline.pilot.files.unwatched import Unwatched
+from towline.pilot.image.node_objects import is_shared_memory
 from towline.pilot.parts import NodeContext
 
 log = logging.getLogger(__name__)
@@ -48,12 +50,13 @@ _MOST_INTERPRETERS = 6  # scripts that name scripts, as far as Linux follows the
 _OWN_DESCRIPTORS = re.compile(rb"^/(dev|proc/self|proc/thread-self)/fd/")
 _ASK_AGAIN = 0
 _LOCK_EXCLUSIVE, _LOCK_WHOLE_FILE = 1, 2
+_NO_FILE = 2  # RANK_GIVEN_NO_FILE
 _OUTSIDE_NAME, _OUTSIDE_PERHAPS = 1, 2
 
 Kind = enum.IntEnum(
     "Kind",
     "RING DRAIN TOKEN RECALL FETCH PRESERVE LOCK CLOSED EXECUTE WRITE_OUTSIDE UNSEEN UNSUPPORTED"
-    " MAP KILLED READ_OUTSIDE STUCK",
+    " MAP KILLED READ_OUTSIDE STUCK UNWATCHED",
     start=0,
 )
 _UNSUPPORTED = (
@@ -85,6 +88,7 @@ class Requests:
 
     def __post_init__(self) -> None:
         self._guard = Guard(self.replica, self.outside, self._bring, self.tasks)
+        self._unwatched = Unwatched(self.replica, self.claims, self.content, self.tasks)
         self._header = self.replica.board.header
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._under_way: dict[bytes, asyncio.Task[int]] = {}  # at most one for each thread of the job
@@ -171,13 +175,18 @@ class Requests:
                 await self._prepare_to_execute(real_path, thread, preloaded=bool(detail))
                 return int(self._header.epoch)
             case Kind.WRITE_OUTSIDE:
-                return await self._write_outside(
-                    _join(real_path, given_path) if detail == _OUTSIDE_NAME else real_path, detail
-                )
+                path = _join(real_path, given_path) if detail == _OUTSIDE_NAME else real_path
+                return await self._write_outside(path, detail, start if end else None, is_file=end != _NO_FILE)
+            case Kind.READ_OUTSIDE if is_shared_memory(real_path):
+                self.outside.check_reader(real_path, start if end else None)
+                return int(self._header.epoch)
             case Kind.READ_OUTSIDE:
                 return await self._read_outside(real_path, given_path)
             case Kind.MAP:
                 await self._keep_current(file_id)
+            case Kind.UNWATCHED:
+                await self._unwatched.prepare()
+                return int(self._header.epoch)
             case Kind.KILLED:
                 self.outside.refuse_killed()
                 return -errno.ECHILD
@@ -249,7 +258,7 @@ class Requests:
                 await self.claims.recall(file_id)
             await self.content.bring_all(self.replica.missing)
 
-    async def _write_outside(self, path: bytes, detail: int) -> int:
+    async def _write_outside(self, path: bytes, detail: int, rank: int | None, *, is_file: bool) -> int:
         is_name = detail == _OUTSIDE_NAME
         board, root = self.replica.board, bytes(self.replica.root) + b"/"
         if path.startswith(root) and not is_name:
@@ -258,9 +267,9 @@ class Requests:
                 if status and self.replica.id_of(status) is None:
                     raise Unseen(path.removeprefix(root), "created")
             return _ASK_AGAIN
-        if error := self.outside.judge(path, certain=detail != _OUTSIDE_PERHAPS):
+        if error := self.outside.judge(path, certain=detail != _OUTSIDE_PERHAPS, rank=rank, is_file=is_file):
             return -error
-        if not is_name:
+        if not is_name and not self.outside.is_one_ranks(path):
             await self._remember_outside(path, WRITABLE)
         return int(self._header.epoch)
 

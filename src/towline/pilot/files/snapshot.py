@@ -1,6 +1,7 @@
 """What a cut stores of the files. Each node stores the bytes that it wrote, and the first one also the listing."""
 
 import asyncio
+import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Annotated
@@ -12,6 +13,7 @@ from towline.pilot.files.mounts import SHOWN_ROOT
 from towline.protocol.base import Digest
 from towline.store.api import Reader, StoreError, Writer
 from towline.store.tree import (
+    MAX_NAME_BYTES,
     Directory,
     Entry,
     Extent,
@@ -45,6 +47,13 @@ class History(msgspec.Struct, array_like=True, gc=False):
     changed_ns: _Time
 
 
+class Earlier(msgspec.Struct):
+    """See `earlier_versions.py`."""
+
+    files: list[File] = []  # oldest first, under the paths that they had
+    replaced_routinely: dict[bytes, int] = {}  # by path: the size that it had then
+
+
 class Part(Versioned):
     """The payload of one node's manifest."""
 
@@ -58,6 +67,7 @@ class Part(Versioned):
     rewritten: list[int] = []  # ids, as in `Inode.is_rewritten`
     history: list[History] = []  # of the entries
     read_ns: dict[int, _Time] = {}  # by file id: the access times that reads on this node have set
+    earlier: Earlier = msgspec.field(default_factory=Earlier)
 
 
 Listing = list[tuple[int, Entry, History]]
@@ -69,6 +79,11 @@ class SavedFiles:
     paths: SubmitterPaths | None
     rewritten: Sequence[int] = ()
     outside: dict[bytes, bytes] = field(default_factory=dict)
+    earlier: Earlier = field(default_factory=Earlier)
+
+
+def is_input(file_id: int) -> bool:
+    return file_id < _MOST_INPUTS
 
 
 def decode_part(payload: bytes) -> Part:
@@ -103,7 +118,7 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
     tops[TOPS[SCRATCH]] = SCRATCH, Directory  # the job may have removed or replaced it
     if data_bytes != lead.data_bytes or tops != {name: (top, Directory) for top, name in TOPS.items()}:
         raise StoreError("invalid saved files: a node's part is missing", "invalid")
-    return SavedFiles(listing, lead.paths, lead.rewritten, lead.outside)
+    return SavedFiles(listing, lead.paths, lead.rewritten, lead.outside, lead.earlier)
 
 
 def _history_of(entry: Entry) -> History:
@@ -142,11 +157,28 @@ async def get_saved(saved: Sequence[Digest], reader: Reader) -> SavedFiles:
     return SavedFiles(listing, tree.paths)
 
 
+def _with_earlier_versions(saved: SavedFiles) -> Listing:
+    """Each goes beside the file that took its place, or if that is not in the working directory, at its top."""
+    if not saved.earlier.files:
+        return saved.listing
+    inside = [each for each in saved.listing if each[1].path.startswith(_WORK)]
+    kinds = {entry.path: type(entry) for _, entry, _ in inside}
+    for file in saved.earlier.files:
+        directory, _, name = file.path.rpartition(b"/")
+        stem = (directory + b"/" if kinds.get(directory) is Directory else _WORK) + name[: MAX_NAME_BYTES - 32]
+        path = next(
+            path for number in itertools.count(1) if (path := stem + b".before-restart-%d" % number) not in kinds
+        )
+        kinds[path] = File
+        inside.append((_MOST_INPUTS, msgspec.structs.replace(file, path=path), _history_of(file)))
+    return inside + [each for each in saved.listing if not each[1].path.startswith(_WORK)]
+
+
 async def merge(parts: Sequence[Digest], reader: Reader, writer: Writer) -> Digest:
     """The working directory and its links' targets as one tree, from what every node stored at one cut."""
     saved = await _get_parts(parts, reader)
     tree, rewritten, shown_work = Tree([], saved.paths), set(saved.rewritten), SHOWN_ROOT + b"/" + _WORK
-    for file_id, entry, _ in saved.listing:
+    for file_id, entry, _ in _with_earlier_versions(saved):
         if file_id == WORK and saved.paths and isinstance(entry, Directory):
             tree.paths = msgspec.structs.replace(saved.paths, mode=entry.mode)
         if not entry.path.startswith((_WORK, _SUBMITTER + b"/")):
@@ -160,6 +192,6 @@ async def merge(parts: Sequence[Digest], reader: Reader, writer: Writer) -> Dige
             entry.target = top + entry.target[len(shown_work) :] or b"."
         if saved.paths:
             tree.rewritten += [len(tree.entries)] * (file_id in rewritten)
-            tree.origins.append(file_id - _FIRST_ID if file_id < _MOST_INPUTS else -1)
+            tree.origins.append(file_id - _FIRST_ID if is_input(file_id) else -1)
         tree.entries.append(entry)
     return await put_tree(writer, tree)

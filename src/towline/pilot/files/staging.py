@@ -13,7 +13,7 @@ from ctypes import c_char_p, c_int, c_int64, c_void_p
 
 from towline.host.native import NATIVE_DIR
 from towline.pilot.files.changes import Change, Created, Wrote
-from towline.pilot.files.model import UNLINKED, AtNode
+from towline.pilot.files.model import UNLINKED
 from towline.pilot.files.replica import Replica
 
 _STAGED = struct.Struct("QQQQqq24x")
@@ -69,7 +69,7 @@ class Staged:
             os.unlink(f"{number:x}", dir_fd=directory)
             return False
         model.change_names(created)
-        model.change_content(self.writes[created.id], AtNode(origin))
+        model.change_content(self.writes[created.id], replica.written_at(origin))
         path, nameless = model.path(created.id), created.parent == UNLINKED
         with replica.modes.way_to(created.parent):
             slot = _library(ctypes.PyDLL).place_staged(

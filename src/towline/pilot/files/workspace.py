@@ -26,6 +26,7 @@ from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
 from towline.pilot.files.cut import Cuts
 from towline.pilot.files.deadlocks import Deadlocks
+from towline.pilot.files.earlier_versions import EarlierVersions
 from towline.pilot.files.errors import CannotFollow, Unseen
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.hub import Grant, Note, Probe, Probed, Revoke
@@ -121,6 +122,9 @@ class Workspace:
         except CannotFollow as error:
             self._context.fail(str(error))
             raise
+        if self._own_restarts and context.node == 0:
+            self._cuts.earlier = EarlierVersions(files, self._markers.is_named_restart_file)
+            replica.dates_foreign_writes = True
         self._content.start()
         self._exchange.start()
         self._requests.listen(self._context.run_dir / "files.socket")

@@ -56,11 +56,24 @@ class NodeObjects:
                 os.unlink(note)
         return made
 
+    def note_made(self, rank: int, path: bytes) -> None:
+        """For a file in /dev/shm, which then moves with the rank."""
+        os.makedirs(self._directory, exist_ok=True)
+        Path(os.fsdecode(self._note_of(rank, path))).touch()
+
+    def has_made(self, rank: int | None, path: bytes) -> bool:
+        """None stands for any rank."""
+        if rank is not None:
+            return os.path.exists(self._note_of(rank, path))
+        return any(kind.isdigit() and name == os.path.basename(path) for _, kind, name in self._notes())
+
+    def _note_of(self, rank: int, path: bytes) -> bytes:
+        return b"%s/%d-%s" % (self._directory, rank & 0xFFFF_FFFF, os.path.basename(path))
+
     def make_again(self, rank: int, paths: Sequence[bytes]) -> BinaryIO:
         """An empty file in /dev/shm under these names."""
-        os.makedirs(self._directory, exist_ok=True)
         for path in paths:
-            Path(os.fsdecode(b"%s/%d-%s" % (self._directory, rank & 0xFFFF_FFFF, os.path.basename(path)))).touch()
+            self.note_made(rank, path)
             Path(os.fsdecode(path)).unlink(missing_ok=True)  # left by an incarnation whose proxy was killed
         fd = os.open(paths[0], os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
         for path in paths[1:]:

@@ -11,7 +11,6 @@ from typing import TypeVar, TypeVarTuple
 
 from towline.host.tasks import together
 from towline.pilot.environment import read_settings
-from towline.pilot.files.outside import WRITABLE_VARIABLE
 from towline.pilot.image import baseline, clocks, layout, pages, procfs
 from towline.pilot.image.address_space import MappedFiles
 from towline.pilot.image.buffers import Buffer, Buffers
@@ -36,7 +35,7 @@ from towline.pilot.image.records import IMAGE_VERSION, RankImage
 from towline.pilot.image.refusals import Patience
 from towline.pilot.image.restore import Restoration, read_images
 from towline.pilot.image.tasks import to_the_end
-from towline.pilot.parts import CannotCut, Frozen, NodeContext, RankSetup, Stdio
+from towline.pilot.parts import WRITABLE_VARIABLE, CannotCut, Frozen, NodeContext, RankSetup, Stdio
 from towline.pilot.software import JobSoftware
 from towline.protocol.base import Digest
 

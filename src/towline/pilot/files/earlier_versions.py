@@ -1,0 +1,77 @@
+"""With `--checkpoint files`, keeps what a program wrote before a restart and then wipes out by starting its file anew.
+
+Many models create their history file or log at every start, and an uninterrupted run would have had all their records.
+The version that the restart found is added to the output under another name. The program never sees it, and no byte
+is copied: the store has them from the checkpoint.
+"""
+
+import asyncio
+import stat
+from collections.abc import Callable
+
+from towline.pilot.files.model import SUBMITTER, TOPS, WORK, InChunk, Inode, Source, View
+from towline.pilot.files.snapshot import Earlier, SavedFiles, is_input
+from towline.store.tree import File
+
+_OUTPUT = (TOPS[WORK] + b"/", TOPS[SUBMITTER] + b"/")
+_HARMLESS_SHARE = 0.1  # of a file's bytes: an appending program may rewrite its header, or cut off a torn last record
+_FILES_PER_TURN = 256
+
+
+class EarlierVersions:
+    """On the first node. Restart files and status files are left out, as an uninterrupted run replaces them too."""
+
+    def __init__(self, saved: SavedFiles, is_restart_file: Callable[[bytes], bool]) -> None:
+        self._earlier = saved.earlier
+        self._found = {  # by this incarnation, and not yet wiped out
+            entry.path: (file_id, entry)
+            for file_id, entry, history in saved.listing
+            if isinstance(entry, File) and entry.extents and entry.path.startswith(_OUTPUT)
+            if (history.changed_ns or not is_input(file_id)) and not is_restart_file(entry.path)
+        }
+        self._last_cut = -1
+        self._own_bytes: dict[bytes, tuple[int, int]] = {}  # at that cut: written in this incarnation, and the size
+
+    @property
+    def needed(self) -> list[File]:
+        """Every cut must name their chunks, or those might be collected before it is clear that they are wanted."""
+        return [*self._earlier.files, *(entry for _, entry in self._found.values())]
+
+    async def update(self, view: View, cut: int) -> Earlier:
+        own_bytes, earlier = {}, self._earlier
+        for count, (path, inode) in enumerate(view.walk()):
+            if stat.S_ISREG(inode.mode) and path.startswith(_OUTPUT):
+                own_bytes[path] = _bytes_where(inode, lambda source: not _is_inherited(source)), inode.size
+                if self._is_replaced_routinely(path, inode):
+                    earlier.replaced_routinely[path] = inode.size
+                if path in self._found and _is_wiped_out(*self._found[path], view):
+                    earlier.files.append(self._found.pop(path)[1])
+            if count % _FILES_PER_TURN == 0:
+                await asyncio.sleep(0)
+        self._last_cut, self._own_bytes = cut, own_bytes
+        # A version that was much larger held more than what is replaced time and again, such as a header.
+        routine = earlier.replaced_routinely
+        earlier.replaced_routinely = {path: size for path, size in routine.items() if path in own_bytes}
+        earlier.files = [file for file in earlier.files if file.size_bytes > 2 * routine.get(file.path, -1)]
+        return earlier
+
+    def _is_replaced_routinely(self, path: bytes, inode: Inode) -> bool:
+        """Whether it has been written all over again since the last cut, with no restart between, and has not grown."""
+        own_bytes, size = self._own_bytes.get(path, (0, 0))
+        new_bytes = _bytes_where(inode, lambda source: getattr(source, "cuts", -1) > self._last_cut)
+        return inode.size <= size and min(own_bytes, new_bytes) > (1 - _HARMLESS_SHARE) * inode.size
+
+
+def _is_wiped_out(file_id: int, found: File, view: View) -> bool:
+    """One that was moved to another name is not."""
+    inode = view.get(file_id)
+    left_bytes = _bytes_where(inode, _is_inherited) if inode and not inode.is_nameless else 0
+    return left_bytes < (1 - _HARMLESS_SHARE) * sum(extent.length for extent in found.extents)
+
+
+def _is_inherited(source: Source) -> bool:
+    return isinstance(source, InChunk) and not source.written_here
+
+
+def _bytes_where(inode: Inode, counts: Callable[[Source], bool]) -> int:
+    return sum(end - start for start, end, source in inode.sources.within() if counts(source))
