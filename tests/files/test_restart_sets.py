@@ -212,11 +212,11 @@ async def test_records_from_before_a_restart_are_kept_if_the_program_starts_thei
 
 def test_a_job_whose_pilots_all_end_before_its_marker_is_closed_says_so():
     scene = Scene()
-    job = scene.submit(steps=5000, checkpoint="files", restart_marker="restart.dat")
+    job = scene.submit(steps=5000, own_restarts=True)
 
     def names_the_marker():
         break_each_incarnation(scene, lambda member: member.break_off("its pilot ended", "network"))
-        return "restart marker restart.dat" in (scene.status(job).reason or "")
+        return "matches the restart marker" in (scene.status(job).reason or "")
 
     scene.until(names_the_marker, step_s=0.1)
     assert len(scene.status(job).incarnations) <= 6

@@ -78,14 +78,6 @@ async def test_modes_times_and_links_travel(job):
     assert os.readlink(output / "soft") == "s"
 
 
-async def test_a_program_and_a_library_built_on_one_node_run_on_another(job):
-    (job.inputs / "lib.c").write_text("int answer(void) { return 42; }")
-    (job.inputs / "main.c").write_text("int answer(void); int main(void) { return answer(); }")
-    a, b = await job.start(2)
-    await a.shell("cc -shared -fPIC lib.c -o libanswer.so; cc main.c -L. -lanswer -o main")
-    assert await b.shell("LD_LIBRARY_PATH=$PWD ./main || echo $?") == "42\n"
-
-
 async def test_exactly_one_node_wins_each_race(job):
     nodes = await job.start(3, delay_s=0.002)
     await nodes[0]("[Path(f'{kind}{i}').touch() for kind in ('gone', 'moved') for i in range(20)]")

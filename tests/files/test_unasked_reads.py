@@ -1,8 +1,12 @@
 """What is read without a call, by a mapping or by the kernel, is as current as what `read` gives."""
 
 import asyncio
+import sys
 
 import pytest
+
+from tests.support.rig import Rig
+from towline.protocol.orders import Exited
 
 MAP = "import mmap; fd = os.open('f', os.O_RDWR); mapped = mmap.mmap(fd, 0, prot=mmap.PROT_READ)"
 
@@ -57,3 +61,35 @@ async def test_the_kernel_finds_an_interpreter_that_another_node_wrote(job, buil
     a, b = await job.start(2)
     await a.shell(f"{build}; chmod +x program")
     assert await b("subprocess.check_output('./program')") == b"7\n"
+
+
+BUILD_AND_LOAD = """
+import _ctypes, ctypes, subprocess
+from mpi4py import MPI
+
+def on_rank(rank, script):
+    if MPI.COMM_WORLD.rank == rank:
+        subprocess.run(script, shell=True, check=True)
+    MPI.COMM_WORLD.Barrier()
+
+def build(name, source, options=""):
+    on_rank(0, f"echo '{source}' | cc -fPIC -x c - -x none -o $TMPDIR/built {options}; touch {name}; chmod +x {name}")
+    on_rank(0, f"dd if=$TMPDIR/built of={name} bs=1k conv=notrunc status=none")
+
+for version in (1, 2, 3):
+    build("helper.bin", f"int g(void) {{ return {version}; }} char t[30000] = {{1}};", "-shared -Wl,-soname,helper.bin")
+    build("kernel.oct", f"int g(); int f(void) {{ return {version}0 + g(); }}", "-shared helper.bin -Wl,-rpath,.")
+    build("main", f"int g(); int main(void) {{ return {version}0 + g(); }}", "helper.bin")
+    if MPI.COMM_WORLD.rank == 1:
+        plugin = ctypes.CDLL("./kernel.oct")
+        print(plugin.f(), subprocess.run("LD_LIBRARY_PATH=$PWD ./main", shell=True).returncode)
+        _ctypes.dlclose(plugin._handle)
+    MPI.COMM_WORLD.Barrier()
+"""
+
+
+async def test_the_loader_runs_the_code_that_another_node_wrote_last_whatever_it_is_called(tmp_path):
+    async with Rig(tmp_path / "rig") as rig:
+        nodes = await rig.add_nodes("a", "a")
+        exited = await rig.launch(await rig.spec(2, sys.executable, "-c", BUILD_AND_LOAD), nodes).report(Exited)
+        assert (exited.failure, await rig.printed(exited)) == (None, "11 11\n22 22\n33 33\n")
