@@ -92,15 +92,20 @@ __attribute__((noinline)) static long map_socket(struct call *call, long (*make)
     memcpy(given, ((struct sockaddr_un *)call->arg[1])->sun_path, bytes - offsetof(struct sockaddr_un, sun_path));
     int mapped = map_path(AT_FDCWD, given, call->number == SYS_bind ? NAMES : FOLLOWS, real, sizeof real);
     if (mapped <= 0 || !(mapped & REWRITTEN)) return make(call);
+    address.sun_family = AF_UNIX;
+    call->arg[1] = (long)&address;
+    call->arg[2] = sizeof address;
+    if (strlen(real) <
+        sizeof address.sun_path) { /* then getsockname gives a path that others, and a restore, can use */
+        strcpy(address.sun_path, real);
+        return make(call);
+    }
     char *name = strrchr(real, '/');
     if (strlen(name) + sizeof "/dev/fd/1048576" > sizeof address.sun_path) return -ENAMETOOLONG;
     *name++ = 0;
     long directory = SYS(open, *real ? real : "/", O_PATH | O_DIRECTORY | O_CLOEXEC);
     if (directory < 0) return directory;
-    address.sun_family = AF_UNIX;
     stpcpy(stpcpy(put_number(stpcpy(address.sun_path, "/dev/fd/"), directory, 10), "/"), name);
-    call->arg[1] = (long)&address;
-    call->arg[2] = sizeof address;
     long result = make(call);
     SYS(close, directory);
     return result;

@@ -88,13 +88,47 @@ EXPORT int pthread_sigqueue(pthread_t thread, int signal, const union sigval val
     return REDIRECT(thread, queue_for_thread(tid, &info), NEXT(pthread_sigqueue)(thread, signal, value));
 }
 
-EXPORT int pthread_cancel(pthread_t thread) {
-    int tid = host_tid(thread), error = NEXT(pthread_cancel)(thread);
-    if (!tid || thread == pthread_self() || (error && error != ESRCH)) return error;
-    struct sigaction action; /* libc sets its handler only when it first needs the signal */
-    if (!SYS(rt_sigaction, SIG_CANCEL, 0, &action, sizeof(long)) && action.sa_handler != SIG_DFL)
-        SYS(tgkill, SYS(getpid), tid, SIG_CANCEL);
+static void (*libc_on_cancel)(int, siginfo_t *, void *);
+
+/* From 2.41 libc acts on its signal only if that interrupts the call itself, not one that is about to be continued. */
+static void on_cancel(int signal, siginfo_t *info, void *frame) {
+    interrupt_call(frame, SA_RESTART);
+    libc_on_cancel(signal, info, frame);
+}
+
+static void *wait_for_ever(void *unused) {
+    for (;;) pause();
     return 0;
+}
+
+/* libc sets its handler only when it first cancels a thread. */
+static void come_before_libc(void) {
+    struct { void *handler; long flags, restorer, mask; } action = {0};
+    pthread_t thread;
+    int state;
+    if (pthread_create(&thread, 0, wait_for_ever, 0)) return;
+    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &state);
+    NEXT(pthread_cancel)(thread);
+    pthread_join(thread, 0);
+    pthread_setcancelstate(state, 0);
+    SYS(rt_sigaction, SIG_CANCEL, 0, &action, sizeof action.mask);
+    if (!action.handler) return;
+    libc_on_cancel = action.handler;
+    action.handler = on_cancel;
+    SYS(rt_sigaction, SIG_CANCEL, &action, 0, sizeof action.mask);
+}
+
+EXPORT int pthread_cancel(pthread_t thread) {
+    static pthread_once_t once = PTHREAD_ONCE_INIT;
+    if (!shim_active() || thread == pthread_self()) return NEXT(pthread_cancel)(thread);
+    pthread_once(&once, come_before_libc);
+    shim_enter();
+    int tid = host_tid(thread);
+    int error = NEXT(pthread_cancel)(thread);
+    if (tid && error == ESRCH) error = 0;
+    if (tid && !error && libc_on_cancel) SYS(tgkill, SYS(getpid), tid, SIG_CANCEL);
+    shim_leave();
+    return error;
 }
 
 EXPORT int pthread_setaffinity_np(pthread_t thread, size_t size, const cpu_set_t *set) {

@@ -287,6 +287,7 @@ REFUSED = {
     "other end no checkpoint": """
         server = socket.socket(socket.AF_UNIX); server.bind('../s'); server.listen()
         client = socket.socket(socket.AF_UNIX); client.connect('../s')""",
+    "listens at ../s": "server = socket.create_server('../s', family=socket.AF_UNIX)",
     "shares memory through": "f = open('../m', 'w+b'); f.truncate(4096); m = mmap.mmap(f.fileno(), 0)",
     "half-way through listing": "[open(f'{n:0200}', 'w') for n in range(400)]; next(i := os.scandir())",
     "/dev/ptmx open": "terminal = os.openpty()",

@@ -3,14 +3,15 @@
 import contextlib
 import ctypes
 import os
-from collections.abc import Iterator
+import stat
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-NEW_MOUNTS, NEW_HOSTNAME, NEW_NETWORK = 0x00020000, 0x04000000, 0x40000000
+NEW_MOUNTS, NEW_HOSTNAME, NEW_IPC, NEW_NETWORK = 0x00020000, 0x04000000, 0x08000000, 0x40000000
 _BIND_RECURSIVELY = 0x1000 | 0x4000
 _PR_CAPBSET_DROP = 24
-# Root needs the first two to read software in a user's home, and the third to make a user namespace as anyone may.
-_KEPT_CAPABILITIES = {"dac_override": 1, "dac_read_search": 2, "setfcap": 31}
+_CAP_DAC_READ_SEARCH = 2
+_CAP_SETFCAP = 31  # root needs it to make a user namespace, as anyone may
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -33,11 +34,19 @@ def bind(source_fd: int, target: Path) -> None:
     _check(_libc.mount(source, os.fsencode(target), None, ctypes.c_ulong(_BIND_RECURSIVELY), None), f"bind {target}")
 
 
-def drop_privileges() -> None:
-    """From the next exec on, since nobody has root at a real site."""
-    for capability in range(int(Path("/proc/sys/kernel/cap_last_cap").read_text()) + 1):
-        if capability not in _KEPT_CAPABILITIES.values():
-            _check(_libc.prctl(_PR_CAPBSET_DROP, ctypes.c_ulong(capability), 0, 0, 0), "drop a capability")
+def drop_privileges(software: Iterable[Path]) -> None:
+    """From the next exec on, since nobody has root at a real site. File modes then hold for root too.
+
+    The exception is root with `software` in another user's closed home, as under sudo: it can still read everything.
+    """
+    kept = {_CAP_SETFCAP} if all(map(_is_open_to_us, software)) else {_CAP_SETFCAP, _CAP_DAC_READ_SEARCH}
+    for capability in set(range(int(Path("/proc/sys/kernel/cap_last_cap").read_text()) + 1)) - kept:
+        _check(_libc.prctl(_PR_CAPBSET_DROP, ctypes.c_ulong(capability), 0, 0, 0), "drop a capability")
+
+
+def _is_open_to_us(path: Path) -> bool:
+    statuses = (each.stat() for each in (path, *path.parents))
+    return all(found.st_uid == os.geteuid() or found.st_mode & stat.S_IROTH for found in statuses)
 
 
 def _own_network() -> int:

@@ -132,7 +132,7 @@ class Machines:
         view = View(self.home.path, machine.tmp, self._software, self._shown_to_all | (shown or {}))
 
         def move_in() -> None:
-            linux.unshare(linux.NEW_HOSTNAME)
+            linux.unshare(linux.NEW_HOSTNAME | (0 if shown is None else linux.NEW_IPC))
             socket.sethostname(machine.name)
             if prepare:
                 prepare()
@@ -142,7 +142,7 @@ class Machines:
                 except OSError as error:
                     os.write(2, f"the lab cannot lay out this machine's files: {error}\n".encode())
                     os._exit(1)
-                linux.drop_privileges()
+                linux.drop_privileges([*view.software, *view.shown])
 
         with linux.in_network(machine.port.namespace.fd):
             child = subprocess.Popen(

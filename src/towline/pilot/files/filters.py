@@ -12,19 +12,21 @@ import re
 import struct
 from collections import defaultdict
 
+from towline.pilot.system_calls import FIRST_X32_CALL, absent_ranges
+
 _MARK = 0x546F776C696E65  # SHIM_MARK in native/image/syscall.h
 _GUARDED = 800  # in native/files/guard.c
 
 _LOAD, _IF_EQUAL, _IF_AT_LEAST, _IF_ANY_BIT, _RETURN, _JUMP = 0x20, 0x15, 0x35, 0x45, 0x06, 0x05
 _ALLOW, _KILL, _NOTIFY, _ERROR = 0x7FFF0000, 0x80000000, 0x7FC00000, 0x50000
 _NUMBER_AT, _ARCHITECTURE_AT, _ADDRESS_HIGH_AT, _ARGUMENTS_AT = 0, 4, 12, 16
-_X86_64, _FIRST_X32_CALL = 0xC000003E, 0x40000000
+_X86_64 = 0xC000003E
 # SPEC_ALLOW: or kernels before 5.16 would turn on a mitigation that slows all computing.
 _ALL_THREADS, _SPEC_ALLOW, _NEW_LISTENER, _THREAD_ERRORS = 1, 4, 8, 16
 # The loader reads each library's head, and then the table of segments if it is longer. Libraries are brought unasked.
 _LOADER_READ_BYTES, _SEGMENTS_AT, _SEGMENTS_BYTES = 832, 64, (784, 840)
 _LOADER_CACHE = "/etc/ld.so.cache"
-_TUXCALL, _IO_SETUP, _IO_URING_SETUP, _OPENAT2 = 184, 206, 425, 437
+_TUXCALL = 184
 _OPTIONAL_TRANSFERS = (40, 275, 326, 327, 328)  # sendfile, splice, copy_file_range, preadv2 and pwritev2
 
 WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
@@ -95,7 +97,6 @@ def _program(calls: set[Call], action: int) -> bytes:
         first[Call.OPEN] = []
         first[Call.OPENAT] = [_argument(2), (_IF_EQUAL, 0, len(unless_low), os.O_RDONLY | os.O_CLOEXEC), *unless_low]
     cases: dict[int, list[_Step]] = {call: [*first.get(call, []), *unless_marked] for call in sorted(calls)}
-    cases |= {number: [_end(_ERROR | errno.ENOSYS)] for number in (_IO_SETUP, _IO_URING_SETUP, _OPENAT2)}
     cases |= {number: _unless_fd_marked(0, _ERROR | errno.ENOSYS) for number in _OPTIONAL_TRANSFERS}
     if Call.MMAP in calls:  # the loader's pass, since it could not bear EINTR: its libraries, and its cache
         harmless = [_argument(3), (_IF_ANY_BIT, 0, 1, mmap.MAP_ANONYMOUS | mmap.MAP_DENYWRITE), _end(_ALLOW)]
@@ -106,7 +107,9 @@ def _program(calls: set[Call], action: int) -> bytes:
         cases |= {number: [*unless_low, _end(action)] for number in LOOKS}
     cases[_TUXCALL] = [_end(_ERROR | _GUARDED)]
     steps = [(_LOAD, 0, 0, _ARCHITECTURE_AT), (_IF_EQUAL, 1, 0, _X86_64), _end(_KILL)]
-    steps += [(_LOAD, 0, 0, _NUMBER_AT), (_IF_AT_LEAST, 0, 1, _FIRST_X32_CALL), _end(_KILL)]
+    steps += [(_LOAD, 0, 0, _NUMBER_AT), (_IF_AT_LEAST, 0, 1, FIRST_X32_CALL), _end(_KILL)]
+    for gap in absent_ranges():
+        steps += [(_IF_AT_LEAST, 0, 2, gap.start), (_IF_AT_LEAST, 1, 0, gap.stop), _end(_ERROR | errno.ENOSYS)]
     numbers_of: dict[tuple[_Step, ...], list[int]] = defaultdict(list)  # the board has room for each case only once
     for number, case in cases.items():
         numbers_of[tuple(case)].append(number)

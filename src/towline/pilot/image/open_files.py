@@ -143,9 +143,21 @@ class OpenFiles:
         elif stat.S_ISSOCK(found.st_mode):
             with puppet.session():
                 file.kind, file.number = "socket", self.sockets.add(puppet.borrow(fd))
+            self._check_address(pid, self.sockets.ends[file.number].listens_at)
         else:
             kind = "the named pipe " if stat.S_ISFIFO(found.st_mode) else ""
             raise Unsupported(f"has {kind}{os.fsdecode(path)} open, which no checkpoint can hold. Run without it")
+
+    def _check_address(self, pid: int, address: bytes | None) -> None:
+        """A listener comes back only if its path will lead to the same place on the next node."""
+        if address is None or address.startswith(b"\0"):
+            return
+        path = os.path.realpath(procfs.as_seen_by(pid, address))
+        if not (self.roots.place(path).root and Path(os.fsdecode(path)).is_socket()):
+            raise Unsupported(
+                f"listens at {os.fsdecode(address)}, which is gone, too long, or outside its working and scratch"
+                " directories. Use a short path below $TMPDIR"
+            )
 
     def _classify_regular(self, file: OpenFile, path: bytes, handle: str, found: os.stat_result) -> None:
         still_named = not path.endswith(procfs.DELETED) or (

@@ -63,6 +63,11 @@ def link(pid: int, name: str) -> bytes:
     return os.readlink(f"/proc/{pid}/{name}".encode())
 
 
+def as_seen_by(pid: int, path: bytes) -> bytes:
+    """For a path that leads through the process's current directory or its descriptors."""
+    return os.path.join(b"/proc/%d/cwd" % pid, re.sub(rb"^/(dev|proc/self)/fd/", b"/proc/%d/fd/" % pid, path))
+
+
 def regions(pid: int) -> list[Region]:
     """This is on the path of every pause, for every rank, which is why it uses no regular expression."""
     found = []

@@ -7,7 +7,6 @@ share an offset again.
 import contextlib
 import fcntl
 import os
-import re
 import secrets
 import select
 import shutil
@@ -89,17 +88,13 @@ def _listen(puppet: Puppet, fd: int, address: bytes) -> None:
     at = puppet.write(SCRATCH_START, struct.pack("H", socket.AF_UNIX) + address + b"\0")
     if not address.startswith(b"\0"):
         with contextlib.suppress(FileNotFoundError):
-            if stat.S_ISSOCK(os.lstat(_as_seen_by(puppet.pid, address)).st_mode):
+            if stat.S_ISSOCK(os.lstat(procfs.as_seen_by(puppet.pid, address)).st_mode):
                 puppet.call(Call.UNLINK, at + 2)  # left by an earlier incarnation on this node
     try:
         puppet.call(Call.BIND, fd, at, 2 + len(address))
     except OSError as error:
         raise CannotRestore(f"the job cannot listen at {os.fsdecode(address)!r} again: {error.strerror}") from None
     puppet.call(Call.LISTEN, fd, socket.SOMAXCONN)
-
-
-def _as_seen_by(pid: int, path: bytes) -> bytes:
-    return os.path.join(b"/proc/%d/cwd" % pid, re.sub(rb"^/(dev|proc/self)/fd/", b"/proc/%d/fd/" % pid, path))
 
 
 def _make_again(file: OpenFile, path: bytes, unnamed: Sequence[BinaryIO], stack: contextlib.ExitStack) -> bytes:
@@ -140,8 +135,10 @@ def _refill(pipe: Pipe) -> BinaryIO:
     """Open for both reading and writing, so that each description of the pipe can be opened through it."""
     read_end, write_end = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
     try:
-        fcntl.fcntl(write_end, fcntl.F_SETPIPE_SZ, pipe.capacity_bytes)
-        os.write(write_end, pipe.data)
+        with contextlib.suppress(PermissionError):  # an account that has many pipes gets only small ones
+            fcntl.fcntl(write_end, fcntl.F_SETPIPE_SZ, pipe.capacity_bytes)
+        if os.write(write_end, pipe.data) != len(pipe.data):
+            raise CannotRestore("a pipe's contents do not fit this node's limit, fs.pipe-user-pages-soft")
         return open(f"/proc/self/fd/{write_end}", "r+b", buffering=0)
     finally:
         os.close(read_end)

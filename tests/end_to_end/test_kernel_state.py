@@ -1,0 +1,41 @@
+"""What a program keeps in the kernel moves with it to a machine that shares nothing, or is named as the obstacle."""
+
+import json
+import os
+import shutil
+import sys
+
+import psutil
+import pytest
+
+from tests.support.lab import wait_until
+from tests.support.scenario import PROGRAMS
+
+# Other interpreters to try, such as 3.12 and 3.14, separated by colons.
+PYTHONS = [sys.executable, *filter(None, os.environ.get("TOWLINE_TEST_PYTHONS", "").split(":"))]
+
+
+@pytest.mark.parametrize("python", PYTHONS)
+def test_pools_children_and_an_unreadable_mapping_move(lab, submit, tmp_path, python):
+    (tmp_path / "in").mkdir()
+    shutil.copy(PROGRAMS / "holds_state.py", tmp_path / "in")
+    job = submit(1, [python, "holds_state.py"])
+    job.suffer(lab.kill, lab.preempt)
+    status, stdout, files = job.finish(tmp_path / "out")
+    assert stdout == "child 3\n[0, 1, 4, 9, 16] 81\nTrue\nb'a'\n"
+    assert sorted(files) == ["closed/table", "holds_state.py"]
+    assert sum(each["resumed_from"] is not None for each in status["incarnations"]) >= 2
+
+
+def test_a_system_v_queue_stops_checkpoints_and_no_other_machine_sees_it(lab, submit, tmp_path):
+    (tmp_path / "in").mkdir()
+    job = submit(1, ["sh", "-c", 'ipcmk -Q >/dev/null; until [ -e "$HURRY" ]; do sleep 0.1; done'])
+
+    def reason():
+        return json.loads(lab.towline("status", job.id, "--json").stdout)["reason"] or ""
+
+    wait_until(lambda: "System V message queue" in reason(), what="the cause")
+    assert "--checkpoint files" in reason()
+    proxies = [each for each in psutil.Process(lab.pid()).children(True) if "towline.pilot" in each.cmdline()]
+    namespaces = {os.readlink(f"/proc/{pid}/ns/ipc") for pid in (lab.pid(), *(each.pid for each in proxies))}
+    assert len(namespaces) == 1 + len(proxies) > 1
