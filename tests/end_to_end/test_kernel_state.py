@@ -1,7 +1,9 @@
 """What a program keeps in the kernel moves with it to a machine that shares nothing, or is named as the obstacle."""
 
+import contextlib
 import json
 import os
+import re
 import shutil
 import sys
 
@@ -27,15 +29,17 @@ def test_pools_children_and_an_unreadable_mapping_move(lab, submit, tmp_path, py
     assert sum(each["resumed_from"] is not None for each in status["incarnations"]) >= 2
 
 
-def test_a_system_v_queue_stops_checkpoints_and_no_other_machine_sees_it(lab, submit, tmp_path):
+def test_a_system_v_queue_fails_the_first_cut_and_no_other_machine_sees_it(lab, submit, tmp_path):
     (tmp_path / "in").mkdir()
     job = submit(1, ["sh", "-c", 'ipcmk -Q >/dev/null; until [ -e "$HURRY" ]; do sleep 0.1; done'])
 
-    def reason():
-        return json.loads(lab.towline("status", job.id, "--json").stdout)["reason"] or ""
+    def find_proxies():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return [each for each in psutil.Process(lab.pid()).children() if "towline.pilot" in each.cmdline()]
 
-    wait_until(lambda: "System V message queue" in reason(), what="the cause")
-    assert "--checkpoint files" in reason()
-    proxies = [each for each in psutil.Process(lab.pid()).children(True) if "towline.pilot" in each.cmdline()]
+    proxies = wait_until(find_proxies)
     namespaces = {os.readlink(f"/proc/{pid}/ns/ipc") for pid in (lab.pid(), *(each.pid for each in proxies))}
     assert len(namespaces) == 1 + len(proxies) > 1
+    assert lab.towline("wait", job.id, "--timeout", "200s", check=False).returncode == 1
+    status = json.loads(lab.towline("status", job.id, "--json").stdout)
+    assert re.search("System V message queue.*--checkpoint files", status["reason"])

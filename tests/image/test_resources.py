@@ -328,7 +328,7 @@ async def test_is_refused_and_runs_on(job, cause):
     await start_python(job, REFUSED[cause], "globals().get('undo', int)(); os.close(1); os.kill(0, signal.SIGKILL)")
     with pytest.raises(CannotCut, match=f"{cause}.*--checkpoint files") as refusal:
         await job.cut()
-    assert not refusal.value.lasting
+    assert refusal.value.lasting == cause.startswith(("System V", "POSIX"))
     job.go_on()
     await job.output(status=-9)
 

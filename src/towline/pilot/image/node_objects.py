@@ -12,7 +12,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
-from towline.pilot.parts import CannotCut
+from towline.pilot.image.refusals import WillStay
 
 SHARED_MEMORY_DIR = b"/dev/shm"
 _SYSTEM_V = {b"msg": "message queue", b"sem": "semaphore set", b"shm": "shared memory segment"}
@@ -41,12 +41,12 @@ class NodeObjects:
         made: dict[int, list[bytes]] = {}
         for note, kind, name in self._notes():
             if kind in _SYSTEM_V and name in _system_v_ids(kind):
-                raise CannotCut(
+                raise WillStay(
                     f"the job has a System V {_SYSTEM_V[kind]} (id {name.decode()}), which no checkpoint can hold."
                     " Use pipes, files or MPI"
                 )
             if kind == b"mq" and _queue_exists(name):
-                raise CannotCut(
+                raise WillStay(
                     f"the job has the POSIX message queue /{os.fsdecode(name)}, which no checkpoint can hold."
                     " Use pipes, files or MPI"
                 )

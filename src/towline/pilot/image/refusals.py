@@ -19,6 +19,10 @@ class Unsupported(Exception):
         self.lasting = lasting
 
 
+class WillStay(CannotCut):
+    """An obstacle that programs keep for as long as they run, so that waiting for it to pass is of no use."""
+
+
 class Patience:
     """Most obstacles may be gone by the next cut, as a name lookup's socket is. One that stays fails a job in its first
     minutes. Later the job may still outlive it, and fails only once restarts have shown that it gets nowhere.
@@ -40,5 +44,6 @@ class Patience:
             self._since_s = now_s()
         self._failures += 1
         stayed = self._failures >= _LASTING_AFTER_CUTS and now_s() - self._since_s >= _LASTING_AFTER_S
+        stayed = stayed or isinstance(error, WillStay)
         lasting = error.lasting or (stayed and self._since_s < self._on_trial_until_s)
         return CannotCut(f"{error}, {FALLBACK}", lasting=lasting)
