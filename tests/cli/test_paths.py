@@ -197,7 +197,7 @@ def test_an_input_that_is_1100_folders_deep(user, tmp_path):
     deep = "d/" * 1100
     prepare(user, f"mkdir -p {deep}; echo in > {deep}f")
     try:
-        assert run(user, f"cat {deep}f $PWD/{deep}f; echo out > {deep}g").stdout == "in\nin\n"
+        assert run(user, f"cat {deep}f $PWD/{deep}f; echo out > {deep}g", "--software", "mine").stdout == "in\nin\n"
         user("fetch", "last", tmp_path / "out")
         assert Path(user.cwd, deep, "g").read_text() == Path(tmp_path, "out", deep, "g").read_text() == "out\n"
         wait_until(lambda: not subprocess.check_output(["find", user.home, "-name", "d"]), what="the node to clean up")

@@ -118,7 +118,6 @@ def describe(top):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_random_script_leaves_the_same_files_as_under_mpiexec(shared_home, tmp_path, seed):
     top, script = tmp_path / "top", random_script(random.Random(seed))
-    (tmp_path / "script").write_text(script)
     run, argv = top / "logical/run", ["bash", "-c", f"TOP={top}\n{script}"]
     build(top)
     expected = run_stock(run, 1, argv), describe(top)
@@ -129,3 +128,30 @@ def test_a_random_script_leaves_the_same_files_as_under_mpiexec(shared_home, tmp
     stdout = towline("run", "-n", 1, "--", *argv, PWD=str(run), XDG_STATE_HOME=str(tmp_path / "state")).stdout
     assert stdout == expected[0]
     assert describe(top) == expected[1]
+
+
+def seen_through_links(directory, depth=4):
+    """What can be read by each path of a few names."""
+    seen = {}
+    for path in directory.iterdir():
+        if os.path.isdir(path):
+            seen[path.name] = seen_through_links(path, depth - 1) if depth else "a directory"
+        elif os.path.exists(path):
+            seen[path.name] = path.read_bytes()
+    return seen
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_fetch_to_elsewhere_reads_as_the_directory_after_mpiexec_and_changes_no_target(shared_home, tmp_path, seed):
+    top, script = tmp_path / "top", random_script(random.Random(1000 + seed))
+    run, argv = top / "logical/run", ["bash", "-c", f"TOP={top}\n{script}"]
+    build(top)
+    run_stock(run, 1, argv)
+    expected = seen_through_links(run)
+    shutil.rmtree(top)
+    build(top)
+    before, towline = describe(top), Command(shared_home, run)
+    env = {"PWD": str(run), "XDG_STATE_HOME": str(tmp_path / "state")}
+    towline("run", "-n", 1, "--output", tmp_path / "far/out", "--", *argv, **env)
+    assert seen_through_links(tmp_path / "far/out") | {"outside": None} == expected | {"outside": None}
+    assert describe(top) == before

@@ -1,6 +1,7 @@
 """Every decoder that we wrote, with valid inputs to start from and the only errors that it may raise."""
 
 import asyncio
+import contextlib
 import functools
 import os
 import shutil
@@ -17,6 +18,7 @@ import msgspec
 from tests.support.agent_rig import RUN, Rig, launch_of
 from tests.support.lab import trace
 from towline.client import table, units
+from towline.client.fetching.view import View
 from towline.client.job import Job
 from towline.coordinator.control import checksum, lineage
 from towline.coordinator.control.etcd import client as etcd
@@ -54,6 +56,8 @@ from towline.site.providers.base import QueueError, Site
 from towline.store import manifest, tree
 from towline.store import wire as store_wire
 from towline.store.api import StoreError
+from towline.store.tree_join import Join
+from towline.store.tree_namespace import Namespace
 
 encode = msgspec.msgpack.encode
 DIGEST = "ab" * 32
@@ -283,9 +287,24 @@ def _entries(top):
 
 
 @decoder
+def trees_with_the_submitters_paths():
+    """Whatever is accepted can be looked into, joined and fetched, and nothing but a target lies outside."""
+
+    def read(data):
+        found = tree.decode_tree(data)
+        with contextlib.suppress(Refusal):
+            Join(found).add("job 1", Namespace(found), "*", "taken")
+        assert all(path.startswith(b"/out/") for path in View(found, found, b"/out").for_copy(()))
+
+    paths = tree.SubmitterPaths(b"/run", b"/logical", targets=[b"/t"], links_on_the_way=[b"/logical"])
+    entries = [tree.Symlink(b"l", b"../t"), *_entries(b"d"), *_entries(b"/t"), tree.Symlink(b"/logical", b"run")]
+    return Decoder(read, StoreError, [tree.encode_tree(tree.Tree(entries, paths, [2], [-1] * len(entries), [2]))])
+
+
+@decoder
 def directory_trees():
     def read(data):
-        for entry in tree.decode_tree(data).entries:
+        for entry in tree.decode_tree(data).inside:
             assert not os.path.isabs(entry.path) and b".." not in entry.path.split(b"/")
 
     return Decoder(read, StoreError, [tree.encode_tree(tree.Tree(_entries(b"d")))])

@@ -1,5 +1,6 @@
 """What has been found out about this machine's programs. The members of an array share it, so each is read once."""
 
+import contextlib
 import functools
 import os
 import shutil
@@ -43,9 +44,13 @@ class Machine:
 
 def _binaries_in(directory: Path) -> list[Path]:
     """The programs and libraries in a directory: a job may use any of them."""
-    found = []
-    for parent, folders, names in os.walk(directory):
-        folders[:] = [name for name in folders if not name.startswith(".") and name != "site-packages"]
-        paths = (os.path.join(parent, name) for name in names)
-        found += [Path(path) for path in paths if LIBRARY_NAME.fullmatch(path) or os.access(path, os.X_OK)]
+    found, todo = [], [str(directory)]
+    while todo:  # not os.walk, which recurses
+        with contextlib.suppress(OSError), os.scandir(todo.pop()) as entries:
+            for entry in entries:
+                if not entry.is_dir(follow_symlinks=False):
+                    may_run = LIBRARY_NAME.fullmatch(entry.path) or os.access(entry.path, os.X_OK)
+                    found += [Path(entry.path)] if may_run else []
+                elif not entry.name.startswith(".") and entry.name != "site-packages":
+                    todo.append(entry.path)
     return [path for path in found if os.path.isfile(path) and os.access(path, os.R_OK) and is_elf(path)]

@@ -1,0 +1,52 @@
+"""The submitter's paths are the same on every node and after a move, whatever lies at the real ones by then."""
+
+import shutil
+
+from towline.store.tree import File, read_tree
+
+
+async def test_links_and_absolute_paths_on_two_nodes_and_after_a_move(job, tmp_path):
+    (archive := tmp_path / "archive").mkdir()
+    (archive / "spinup").write_text("old\n")
+    (tmp_path / "current").symlink_to("archive")
+    (job.inputs / "restart").symlink_to(tmp_path / "current/spinup")
+    (job.inputs / "all").symlink_to("../archive")
+    a, b = await job.start(2)
+    shutil.rmtree(archive)
+    (tmp_path / "current").unlink()
+    await a.shell(f"echo new > restart; ln -s {archive}/spinup again; mkdir all/deep; ln -s $PWD all/deep/home")
+    await a("os.chdir('all/deep')")
+    look = f"cd {job.inputs}; cat restart again ../current/spinup all/deep/home/again; readlink again; realpath restart"
+    expected = "new\n" * 4 + f"{archive}/spinup\n" * 2
+    assert await b.shell(look) == await a.shell(look) == expected
+    assert await a("os.getcwd()") == f"{archive}/deep"
+    (moved,) = await job.start(1, await job.cut())
+    assert await moved.shell(look) == expected
+    assert await moved.shell("cd ..; cd archive; pwd -P; ls") == f"{archive}\ndeep\nspinup\n"
+    assert not archive.exists()
+
+
+async def test_the_output_says_which_input_each_file_is_and_how_it_was_changed(job):
+    for name in ("appended", "edited", "renamed", "replaced"):
+        (job.inputs / name).write_text("1\n")
+    a, b = await job.start(2)
+    await a.shell("echo 2 >> appended; mv renamed there; echo 2 > t; mv t replaced")
+    await b.shell("echo 3 >> appended; echo 2 > edited")
+    (moved,) = await job.start(1, await job.cut())
+    await moved.shell("echo 4 >> appended; echo 4 >> edited")
+    tree = await read_tree(job.store, (await job.cut())[0])
+    files = [(at, entry.path) for at, entry in enumerate(tree.entries) if isinstance(entry, File)]
+    assert {path: (tree.origins[at], at in tree.rewritten) for at, path in files} == {
+        b"appended": (0, False),
+        b"edited": (1, True),
+        b"there": (2, True),
+        b"replaced": (-1, True),
+    }
+
+
+async def test_the_directory_itself_and_those_above_it_stay(job):
+    (a,) = await job.start(1)
+    script = "for change in 'rmdir $PWD' 'mv $PWD ../moved' 'rmdir ..'; do eval $change 2> /dev/null || echo no; done"
+    assert await a.shell(f"{script}; mkdir -p $PWD/x/y; ls x") == "no\nno\nno\ny\n"
+    assert "/moved, which is outside" in job.failures.pop()
+    await job.cut()
