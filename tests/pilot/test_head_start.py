@@ -50,5 +50,6 @@ async def test_a_chunk_that_was_read_ahead_is_given_up_when_used():
         async def get(self, chunk):
             return b"from the store"
 
-    reader = PrimedReader(Store(), {"x": b"read ahead"})
+    reader = PrimedReader(Store())
+    reader.chunks["x"] = b"read ahead"
     assert [await reader.get("x"), await reader.get("x")] == [b"read ahead", b"from the store"]

@@ -115,11 +115,12 @@ class HeadStart:
 class PrimedReader:
     """Gives up each chunk that was read ahead as it is used."""
 
-    def __init__(self, reader: Reader, chunks: dict[Digest, Data]) -> None:
-        self._reader, self._chunks = reader, chunks
+    def __init__(self, reader: Reader) -> None:
+        self.source = reader
+        self.chunks: dict[Digest, Data] = {}
 
     async def get(self, chunk: Digest) -> Data:
-        return self._chunks.pop(chunk) if chunk in self._chunks else await self._reader.get(chunk)
+        return self.chunks.pop(chunk) if chunk in self.chunks else await self.source.get(chunk)
 
     async def get_manifest(self, manifest: Digest) -> bytes:
-        return await self._reader.get_manifest(manifest)
+        return await self.source.get_manifest(manifest)

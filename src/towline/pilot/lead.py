@@ -53,6 +53,7 @@ class Lead:
         self._checkpoints = Checkpoints(self._cutter, self._timing.lease_s, self._changes, report)
         self._states = [NodeState(version=-1) for _ in self._gang.nodes]
         self._failure: Failure | None = None
+        self._launched_s = now_s()
         self._halt_ordered = False
         self._signals: list[int] = []
         self._connected_by_s = 0.0
@@ -62,6 +63,10 @@ class Lead:
             self._tasks.start(self._watch(node))
         self._tasks.start(self._report_stalls())
         self._tasks.start(self._run())
+
+    def note_launch(self) -> None:
+        """It may have been made well before."""
+        self._launched_s = now_s()
 
     def order(self, order: LeadOrder) -> None:
         match order:
@@ -111,7 +116,6 @@ class Lead:
 
     async def _run_phases(self) -> bool:
         """Returns whether the program came to its own end, good or bad, rather than being halted."""
-        launched_s = now_s()
         first: Phase = (await self._gang.ask_all(gang.Prepare(), Phase))[0]
         for phase in PHASES[PHASES.index(first) : None if self._spec.after else -1]:
             if self._halt_ordered and phase != first:
@@ -120,7 +124,7 @@ class Lead:
             await self._cutter.begin(phase)
             self._connected_by_s = now_s() + _CONNECTING_S
             if phase == first:
-                self._report(Started(incarnation=self._incarnation, launch_s=now_s() - launched_s))
+                self._report(Started(incarnation=self._incarnation, launch_s=now_s() - self._launched_s))
                 self._while_running.start(self._serve_cuts())
                 self._while_running.start(self._pass_on_signals())
             if phase != first or not self._launch.resume:

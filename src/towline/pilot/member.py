@@ -35,6 +35,7 @@ from towline.protocol.base import Refusal
 from towline.protocol.gang import Failure, NodeState
 from towline.protocol.orders import NO_SIGNAL, Broken, Launch, Report
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Follow, Phase, Snapshot
+from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
 
 log = logging.getLogger(__name__)
@@ -60,13 +61,13 @@ class Member:
         self._watchers = Tasks(self.crash)
         self._lead_channel: Channel | None = None
         self._claim = CoreClaim(len(launch.nodes[node].ranks) * self._spec.cores_per_rank, station.slots)
-        self._cleanup.callback(self._claim.release)
+        self._cleanup.callback(self.release_cores)
         run_dir = self._make_directory(station.memory_dir)
-        sites = [*(launch.resume.sites if launch.resume else ()), *launch.input_sites]
         line = station.switchboard.open(launch, node)
         self._cuts = NodeCuts(launch.incarnation, station.store, self._open_cut, line.dial_heir)
-        self._read_ahead = station.head_start.hand_over(launch.incarnation.job)
-        self._cleanup.callback(self._read_ahead.clear)
+        self._reader = PrimedReader(station.store.reader(launch.input_sites))
+        self._cleanup.callback(self._reader.chunks.clear)
+        self._knows_its_start = False
         self.context = NodeContext(
             launch=launch,
             node=node,
@@ -77,7 +78,7 @@ class Member:
             cores=self._claim.cores,
             page=NodePage(run_dir, launch.level),
             peers=line,
-            reader=PrimedReader(station.store.reader(sites), self._read_ahead),
+            reader=self._reader,
             fail=lambda text: self._fail(Failure(text=text)),
             break_off=self._break_here,
         )
@@ -90,6 +91,19 @@ class Member:
         path = Path(tempfile.mkdtemp(prefix="", dir=parent))
         self._cleanup.push_async_callback(asyncio.to_thread, remove_tree, path)
         return path
+
+    def resume_as(self, launch: Launch, urgency: Urgency) -> None:
+        """Gives the checkpoint to start from, or none. Later calls give the same one, and may know more sites of it."""
+        sites = [*(launch.resume.sites if launch.resume else ()), *launch.input_sites]
+        self._reader.source = self._station.store.reader(sites, urgency)
+        self._launch.resume = launch.resume
+        if not self._knows_its_start:
+            self._knows_its_start = True
+            self._reader.chunks.update(self._station.head_start.hand_over(launch.incarnation.job))
+            self._changes.announce()
+
+    def release_cores(self) -> None:
+        self._claim.release()
 
     def lease_until(self, instant_s: float) -> None:
         self._lease_until_s = max(self._lease_until_s, instant_s)
@@ -181,31 +195,37 @@ class Member:
         launch, context = self._launch, self.context
         if missing := missing_flags(launch.cpu_flags):
             raise RuntimeError(f"this node's processor lacks {', '.join(missing)}")
-        snapshot = None
-        if launch.resume:
-            snapshot = msgspec.msgpack.decode(await context.reader.get_manifest(launch.resume.root), type=Snapshot)
-            if snapshot.version != SNAPSHOT_VERSION:
-                raise RuntimeError(f"the checkpoint has version {snapshot.version}; this reads {SNAPSHOT_VERSION}")
-        self._phase = snapshot.phase if snapshot else "before" if self._spec.before else "ranks"
-        saved = snapshot.parts if snapshot else {}
         self.files = Workspace(context)
         self._cleanup.push_async_callback(self.files.close)
         self.fabric = Fabric(dataclasses.replace(context, break_off=lambda why: self.break_off(why, "network")))
         self._cleanup.push_async_callback(self.fabric.close)
-        _, bundle = await together(
-            [self.files.start([snapshot.files, *saved[FILES]] if snapshot else None), self._unpack_bundle()]
-        )
-        await self.fabric.start(saved.get(FABRIC))
-        self._crew = Crew(context, self.files, self.fabric, self._output, self._claim, bundle)
-        self._killing.push_async_callback(self._crew.close)
+        snapshot, _ = await together([self._start_parts(), self._open_crew()])
         ranks = [rank for phase in ("before", "ranks", "after") for rank in self._crew.ranks_of(phase)]
         await self._output.start(ranks, snapshot.output if snapshot else [])
-        await self._changes.until(lambda: context.page.leased)
-        if snapshot and IMAGES in saved:
+        if snapshot and IMAGES in snapshot.parts:
             with self.files.all_readable():
-                await self._crew.load(self._phase, saved[IMAGES])
+                await self._crew.load(self._phase, snapshot.parts[IMAGES])
             self._restored, self.signals = True, snapshot.signals
-        self._read_ahead.clear()
+        self._reader.chunks.clear()
+        await self._changes.until(lambda: context.page.leased)
+
+    async def _open_crew(self) -> None:
+        bundle = await self._unpack_bundle()
+        self._crew = Crew(self.context, self.files, self.fabric, self._output, self._claim, bundle)
+        self._killing.push_async_callback(self._crew.close)
+
+    async def _start_parts(self) -> Snapshot | None:
+        await self._changes.until(lambda: self._knows_its_start)
+        snapshot = None
+        if resume := self._launch.resume:
+            snapshot = msgspec.msgpack.decode(await self._reader.get_manifest(resume.root), type=Snapshot)
+            if snapshot.version != SNAPSHOT_VERSION:
+                raise RuntimeError(f"the checkpoint has version {snapshot.version}; this reads {SNAPSHOT_VERSION}")
+        self._phase = snapshot.phase if snapshot else "before" if self._spec.before else "ranks"
+        saved = snapshot.parts if snapshot else {}
+        files = self.files.start([snapshot.files, *saved[FILES]] if snapshot else None)
+        await together([files, self.fabric.start(saved.get(FABRIC))])
+        return snapshot
 
     async def _unpack_bundle(self) -> Path | None:
         if self._spec.bundle is None:
@@ -299,12 +319,13 @@ class Member:
         """Returns once the processes are dead."""
         self._broken = True
         self.context.page.lease_until(0)
-        self._station.switchboard.close(self._launch.incarnation)
+        self._station.switchboard.close(self._launch)
         if self._lead_channel:
             self._lead_channel.close()
         await self._tasks.close()
         await self._watchers.close()
         await self._killing.aclose()
+        self.release_cores()
 
     async def clean_up(self) -> None:
         try:

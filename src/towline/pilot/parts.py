@@ -26,8 +26,6 @@ from towline.protocol.base import Digest
 from towline.protocol.orders import Launch
 from towline.store.api import Reader, Writer
 
-WRITABLE_VARIABLE = "TOWLINE_WRITABLE"  # names the directories outside its own that a job may change
-
 
 class CannotCut(Exception):
     """This cut cannot be taken. `lasting`: nor can a later one; the text then gives the cause and the remedy."""

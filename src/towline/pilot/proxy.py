@@ -4,7 +4,6 @@ import asyncio
 import gc
 import logging
 import secrets
-from dataclasses import dataclass
 
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks
@@ -12,14 +11,14 @@ from towline.net import lifeline
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.net.network import Network
-from towline.pilot.lead import Lead
-from towline.pilot.member import Member
+from towline.pilot.early_tenants import EarlyTenants, GivenUp
 from towline.pilot.station import Station
+from towline.pilot.tenant import Tenant
 from towline.pilot.uplink import Uplink
 from towline.protocol.base import Incarnation, PilotId, Refusal
 from towline.protocol.levels import LEVEL
 from towline.protocol.looking import ListFiles, ReadFile
-from towline.protocol.orders import Broken, Gone, Launch, Report, Stop
+from towline.protocol.orders import Broken, EarlyLaunch, Gone, Launch, Report, Stop
 from towline.protocol.pilot import Join, NodeOrders, NodeReports, Release, Warned
 from towline.protocol.site import NodeInfo
 from towline.protocol.snapshot import Follow
@@ -30,21 +29,13 @@ MAX_TOMBSTONES = 10_000
 _COLLECT_AFTER_S = 1.0
 
 
-@dataclass
-class Tenant:
-    """An incarnation that may have processes here."""
-
-    member: Member
-    lead: Lead | None
-    stopping: asyncio.Task[None] | None = None
-
-
 class Proxy:
     def __init__(self, network: Network, station: Station, pilot: PilotId, node: int, started_s: float) -> None:
         self._station, self._pilot, self._node, self._started_s = station, pilot, node, started_s
         self._instance = secrets.token_hex(8)
         self._uplink = Uplink(network, self)
         self._tenants: dict[Incarnation, Tenant] = {}
+        self._early = EarlyTenants(station, self._free_slots, self._report)
         self._reports: dict[Incarnation, dict[type, Report]] = {}
         self._stopped: dict[Incarnation, None] = {}  # oldest first
         self._tasks = Tasks(lambda error: log.error("a task failed", exc_info=error))
@@ -58,7 +49,7 @@ class Proxy:
         log.info("ending: %s", await self._ended)
         for incarnation in list(self._tenants):
             self._stop(incarnation)
-        await asyncio.gather(*self._stops, return_exceptions=True)
+        await asyncio.gather(self._early.close(), *self._stops, return_exceptions=True)
         await self._tasks.close()
 
     async def _keep_uplink(self) -> None:
@@ -103,6 +94,9 @@ class Proxy:
         for order in message.orders:
             if isinstance(order, Launch):
                 self._launch(order)
+            elif isinstance(order, EarlyLaunch):
+                if (node := self._place_in(order.launch)) is not None and not self._ended.done():
+                    self._early.obey(order, node)
             elif isinstance(order, Stop):
                 self._stop(order.incarnation)
             elif (tenant := self._tenants.get(order.incarnation)) and tenant.lead:
@@ -124,18 +118,28 @@ class Proxy:
         if launch.coordinator_level < LEVEL:
             reason = f"pilot {self._pilot} runs a newer release of Towline than the coordinator; upgrade that too"
             return self._report(Broken(incarnation=incarnation, reason=reason, cause="pilot"))
+        if (node := self._place_in(launch)) is None:  # a new agent took this proxy for the one before
+            reason = f"the queue has started pilot {self._pilot} afresh"
+            return self._report(Broken(incarnation=incarnation, reason=reason, cause="pilot"))
         try:
-            node = [(place.pilot, place.node) for place in launch.nodes].index((self._pilot, self._node))
-            if launch.nodes[node].endpoint != self._info.endpoint:  # a new agent took this proxy for the one before
-                reason = f"the queue has started pilot {self._pilot} afresh"
-                return self._report(Broken(incarnation=incarnation, reason=reason, cause="pilot"))
-            member = Member(self._station, launch, node, self._report)
+            tenant = self._early.hand_over(launch, node) or Tenant(self._station, launch, node, self._report)
+        except GivenUp as error:
+            return self._report(Broken(incarnation=incarnation, reason=str(error), cause="pilot"))
         except (OSError, ValueError, Refusal) as error:
             reason = f"pilot {self._pilot} could not take it: {error}"
             return self._report(Broken(incarnation=incarnation, reason=reason, cause="restore"))
-        log.info("launching as node %d of %d", node, len(launch.nodes), extra=member.facts)
-        self._tenants[incarnation] = Tenant(member, None if node else Lead(member, self._station.store, self._report))
+        log.info("launching as node %d of %d", node, len(launch.nodes), extra=tenant.member.facts)
+        self._tenants[incarnation] = tenant
+        tenant.launch(launch)
         self._uplink.renew_now()
+
+    def _place_in(self, launch: Launch) -> int | None:
+        places = [(place.pilot, place.node, place.endpoint) for place in launch.nodes]
+        own = self._pilot, self._node, self._info.endpoint
+        return places.index(own) if own in places else None
+
+    def _free_slots(self) -> int:
+        return self._station.slots - sum(tenant.slots for tenant in self._tenants.values())
 
     def _stop(self, incarnation: Incarnation) -> None:
         self._stopped[incarnation] = None
@@ -149,11 +153,10 @@ class Proxy:
             tenant.stopping.add_done_callback(self._evicted)
 
     async def _evict(self, incarnation: Incarnation, tenant: Tenant) -> None:
-        if tenant.lead:
-            await tenant.lead.stop()
-        await tenant.member.stop()
+        await tenant.stop()
         del self._tenants[incarnation]
         self._forget(incarnation)
+        self._early.advance()
         log.info("stopped", extra=tenant.member.facts)
         await tenant.member.clean_up()
 

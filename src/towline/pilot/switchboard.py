@@ -66,6 +66,7 @@ class Line:
         link = await self._network.dial(endpoint, via, role="proxy")
         with closed_on_error(link.sock):
             greeting = Greeting(incarnation=self._launch.incarnation, caller=self._node, called=node, purpose=purpose)
+            greeting.early = self._launch.early
             await _send_greeting(link, greeting)
         return _rekeyed(link)
 
@@ -82,21 +83,21 @@ class Line:
 class Switchboard:
     def __init__(self, network: Network, inherit: Callable[[JobId, Link], Awaitable[None]] | None = None) -> None:
         self._network, self._inherit = network, inherit
-        self._lines: dict[Incarnation, Line] = {}
+        self._lines: dict[tuple[Incarnation, str], Line] = {}
         self._changes = Changes()
 
     def open(self, launch: Launch, node: int) -> Line:
-        line = self._lines[launch.incarnation] = Line(self._network, launch, node, self._changes)
+        line = self._lines[launch.incarnation, launch.early] = Line(self._network, launch, node, self._changes)
         return line
 
-    def close(self, incarnation: Incarnation) -> None:
-        del self._lines[incarnation]
+    def close(self, launch: Launch) -> None:
+        del self._lines[launch.incarnation, launch.early]
 
     async def answer(self, link: Link) -> None:
         """Raises OSError if nobody takes the link."""
 
         def taker() -> Accept | None:
-            line = self._lines.get(greeting.incarnation)
+            line = self._lines.get((greeting.incarnation, greeting.early))
             return line.taker(greeting, link.peer.site) if line else None
 
         async with asyncio.timeout(EARLY_LIMIT_S):

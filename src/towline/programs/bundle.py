@@ -15,6 +15,7 @@ from towline.programs.installation import Installations
 from towline.programs.parts import Part, is_within
 from towline.programs.survey import survey
 from towline.protocol.base import Refusal
+from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.settings import SETTINGS_FILE
 from towline.protocol.software import (
     BUNDLE_PATH,
@@ -26,7 +27,6 @@ from towline.protocol.software import (
     encode_software,
 )
 
-WRITABLE_VARIABLE = "TOWLINE_WRITABLE"
 Files = dict[str, Path | bytes]  # by name in the bundle; a path may be a directory
 
 

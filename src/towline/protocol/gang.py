@@ -23,6 +23,7 @@ class Greeting(Record):
     caller: int  # both index the launch's nodes
     called: int
     purpose: str
+    early: str = ""  # of the launch. Early ones that were given up may have had the same epoch
 
 
 class Prepare(Message):

@@ -9,6 +9,7 @@ PROJECT_NAME = re.compile(r"\w[\w .:/@+-]{0,79}")
 
 JobState = Literal["queued", "starting", "running", "paused", "completed", "failed", "cancelled"]
 ENDED: frozenset[JobState] = frozenset({"completed", "failed", "cancelled"})
+WRITABLE_VARIABLE = "TOWLINE_WRITABLE"  # names the directories outside its own that a job may change
 
 
 class Program(Record):

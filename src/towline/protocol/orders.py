@@ -36,6 +36,19 @@ class Launch(Message):
     repeats: int = 0  # how many earlier incarnations started from the same point
     level: int = FIRST_LEVEL  # the job's, fixed at its first launch
     coordinator_level: int = FIRST_LEVEL
+    early: str = ""  # the name of the EarlyLaunch whose work it takes over
+
+
+class EarlyLaunch(Message):
+    """Sent to every node of a launch that is expected, under the name `launch.early`. It has no answer.
+
+    The nodes connect to each other and, once `launch.resume` is given, restore the ranks. Those stay parked, with no
+    lease, until a Launch of that name. A name is only ever given one checkpoint, which need not count yet.
+    """
+
+    launch: Launch
+    urgency: Urgency = Urgency.RESTART  # of reading the checkpoint
+    called_off: bool = False
 
 
 class TakeCut(Message):
@@ -49,7 +62,7 @@ class TakeCut(Message):
     copy_to: list[str] = []  # the sites that will be asked to hold it, so that copying can start early
     stay_parked: bool = False  # for a move: the ranks stay still until Stop or Unpark
     whole: bool = False  # an earlier cut is stuck or lost, so name no chunk of this incarnation without putting it
-    heirs: list[Endpoint] = []  # for a move: the proxy that each node's ranks will probably go to
+    heirs: list[Endpoint] = []  # for a move: the proxy that each node's ranks are to go to
     urgency: Urgency = Urgency.PERIODIC
 
 
@@ -78,7 +91,7 @@ class Stop(Message):
 
 
 LeadOrder = TakeCut | Unpark | Halt | Signal
-Order = Launch | LeadOrder | Stop
+Order = Launch | EarlyLaunch | LeadOrder | Stop
 
 
 class Accepted(Message):

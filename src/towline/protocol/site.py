@@ -76,6 +76,7 @@ class SiteLease(Record):
     incarnations: list[Incarnation]  # all that may run at this site
     nodes: list[list[tuple[PilotId, int]]]  # for each of those, the only nodes on which it may: (pilot, index)
     unbroken_only: bool = False  # of those, only the ones whose lease here has not ended yet
+    revision: int | None = None  # of the records when it was granted. A Launch of a later one is covered too
     promise: int = 0  # a lone coordinator's newest revision that users were told of and that must never be lost
 
 

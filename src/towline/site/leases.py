@@ -1,6 +1,8 @@
 """The incarnations at one site, and the leases under which their ranks run.
 
 - A node's lease ends before the site's does, and covers only what the coordinator's last renewal named.
+- A Launch that was decided after that renewal counts as named by it. The coordinator waits out every lease that it
+  granted before a Stop, so this saves a round trip and lengthens nothing.
 - It goes only to the nodes that the renewal named for that incarnation. Any other is told to stop, and is not heard.
 - Once stopped, an incarnation is never launched or leased here again.
 - It is Gone when each node that may hold it has said so, is proven dead, or has outlived its lease.
@@ -49,6 +51,7 @@ class Leases:
         self._leased: set[Incarnation] = set()
         self._nodes: dict[Incarnation, set[NodeKey]] = {}  # as the last renewal named them
         self._leased_until_s = float("-inf")
+        self._granted_at: tuple[int, int] | None = None  # the term and revision of a lease that covers later launches
 
     def assume_leased(self, now_s: float) -> None:
         self.blind_until_s = now_s + self._lease_s
@@ -61,6 +64,7 @@ class Leases:
         unbroken = self._leased if now_s < self._leased_until_s else set()
         self._leased = named & unbroken if lease.unbroken_only else named
         self._leased_until_s = asked_at_s + lease.lease_s
+        self._granted_at = None if lease.unbroken_only or lease.revision is None else (lease.term, lease.revision)
         for incarnation, run in list(self.runs.items()):
             if not (run.launched or run.stopped or incarnation in named) and run.known_at_s < asked_at_s:
                 self.stop(incarnation, now_s)  # a proxy brought it from a past that the coordinator has left behind
@@ -128,6 +132,12 @@ class Leases:
                 run.holders[node] = max(run.holders.get(node, 0.0), now_s + self._lease_s)
                 run.awaited[node] = math.inf
         return not run.stopped
+
+    def include(self, launch: Launch, ordered_at: tuple[int, int]) -> None:
+        """`ordered_at` is the term and revision of the orders that it came in."""
+        if self._granted_at and self._granted_at[0] == ordered_at[0] and self._granted_at[1] < ordered_at[1]:
+            self._leased.add(launch.incarnation)
+            self._nodes[launch.incarnation] = set(self.nodes_of(launch))
 
     def nodes_of(self, launch: Launch) -> list[NodeKey]:
         return [(node.pilot, node.node) for node in launch.nodes if node.endpoint.site == self._site]

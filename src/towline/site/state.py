@@ -8,7 +8,7 @@ from typing import assert_never
 
 from towline.protocol.base import PilotId, Refusal
 from towline.protocol.deployment import Timing
-from towline.protocol.orders import Launch, Order, Report, Stop
+from towline.protocol.orders import EarlyLaunch, Launch, Order, Report, Stop
 from towline.protocol.pilot import RELEASED, Join, NodeOrders, NodeReports, RenewNodeLease, Warned
 from towline.protocol.providers import PilotRequest
 from towline.protocol.site import PILOT_END_WORDS, ReleasePilot, RequestPilot, SiteHello, SiteNews, SiteOrders
@@ -186,6 +186,9 @@ class AgentState:
                 self._note(pilot)
             case Launch():
                 self._launch(order, now_s)
+            case EarlyLaunch():
+                for node in self.leases.nodes_of(order.launch):
+                    self._order(node, order)
             case Stop():
                 self.leases.stop(order.incarnation, now_s)
                 self._forget_dead_nodes(now_s)
@@ -207,6 +210,7 @@ class AgentState:
     def _launch(self, launch: Launch, now_s: float) -> None:
         if not self.leases.admit(launch, now_s):
             return
+        self.leases.include(launch, self._obeyed)
         for id in dict.fromkeys(id for id, _ in self.leases.nodes_of(launch)):
             if id in self.pilots.ended:
                 self.leases.pilot_ended(id, f"pilot {id} had ended before the launch")

@@ -120,6 +120,7 @@ class Coordinator:
             lease_s=self.context.timing.lease_s,
             incarnations=list(leased),
             nodes=list(leased.values()),
+            revision=self.ledger.meta.revision,
             unbroken_only=self._history.is_in_doubt,
             promise=self.context.replicated or 0,
         )

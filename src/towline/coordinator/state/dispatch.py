@@ -1,18 +1,16 @@
 """The orders that follow from an incarnation's record. They are sent again until reports have changed it."""
 
-from collections.abc import Container
-
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Custody
+from towline.coordinator.state.early_launches import EarlyLaunches
+from towline.coordinator.state.launches import launch_of
 from towline.coordinator.state.records import Job, Run
-from towline.protocol.base import Endpoint, PilotId
-from towline.protocol.levels import LEVEL
 from towline.protocol.orders import Halt, Launch, Signal, Stop, TakeCut, Unpark
 
 
 class Dispatch:
-    def __init__(self, context: Context, custody: Custody, busy_pilots: Container[PilotId]) -> None:
-        self._context, self._custody, self._busy_pilots = context, custody, busy_pilots
+    def __init__(self, context: Context, custody: Custody, early: EarlyLaunches) -> None:
+        self._context, self._custody, self._early = context, custody, early
 
     def send(self, job: Job, run: Run) -> None:
         context = self._context
@@ -34,33 +32,11 @@ class Dispatch:
         if run.asked_cut > run.answered_cut:
             cut = TakeCut(incarnation=incarnation, cut=run.asked_cut, copy_to=run.copy_to, whole=run.whole)
             cut.stay_parked, cut.urgency = run.stay_parked, run.urgency
-            cut.heirs = self._likely_heirs(run) if run.stay_parked else []
+            cut.heirs = self._early.next_nodes(job, run) if run.stay_parked else []
             context.order(lead_site, cut)
 
-    def _likely_heirs(self, run: Run) -> list[Endpoint]:
-        """Idle nodes that could take the job in its present shape. A wrong guess costs only reads within a site."""
-        widest = max(len(node.ranks) for node in run.nodes)
-        idle = [
-            node.endpoint
-            for pilot in self._context.ledger.pilots.values()
-            if pilot.site in run.copy_to and pilot.news.state == "running" and pilot.news.id not in self._busy_pilots
-            if not (pilot.released or pilot.news.warned)
-            for node in pilot.news.nodes
-            if node.slots >= widest
-        ]
-        return idle[: len(run.nodes)] if len(idle) >= len(run.nodes) else []
-
     def _launch(self, job: Job, run: Run) -> Launch:
-        spec = self._context.ledger.specs[job.id]
-        return Launch(
-            incarnation=run.incarnation,
-            user=job.user,
-            spec=spec,
-            nodes=run.nodes,
-            input_sites=self._custody.stored(spec.inputs).sites,
-            resume=self._custody.stored(run.resume) if run.resume else None,
-            cpu_flags=job.cpu_flags,
-            level=job.level,
-            coordinator_level=LEVEL,
-            repeats=sum(each.resumed_from == job.incarnations[-1].resumed_from for each in job.incarnations[:-1]),
-        )
+        launch = launch_of(self._context.ledger, self._custody, job, run.incarnation, run.nodes)
+        launch.resume, launch.early = self._custody.stored(run.resume) if run.resume else None, run.early
+        launch.repeats = sum(each.resumed_from == job.incarnations[-1].resumed_from for each in job.incarnations[:-1])
+        return launch

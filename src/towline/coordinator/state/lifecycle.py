@@ -145,6 +145,8 @@ class Lifecycle:
         match plan:
             case plans.PlaceJob():
                 self._place(job, plan)
+            case plans.PrepareJob():
+                self.runs.early.prepare(job, plan)
             case plans.CutJob():
                 self.checkpoints.ask(job, plan)
             case plans.CopyCut():
@@ -189,12 +191,13 @@ class Lifecycle:
                 if self._custody.is_lost(root):
                     self.outcomes.end(job, "failed", f"every copy of {what} has been destroyed; submit it again")
         self._throttles.advance(job)
+        self.runs.early.advance(job)
         self.dependencies.advance(job)
         self._announce_obstacle(job)
         if vacated:
             context.tell(events.JobVacated(job=job.id))
         may_clear = job.id in self.blocked and not (job.held_by or self._throttles.obstacle(job))
-        if job.holds_slots or job.candidates or job.ending or may_clear:
+        if job.holds_slots or job.candidates or job.ending or may_clear or job.id in self.runs.early:
             self._busy[job.id] = None
         else:
             self._busy.pop(job.id, None)
@@ -209,6 +212,7 @@ class Lifecycle:
             self._context.save(job)
             if self.runs.place(job, plan):
                 return
+        self.runs.early.call_off(job)
         self._announce_obstacle(job)
         self._context.tell(events.JobVacated(job=job.id))
 

@@ -37,6 +37,7 @@ class Run(Record, omit_defaults=True):
     placed_at: float
     phase: Literal["starting", "running", "stopping", "gone"] = "starting"
     resume: Digest | None = None
+    early: str = ""  # the name of the early launch that it takes over
     pilot_level: int = FIRST_LEVEL  # the least that its proxies have
     started_at: float | None = None
     end: str = ""  # why it was stopped

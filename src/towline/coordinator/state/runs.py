@@ -13,11 +13,13 @@ from towline.coordinator.state.agents import Agents, Fences
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.dispatch import Dispatch
+from towline.coordinator.state.early_launches import EarlyLaunches
+from towline.coordinator.state.launches import assignments, next_epoch
 from towline.coordinator.state.records import Job, Pilot, Run
 from towline.protocol.base import Incarnation, JobId, PilotId
 from towline.protocol.jobs import IncarnationStatus
 from towline.protocol.levels import LEVEL
-from towline.protocol.orders import Assignment, Profile, Stalled, Stop
+from towline.protocol.orders import Profile, Stalled, Stop
 from towline.protocol.site import PILOT_END_WORDS
 from towline.protocol.timeline import RunSpan
 from towline.scheduler import events
@@ -58,7 +60,8 @@ class Runs:
         self.missing_pilots: dict[PilotId, float] = {}  # since when their agents have had no word of them
         self._at_site: dict[str, dict[JobId, Active]] = {}
         self._on_pilot: dict[str, dict[JobId, Active]] = {}
-        self._dispatch = Dispatch(context, custody, self._on_pilot)
+        self.early = EarlyLaunches(context, custody)
+        self._dispatch = Dispatch(context, custody, self.early)
 
     def inherit(self, job: Job, run: Run) -> None:
         context = self._context
@@ -78,23 +81,18 @@ class Runs:
     def place(self, job: Job, order: PlaceJob) -> bool:
         """Stores the next epoch. The caller has dropped whatever the last one left uncommitted."""
         context = self._context
-        nodes = []
-        for share in order.shares:
-            pilot = context.ledger.pilots.get(share.pilot)
-            if pilot is None or pilot.released or share.node >= len(pilot.news.nodes):
-                return False
-            if share.pilot in self.missing_pilots:
-                return False
-            endpoint = pilot.news.nodes[share.node].endpoint
-            nodes.append(Assignment(pilot=share.pilot, node=share.node, endpoint=endpoint, ranks=share.ranks))
+        nodes = assignments(context.ledger, order.shares)
+        if not nodes or any(node.pilot in self.missing_pilots for node in nodes):
+            return False
         if sorted(rank for node in nodes for rank in node.ranks) != list(range(context.ledger.specs[job.id].ranks)):
             raise AssertionError(f"the placement of job {job.id} does not cover each rank once")
         if job.run is None and not job.epochs_before:
             job.cpu_flags, job.level = order.cpu_flags, LEVEL
         resume, job.wanted_cut = job.kept[-1] if job.kept else None, 0
-        epoch = max(job.epoch, context.ledger.meta.skipped_epochs, context.ledger.meta.epoch_floor) + 1
+        epoch = next_epoch(context.ledger, job)
         run = job.run = Run(incarnation=Incarnation(job.id, epoch), nodes=nodes, placed_at=context.unix_s)
         run.resume, run.pilot_level = resume.root if resume else None, LEVEL
+        run.early = self.early.conclude(job, run)
         if resume is None or context.ledger.specs[job.id].checkpoint == "files":
             job.signals = []  # they were meant for processes that are no more
         status = IncarnationStatus(epoch=job.epoch, sites=run.sites, resumed_from=resume.number if resume else None)

@@ -10,7 +10,8 @@ from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.model import TOPS
 from towline.pilot.image.node_objects import NodeObjects, is_shared_memory
-from towline.pilot.parts import WRITABLE_VARIABLE, NodeContext
+from towline.pilot.parts import NodeContext
+from towline.protocol.jobs import WRITABLE_VARIABLE
 
 _KERNEL = (b"/dev/", b"/proc/", b"/sys/")
 _SHARED_MEMORY = b"/dev/shm/"

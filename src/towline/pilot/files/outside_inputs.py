@@ -8,7 +8,8 @@ from towline.host.fingerprint import fingerprint_of, version_of
 from towline.pilot.files.changes import ReadOutside
 from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
-from towline.pilot.parts import WRITABLE_VARIABLE, NodeContext
+from towline.pilot.parts import NodeContext
+from towline.protocol.jobs import WRITABLE_VARIABLE
 
 # Software and settings, which differ between sites by design. Processes have this list too, and do not ask about them.
 # One that starts with a slash is the start of a path, and any other is a part of one.

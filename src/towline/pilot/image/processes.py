@@ -35,9 +35,10 @@ from towline.pilot.image.records import IMAGE_VERSION, RankImage
 from towline.pilot.image.refusals import Patience
 from towline.pilot.image.restore import Restoration, read_images
 from towline.pilot.image.tasks import to_the_end
-from towline.pilot.parts import WRITABLE_VARIABLE, CannotCut, Frozen, NodeContext, RankSetup, Stdio
+from towline.pilot.parts import CannotCut, Frozen, NodeContext, RankSetup, Stdio
 from towline.pilot.software import JobSoftware
 from towline.protocol.base import Digest
+from towline.protocol.jobs import WRITABLE_VARIABLE
 
 _THREADS = 64  # they mostly wait for a rank
 _DESCRIBING_THREADS = 2  # more would only queue for the interpreter, and the event loop with them

@@ -21,11 +21,12 @@ from pathlib import Path
 from towline.host.tasks import Tasks, for_each
 from towline.net.sockets import short_path
 from towline.pilot.bundles import BundleFiles, read_software
-from towline.pilot.parts import WRITABLE_VARIABLE, NodeContext
+from towline.pilot.parts import NodeContext
 from towline.pilot.software.first_release import FirstStarter
 from towline.pilot.software.left_behind import LeftBehind, NotBrought
 from towline.pilot.software.starting import SHARED_LINKS, Caller, Start, Starter
 from towline.pilot.software.view import JobFiles, Use, View
+from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.software import COPIES, SOFTWARE_VERSION, FirstSoftware, Software
 
 _SOCKET_NAME, _ANSWERS, _ALL_PATHS = "software.sock", "answers", "all-paths"

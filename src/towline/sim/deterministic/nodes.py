@@ -7,7 +7,7 @@ from towline.pilot.head_start import HeadStart
 from towline.pilot.proxy import Proxy
 from towline.pilot.station import Station
 from towline.pilot.switchboard import Switchboard
-from towline.protocol.base import Endpoint, Incarnation
+from towline.protocol.base import Endpoint
 from towline.protocol.identity import Identity
 from towline.protocol.levels import LEVEL
 from towline.protocol.site import NodeInfo
@@ -16,7 +16,7 @@ from towline.sim.deterministic.links import Network
 from towline.store.client import StoreClient
 
 if TYPE_CHECKING:
-    from towline.sim.deterministic.ranks import Tenant
+    from towline.sim.deterministic.ranks import Gang, Tenant
     from towline.sim.deterministic.world import World
 
 
@@ -27,7 +27,7 @@ class Node:
         self.info = NodeInfo(endpoint=endpoint, slots=slots, level=LEVEL)
         self.host = Host(world.kernel, f"{pilot}/{index}", endpoint.site)
         self.programs = Host(world.kernel, f"{pilot}/{index}/ranks", endpoint.site, beside=self.host)
-        self.tenants: dict[Incarnation, Tenant] = {}  # those that are alive
+        self.tenants: dict[Gang, Tenant] = {}  # those that are alive
         self.host.start(self._serve)
         self.programs.start()
 

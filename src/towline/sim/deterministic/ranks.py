@@ -50,8 +50,9 @@ class Gang:
         self.marked_steps = self.free_steps = 0  # of the newest restart set, and the newest that the ranks may pass
 
     def is_of(self, launch: Launch) -> bool:
-        """After a lost disk, two launches may share an epoch."""
-        return (launch.incarnation, launch.nodes) == (self.launch.incarnation, self.launch.nodes)
+        """After a lost disk, two launches may share an epoch. So may early ones."""
+        own = self.launch
+        return (launch.incarnation, launch.nodes, launch.early) == (own.incarnation, own.nodes, own.early)
 
     def wake(self) -> None:
         for tenant in self.tenants.values():
@@ -89,7 +90,7 @@ class Tenant:
         self._computing: set[int] = set()
         self._starved = False  # a rank waits for the lease
         self._outboxes: dict[int, deque[int]] = defaultdict(deque)  # by the rank that they go to
-        gang.tenants[index] = node.tenants[self.launch.incarnation] = self
+        gang.tenants[index] = node.tenants[gang] = self
         page.on_change = self._lease_changed
         self._lease_changed()
 
@@ -101,7 +102,7 @@ class Tenant:
     def kill(self) -> None:
         if self.alive:
             self.alive = False
-            del self.node.tenants[self.launch.incarnation]
+            del self.node.tenants[self.gang]
 
     def end_rank(self, rank: int, status: int) -> None:
         if self.alive and self.ranks[rank].status is None:

@@ -85,6 +85,8 @@ class StubProxy:
             self._running.cancel()
             return
         for order in message.orders:
+            if isinstance(order, orders.EarlyLaunch):
+                continue
             tenant = self._tenants.get(order.incarnation)
             if isinstance(order, orders.Stop):
                 self._evict(order.incarnation)

@@ -1,0 +1,110 @@
+"""Has a moving job's next incarnation built and filled while its cut is still being written and copied.
+
+No promise rests on this. An early launch has no epoch in the records, so no lease names it, and its ranks cannot run.
+It becomes an incarnation only if the placement that is stored later has the same epoch, nodes and checkpoint.
+
+Nothing here is stored. After a failover the proxies give up what is no longer repeated to them.
+"""
+
+from dataclasses import dataclass
+from math import inf
+
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.custody import Custody
+from towline.coordinator.state.launches import assignments, launch_of, next_epoch
+from towline.coordinator.state.records import Job, Run
+from towline.protocol.base import Digest, Endpoint, Incarnation, JobId
+from towline.protocol.jobs import WRITABLE_VARIABLE, Stored
+from towline.protocol.orders import Assignment, EarlyLaunch
+from towline.protocol.transfers import Urgency
+from towline.scheduler.instructions import PrepareJob
+
+
+@dataclass
+class _Early:
+    name: str
+    epoch: int
+    nodes: list[Assignment]
+    root: Digest | None = None  # once set it never changes, since processes cannot be filled twice
+    sent_s: float = -inf
+
+
+class EarlyLaunches:
+    def __init__(self, context: Context, custody: Custody) -> None:
+        self._context, self._custody = context, custody
+        self._early: dict[JobId, _Early] = {}
+
+    def __contains__(self, job: JobId) -> bool:
+        return job in self._early
+
+    def prepare(self, job: Job, plan: PrepareJob) -> None:
+        nodes = assignments(self._context.ledger, plan.shares)
+        if (early := self._early.get(job.id)) and early.nodes == nodes:
+            return
+        self.call_off(job)
+        if nodes and job.run:  # a first launch has yet to fix the job's processor features
+            self._begin(job, nodes)
+
+    def advance(self, job: Job) -> None:
+        if (early := self._early.get(job.id)) is None:
+            return
+        if job.outcome or job.halting or job.ending or job.held_by:
+            return self.call_off(job)
+        context, (resume, urgency) = self._context, self._fill_from(job)
+        root = resume.root if resume else None
+        if early.root not in (None, root) or early.epoch != next_epoch(context.ledger, job):
+            self.call_off(job)
+            early = self._begin(job, early.nodes)
+        if root != early.root or context.now_s >= early.sent_s + context.repeat_s:
+            early.root, early.sent_s = root, context.now_s
+            self._send(job, early, resume, urgency)
+
+    def conclude(self, job: Job, run: Run) -> str:
+        """Returns the name of the early launch that this new incarnation takes over, if any."""
+        early = self._early.get(job.id)
+        if early and (early.epoch, early.nodes) == (job.epoch, run.nodes) and early.root in (None, run.resume):
+            return self._early.pop(job.id).name
+        self.call_off(job)
+        return ""
+
+    def next_nodes(self, job: Job, run: Run) -> list[Endpoint]:
+        """For each of the run's nodes, where its first rank is to go."""
+        if (early := self._early.get(job.id)) is None:
+            return []
+        endpoints = {rank: node.endpoint for node in early.nodes for rank in node.ranks}
+        return [endpoints[node.ranks[0]] for node in run.nodes]
+
+    def _begin(self, job: Job, nodes: list[Assignment]) -> _Early:
+        context = self._context
+        name = f"{context.term}.{context.new_ticket()}"
+        early = self._early[job.id] = _Early(name, next_epoch(context.ledger, job), nodes)
+        context.due[job.id] = None
+        return early
+
+    def _fill_from(self, job: Job) -> tuple[Stored | None, Urgency]:
+        """What the job will resume from if all goes well. None while that is unknown, or it is too soon to read it."""
+        run, unknown = job.run, (None, Urgency.RESTART)
+        assert run is not None
+        if job.holds_slots and WRITABLE_VARIABLE in self._context.ledger.specs[job.id].env:
+            return unknown  # a restore takes the locks that the old ranks may hold on files outside
+        if (run.is_live and not run.stay_parked) or (job.holds_slots and run.asked_cut > run.answered_cut):
+            return unknown
+        if not job.candidates:
+            return (self._custody.stored(job.kept[-1].root), Urgency.RESTART) if job.kept else unknown
+        newest = job.candidates[-1]
+        if not newest.copy_to:  # reading it would use the link before its turn
+            return unknown
+        return Stored(root=newest.root, sites=newest.sources), newest.urgency
+
+    def call_off(self, job: Job) -> None:
+        if (early := self._early.pop(job.id, None)) and early.sent_s > -inf:
+            self._send(job, early, None, Urgency.RESTART, called_off=True)
+
+    def _send(
+        self, job: Job, early: _Early, resume: Stored | None, urgency: Urgency, *, called_off: bool = False
+    ) -> None:
+        launch = launch_of(self._context.ledger, self._custody, job, Incarnation(job.id, early.epoch), early.nodes)
+        launch.resume, launch.early = resume, early.name
+        order = EarlyLaunch(launch=launch, urgency=urgency, called_off=called_off)
+        for site in dict.fromkeys(node.endpoint.site for node in early.nodes):
+            self._context.order(site, order)

@@ -1,0 +1,42 @@
+"""What goes into a launch."""
+
+from collections.abc import Sequence
+
+from towline.coordinator.state.custody import Custody
+from towline.coordinator.state.ledger import Ledger
+from towline.coordinator.state.records import Job
+from towline.protocol.base import Incarnation
+from towline.protocol.levels import LEVEL
+from towline.protocol.orders import Assignment, Launch
+from towline.scheduler.events import Share
+
+
+def next_epoch(ledger: Ledger, job: Job) -> int:
+    return max(job.epoch, ledger.meta.skipped_epochs, ledger.meta.epoch_floor) + 1
+
+
+def assignments(ledger: Ledger, shares: Sequence[Share]) -> list[Assignment]:
+    """Empty if one of the nodes is no longer there."""
+    nodes = []
+    for share in shares:
+        pilot = ledger.pilots.get(share.pilot)
+        if pilot is None or pilot.released or share.node >= len(pilot.news.nodes):
+            return []
+        endpoint = pilot.news.nodes[share.node].endpoint
+        nodes.append(Assignment(pilot=share.pilot, node=share.node, endpoint=endpoint, ranks=share.ranks))
+    return nodes
+
+
+def launch_of(ledger: Ledger, custody: Custody, job: Job, incarnation: Incarnation, nodes: list[Assignment]) -> Launch:
+    """From the start. The caller adds the checkpoint."""
+    spec = ledger.specs[job.id]
+    return Launch(
+        incarnation=incarnation,
+        user=job.user,
+        spec=spec,
+        nodes=nodes,
+        input_sites=custody.stored(spec.inputs).sites,
+        cpu_flags=job.cpu_flags,
+        level=job.level,
+        coordinator_level=LEVEL,
+    )

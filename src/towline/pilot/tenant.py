@@ -1,0 +1,35 @@
+"""One launch on one node: its part of the incarnation, and the lead if it is the first node."""
+
+import asyncio
+from collections.abc import Callable
+
+from towline.pilot.lead import Lead
+from towline.pilot.member import Member
+from towline.pilot.station import Station
+from towline.protocol.orders import Launch, Report
+from towline.protocol.transfers import Urgency
+
+
+def slots_taken(launch: Launch, node: int) -> int:
+    return len(launch.nodes[node].ranks) * launch.spec.cores_per_rank
+
+
+class Tenant:
+    """It gets ready as far as it can until `resume_as`, and runs nothing until it has a lease."""
+
+    def __init__(self, station: Station, launch: Launch, node: int, report: Callable[[Report], None]) -> None:
+        self.slots = slots_taken(launch, node)
+        self.member = Member(station, launch, node, report)
+        self.lead = None if node else Lead(self.member, station.store, report)
+        self.stopping: asyncio.Task[None] | None = None
+
+    def launch(self, launch: Launch) -> None:
+        self.member.resume_as(launch, Urgency.RESTART)
+        if self.lead:
+            self.lead.note_launch()
+
+    async def stop(self) -> None:
+        """Returns once its processes are dead."""
+        if self.lead:
+            await self.lead.stop()
+        await self.member.stop()
