@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import getpass
 import os
+import sys
 import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -23,6 +24,7 @@ from towline.protocol.deployment import (
     Timing,
 )
 from towline.protocol.providers import LocalConfig
+from towline.site.providers.base import Site
 
 EMBEDDED = "embedded"  # the name of a deployment that was made because there was none
 
@@ -31,7 +33,7 @@ EMBEDDED = "embedded"  # the name of a deployment that was made because there wa
 def temporary_deployment(slots: int) -> Iterator[Home]:
     """One site with at least `slots` slots. It ends with the block or with this process, and leaves nothing."""
     home = describe_local(Path(tempfile.mkdtemp(prefix="towline-")), slots_per_node=_slots(slots), name=EMBEDDED)
-    with supervisor.start(home, services(home.deployment), temporary=True):
+    with supervisor.start(home, services(home.deployment), temporary=True, pilot=_first_pilot(home)):
         yield home
 
 
@@ -51,6 +53,11 @@ def wake_embedded(home: Home) -> None:
     """Starts an embedded deployment's daemons if they do not run, as after a reboot."""
     if home.file.exists() and home.deployment.name == EMBEDDED and not supervisor.running_pid(home):
         supervisor.start(home, services(home.deployment))
+
+
+def _first_pilot(home: Home) -> list[str]:
+    (site,) = home.deployment.sites
+    return [sys.executable, *Site(home, site).proxy_arguments("first"), "0"]
 
 
 def _slots(needed: int) -> int:

@@ -110,7 +110,7 @@ def test_the_reference_has_every_command():
 
 
 def test_operations_lists_every_format_at_its_version():
-    listed = re.findall(r"\| (\d+) \| `([\w.]+)` \|", (ROOT / "docs/operations.md").read_text())
+    listed = re.findall(r"\| (\d+)[^|]* \| `([\w.]+)` \|", (ROOT / "docs/operations.md").read_text())
     source = ROOT / "src/towline"
     assert set(listed) == {
         (version, ".".join([*file.relative_to(source).with_suffix("").parts, name]))

@@ -1,6 +1,8 @@
 """The entry point: finds the command, and turns errors into a message and an exit status."""
 
+import atexit
 import difflib
+import gc
 import importlib
 import os
 import sys
@@ -55,6 +57,9 @@ def towline() -> None:
 
 
 def main() -> None:
+    # Importing makes many objects and no garbage. Looking through them again and again, and at the exit, is slow.
+    gc.set_threshold(100_000)
+    atexit.register(gc.freeze)
     try:
         towline(prog_name="towline")
     except Refusal as refusal:

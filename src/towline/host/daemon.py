@@ -3,11 +3,13 @@
 import argparse
 import asyncio
 import contextlib
+import os
 import resource
 import signal
 import sys
 from collections.abc import Callable, Coroutine
 from pathlib import Path
+from typing import NoReturn
 
 import uvloop
 
@@ -19,6 +21,12 @@ from towline.protocol.base import Refusal
 def raise_file_limit() -> None:
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+
+
+def exit_now() -> NoReturn:
+    """Once everything is closed. Python's own shutdown would spend tenths of a second freeing objects."""
+    sys.stderr.flush()
+    os._exit(0)
 
 
 def run_daemon(serve: Callable[[Home, str, int], Coroutine[None, None, None]]) -> None:
@@ -42,3 +50,4 @@ def run_daemon(serve: Callable[[Home, str, int], Coroutine[None, None, None]]) -
         uvloop.run(main())
     except Refusal as refusal:
         sys.exit(f"towline: {refusal}")
+    exit_now()

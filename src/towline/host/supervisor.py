@@ -60,11 +60,17 @@ def command(home: Home, chosen: Sequence[Service]) -> list[str]:
     return [sys.executable, "-m", __spec__.name, str(home.path), *(service.name for service in chosen)]
 
 
-def start(home: Home, chosen: Sequence[Service], *, temporary: bool = False) -> subprocess.Popen[bytes]:
-    """A `temporary` supervisor ends when its stdin closes, however its starter ends, and deletes the home."""
+def start(
+    home: Home, chosen: Sequence[Service], *, temporary: bool = False, pilot: Sequence[str] = ()
+) -> subprocess.Popen[bytes]:
+    """A `temporary` supervisor ends when its stdin closes, however its starter ends, and deletes the home.
+
+    `pilot` is a command to start once beside the daemons. Its agent finds it, so a job need not wait for one.
+    """
+    options = ["--temporary"] * temporary + (["--pilot", *pilot] if pilot else [])
     with open(log_file(home), "ab") as log:
         return subprocess.Popen(
-            [*command(home, chosen), *(["--temporary"] if temporary else [])],
+            [*command(home, chosen), *options],
             stdin=subprocess.PIPE if temporary else subprocess.DEVNULL,
             stdout=log,
             stderr=log,
@@ -142,6 +148,7 @@ def main() -> None:
     parser.add_argument("home", type=Path)
     parser.add_argument("names", nargs="+")
     parser.add_argument("--temporary", action="store_true")
+    parser.add_argument("--pilot", nargs=argparse.REMAINDER)
     args = parser.parse_args()
     home = Home(args.home)
     home.make_private("run")
@@ -156,6 +163,9 @@ def main() -> None:
         pid_file.truncate(0)
         print(os.getpid(), file=pid_file, flush=True)
         ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
+        if args.pilot:
+            with open(home.path / "logs" / "pilots-local.log", "ab") as log:
+                subprocess.Popen(args.pilot, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
         _supervise(home, [each for each in services(home.deployment) if each.name in args.names], args.temporary)
         if args.temporary and not keep_marker(home).exists():
             remove_tree(home.path)

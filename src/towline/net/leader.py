@@ -4,6 +4,7 @@ import asyncio
 import functools
 from typing import Any, TypeVar, overload
 
+from towline.host.backoff import growing_waits
 from towline.net.channel import Channel, Handler
 from towline.net.handshake import Revoked
 from towline.net.network import Network
@@ -46,7 +47,7 @@ async def find_leader(
 
     async def insist(endpoint: Endpoint) -> tuple[Channel, Any]:
         loop = asyncio.get_running_loop()
-        hopeful_s = loop.time()
+        hopeful_s, waits = loop.time(), growing_waits(_RETRY_S, growth=1.1)
         while patience_s is None or asking or loop.time() - hopeful_s < patience_s:
             try:
                 return await ask(endpoint)
@@ -56,7 +57,7 @@ async def find_leader(
                 if isinstance(error, Revoked) and network.identity.is_person:
                     raise Refusal(str(error), "revoked") from None
                 problems[endpoint] = f"{endpoint.site}: {error}"
-            await asyncio.sleep(_RETRY_S)
+            await asyncio.sleep(next(waits))
         raise ConnectionError(f"no coordinator answers ({'; '.join(problems.values())})")
 
     attempts = [functools.partial(insist, replica.endpoint) for replica in replicas]

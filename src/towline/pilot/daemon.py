@@ -14,7 +14,7 @@ import uvloop
 
 from towline.host.clock import now_s
 from towline.host.cpu import can_mask_cpuid, cpu_flags
-from towline.host.daemon import raise_file_limit
+from towline.host.daemon import exit_now, raise_file_limit
 from towline.host.home import Home
 from towline.host.log import log_to_stderr
 from towline.host.resources import IN_MEMORY, core_count, file_system, memory_limit_bytes
@@ -117,3 +117,4 @@ def main() -> None:
         uvloop.run(serve(args))
     except (Refusal, OSError) as error:
         sys.exit(f"towline: {error}")
+    exit_now()

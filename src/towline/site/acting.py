@@ -21,6 +21,7 @@ from towline.protocol.site import RenewLease, SiteHello, SiteLease, SiteNews, Si
 from towline.site import events as ev
 from towline.site.memory import Memory
 from towline.site.providers.base import Provider, QueueError, QueueRefusal
+from towline.site.providers.local import LocalProvider
 from towline.site.state import AgentState
 
 log = logging.getLogger(__name__)
@@ -229,7 +230,9 @@ class ActingAgent:
     async def _poll(self) -> None:
         try:
             async with asyncio.timeout(self._queue_timeout_s):
-                result = ev.PollResult(await self._provider.poll())
+                result = ev.PollResult(
+                    await self._provider.poll(), is_certain=isinstance(self._provider, LocalProvider)
+                )
         except (QueueError, OSError) as error:
             result = ev.PollResult([], str(error) or "it timed out")
         self._handle(result)

@@ -78,6 +78,7 @@ class SubmitResult:
 class PollResult:
     pilots: list[Listed]
     error: str | None = None
+    is_certain: bool = False  # the provider has looked at the processes themselves, so one that it leaves out is gone
 
 
 @dataclass

@@ -87,7 +87,9 @@ class Requests:
         for listed in listing.values():
             self._found(listed, now_s)
         for pilot in list(self._pilots.live.values()):
-            if pilot.id not in listing:
+            if pilot.id not in listing and result.is_certain and pilot.state == "running" and not pilot.links:
+                self._pilots.end(pilot, "lost", "its proxies are gone", now_s)
+            elif pilot.id not in listing:
                 self._missed(pilot, others_show=bool(listing), now_s=now_s)
 
     def _found(self, listed: Listed, now_s: float) -> None:

@@ -22,7 +22,6 @@ import contextlib
 import itertools
 import logging
 import math
-from collections.abc import Iterator
 
 import msgspec
 
@@ -30,6 +29,7 @@ from towline.coordinator.control.api import Changes, ControlStore, Deposed, Term
 from towline.coordinator.control.checksum import Damaged
 from towline.coordinator.control.lineage import LINEAGE_KEY, CheckedRecords, Lineage, check_records
 from towline.coordinator.control.mirror import Mirror, ask_lineage, read_all
+from towline.host.backoff import growing_waits
 from towline.host.tasks import cancel_all
 from towline.net.network import Network
 from towline.store.api import StoreError
@@ -39,7 +39,6 @@ from towline.store.remote import Server
 log = logging.getLogger(__name__)
 
 MAX_SITES, SERVERS_PER_SITE = 3, 2
-FIRST_RETRY_S, LAST_RETRY_S = 0.02, 1.0
 REWRITE_ONE_MIRROR_EVERY_S = 3600.0
 
 
@@ -112,7 +111,7 @@ class MirroredStore:
         enough = asyncio.Event()
 
         async def ask(server: Server) -> None:
-            for retry_s in _retries():
+            for retry_s in growing_waits():
                 with contextlib.suppress(StoreError):
                     lineage = await ask_lineage(server)
                     found[server] = Lineage(term=lineage.term) if server in damaged else lineage
@@ -253,12 +252,12 @@ class MirroredTerm:
         await self._progress.wait()
 
     async def _follow(self, mirror: Mirror, news: asyncio.Event) -> None:
-        retries = _retries()
+        retries = growing_waits()
         while not self._overtaken.is_set():
             news.clear()
             try:
                 await self._bring_up(mirror)
-                mirror.in_reach, retries = True, _retries()
+                mirror.in_reach, retries = True, growing_waits()
             except (StoreError, Deposed) as error:
                 if mirror.in_reach:
                     log.warning("the mirror on %s falls behind: %s", mirror.server, error)
@@ -291,10 +290,3 @@ class MirroredTerm:
         records, lineage = await self._load_checked()
         await mirror.refill(records, lineage.mark)  # which begins before any other commit can end
         self._damaged.discard(mirror.server)
-
-
-def _retries() -> Iterator[float]:
-    retry_s = FIRST_RETRY_S
-    while True:
-        yield retry_s
-        retry_s = min(1.5 * retry_s, LAST_RETRY_S)
