@@ -181,6 +181,14 @@ def test_each_member_knows_its_folders_name(user):
         assert files_in(user.cwd / name) == {"seed": name, "index": f"{user.cwd}/{name}/seed"}
 
 
+def test_members_with_folders_of_their_own_are_stored_together_and_removed_apart(user, tmp_path):
+    prepare(user, "for m in $(seq 12); do mkdir $m; echo $m > $m/seed; done")
+    ids = submit(user, "cat seed", "--array", "1-12", "--input", "{member}")
+    user("remove", *ids[:-1])
+    user("wait", *user("rerun", ids[-1]).stdout.split())
+    assert user("logs", "last").stdout == "12\n"
+
+
 def test_a_socket_is_bound_in_the_jobs_copy(user):
     code = "import os, socket as s; p = os.getcwd() + '/s'; a = s.socket(s.AF_UNIX); a.bind(p); a.listen()"
     assert run(user, f'/usr/bin/python3 -c "{code}; s.socket(s.AF_UNIX).connect(p)"; ls').stdout == "s\n"

@@ -11,7 +11,7 @@ import msgspec
 from towline.client.members import Member
 from towline.client.names import find_jobs
 from towline.client.session import Session
-from towline.protocol.api import BeginUpload, Submit, UploadPlan
+from towline.protocol.api import BeginUpload, Submit, UploadPlan, roots_of
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec
 from towline.protocol.store import Hold
@@ -43,7 +43,9 @@ async def submit(session: Session, members: Sequence[Member], key: str, progress
         except StoreError as error:
             problems.append(f"{site}: {error}")
         else:
-            return await session.leader.call(Submit(key=key, specs=specs, uploaded_to=site), list[JobId])
+            return await session.leader.call(
+                Submit(key=key, specs=specs, uploaded_to=site, listed=_is_listed(specs)), list[JobId]
+            )
     raise Refusal(f"no site's store took the inputs, so nothing was submitted ({'; '.join(problems)})")
 
 
@@ -78,8 +80,15 @@ async def _store(
             earlier_bytes, current_bytes = earlier_bytes + current_bytes, 0
             inputs[member.directory] = await uploader.put_inputs(scans[member.directory], advance, member.filled)
         specs.append(msgspec.structs.replace(member.spec, inputs=inputs[member.directory], bundle=bundles[bundle]))
+    if _is_listed(specs):
+        await writer.put_manifest(b"", (), roots_of(specs))
     await writer.sync()
     return specs
+
+
+def _is_listed(specs: list[JobSpec]) -> bool:
+    """Making a root durable takes several round trips and syncs, however small it is."""
+    return len(roots_of(specs)) > 2
 
 
 def _private_paths(session: Session) -> list[Path]:

@@ -1,6 +1,7 @@
 """The files that travel with one job, besides its input directory. protocol/software.py has their layout."""
 
 import os
+from collections import ChainMap
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -54,7 +55,7 @@ class Bundle:
     def __init__(self, scope: Scope, installations: Installations, directory: Path, env: Mapping[str, str]) -> None:
         """`directory` is the input directory, and `env` what the job sets itself."""
         self.scope, self._installations, self._directory = scope, installations, directory
-        self._env = {**os.environ, **env}
+        self._env = ChainMap(dict(env), os.environ)
         self.library_path = library_path(directory, env)
         named = filter(None, env.get(WRITABLE_VARIABLE, "").split(":"))
         self._left_to_sites = list(map(os.path.realpath, named))

@@ -85,6 +85,8 @@ class Resolver:
 
     def finish(self) -> None:
         for path in self._machine.binaries_in(self._directory) if self._bundle.scope.elsewhere else ():
+            if path in self._started and path.resolve() in self.code:
+                continue
             with contextlib.suppress(Refusal, OSError):  # a script may build its name, or never use it
                 if linkage(path).is_library:
                     self._bundle.add_file(path)

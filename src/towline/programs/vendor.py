@@ -8,12 +8,15 @@ for binaries whose every instruction can be read here, and that hold none of the
 import functools
 import re
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 from elftools.common.exceptions import ELFError
 from elftools.elf.constants import SH_FLAGS
 from elftools.elf.elffile import ELFFile
+
+from towline.host.fingerprint import fingerprint_of, version_of
 
 MOST_CODE_BYTES = 16 << 20  # in one file. Decoding more would hold up a submission.
 
@@ -30,16 +33,24 @@ _DOUBTFUL_CALL = re.compile(
 _DOUBTFUL_INSTRUCTION = re.compile(r"V?(RCP|RSQRT)\w*|F(SIN|COS|SINCOS|PTAN|PATAN|2XM1|YL2X|YL2XP1)|CPUID")
 
 
+@dataclass(frozen=True)
+class _Binary:
+    """Equal by content, since each member's folder may have a link to the model, or a copy."""
+
+    fingerprint: str
+    path: Path = field(compare=False)
+
+
 def suits_any_vendor(programs: Iterable[Path], libraries: Iterable[Path]) -> bool:
     """`programs` must be all that the ranks run. A script may run anything, and so is never sure."""
     files = [*programs, *(path for path in libraries if not _RUNTIME.fullmatch(path.name))]
-    versions = [(path, path.stat().st_mtime_ns) for path in files]
-    return bool(files) and all(check(*each) for check in (_calls_are_sure, _code_is_sure) for each in versions)
+    binaries = [_Binary(fingerprint_of(path, version_of(path.stat())), path) for path in files]
+    return bool(files) and all(check(each) for check in (_calls_are_sure, _code_is_sure) for each in binaries)
 
 
 @functools.lru_cache(maxsize=4096)
-def _calls_are_sure(path: Path, mtime_ns: int) -> bool:
-    with path.open("rb") as file:
+def _calls_are_sure(binary: _Binary) -> bool:
+    with binary.path.open("rb") as file:
         try:
             symbols: Any = ELFFile(file).get_section_by_name(".dynsym")
             return bool(symbols) and not any(_DOUBTFUL_CALL.fullmatch(each.name) for each in symbols.iter_symbols())
@@ -48,12 +59,12 @@ def _calls_are_sure(path: Path, mtime_ns: int) -> bool:
 
 
 @functools.lru_cache(maxsize=4096)
-def _code_is_sure(path: Path, mtime_ns: int) -> bool:
+def _code_is_sure(binary: _Binary) -> bool:
     from iced_x86 import Decoder, Mnemonic  # only here: it takes longer to import than most commands run
 
     doubtful = {number for name, number in vars(Mnemonic).items() if _DOUBTFUL_INSTRUCTION.fullmatch(name)}
     doubtful.add(Mnemonic.INVALID)  # data among the code, which may hide an instruction that follows it
-    with path.open("rb") as file:
+    with binary.path.open("rb") as file:
         sections = [each for each in ELFFile(file).iter_sections() if each["sh_flags"] & SH_FLAGS.SHF_EXECINSTR]
         return sum(section.data_size for section in sections) <= MOST_CODE_BYTES and all(
             doubtful.isdisjoint(instruction.mnemonic for instruction in Decoder(64, section.data()))

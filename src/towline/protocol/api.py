@@ -34,6 +34,7 @@ class Submit(Message):
     key: str
     specs: list[JobSpec]
     uploaded_to: str
+    listed: bool = False  # one more manifest was uploaded, which only names `roots_of(specs)`, so they go as one
     dry_run: bool = False  # only check that the jobs could be accepted; the reply is empty
 
 
@@ -206,3 +207,7 @@ class SlotHours(Record):
     project: str
     site: str
     slot_hours: float
+
+
+def roots_of(specs: list[JobSpec]) -> list[Digest]:
+    return list(dict.fromkeys(root for spec in specs for root in (spec.inputs, spec.bundle) if root))

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import msgspec
 
 from towline.protocol.base import Digest
-from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
+from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
 from towline.store.versioned import Versioned
 
 MANIFEST_VERSION = 1
@@ -56,10 +56,19 @@ def _decode(data: Data) -> _Stored:
         raise StoreError(f"invalid manifest: {error}", "invalid") from None
 
 
+def _encode(payload: bytes, chunks: Iterable[Digest], manifests: Iterable[Digest]) -> bytes:
+    return msgspec.msgpack.encode(_Stored(MANIFEST_VERSION, payload, _pack(chunks), _pack(manifests)))
+
+
+def digest_of_list(manifests: Iterable[Digest]) -> Digest:
+    """What `put_manifest(b"", (), manifests)` returns, for up to 100,000."""
+    return digest_of(_encode(b"", (), manifests))
+
+
 async def save_manifest(
     put: Callable[[Data], Awaitable[Digest]], payload: bytes, chunks: Iterable[Digest], manifests: Iterable[Digest]
 ) -> Digest:
-    data = memoryview(msgspec.msgpack.encode(_Stored(MANIFEST_VERSION, payload, _pack(chunks), _pack(manifests))))
+    data = memoryview(_encode(payload, chunks, manifests))
     if len(data) <= MAX_CHUNK_BYTES:
         return await put(data)
     if len(data) > MAX_PIECES * MAX_CHUNK_BYTES:

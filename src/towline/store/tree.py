@@ -26,6 +26,7 @@ TREE_VERSION = 2  # 1 had no `SubmitterPaths`, and is still written for a tree w
 MAX_PATH_BYTES = 4095
 MAX_NAME_BYTES = 255
 MAX_LINKS = 40  # that one path may lead through, as in Linux
+_IN_THREAD_FROM_ENTRIES = 500
 
 Progress = Callable[[int, int], None]  # bytes done, bytes in all
 
@@ -187,7 +188,8 @@ def decode_tree(payload: bytes) -> Tree:
 
 async def put_tree(writer: Writer, tree: Tree) -> Digest:
     """The caller has put the chunks, and syncs the writer."""
-    payload = await asyncio.to_thread(encode_tree, tree)
+    is_small = len(tree.entries) < _IN_THREAD_FROM_ENTRIES
+    payload = encode_tree(tree) if is_small else await asyncio.to_thread(encode_tree, tree)
     chunks = {extent.chunk: None for entry in tree.entries if isinstance(entry, File) for extent in entry.extents}
     return await writer.put_manifest(payload, chunks)
 

@@ -15,6 +15,7 @@ from towline.store.tree_scan import MAX_ENTRIES, Found, Scanned, Scanner
 
 PACKED_BELOW_BYTES = 256 << 10  # smaller files share chunks
 _READS_AT_ONCE = 4
+_TINY_FILES = 16  # reading so few takes less than handing them to a thread
 
 Filled = Mapping[bytes, tuple[Path, bytes]]  # by path in the tree: a template, and the text that it has become
 _Version = tuple[int, int, int, int, int]
@@ -212,7 +213,10 @@ class TreeUploader:
 
         async def put_chunk(pieces: list[_Piece]) -> None:
             nonlocal done_bytes
-            chunk = await self._writer.put(await asyncio.to_thread(_read_pieces, pieces))
+            is_tiny = len(pieces) <= _TINY_FILES and sum(length for _, _, length in pieces) <= PACKED_BELOW_BYTES
+            chunk = await self._writer.put(
+                _read_pieces(pieces) if is_tiny else await asyncio.to_thread(_read_pieces, pieces)
+            )
             at = 0
             for source, offset, length in pieces:
                 source.file.extents.append(Extent(offset, length, chunk, at))

@@ -15,7 +15,7 @@ from towline.store.tree import MAX_LINKS, SubmitterPaths, is_within, parents_of
 MAX_ENTRIES = 2_000_000
 DRAFT_NAME = re.compile(rb"\.towline-[0-9a-f]{16}")  # what a fetch that was killed leaves behind
 
-_KERNELS = (b"/dev", b"/proc", b"/sys")
+_KERNELS = (b"/dev/", b"/proc/", b"/sys/")
 _REFUSED = {stat.S_IFIFO: "a named pipe", stat.S_IFBLK: "a device", stat.S_IFCHR: "a device"}
 
 
@@ -40,18 +40,8 @@ class _Way:
     end: bytes | None = None  # None: the way breaks off, or leads among the kernel's files
 
 
-def logical_path(directory: Path) -> bytes:
-    """The absolute path as the user's shell would write it, which may lead through links."""
-    name, real = os.fsencode(directory), os.path.realpath(os.fsencode(directory))
-    shells = os.environb.get(b"PWD", b"/")
-    if name == real:
-        name = os.path.relpath(real, os.path.realpath(shells))
-    logical = b"/" + os.path.normpath(os.path.join(shells, name)).lstrip(b"/")
-    return logical if os.path.realpath(logical) == real and not _is_kernels(logical) else real
-
-
 def _is_kernels(path: bytes) -> bool:
-    return any(is_within(path, top) for top in _KERNELS) and path != b"/dev" and not is_within(path, b"/dev/shm")
+    return path != b"/dev" and (path + b"/").startswith(_KERNELS) and not is_within(path, b"/dev/shm")
 
 
 class Scanner:
@@ -59,20 +49,30 @@ class Scanner:
 
     def __init__(self, exclude: Collection[Path] = ()) -> None:
         self._exclude = {os.path.realpath(os.fsencode(path)) for path in exclude}
+        self._shells = os.environb.get(b"PWD", b"/")  # the current directory
+        self._real_shells = os.path.realpath(self._shells)
         self._seen: dict[bytes, Found] = {}
         self._targets: dict[bytes, dict[bytes, Found]] = {}
 
     def scan(self, directory: Path) -> Scanned:
         """Raises Refusal, with the file's name, if something cannot be read or cannot travel."""
         try:
-            return self._scan(logical_path(directory))
+            root = os.path.realpath(os.fsencode(directory))
+            return self._scan(root, self._logical_path(os.fsencode(directory), root))
         except OSError as error:
             name = os.fsdecode(error.filename or directory)
             name = name if len(name) < 400 else f"{name[:200]}...{name[-100:]}"
             raise Refusal(f"cannot read {name}: {error.strerror}") from None
 
-    def _scan(self, logical: bytes) -> Scanned:
-        root, way = os.path.realpath(logical), _Way(set(), {})
+    def _logical_path(self, name: bytes, real: bytes) -> bytes:
+        """The absolute path as the user's shell would write it, which may lead through links."""
+        if name == real:
+            name = os.path.relpath(real, self._real_shells)
+        logical = b"/" + os.path.normpath(os.path.join(self._shells, name)).lstrip(b"/")
+        return logical if logical == real or (os.path.realpath(logical) == real and not _is_kernels(logical)) else real
+
+    def _scan(self, root: bytes, logical: bytes) -> Scanned:
+        way = _Way(set(), {})
         if root == b"/":
             raise Refusal("the input directory is /, which would send the whole machine: choose one with --input")
         self._resolve(logical, way)

@@ -57,7 +57,9 @@ class Desk:
                 self._check_needs(who, request)
                 check_sites([request.uploaded_to], self.context.deployment)
                 return _jobs_or_later(
-                    self.submissions.submit(who.name, request.key, request.specs, request.uploaded_to)
+                    self.submissions.submit(
+                        who.name, request.key, request.specs, request.uploaded_to, listed=request.listed
+                    )
                 )
             case api.Rerun():
                 return _jobs_or_later(self._rerun(who, request))

@@ -5,6 +5,7 @@ sites. The same commit stores the submission's key, so a retry finds either all 
 but a retry is refused under that key.
 """
 
+import dataclasses
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -16,12 +17,14 @@ from towline.coordinator.state.instructions import AnswerSubmission
 from towline.coordinator.state.keys import require_repeat
 from towline.coordinator.state.lifecycle import describe, introduce
 from towline.coordinator.state.records import Job, Submission
-from towline.coordinator.state.retention import Retention, input_roots, submission_name
+from towline.coordinator.state.retention import Retention, submission_name
 from towline.coordinator.state.story import page_keys
+from towline.protocol.api import roots_of
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec
 from towline.protocol.levels import LEVEL
 from towline.protocol.orders import NO_SIGNAL
+from towline.store.manifest import digest_of_list
 
 MAX_JOBS = 200_000
 MAX_PENDING_PER_USER = 64
@@ -37,6 +40,7 @@ class _Pending:
     uploaded_to: str | None
     waiting: deque[Digest]
     forerunners: Sequence[Job]
+    listed: bool  # one root stands for all of the specs'. Its digest is worked out here, so it cannot leave one out
     copying: list[Copying] = field(default_factory=list)
     durable: list[Copying] = field(default_factory=list)
 
@@ -78,7 +82,14 @@ class Submissions:
             require_repeat(specs, [ledger.specs.get(job) for job in jobs], owner, fully=uploaded and comparable)
 
     def submit(
-        self, user: str, key: str, specs: list[JobSpec], uploaded_to: str | None, forerunners: Sequence[Job] = ()
+        self,
+        user: str,
+        key: str,
+        specs: list[JobSpec],
+        uploaded_to: str | None,
+        forerunners: Sequence[Job] = (),
+        *,
+        listed: bool = False,
     ) -> list[JobId] | int:
         """Returns the jobs if the key is known, and else the ticket of an AnswerSubmission to come.
 
@@ -97,9 +108,11 @@ class Submissions:
             self.check(user, specs)
             if sum(pending.user == user for pending in self._pending.values()) >= MAX_PENDING_PER_USER:
                 raise Refusal("too many of your submissions are under way; try again shortly", "busy")
-            roots = deque(dict.fromkeys(root for spec in specs for root in input_roots(spec)))
+            roots = deque([digest_of_list(roots_of(specs))] if listed else roots_of(specs))
             roots.extend(job.kept[-1].root for job in forerunners)
-            self._pending[name] = _Pending(self._context.new_ticket(), user, specs, uploaded_to, roots, forerunners)
+            self._pending[name] = _Pending(
+                self._context.new_ticket(), user, specs, uploaded_to, roots, forerunners, listed
+            )
             self._changed[name] = None
         return self._pending[name].ticket
 
@@ -166,7 +179,8 @@ class Submissions:
     def _accept(self, name: str, pending: _Pending) -> list[JobId]:
         context, ledger = self._context, self._context.ledger
         for copying in pending.durable:
-            self._custody.record(copying)
+            for root in roots_of(pending.specs) if pending.listed else [copying.root]:
+                self._custody.record(dataclasses.replace(copying, root=root))
         jobs = []
         for index, spec in enumerate(pending.specs):
             job = Job(id=str(ledger.meta.next_job), user=pending.user, submitted_at=context.unix_s, submission=name)
