@@ -276,7 +276,7 @@ BROKEN_BUILDS = {
         "reached no disk",
     ),
     "restores no messages": (
-        edited(Member, "_prepare", "saved.get(FABRIC)", "None"),
+        edited(Member, "_start_parts", "saved.get(FABRIC)", "None"),
         a_wide_job_restarts,
         "messages that were in flight",
     ),

@@ -1,7 +1,7 @@
 """Jobs and pilots of different releases."""
 
 from tests.support.scene import Scene
-from towline.coordinator.state import dispatch, runs
+from towline.coordinator.state import launches, runs
 from towline.pilot import member
 from towline.pilot.page import NodePage
 from towline.protocol import api
@@ -50,7 +50,7 @@ def test_pilots_of_an_older_release_get_no_job(monkeypatch):
 def test_pilots_take_no_job_from_an_older_coordinator(monkeypatch):
     scene = Scene()
     with monkeypatch.context() as older:
-        older.setattr(dispatch, "LEVEL", FIRST_LEVEL)
+        older.setattr(launches, "LEVEL", FIRST_LEVEL)
         job = scene.submit()
         scene.until(lambda: "newer release" in (scene.status(job).reason or ""), step_s=0.1)
         assert "started" not in scene.story(job)

@@ -74,8 +74,8 @@ async def test_a_cut_puts_only_what_was_printed_since_the_last(tmp_path, monkeyp
     stdout, stderr = output.open_pipes(0)
 
     async def put_bytes():
-        await output.freeze().store(writer := CountingWriter(store))
-        return writer.size_bytes
+        await output.freeze().store(writer := CountingWriter(store, {}))
+        return writer.written_bytes
 
     os.write(stdout, os.urandom(1030))
     assert await put_bytes() == 1030

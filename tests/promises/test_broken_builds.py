@@ -64,7 +64,7 @@ BROKEN = {
     ),
     "an older checkpoint is restored": (
         *(4, "resumed from before", NARROW, kill_its_pilot),
-        *("src/towline/coordinator/state/runs.py", "resume = job.kept[-1]", "resume = job.kept[0]"),
+        *("src/towline/coordinator/state/runs.py", "= job.kept[-1] if", "= job.kept[0] if"),
     ),
     "a lease never ends": (
         *(5, "of a newer gang had started", NARROW, isolate_its_pilot),

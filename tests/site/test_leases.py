@@ -295,3 +295,25 @@ def test_gone_is_true_through_random_faults(seed):
     rig.order(*(Stop(incarnation=each) for each in sorted(stopped)))
     rig.advance(TIMING.lease_s + 1)
     assert stopped <= {report.incarnation for report in rig.told(Gone)}
+
+
+@pytest.mark.parametrize(
+    ("term", "revision", "unbroken_only", "is_covered"),
+    [(1, 8, False, True), (1, 7, False, False), (1, 6, False, False), (2, 8, False, False), (1, 8, True, False)],
+)
+def test_a_launch_is_covered_by_a_lease_only_if_it_was_decided_after_that_was_granted(
+    term, revision, unbroken_only, is_covered
+):
+    """An older one may have been stopped since, and the coordinator would not wait for this lease to end."""
+    rig = Rig()
+    rig.run_pilot("p", nodes=2)
+    rig.renews = False
+    rig.advance(1.5)
+    lease = ev.SiteLease(term=1, lease_s=TIMING.lease_s, incarnations=[], nodes=[], revision=7)
+    lease.unbroken_only = unbroken_only
+    rig.give(ev.Renewal(lease))
+    rig.give(SiteOrders(term=term, revision=revision, orders=[launch_of(RUN, A)]))
+    assert rig.lease(A).incarnations == [RUN] * is_covered
+    assert rig.lease(B).incarnations == []
+    rig.advance(TIMING.lease_s)
+    assert rig.lease(A).incarnations == []

@@ -175,6 +175,14 @@ class Rig:
         return JobSpec(programs=[program], inputs=tree, **options)
 
     def launch(self, spec, nodes, resume=None, job="1"):
+        return self.send(self.plan(spec, nodes, resume, job), nodes)
+
+    def send(self, launch, nodes):
+        for node in nodes:
+            node.order(launch)
+        return Run(self, launch, nodes)
+
+    def plan(self, spec, nodes, resume=None, job="1"):
         """Spreads the ranks evenly, in blocks."""
         places = [
             Assignment(
@@ -189,9 +197,7 @@ class Rig:
         sites = [self.network.identity.site]
         launch = Launch(incarnation=incarnation, user="ada", spec=spec, nodes=places, input_sites=sites, resume=resume)
         launch.level = launch.coordinator_level = LEVEL
-        for node in nodes:
-            node.order(launch)
-        return Run(self, launch, nodes)
+        return launch
 
     async def _snapshot(self, stored):
         return msgspec.msgpack.decode(await self.store.reader(stored.sites).get_manifest(stored.root), type=Snapshot)
