@@ -1,6 +1,6 @@
 """Times the working directory with real proxies and ranks, beside stock mpiexec on the same disk. Reads are checked.
 
-.venv/bin/python benchmarks/files.py small|large|pause|steps [--repeats N] [--kib N...]
+.venv/bin/python benchmarks/files.py small|large|names|churn|rows|memory|pause|steps [--repeats N] [--counts N...]
 """
 
 import argparse
@@ -73,6 +73,20 @@ async def compare(scratch, inputs, cases, repeats):
                 print(f"  {where:9}  {'  '.join(cells)}", flush=True)
 
 
+def resident_mb(process):
+    return int(Path(f"/proc/{process.pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") / 1e6
+
+
+async def memory(scratch, inputs, counts):
+    async with Rig(scratch / "rig") as rig:
+        (node,) = await rig.add_nodes("a")
+        for count in (4, *counts):
+            await run_towline(rig, [node], inputs, ["small", str(count)])
+            at_end_mb = resident_mb(node.process)
+            await asyncio.sleep(15)
+            print(f"proxy after {count:,} files: {at_end_mb:.0f} MB, and {resident_mb(node.process):.0f} MB 15 s later")
+
+
 async def pauses(scratch, inputs, repeats, gigabytes):
     """The first cut after the files were written, when none of them is stored yet."""
     for files, size in ((0, 0), (20_000, 0), (0, gigabytes << 30)):
@@ -106,10 +120,11 @@ def steps(scratch, inputs, repeats):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("case", choices=["small", "large", "pause", "steps"])
+    parser.add_argument("case", choices=["small", "large", "names", "churn", "rows", "memory", "pause", "steps"])
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--gigabytes", type=int, default=10, help="for `pause`; it needs twice that of free disk")
     parser.add_argument("--kib", type=int, nargs="+", default=[1024, 64, 4], help="for `large`: the sizes of a write")
+    parser.add_argument("--counts", type=int, nargs="+", default=[10_000, 80_000], help="of files, rounds or rows")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         scratch = Path(name)
@@ -120,6 +135,11 @@ def main():
         elif args.case == "large":
             cases = {f"1 GiB in writes of {kib} KiB": ["large", str(1 << 30), str(kib << 10)] for kib in args.kib}
             asyncio.run(compare(scratch, inputs, cases, args.repeats))
+        elif args.case in ("names", "churn", "rows"):
+            cases = {f"{args.case} {count:,}": [args.case, str(count)] for count in args.counts}
+            asyncio.run(compare(scratch, inputs, cases, args.repeats))
+        elif args.case == "memory":
+            asyncio.run(memory(scratch, inputs, args.counts))
         elif args.case == "pause":
             asyncio.run(pauses(scratch, inputs, args.repeats, args.gigabytes))
         else:

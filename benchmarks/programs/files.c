@@ -1,4 +1,5 @@
 /* files CASE NUMBER...: uses files as a model would, checks what it reads, and prints the seconds that each phase took. */
+#include <dirent.h>
 #include <fcntl.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -66,6 +67,58 @@ static void large(long bytes, long block_bytes) {
     lap("read-far");
 }
 
+static void remove_numbered(long number) {
+    char name[32];
+    sprintf(name, "file%ld", number);
+    CHECK(!unlink(name));
+}
+
+static void put_tiny(long number) {
+    int fd = open_numbered(number, O_CREAT | O_WRONLY);
+    CHECK(write(fd, &number, sizeof number) == sizeof number);
+    close(fd);
+}
+
+/* The first rank makes many files, lists them, and removes them. */
+static void names(long count) {
+    for (long i = 0; !rank && i < count; i++) put_tiny(i);
+    MPI_Barrier(MPI_COMM_WORLD); /* the next one then waits until all nodes have the files */
+    lap("make");
+    if (!rank) {
+        DIR *directory = opendir(".");
+        long found = 0;
+        for (struct dirent *entry; (entry = readdir(directory));) found += !strncmp(entry->d_name, "file", 4);
+        CHECK(found == count + 1); /* with this program */
+        closedir(directory);
+    }
+    lap("list");
+    for (long i = 0; !rank && i < count; i++) remove_numbered(i);
+    MPI_Barrier(MPI_COMM_WORLD);
+    lap("remove");
+}
+
+/* The first rank makes and removes one file again and again. */
+static void churn(long count) {
+    for (long i = 0; !rank && i < count; i++) {
+        put_tiny(0);
+        remove_numbered(0);
+    }
+    lap("churn");
+}
+
+/* All ranks write alternate rows of one file, and the first reads it back. */
+static void rows(long count) {
+    enum { ROW_WORDS = 64, ROW_BYTES = 8 * ROW_WORDS };
+    int fd = open("rows", O_CREAT | O_RDWR, 0644);
+    for (long row = rank; row < count; row += ranks) {
+        words[0] = row;
+        CHECK(pwrite(fd, words, ROW_BYTES, row * ROW_BYTES) == ROW_BYTES);
+    }
+    lap("write");
+    for (long row = 0; !rank && row < count; row++) CHECK(read(fd, words, ROW_BYTES) == ROW_BYTES && words[0] == row);
+    lap("read");
+}
+
 /* Steps of 40 ms with one exchange each. The last rank uses a file in every step. */
 static void steps(const char *habit, long count) {
     for (long step = 0; step < count; step++) {
@@ -92,6 +145,9 @@ int main(int argc, char **argv) {
     lap(0), usleep(300000), lap(0);
     if (!strcmp(argv[1], "small")) small(atol(argv[2]));
     if (!strcmp(argv[1], "large")) large(atol(argv[2]), atol(argv[3]));
+    if (!strcmp(argv[1], "names")) names(atol(argv[2]));
+    if (!strcmp(argv[1], "churn")) churn(atol(argv[2]));
+    if (!strcmp(argv[1], "rows")) rows(atol(argv[2]));
     if (!strcmp(argv[1], "steps")) steps(argv[2], atol(argv[3]));
     if (!strcmp(argv[1], "fill")) { /* then waits to be cut */
         for (long i = rank; i < atol(argv[2]); i += ranks) put_small(i);

@@ -36,6 +36,12 @@ static long lock_whole_file(struct call *call, struct entry *entry) {
     return result == -EAGAIN && !(how & LOCK_NB) ? WAIT : result;
 }
 
+/* The kernel checks this before it looks for a conflict. */
+static int may_lock(int fd, int type) {
+    int access = SYS(fcntl, fd, F_GETFL) & O_ACCMODE;
+    return access == O_RDWR || access == (type == F_WRLCK ? O_WRONLY : O_RDONLY);
+}
+
 long on_lock(struct call *call) {
     struct stat status;
     int fd = call->arg[0], command = call->arg[1];
@@ -60,6 +66,7 @@ long on_lock(struct call *call) {
         lock->l_type = F_WRLCK, lock->l_pid = -1;
         return 0;
     }
+    if (result == -EAGAIN && !may_lock(fd, asked.l_type)) return -EBADF;
     int waits = command == F_SETLKW || command == F_OFD_SETLKW;
     result = result ?: SYS(fcntl, fd, command == F_SETLK || command == F_SETLKW ? F_SETLK : F_OFD_SETLK, lock);
     return waits && (result == -EAGAIN || result == -EACCES) ? WAIT : result;

@@ -41,6 +41,7 @@ async def test_locks_conflict_by_range_and_kind_and_end_with_their_process(job):
         "struct.unpack('hhqqi4x', fcntl.fcntl(fd, fcntl.F_GETLK, struct.pack('hhqqi4x', fcntl.F_WRLCK, 0, 0, 1, 0)))[0]"
     )
     assert await b(f"{held} != fcntl.F_UNLCK")
+    assert (await b.attempt("fcntl.lockf(fds.setdefault(0, open('f')), fcntl.LOCK_EX, 1, 0)")).errno == errno.EBADF
     await a.kill()
     assert await b(f"{held} == fcntl.F_UNLCK")
     await b("fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)")

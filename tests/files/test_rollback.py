@@ -6,6 +6,8 @@ import random
 
 import pytest
 
+from towline.store.tree import File, get_tree
+
 DATA = random.Random(2).randbytes(6 << 20)
 
 
@@ -104,3 +106,42 @@ async def test_a_cut_can_do_without_the_chunks_of_earlier_ones(job):
         space.forget_stored()
     output = await job.fetch()
     assert ((output / "f").read_bytes(), (output / "g").read_text()) == (DATA, "small")
+
+
+async def pinned_over_size(job, saved):
+    files = [entry for entry in await get_tree(job.store, saved[0]) if isinstance(entry, File)]
+    chunks = {extent.chunk for file in files for extent in file.extents}
+    return sum(len(job.store.chunks[chunk]) for chunk in chunks) / sum(file.size_bytes for file in files)
+
+
+@pytest.mark.parametrize("moves", [False, True])
+async def test_an_output_keeps_little_more_than_its_own_bytes_in_the_store(job, moves):
+    rng, saved, (a, b) = random.Random(1), None, await job.start(2)
+    for step in range(12):
+        if moves and step % 3 == 2:
+            a, b = await job.start(2, saved)
+        await b(
+            "Path('restart').write_bytes(data), open('log', 'a').write(f'{step}\\n'), Path(scratch).write_bytes(data)",
+            data=(data := rng.randbytes(200_000)),
+            step=step,
+            scratch=f"/dev/fd/800/scratch/{step}",
+        )
+        if step == 11:
+            for space in job.spaces:
+                space.prepare_output()
+        saved = await job.cut()
+        assert await a("Path('log').read_text().split()") == [str(each) for each in range(step + 1)]
+    job.store.keep_only(saved[0])
+    assert await pinned_over_size(job, saved) < 1.5
+    output = await job.fetch(saved)
+    assert ((output / "restart").read_bytes(), len((output / "log").read_text().split())) == (data, 12)
+
+
+async def test_what_is_overwritten_before_it_is_packed_again_stays_as_it_was_at_the_cut(job):
+    (a,) = await job.start(1)
+    await a("Path('kept').write_text('old'), Path('restart').write_bytes(data)", data=DATA[:100_000])
+    await job.cut()
+    await a("os.unlink('restart')")
+    frozen = await job.freeze()
+    await a("Path('kept').write_text('new')")
+    assert (await job.fetch(await job.save(frozen)) / "kept").read_text() == "old"

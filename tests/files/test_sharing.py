@@ -277,3 +277,27 @@ async def test_like_names_in_neighbouring_directories_are_different_files(job):
         "for place in . $TMPDIR p q r s; do for name in a b c d; do echo $place$name > $place/$name; done; done"
     )
     assert await b.shell("cat {.,$TMPDIR,p,q,r,s}/[abcd] | sort -u | wc -l") == "24\n"
+
+
+async def test_files_that_are_removed_at_once_leave_only_their_directorys_time(job):
+    a, b = await job.start(2)
+    await a.shell("mkdir d; touch -d @1 d")
+    files = job.header(0).files
+    await a("for _ in range(2000): Path('d/f').write_text('x'), os.unlink('d/f')")
+    await a("fd = os.open('d/open', os.O_CREAT | os.O_RDWR); os.unlink('d/open'); os.write(fd, b'kept')")
+    assert await b("os.listdir('d'), os.stat('d').st_mtime_ns") == ([], await a("os.stat('d').st_mtime_ns"))
+    async with asyncio.timeout(60):
+        while max(job.header(node).files for node in (0, 1)) > files + 1:
+            await asyncio.sleep(0.1)
+    (moved,) = await job.start(1, await job.cut())
+    assert await moved.shell("cat /dev/fd/800/unlinked/*") == "kept"
+
+
+async def test_listings_that_are_nested_rewound_or_left_unfinished_give_each_name_once(job):
+    (a,) = await job.start(1)
+    await a.shell("mkdir d; seq -f d/a-long-name-so-that-it-takes-many-calls-%g 3000 | xargs touch")
+    await a("unfinished = os.scandir('d'); next(unfinished); unfinished.close(); Path('d/new').touch()")
+    nested = "[(e.name, i % 700 or len(os.listdir('d')) == 3001 or 1 / 0)[0] for i, e in enumerate(os.scandir('d'))]"
+    names = await a(nested)
+    assert names == await a("os.listdir('d')") and len(set(names)) == 3001
+    assert await a("[os.unlink(entry.path) for entry in os.scandir('d')] and os.listdir('d')") == []

@@ -297,6 +297,7 @@ class Member:
     async def _open_cut(self, park: gang.Park) -> NodeCut:
         if park.final:
             await self._end_processes()
+            self.files.prepare_output()
         if park.whole:
             for keeper in (self.files, self._crew.processes, self._output):
                 keeper.forget_stored()

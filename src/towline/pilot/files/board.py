@@ -50,6 +50,7 @@ def _library() -> ctypes.PyDLL:
     library = ctypes.PyDLL(str(NATIVE_DIR / "libtowline-board.so"))
     library.board_find.argtypes = [c_void_p, c_uint64, c_uint64]
     library.board_add.argtypes = [c_void_p, c_uint64, c_uint64, c_uint64, c_uint64]
+    library.board_remove.argtypes = [c_void_p, c_void_p]
     library.board_find.restype = library.board_add.restype = c_void_p
     return library
 
@@ -193,8 +194,8 @@ class Board:
         return slot
 
     def remove(self, slot: int) -> None:
-        """Needs the lock on names."""
-        _library().board_remove(ctypes.byref(self.header), ctypes.byref(self.entry(slot)))
+        """Needs the lock on names, unless the inode still exists."""
+        _library().board_remove(self.address, self.address + _ENTRIES_AT + slot * ctypes.sizeof(Entry))
 
     @property
     def has_records(self) -> bool:

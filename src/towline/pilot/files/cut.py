@@ -19,7 +19,8 @@ from towline.pilot.files.audit import audit
 from towline.pilot.files.disk import read_at, write_at
 from towline.pilot.files.earlier_versions import EarlierVersions
 from towline.pilot.files.errors import CannotFollow, Unseen
-from towline.pilot.files.model import AtNode, Fresh, InChunk, Inode
+from towline.pilot.files.model import OUTPUT_TOPS, AtNode, Fresh, InChunk, Inode
+from towline.pilot.files.packing import Packer, Repacking
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.snapshot import PART_VERSION, History, Part
 from towline.pilot.files.spans import END, Spans
@@ -36,10 +37,17 @@ class Cuts:
     """All cuts that are frozen and not yet stored."""
 
     def __init__(
-        self, replica: Replica, outside: dict[bytes, bytes], *, leads: bool, on_error: Callable[[CannotFollow], None]
+        self,
+        replica: Replica,
+        repacking: Repacking,
+        outside: dict[bytes, bytes],
+        *,
+        leads: bool,
+        on_error: Callable[[CannotFollow], None],
     ) -> None:
         self.replica, self.leads, self.on_error = replica, leads, on_error
-        self.outside = outside
+        self.repacking, self.outside = repacking, outside
+        self.final = False  # the next cuts are the output, which has no scratch files
         self.earlier: EarlierVersions | None = None
         self.frozen: list[FrozenFiles] = []
 
@@ -133,7 +141,9 @@ class FrozenFiles:
             part, fresh = await self._list()
             if earlier := self._cuts.earlier:
                 part.earlier = await earlier.update(self._view, self._number)
-            stored = await self._put(fresh, writer)
+            packer = Packer(writer, self._cuts.repacking.chunk_bytes)
+            repacked = await self._cuts.repacking.repack(part.extents, packer, final=self._cuts.final)
+            stored = await self._put(fresh, packer)
             self._stop_guarding()
             await audit(self._replica)
         except CannotFollow as error:
@@ -146,7 +156,7 @@ class FrozenFiles:
         manifest = await writer.put_manifest(msgspec.msgpack.encode(part), chunks)
         if stored:
             await writer.sync()  # only then may a later cut name these chunks without putting them
-            await self._remember(stored)
+            await self._remember(stored, repacked)
         return manifest
 
     async def _list(self) -> tuple[Part, list[tuple[int, int, int]]]:
@@ -154,7 +164,7 @@ class FrozenFiles:
         part, fresh, fingerprint = Part(PART_VERSION, b"", 0, {}), [], blake3()
         first_paths: dict[int, bytes] = {}
         for count, (path, inode) in enumerate(self._view.walk()):
-            if inode.id in self._unwanted:
+            if inode.id in self._unwanted or (self._cuts.final and b"/" in path and not path.startswith(OUTPUT_TOPS)):
                 continue
             first_path = first_paths.setdefault(inode.id, path)
             data_bytes = 0
@@ -187,40 +197,26 @@ class FrozenFiles:
         shown = self._replica.attributes(inode.id) if inode.id in self._replica.slots else None
         return int(shown.read_ns) if shown and shown.id == inode.id and shown.read_ns <= self._frozen_ns else 0
 
-    async def _put(self, ranges: list[tuple[int, int, int]], writer: Writer) -> list[tuple[int, Extent]]:
-        """Small ranges share a chunk. A large one starts its own, so that equal files give equal chunks."""
-        stored: list[tuple[int, Extent]] = []
-        packed: list[tuple[int, int, int, int]] = []
-        buffer, used = memoryview(bytearray(MAX_CHUNK_BYTES if ranges else 0)), 0
-
-        async def put_chunk() -> None:
-            chunk = await writer.put(buffer[:used])
-            stored.extend((file_id, Extent(start, length, chunk, at)) for file_id, start, length, at in packed)
-            packed.clear()
-
+    async def _put(self, ranges: list[tuple[int, int, int]], packer: Packer) -> list[tuple[int, Extent]]:
         for count, (file_id, first, end) in enumerate(ranges):
             for start in range(first, end, MAX_CHUNK_BYTES):
-                length = min(end - start, MAX_CHUNK_BYTES)
-                if used + length > MAX_CHUNK_BYTES:
-                    await put_chunk()
-                    used = 0
-                await self._read(file_id, start, buffer[used : used + length])
-                packed.append((file_id, start, length, used))
-                used += length
+                await self._read(
+                    file_id, start, await packer.room_for(file_id, start, min(end - start, MAX_CHUNK_BYTES))
+                )
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
-        if packed:
-            await put_chunk()
-        return stored
+        await packer.finish_chunk()
+        return packer.stored
 
-    async def _remember(self, stored: list[tuple[int, Extent]]) -> None:
+    async def _remember(self, stored: list[tuple[int, Extent]], repacked: set[Digest]) -> None:
         """What has not been written again since need not be read for the next cut."""
         model = self._replica.model
         for count, (file_id, extent) in enumerate(stored):
             if file_id in model.inodes:
                 sources = model.to_change(file_id).sources
                 for start, end, source in sources.within(extent.offset, extent.offset + extent.length):
-                    if isinstance(source, Fresh) and source.cuts <= self._number:
+                    is_repacked = isinstance(source, InChunk) and source.written_here and source.chunk in repacked
+                    if is_repacked or (isinstance(source, Fresh) and source.cuts <= self._number):
                         sources.set(start, end, InChunk(extent.chunk, extent.offset - extent.chunk_offset, True))
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)

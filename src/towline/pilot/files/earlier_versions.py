@@ -9,11 +9,10 @@ import asyncio
 import stat
 from collections.abc import Callable
 
-from towline.pilot.files.model import SUBMITTER, TOPS, WORK, InChunk, Inode, Source, View
+from towline.pilot.files.model import OUTPUT_TOPS, InChunk, Inode, Source, View
 from towline.pilot.files.snapshot import Earlier, SavedFiles, is_input
 from towline.store.tree import File
 
-_OUTPUT = (TOPS[WORK] + b"/", TOPS[SUBMITTER] + b"/")
 _HARMLESS_SHARE = 0.1  # of a file's bytes: an appending program may rewrite its header, or cut off a torn last record
 _FILES_PER_TURN = 256
 
@@ -26,7 +25,7 @@ class EarlierVersions:
         self._found = {  # by this incarnation, and not yet wiped out
             entry.path: (file_id, entry)
             for file_id, entry, history in saved.listing
-            if isinstance(entry, File) and entry.extents and entry.path.startswith(_OUTPUT)
+            if isinstance(entry, File) and entry.extents and entry.path.startswith(OUTPUT_TOPS)
             if (history.changed_ns or not is_input(file_id)) and not is_restart_file(entry.path)
         }
         self._last_cut = -1
@@ -40,7 +39,7 @@ class EarlierVersions:
     async def update(self, view: View, cut: int) -> Earlier:
         own_bytes, earlier = {}, self._earlier
         for count, (path, inode) in enumerate(view.walk()):
-            if stat.S_ISREG(inode.mode) and path.startswith(_OUTPUT):
+            if stat.S_ISREG(inode.mode) and path.startswith(OUTPUT_TOPS):
                 own_bytes[path] = _bytes_where(inode, lambda source: not _is_inherited(source)), inode.size
                 if self._is_replaced_routinely(path, inode):
                     earlier.replaced_routinely[path] = inode.size

@@ -13,6 +13,7 @@ ROOT = 15  # holds the TOPS; ROOT_ID in native/files/board.h
 WORK, SCRATCH, UNLINKED = 1, 2, 3  # a job may remove SCRATCH, and give its name to another file
 SUBMITTER = 4  # what the input directory's links lead to, by its path on the submitter's machine (`mounts.py`)
 TOPS = {WORK: b"work", SUBMITTER: b"submitter", SCRATCH: b"scratch", UNLINKED: b"unlinked"}
+OUTPUT_TOPS = (TOPS[WORK] + b"/", TOPS[SUBMITTER] + b"/")
 
 
 class AtNode(msgspec.Struct, frozen=True, gc=False):
@@ -196,7 +197,10 @@ class Model:
         self.restricted.discard(inode.id) if mode & needed == needed else self.restricted.add(inode.id)
 
     def forget_unlinked(self, file_id: int) -> None:
+        """No view may hold the file."""
         self._forget(self._unlink(UNLINKED, unlinked_name(file_id), 0))
+        for view in self.views:
+            del view.earlier[file_id]
 
     def _note_changed(self, inode: Inode, time_ns: int) -> None:
         if time_ns > inode.changed_ns:

@@ -21,6 +21,11 @@ from towline.pilot.files.changes import (
 _NEW_TIMES = struct.Struct("qq")
 
 
+def modification_record(file_id: int, time_ns: int) -> Record:
+    """As if a process had set the file's mtime to the present."""
+    return board.TOUCHED | TIMED, file_id, UNCHANGED, 0, time_ns, 0, b"", _NEW_TIMES.pack(UNCHANGED, time_ns)
+
+
 def changes_from(records: Iterable[Record], slots: dict[int, int]) -> tuple[list[NameChange | ContentChange], bool]:
     """A run of writes becomes one change. Notes each new file's slot.
 

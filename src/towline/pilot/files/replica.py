@@ -31,6 +31,7 @@ from towline.pilot.files.model import ROOT, UNLINKED, AtNode, Fresh, Inode, Mode
 from towline.pilot.files.modes import Modes
 from towline.pilot.files.mounts import Mounts
 from towline.pilot.files.own_changes import changes_from
+from towline.pilot.files.short_lived import without_short_lived
 from towline.pilot.files.spans import END, Spans
 from towline.pilot.files.unconfirmed import Unconfirmed
 
@@ -80,10 +81,11 @@ class Replica:
         """Under a lock, this brings the model up to date with what that lock guards."""
         if not self.board.has_records:
             return
-        changes, any_untimed = changes_from(self.board.take_records(), self.slots)
+        records = without_short_lived(list(self.board.take_records()), self.board, self.root_fd)
+        changes, any_untimed = changes_from(records, self.slots)
         written: dict[int, bool] = {}
         for change in changes:
-            if self.on_own_change:
+            if self.on_own_change and (isinstance(change, Created) or change.id in self.model.inodes):
                 self.on_own_change(change)
             if isinstance(change, NameChange):
                 self._change_names(change, show=any_untimed)

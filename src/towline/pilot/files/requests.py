@@ -149,7 +149,7 @@ class Requests:
             await self.exchange.wait_for_room()
         self.exchange.flush()
         if file_id and file_id not in self.replica.slots:
-            return _ASK_AGAIN
+            return int(self._header.epoch) if kind == Kind.CLOSED else _ASK_AGAIN
         match Kind(kind):
             case Kind.TOKEN:
                 await self.token.acquire(Token(detail))

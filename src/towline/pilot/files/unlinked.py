@@ -6,6 +6,7 @@ import os
 from collections import Counter
 from collections.abc import Callable
 
+from towline.host.tasks import batches
 from towline.pilot.files.changes import Dropped
 from towline.pilot.files.disk import is_in_use
 from towline.pilot.files.exchange import Exchange
@@ -14,6 +15,7 @@ from towline.pilot.files.replica import Replica
 
 _SWEEP_EVERY_S = 0.5
 _MOST_IN_A_PAUSE = 64
+_FILES_PER_TURN = 64
 
 
 class Unlinked:
@@ -56,12 +58,11 @@ class Unlinked:
 
     async def _drop(self, files: set[int], interrupted: Callable[[], bool]) -> None:
         for count, file_id in enumerate(files - self._dropped_here):
-            if count % 64 == 63:
+            if count % _FILES_PER_TURN == _FILES_PER_TURN - 1:
                 await asyncio.sleep(0)
             if not await self._is_open(file_id) and not interrupted() and file_id not in self._dropped_here:
                 self._dropped_here.add(file_id)
                 self.on_dropped(file_id)
-                self._replica.drain()
                 self._replica.outbox.append(Dropped(file_id))
                 self._exchange.ring()
 
@@ -76,15 +77,15 @@ class Unlinked:
 
     async def _forget(self) -> None:
         replica = self._replica
-        for file_id in self.unwanted():
+        for file_ids in batches(list(self.unwanted()), _FILES_PER_TURN):
             async with replica.board.names:
-                if self._cutting or replica.model.views:
+                if self._cutting:
                     return
-                if file_id in replica.pins:
-                    continue
                 replica.drain()
-                replica.forget_unlinked(file_id)
-            del self._drops[file_id]
-            self._dropped_here.discard(file_id)
-            self._on_forgotten(file_id)
+                for file_id in file_ids:
+                    if file_id not in replica.pins and not any(view.get(file_id) for view in replica.model.views):
+                        replica.forget_unlinked(file_id)
+                        del self._drops[file_id]
+                        self._dropped_here.discard(file_id)
+                        self._on_forgotten(file_id)
             await asyncio.sleep(0)

@@ -37,6 +37,7 @@ from towline.pilot.files.markers import Markers
 from towline.pilot.files.model import is_library
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.outside_inputs import NOT_DATA, OutsideInputs
+from towline.pilot.files.packing import Repacking
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
 from towline.pilot.files.snapshot import get_saved
@@ -80,7 +81,10 @@ class Workspace:
         self._deadlocks = Deadlocks(replica, exchange)
         self._claims = Claims(replica, exchange)
         self._inputs = OutsideInputs(context, exchange)
-        self._cuts = Cuts(replica, self._inputs.fingerprints, leads=context.node == 0, on_error=self._on_error)
+        repacking = Repacking(replica, context.reader, context.launch.spec.inputs)
+        self._cuts = Cuts(
+            replica, repacking, self._inputs.fingerprints, leads=context.node == 0, on_error=self._on_error
+        )
         self._unlinked = Unlinked(replica, exchange, self._on_forgotten)
         self._markers = Markers(context, replica, exchange, tasks)
         self._outside = Outside(context, root, exchange)
@@ -122,6 +126,8 @@ class Workspace:
         except CannotFollow as error:
             self._context.fail(str(error))
             raise
+        if saved and context.node == 0:
+            self._cuts.repacking.inherit(files.listing)
         if self._own_restarts and context.node == 0:
             self._cuts.earlier = EarlierVersions(files, self._markers.is_named_restart_file)
             replica.dates_foreign_writes = True
@@ -191,6 +197,10 @@ class Workspace:
     def forget_stored(self) -> None:
         """Before a cut that must not build on this incarnation's earlier ones."""
         self._cuts.forget_stored()
+
+    def prepare_output(self) -> None:
+        """Before the final cut, when no process is left."""
+        self._cuts.final = True
 
     def standing(self) -> str:
         return self._markers.standing() if self._own_restarts else ""

@@ -160,6 +160,9 @@ class Workspace(_Part):
     def all_readable(self) -> contextlib.AbstractContextManager[None]:
         return contextlib.nullcontext()
 
+    def prepare_output(self) -> None:
+        pass
+
     async def whole_set(self) -> None:
         tenant, written = self._tenant, asyncio.get_running_loop().create_future()
 

@@ -1,0 +1,51 @@
+"""Frees a file that was made and removed since the log was last read, so that no model or other node hears of it."""
+
+import fcntl
+import os
+import stat
+
+from towline.pilot.files.board import CREATED, LINKED, REMOVED, RENAMED, TIMED, Board, Record
+from towline.pilot.files.disk import is_in_use
+from towline.pilot.files.model import TOPS, UNLINKED, unlinked_name
+from towline.pilot.files.own_changes import modification_record
+
+_UNLINKED = TOPS[UNLINKED] + b"/"
+
+
+def without_short_lived(records: list[Record], board: Board, root_fd: int) -> list[Record]:
+    """All that stays of such files is their directories' new times."""
+    removed = {record[1] for record in records if record[0] == REMOVED | TIMED}
+    if not removed:
+        return records
+    removed -= {record[1] for record in records if (record[0] & ~TIMED) in (LINKED, RENAMED)}
+    freed = {
+        file_id
+        for kind, file_id, _, mode, _, slot, _, _ in records
+        if kind == CREATED | TIMED
+        and file_id in removed
+        and stat.S_ISREG(mode)
+        and _free(file_id, slot, board, root_fd)
+    }
+    last_in = {record[2]: record for record in records if record[0] == REMOVED | TIMED and record[1] in freed}
+    return [
+        modification_record(record[2], record[4]) if record[1] in freed else record
+        for record in records
+        if record[1] not in freed or last_in.get(record[2]) is record
+    ]
+
+
+def _free(file_id: int, slot: int, board: Board, root_fd: int) -> bool:
+    """False if a process still has it open. One that is just opening it to read gets a whole, nameless file."""
+    path = _UNLINKED + unlinked_name(file_id)
+    try:
+        fd = os.open(path, os.O_RDONLY | os.O_NOATIME | os.O_NONBLOCK, dir_fd=root_fd)
+    except OSError:
+        return False
+    try:
+        if is_in_use(fd, fcntl.F_WRLCK) or board.entry(slot).lock.owner:
+            return False
+        board.remove(slot)  # it needs no lock while the inode exists: no new file can take its place on the board
+        os.unlink(path, dir_fd=root_fd)
+        return True
+    finally:
+        os.close(fd)
