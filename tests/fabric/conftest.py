@@ -9,7 +9,7 @@ def programs(tmp_path_factory):
     """The directory of the built test programs. Debian's compiler wrapper links them to Debian's MPICH."""
     built = tmp_path_factory.mktemp("programs")
     for source in (Path(__file__).parent / "programs").glob("*.c"):
-        subprocess.run(["mpicc.mpich", "-O2", "-pthread", "-o", built / source.stem, source], check=True)
+        subprocess.run(["mpicc.mpich", "-O2", "-pthread", "-o", built / source.stem, source, "-lm"], check=True)
     return built
 
 

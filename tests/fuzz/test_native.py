@@ -34,6 +34,7 @@ EXAMPLES = {
         *(bytes([carrier, *rest]) + FRAMES for carrier in range(3) for rest in ([255, 255, 7], [30, 40, 0])),
         *(bytes([carrier, 100, 40, 0]) + ACCESSES for carrier in range(3)),
         SOCKETS,
+        bytes([0, 100, 40, 0]) + struct.pack("<QII2Q", 1, 1, 116, 0, 7) + bytes(160),  # a parcel, as a record
     ],
     "pids": [
         b"/proc/77/status\0" + struct.pack("6i", 1, 2, 77, 4000, 78, 4001),

@@ -7,6 +7,7 @@
 #define TRACKED (FI_TAGGED | FI_COMPLETION)
 
 struct wildcard_hooks wildcard_hooks;
+__thread uint64_t last_peeked_tag;
 
 /* It never says "try again". MPICH injects only answers to what the program asked for, and while it tries one again it
  * handles no other request, so two ranks that flood each other would both stop. */
@@ -22,7 +23,10 @@ static ssize_t send_message(uint64_t flags, const void *buffer, size_t size, fi_
 
 static ssize_t receive_message(uint64_t flags, struct iovec into, fi_addr_t from, uint64_t tag, uint64_t ignore, void *context) {
     fabric_enter();
-    if (flags & FI_PEEK) progress();
+    if (flags & FI_PEEK) {
+        last_peeked_tag = tag;
+        progress();
+    }
     if (flags == FI_TAGGED && from == FI_ADDR_UNSPEC && wildcard_hooks.posted) {
         flags |= WILDCARD;
         wildcard_hooks.posted(context);

@@ -34,6 +34,9 @@ extern struct wildcard_hooks {
     void (*reported)(void *context);
 } wildcard_hooks;
 
+/* The tag of this thread's last FI_PEEK. */
+extern __thread uint64_t last_peeked_tag;
+
 /* rma.c */
 extern struct fi_ops_rma rma_calls;
 extern struct fi_ops_mr region_calls;

@@ -19,10 +19,8 @@ void *profilers_function(const char *name) {
 #define BLOCKS(name) BOTH_NAMES(BLOCKS_AS, name)
 #define COUNTED(name) BLOCKS(name) BLOCKS(name##_c)
 COUNTED(Send) COUNTED(Ssend) COUNTED(Rsend) COUNTED(Recv) COUNTED(Mrecv) COUNTED(Sendrecv) COUNTED(Sendrecv_replace)
-BLOCKS(Wait) BLOCKS(Waitall) BLOCKS(Waitany) BLOCKS(Waitsome) BLOCKS(Probe) BLOCKS(Mprobe) BLOCKS(Barrier)
-COUNTED(Bcast) COUNTED(Reduce) COUNTED(Allreduce) COUNTED(Scan) COUNTED(Exscan) COUNTED(Reduce_scatter)
-COUNTED(Reduce_scatter_block) COUNTED(Gather) COUNTED(Gatherv) COUNTED(Scatter) COUNTED(Scatterv) COUNTED(Allgather)
-COUNTED(Allgatherv) COUNTED(Alltoall) COUNTED(Alltoallv) COUNTED(Alltoallw) COUNTED(Neighbor_allgather)
+BLOCKS(Wait) BLOCKS(Waitall) BLOCKS(Waitany) BLOCKS(Waitsome) BLOCKS(Probe) BLOCKS(Mprobe)
+COUNTED(Scan) COUNTED(Exscan) COUNTED(Reduce_scatter) COUNTED(Reduce_scatter_block) COUNTED(Alltoallw) COUNTED(Neighbor_allgather)
 COUNTED(Neighbor_allgatherv) COUNTED(Neighbor_alltoall) COUNTED(Neighbor_alltoallv) COUNTED(Neighbor_alltoallw)
 BLOCKS(Comm_dup) BLOCKS(Comm_split) BLOCKS(Comm_create) BLOCKS(Cart_create)
 BLOCKS(Comm_create_group) BLOCKS(Comm_create_from_group) BLOCKS(Intercomm_create) BLOCKS(Win_create) BLOCKS(Win_allocate)
@@ -31,7 +29,7 @@ BLOCKS(Win_lock_all) BLOCKS(Win_unlock_all) BLOCKS(Win_flush) BLOCKS(Win_flush_a
 BLOCKS(Win_flush_local_all) BLOCKS(Win_free) BLOCKS(File_open) BLOCKS(File_close)
 COUNTED(File_read_all) COUNTED(File_write_all) COUNTED(File_read_at_all) COUNTED(File_write_at_all)
 COUNTED(File_read_ordered) COUNTED(File_write_ordered) BLOCKS(File_set_view) BLOCKS(File_set_size) BLOCKS(File_sync)
-BLOCKS(Comm_spawn) BLOCKS(Comm_spawn_multiple) BLOCKS(Comm_accept) BLOCKS(Comm_connect) BLOCKS(Comm_disconnect)
+BLOCKS(Comm_spawn) BLOCKS(Comm_spawn_multiple) BLOCKS(Comm_accept) BLOCKS(Comm_connect)
 BLOCKS(Intercomm_merge) BLOCKS(Session_finalize)
 
 /* Under mpiexec on one node, another rank's put needs no help from its target, so programs wait for one with this call
@@ -67,6 +65,7 @@ EXPORT double PMPI_Wtime(void) {
 EXPORT double MPI_Wtime(void) { return PMPI_Wtime(); }
 
 /* Programs count on Init and Finalize to synchronise, as they do under other launchers. */
+int PMPI_Barrier(ARGS(long));
 static void meet(void) { PMPI_Barrier(MPI_COMM_WORLD, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0); }
 
 static bool world_is_open;
@@ -80,7 +79,11 @@ static void open_world(void) {
     if (level == MPI_THREAD_MULTIPLE) fabric_expect_threads();
     if (shim_level() >= 1) make_idup_nonblocking();
     world_is_open = true;
+    blocking_call_begins();
+    collectives_start();
+    blocking_call_ends();
     meet();
+    collectives_note_world();
 }
 
 #define STARTS(name) \
@@ -109,6 +112,7 @@ static void close_world(void) {
     if (!world_is_open) return;
     world_is_open = false;
     meet();
+    collectives_end();
 }
 
 #define ENDS(name) \

@@ -35,6 +35,11 @@ void *profilers_function(const char *name);
 /* pmi.c */
 void slab_is_done(void);
 
+/* requests.c. In this order, with a barrier on MPI_COMM_WORLD after the first. */
+void collectives_start(void);
+void collectives_note_world(void);
+void collectives_end(void);
+
 /* idup.c */
 void make_idup_nonblocking(void);
 

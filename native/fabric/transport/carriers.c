@@ -41,6 +41,8 @@ static void join_node(void) {
     if (!(node = map_run_file(run_path("fabric.node", -1, -1), &node_bytes))) die("the proxy has gone");
     shim_exclude(node, node_bytes);
     lay_routes();
+    placement_load();
+    parcels_reset();
     may_have_saved = true;
 }
 
@@ -107,6 +109,11 @@ void ring_doorbell(_Atomic uint64_t *sleeps, bool fence, const char *name, int n
     SYS(sendto, doorbell, "", 0, MSG_DONTWAIT, &address, sizeof address);
 }
 
+void hint_to_proxy(const char *word) {
+    struct sockaddr_un address = run_path("fabric.sock", -1, -1);
+    SYS(sendto, doorbell, word, strlen(word), MSG_DONTWAIT, &address, sizeof address);
+}
+
 /* An empty datagram only wakes the process. Any other names a rank, and brings a socket to it. */
 static void empty_doorbell(void) {
     for (;;) {
@@ -129,7 +136,7 @@ size_t carrier_write(int peer, const struct iovec pieces[2]) {
     return length;
 }
 
-bool carriers_read(void) {
+bool carriers_read(int awaited_peer) {
     if (may_have_saved) {
         may_have_saved = false;
         if (replay_records(run_path("saved.", self_id, -1))) return true;
@@ -141,7 +148,7 @@ bool carriers_read(void) {
     }
     bool any = false;
 #pragma GCC unroll 4
-    for (int i = 0; i < CARRIER_COUNT; i++) any |= CARRIERS[i]->read();
+    for (int i = 0; i < CARRIER_COUNT; i++) any |= CARRIERS[i]->read(awaited_peer);
     return any;
 }
 
@@ -151,7 +158,7 @@ void carriers_sleep(int64_t ns) {
     uint64_t epoch = node->epoch;
     own->sleeps = 1;
     for (int i = 0; node->own_cores && i < PAUSES_BEFORE_SLEEP; i++) __builtin_ia32_pause();
-    bool may_sleep = true;
+    bool may_sleep = !parcels_read_all();
     for (int i = 0; i < CARRIER_COUNT; i++) may_sleep &= CARRIERS[i]->may_sleep(watched, &count);
     if (may_sleep) {
         shim_leave();

@@ -3,6 +3,7 @@
 #ifndef TOWLINE_FABRIC_CARRIERS_H
 #define TOWLINE_FABRIC_CARRIERS_H
 #include "node.h"
+#include "placement.h"
 #include "transport.h"
 #include <poll.h>
 #include <sys/uio.h>
@@ -15,8 +16,9 @@ struct carrier {
     void (*reset)(void);
     /* Never waits. Returns how much of the two pieces it took. */
     size_t (*write)(int peer, const struct iovec pieces[2]);
-    /* Passes what has arrived to `stream_read`. True if there was anything. */
-    bool (*read)(void);
+    /* Passes what has arrived to `stream_read`. True if there was anything. Where looking costs a system call, it
+     * may look only for `awaited_peer`, which can also be ANY_PEER or NO_PEER. */
+    bool (*read)(int awaited_peer);
     /* Before a sleep: adds the descriptors that must end it to `watched`. False if something has arrived already. */
     bool (*may_sleep)(struct pollfd *watched, int *count);
 };
@@ -26,24 +28,36 @@ extern const struct carrier router_carrier; /* rings.c: a ring to this node's ro
 extern const struct carrier socket_carrier; /* sockets.c: a socket to a rank at this site, which the proxy has connected */
 
 /* carriers.c */
+struct parcel_ring {
+    char *bytes; /* null if there is none */
+    _Atomic uint64_t *consumed;
+    uint64_t position, consumed_seen;
+};
+
 extern struct route {
     const struct carrier *carrier; /* that writes to this peer */
     struct mailbox *mailbox;       /* null for a peer on another node */
     uint64_t consumed;             /* of its ring, when last read: the line is busy, so read it rarely */
     int socket;                    /* 0 if there is none, and -1 if it has broken */
     bool reads_socket, may_have_spill;
+    struct parcel_ring parcels_in, parcels_out;
 } *routes;
 extern struct node *node;
 extern struct mailbox *own;
 extern int self_id, ranks_on_node;
 void route_reset(int peer);
-bool is_remote(int peer);
 size_t carrier_write(int peer, const struct iovec pieces[2]);
-bool carriers_read(void);
+bool carriers_read(int awaited_peer);
 /* Cuts may happen meanwhile. */
 void carriers_sleep(int64_t ns);
 /* Wakes the process whose datagram socket is called `name` and `number`, if its flag says that it sleeps. */
 void ring_doorbell(_Atomic uint64_t *sleeps, bool fence, const char *name, int number);
+
+/* Tells the proxy something that it would also find out by itself, unless it is too busy to listen. */
+void hint_to_proxy(const char *word);
+
+/* waiting.c */
+void note_routed_bytes(size_t bytes);
 
 /* rings.c */
 size_t record_span(size_t length);
@@ -58,6 +72,15 @@ void sockets_may_have_spills(void);
 bool socket_is_offered(int peer);
 void socket_take(int peer, uint64_t epoch);
 void socket_follows(int peer, uint64_t epoch);
+
+/* parcels.c */
+enum { SAVED_AS_PARCEL = 1 }; /* the stamp of a record in a saved file that is a parcel, and no part of a stream */
+void parcels_reset(void);
+void parcel_record_read(const struct record *record, size_t room);
+bool parcels_read_all(void);
+
+/* placement.c */
+void placement_load(void);
 
 /* spawned.c */
 extern int spawned_met;

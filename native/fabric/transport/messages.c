@@ -30,7 +30,8 @@ void op_release_buffer(struct op *op) {
 }
 
 void op_complete(struct op *op) {
-    if (op->flags & FI_COMPLETION) push(&completed, op);
+    if (op->flags & IS_PARCEL) parcel_ends(op);
+    if ((op->flags & (FI_COMPLETION | IS_PARCEL)) == FI_COMPLETION) push(&completed, op);
     else pool_free(op, sizeof *op);
 }
 

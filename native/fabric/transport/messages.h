@@ -14,8 +14,9 @@
 #include <string.h>
 
 /* Of a frame, and of the op that it belongs to. A job of level 0 knows only those up to STAMP. */
-enum kind { EAGER, UNTAGGED, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP, WRITE, READ, REGION /* never sent */ };
+enum kind { EAGER, UNTAGGED, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP, WRITE, READ, /* never sent: */ REGION, WHOLE };
 enum { OVERHEAD_BYTES = 256 }; /* charged for each message, so that empty ones are bounded too */
+#define IS_PARCEL (1ULL << 62) /* among an op's flags */
 #define MAX_MESSAGE_BYTES (1UL << 47) /* a whole address space */
 
 /* CREDIT: `tag` and `data` are bytes of the two windows, and `size` counts writes that have been carried out.
@@ -23,7 +24,8 @@ enum { OVERHEAD_BYTES = 256 }; /* charged for each message, so that empty ones a
 struct frame {
     uint64_t tag, data, size, ticket;
     uint32_t length; /* of the bytes that follow */
-    uint16_t kind, has_data;
+    uint16_t kind;
+    uint8_t has_data, is_parcel;
 };
 _Static_assert(sizeof(struct frame) == 40, "checkpoints hold frames");
 
@@ -37,6 +39,7 @@ struct cursor { /* the frame that is passing */
 
 extern struct peer {
     struct queue sends;
+    struct queue posted_parcels, unexpected_parcels;
     struct cursor out, in;
     bool writing, busy, owes_now;
     int next_busy;
@@ -84,6 +87,11 @@ bool messages_are_held_up(void);
 /* receiving.c */
 /* Makes room for senders that have been held back for long. */
 void messages_relieve(void);
+/* For one that did not come in the stream. */
+void whole_parcel_arrives(int peer, uint64_t tag, uint64_t note, const void *bytes, size_t size);
+
+/* parcels.c */
+void parcel_ends(struct op *op);
 
 /* accesses.c */
 /* For a frame that has just arrived. Returns the op that takes its bytes, if it has any. */

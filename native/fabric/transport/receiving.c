@@ -7,6 +7,14 @@ static struct queue withdrawn;
 static size_t small_offers;
 static bool has_matched; /* since the last review of who is held back */
 
+static struct queue *posted_like(const struct op *op) {
+    return op->flags & IS_PARCEL ? &peers[op->peer].posted_parcels : &posted[!!(op->flags & FI_TAGGED)];
+}
+
+static struct queue *unexpected_like(const struct op *op) {
+    return op->flags & IS_PARCEL ? &peers[op->peer].unexpected_parcels : &unexpected[!!(op->flags & FI_TAGGED)];
+}
+
 static bool matches(const struct op *receive, const struct op *message) {
     return (receive->peer == ANY_PEER || receive->peer == message->peer) &&
            !((receive->tag ^ message->tag) & ~receive->ignore);
@@ -75,20 +83,28 @@ static void buffer_offer(struct op *message) {
     ask_for(message);
 }
 
+/* Returns how many of the bytes are left. */
+static int64_t buffer_offers(struct queue *queue, int64_t bytes) {
+    for (struct op *message = queue->head; message && bytes > 0; message = message->next) {
+        if (!is_small_offer(message)) continue;
+        bytes -= message->size + OVERHEAD_BYTES;
+        widen_window(message->peer, message->size);
+        buffer_offer(message);
+    }
+    return bytes;
+}
+
 /* Each relief is larger than the last, and only memory ends them. */
 static void relieve(void) {
     static int64_t bytes;
     bytes += limits.relief_bytes;
     limits.max_window_bytes += bytes;
     limits.growth_bytes += bytes;
-    int64_t left = bytes;
-    for (struct op *message = unexpected[true].head; message && left > 0; message = message->next) {
-        if (!is_small_offer(message)) continue;
-        left -= message->size + OVERHEAD_BYTES;
-        widen_window(message->peer, message->size);
-        buffer_offer(message);
+    int64_t left = buffer_offers(&unexpected[true], bytes);
+    for (struct peer *peer = peers; peer < peers + node->ranks + spawned_met; peer++) {
+        left = buffer_offers(&peer->unexpected_parcels, left);
+        peer->held_ns = 0;
     }
-    for (int index = 0; index < node->ranks + spawned_met; index++) peers[index].held_ns = 0;
 }
 
 /* Under MPICH a small send never blocks, and some programs send more than any window before they receive. A sender
@@ -115,23 +131,32 @@ void messages_relieve(void) {
 
 /* Returns the op that takes the frame's bytes. If it has none, the op may have been freed already. */
 static struct op *message_begins(int index, const struct frame *frame) {
-    struct op *message = op_copy(&(struct op){.tag = frame->tag, .data = frame->data, .size = frame->size,
-        .ticket = frame->ticket, .peer = index, .kind = frame->kind, .flags = frame->has_data ? FI_REMOTE_CQ_DATA : 0});
+    uint64_t flags = (frame->has_data ? FI_REMOTE_CQ_DATA : 0) | (frame->is_parcel ? IS_PARCEL : 0) | (frame->kind == UNTAGGED ? 0 : FI_TAGGED);
+    struct op *message = op_copy(&(struct op){.flags = flags, .tag = frame->tag, .data = frame->data, .size = frame->size,
+                                              .ticket = frame->ticket, .peer = index, .kind = frame->kind});
     peers[index].unmatched++;
     count_offer(message, 1);
-    bool tagged = frame->kind != UNTAGGED;
     bool widened = frame->kind == OFFER && widen_window(index, frame->size);
-    for (struct op **at = &posted[tagged].head; *at; at = &(*at)->next) {
+    struct queue *receives = posted_like(message);
+    for (struct op **at = &receives->head; *at; at = &(*at)->next) {
         if (!matches(*at, message)) continue;
-        struct op *receive = pull(&posted[tagged], at);
+        struct op *receive = pull(receives, at);
         match(message, receive);
         pool_free(receive, sizeof *receive);
         return message;
     }
     if (frame->kind != OFFER) op_own_buffer(message);
     else if (widened && is_small_offer(message)) buffer_offer(message);
-    push(&unexpected[tagged], message);
+    push(unexpected_like(message), message);
     return message;
+}
+
+void whole_parcel_arrives(int index, uint64_t tag, uint64_t note, const void *bytes, size_t size) {
+    struct op *message = message_begins(index, &(struct frame){tag, note, size, .kind = WHOLE, .is_parcel = true});
+    if (!size) return;
+    if (message->room) memcpy(message->buffer, bytes, MIN(size, message->room));
+    message->moved = size;
+    complete_if_whole(message);
 }
 
 /* Whether that peer can have sent it. `op` holds its ticket. */
@@ -237,15 +262,14 @@ static void peek(const struct op *receive, struct op **at) {
 }
 
 void message_receive(const struct op *receive) {
-    bool tagged = receive->flags & FI_TAGGED;
     if ((receive->flags & (FI_PEEK | FI_CLAIM)) == FI_CLAIM) {
         match(*(struct op **)receive->context, receive);
     } else {
-        struct op **at = &unexpected[tagged].head;
+        struct op **at = &unexpected_like(receive)->head;
         while (*at && !matches(receive, *at)) at = &(*at)->next;
         if (receive->flags & FI_PEEK) return peek(receive, at);
-        if (!*at) return push(&posted[tagged], op_copy(receive));
-        match(pull(&unexpected[tagged], at), receive);
+        if (!*at) return push(posted_like(receive), op_copy(receive));
+        match(pull(unexpected_like(receive), at), receive);
     }
     messages_write();
 }

@@ -39,6 +39,15 @@ static size_t ring_write(struct mailbox *box, int index, uint64_t *consumed, int
     return length;
 }
 
+/* The proxy looks at these counts now and then, and at once when a pair may be worth a socket. The lower rank's connects. */
+static void count_routed(int id, size_t length) {
+    uint64_t records = ++own->peers[rank_of(id)].routed_records;
+    const struct placement *now = placement_of(newest_generation());
+    note_routed_bytes(length);
+    if (!now || records != (uint64_t)now->tuning.records_before_socket || self_id > rank_of(id)) return;
+    if (now->places[self_id].site == now->places[rank_of(id)].site) hint_to_proxy("talks");
+}
+
 static struct record *next_record(int index) {
     uint64_t at = atomic_load_explicit(&own->rings[index].consumed, memory_order_relaxed);
     struct record *record = record_at(own, index, at);
@@ -49,7 +58,7 @@ static bool ring_read(int index) {
     int count = 0;
     for (struct record *record; count < RECORDS_PER_READ && (record = next_record(index)); count++) {
         record_read(record, node->ring_bytes - ((char *)record - (char *)record_at(own, index, 0)));
-        if (index < FROM_NODE) own->peers[rank_of(record->peer)].routed_records++;
+        if (index < FROM_NODE) count_routed(record->peer, record->length);
         _Atomic uint64_t *consumed = &own->rings[index].consumed;
         atomic_store_explicit(consumed, *consumed + record_span(record->length), memory_order_release);
         int plane = index - FROM_ROUTER;
@@ -88,7 +97,7 @@ static size_t node_write(int peer, const struct iovec pieces[2]) {
     return length;
 }
 
-static bool node_read(void) { return rings_read(FROM_NODE, rings_in_use); }
+static bool node_read(int awaited_peer) { return rings_read(FROM_NODE, rings_in_use); }
 
 static bool node_may_sleep(struct pollfd *watched, int *count) { return rings_are_empty(FROM_NODE, rings_in_use); }
 
@@ -103,12 +112,12 @@ static void router_reset(void) {
 
 static size_t router_write(int peer, const struct iovec pieces[2]) {
     size_t length = ring_write(own, TO_ROUTER, &router_consumed, id_of(peer), node->ring_bytes / 4, pieces);
-    own->peers[rank_of(id_of(peer))].routed_records += length > 0;
     ring_doorbell(&node->router_sleeps[own->plane], true, "bell.outbound.", own->plane);
+    if (length) count_routed(id_of(peer), length);
     return length;
 }
 
-static bool router_read(void) { return rings_read(FROM_ROUTER, FROM_ROUTER + node->planes); }
+static bool router_read(int awaited_peer) { return rings_read(FROM_ROUTER, FROM_ROUTER + node->planes); }
 
 static bool router_may_sleep(struct pollfd *watched, int *count) {
     return rings_are_empty(FROM_ROUTER, FROM_ROUTER + node->planes);

@@ -55,7 +55,8 @@ static bool start_frame(int index) {
     struct peer *peer = &peers[index];
     struct op *op = peer->sends.head;
     if (!op) return false;
-    struct frame frame = {op->tag, op->data, op->size, op->ticket, .has_data = !!(op->flags & FI_REMOTE_CQ_DATA)};
+    struct frame frame = {op->tag, op->data, op->size, op->ticket, .has_data = !!(op->flags & FI_REMOTE_CQ_DATA),
+                          .is_parcel = !!(op->flags & IS_PARCEL)};
     switch (op->kind) {
     case EAGER:
         if (spend(&peer->credit, op->size)) {

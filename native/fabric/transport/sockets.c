@@ -78,10 +78,13 @@ static bool socket_read(int peer) {
     return length > 0;
 }
 
-static bool sockets_read(void) {
+static bool sockets_read(int awaited_peer) {
     bool any = false;
     if (!polled_count) return false;
     for (int i = 0; i < polled_count; i++) any |= replay_spill(polled_peers[i]);
+    if (awaited_peer == NO_PEER) return any;
+    if (awaited_peer != ANY_PEER)
+        return (routes[awaited_peer].reads_socket && routes[awaited_peer].socket > 0 && socket_read(awaited_peer)) || any;
     if (polled_count == 1) return socket_read(polled_peers[0]) || any;
     if (SYS(poll, polled, polled_count, 0) <= 0) return any;
     for (int i = 0; i < polled_count; i++)

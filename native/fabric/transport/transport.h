@@ -5,7 +5,7 @@
 #define TOWLINE_FABRIC_TRANSPORT_H
 #include "fabric/fabric.h"
 
-enum { ANY_PEER = -1 };
+enum { ANY_PEER = -1, NO_PEER = -2 };
 
 /* A send, a receive, an access, or a message that has begun to arrive. Callers fill in the fields up to `peer`. */
 struct op {
@@ -25,6 +25,7 @@ struct op {
 void transport_open(void);
 void transport_close(void);
 bool transport_was_opened(void);
+bool is_remote(int peer);
 
 /* spawned.c */
 /* Ends the process if the job can have no such id. */
@@ -55,9 +56,37 @@ void accesses_restart_count(void);
 /* True if accesses have changed this process's memory since the last call. */
 bool accesses_have_delivered(void);
 
+/* parcels.c. A parcel is a message between two ranks that the MPI library never sees. No two that are under way between a
+ * pair may have the same tag. Only in a job of level 1 or more. */
+enum { SMALL_PARCEL_BYTES = 2000 };
+
+struct receipt {
+    uint64_t note; /* what the sender gave beside the bytes */
+    size_t size;
+    enum { NOT_POSTED, UNDER_WAY, ENDED_UNSEEN, ENDED_SEEN /* for the caller's use */ } state;
+};
+
+struct parcel {
+    int peer;
+    uint64_t tag;
+    char *buffer;
+    size_t size;
+    struct receipt *receipt; /* zeros at first. It must stay in place until the parcel has ended */
+};
+
+void parcel_send(const struct parcel *parcel, uint64_t note);
+/* Posts a receive, which is optional. Whoever awaits a parcel must call `parcel_look` until it has ended. */
+void parcel_receive(const struct parcel *parcel);
+void parcel_look(const struct parcel *parcel);
+/* Call it for all awaited peers before looking for any, so that the cache misses overlap. */
+void parcel_prefetch(int peer);
+
 /* waiting.c */
 /* One round of reading and writing. If rounds keep finding nothing, it yields the core or sleeps. */
 void progress(void);
+/* One round that never sleeps, and reads no socket but that of `peer`, which may also be ANY_PEER or NO_PEER.
+ * False if the MPI library should have a turn. */
+bool progress_for(int peer);
 void note_send(void);
 /* `crossings`: how often a message crossed between two processes for it. 0 for a send, and 2 for a request's answer. */
 void note_completion(int crossings);

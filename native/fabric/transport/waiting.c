@@ -23,6 +23,10 @@ static bool has_sent;
 static int crossings;      /* of the exchange that is under way. 0 until something has come */
 static uint64_t exchanges; /* not yet in the mailbox */
 
+static int64_t routed_bytes; /* halved at each exchange */
+
+void note_routed_bytes(size_t bytes) { routed_bytes += bytes; }
+
 static void count_thread(void) {
     if (!thread.counted) threads++;
     thread.counted = true;
@@ -43,6 +47,7 @@ static void end_idling(void) {
 static void end_exchange(void) {
     if (!crossings) return;
     exchanges += crossings;
+    routed_bytes /= 2;
     crossings = has_sent = 0;
 }
 
@@ -74,6 +79,13 @@ void blocking_call_ends(void) {
 /* MPICH yields after every poll of some waits, which adds a system call to each message's latency. */
 EXPORT int sched_yield(void) { return thread.blocking_calls && threads == 1 ? 0 : SYS(sched_yield); }
 
+/* Across sites a rank sleeps early, to leave its core to the routers. But waking takes longer than they need for a small message. */
+static int64_t spin_ns(void) {
+    const struct placement *now = placement_of(newest_generation());
+    bool is_light = now && node->own_cores && routed_bytes < now->tuning.light_bytes;
+    return is_light ? MAX(node->spin_ns, now->tuning.light_spin_ns) : node->spin_ns;
+}
+
 static void idle(void) {
     if (!thread.blocking_calls) count_waiting(false);
     if (++thread.empty_polls % POLLS_PER_LOOK) return;
@@ -81,7 +93,7 @@ static void idle(void) {
     int64_t now = count_waiting(thread.idle_since_ns);
     if (thread.blocking_calls && !thread.idle_since_ns) thread.idle_since_ns = now;
     int64_t idle_ns = thread.idle_since_ns ? now - thread.idle_since_ns : 0;
-    if (idle_ns <= node->spin_ns || threads > 1) {
+    if (idle_ns <= spin_ns() || threads > 1) {
         if (node->own_cores && thread.empty_polls % (POLLS_PER_LOOK * LOOKS_PER_YIELD_ON_OWN_CORE)) return;
         SYS(sched_yield);
     } else if (messages_are_held_up()) { /* nobody rings when a ring has room again */
@@ -93,8 +105,14 @@ static void idle(void) {
 }
 
 void progress(void) {
-    bool moved = carriers_read();
+    bool moved = carriers_read(ANY_PEER);
     messages_relieve();
     if (messages_write() || moved) end_idling();
     else idle();
+}
+
+bool progress_for(int peer) {
+    bool moved = carriers_read(peer);
+    if (messages_write() || moved) end_idling();
+    return node->own_cores && !completion_peek();
 }

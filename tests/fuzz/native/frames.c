@@ -7,6 +7,8 @@
 #include "fabric/transport/accesses.c"
 #include "fabric/transport/carriers.c"
 #include "fabric/transport/messages.c"
+#include "fabric/transport/parcels.c"
+#include "fabric/transport/placement.c"
 #include "fabric/transport/receiving.c"
 #include "fabric/transport/rings.c"
 #include "fabric/transport/run_dir.c"
@@ -39,6 +41,8 @@ void die(const char *cause) { longjmp(refused, 1); }
 #endif
 void note_completion(int crossings) {}
 int shim_hide_fd(int fd) { return fd; }
+void note_routed_bytes(size_t bytes) {}
+int shim_level(void) { return 1; }
 int shim_rank(void) { return 0; }
 const char *shim_run_dir(void) { return "/run"; }
 void shim_enter(void) {}
@@ -99,18 +103,19 @@ static void deliver(int carrier, const char *bytes, size_t length) {
         struct record *record = (void *)file;
         record->peer = 1, record->length = length, memcpy(record->bytes, bytes, length);
         pending = file, pending_bytes = record_span(length), may_have_saved = true;
-        assert(carriers_read());
+        assert(carriers_read(ANY_PEER));
     } else {
         for (size_t part; length; bytes += part, length -= part) {
             struct iovec pieces[] = {{(char *)bytes, length}, {"", 0}};
             part = ring_write(own, FROM_ROUTER, &(uint64_t){0}, 1, RING_BYTES, pieces);
-            assert(part && carriers_read());
+            assert(part && carriers_read(ANY_PEER));
         }
     }
 }
 
 /* False if no such frame can come now. */
 static bool repair(struct frame *frame) {
+    frame->is_parcel = false; /* `post` makes no receives for those */
     frame->kind %= READ + 1, frame->size &= MAX_BODY;
     size_t length = frame->length & MAX_BODY;
     frame->length = frame->kind <= UNTAGGED ? frame->size : 0;
@@ -196,7 +201,11 @@ int LLVMFuzzerTestOneInput(const char *data, size_t size) {
 #ifndef WELL_FORMED
     static _Alignas(64) char raw[RING_BYTES];
     pending = memcpy(raw, data + 4, pending_bytes = MIN(size - 4, sizeof raw)), may_have_saved = true;
-    carriers_read();
+    carriers_read(ANY_PEER);
+    static _Alignas(64) char parcel_ring[PARCEL_RING_BYTES];
+    memcpy(memset(parcel_ring, 0, sizeof parcel_ring), raw, sizeof raw);
+    routes[1].parcels_in = (struct parcel_ring){parcel_ring, &(_Atomic uint64_t){0}};
+    parcel_look(&(struct parcel){1, .buffer = pool_alloc(room), .size = room, &(struct receipt){0}});
     memcpy(record_at(own, FROM_NODE, 0), raw, sizeof raw);
     record_at(own, FROM_NODE, 0)->stamp = node->salt;
     ring_read(FROM_NODE);

@@ -16,6 +16,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from towline.net.link import Link
+from towline.pilot.fabric.placement import EARLY_RECORDS
 from towline.pilot.parts import CannotCut, NodeContext
 from towline.pilot.router.node_file import Mailbox, pack_record
 
@@ -23,7 +24,9 @@ _PURPOSE = "fabric-pair"
 _PAIR = struct.Struct("<II")
 _YES = b"\1"
 _MAX_SOCKETS_PER_RANK = 24  # transport/carriers.h has room for 32
-_AFTER_PIECES = 64  # a socket costs a handshake, and a system call in each of the rank's polls
+# A socket costs a handshake, and time in each of the rank's polls. A rank's first few are given early, and the rest
+# are kept for the pairs that prove busy.
+_EARLY_SOCKETS_PER_RANK, _BUSY_RECORDS = 12, 64
 _FIRST_LOOK_S, _LAST_LOOK_S = 0.01, 0.25
 _DRAIN_EVERY_S = 0.001
 _HELLO_LIMIT_S = 10.0
@@ -46,23 +49,30 @@ class DirectSockets:
         self._dials: set[asyncio.Task[None]] = set()
         self._draining: asyncio.Task[None] | None = None
         self._broken = False
+        self._should_look = asyncio.Event()
         self._courier = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._run_dir_fd = os.open(context.run_dir, os.O_PATH)
         self._watching = asyncio.create_task(self._watch())
         context.peers.listen(_PURPOSE, self._accept)
 
+    def look_now(self) -> None:
+        """A rank has begun to talk to another at this site."""
+        self._should_look.set()
+
     async def _watch(self) -> None:
         near_ranks = [rank for rank, node in enumerate(self._node_of) if node in self._near]
         pause_s = _FIRST_LOOK_S
         while True:
-            await asyncio.sleep(pause_s)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._should_look.wait(), _FIRST_LOOK_S if self._undelivered else pause_s)
+            self._should_look.clear()
             pause_s = min(1.1 * pause_s, _LAST_LOOK_S)
             for pair in list(self._undelivered):
                 self._deliver(pair)
             for rank, mailbox in self._mailboxes.items() if not self._draining else ():
-                pieces = mailbox.routed_pieces()
-                for peer in near_ranks:
-                    if pieces[peer] >= _AFTER_PIECES and peer > rank and (rank, peer) not in self._tried:
+                records = mailbox.routed_records()
+                for peer in [peer for peer in near_ranks if records[peer] >= EARLY_RECORDS and peer > rank]:
+                    if records[peer] >= _BUSY_RECORDS or self._counts[rank] < _EARLY_SOCKETS_PER_RANK:
                         self._start_dial((rank, peer))
 
     def _claim(self, pair: Pair) -> bool:

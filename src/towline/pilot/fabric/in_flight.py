@@ -1,7 +1,7 @@
 """The stored form of the messages that were in flight at a cut.
 
 Each node stores what had reached it and its ranks had not read: for each rank, records of (sender, bytes) in the order
-of each pair's stream. That says nothing of where ranks run, so it restores under any placement.
+of each pair's stream, and then whole parcels. That says nothing of where ranks run, so it restores under any placement.
 """
 
 import asyncio
@@ -15,7 +15,8 @@ from towline.protocol.base import Digest, Record
 from towline.protocol.guests import home_of, is_guest
 from towline.store.api import MAX_CHUNK_BYTES, Reader, Writer
 
-VERSION = 3  # also of `fabric.node`, since a restored rank brings the library that it was started with
+VERSION = 4
+_READABLE = (3, VERSION)  # 3 is the same, but holds no records of parcels
 
 
 class _Version(Record):
@@ -64,7 +65,7 @@ async def read(saved: Sequence[Digest], reader: Reader, ranks: Sequence[int]) ->
     """Of `ranks`, and of their guests that were alive."""
     receivers: dict[int, Receiver] = {}
     for payload in await asyncio.gather(*map(reader.get_manifest, saved)):
-        if (version := msgspec.msgpack.decode(payload, type=_Version).version) != VERSION:
+        if (version := msgspec.msgpack.decode(payload, type=_Version).version) not in _READABLE:
             raise ValueError(f"the checkpoint's messages are in format {version}, and this Towline reads {VERSION}")
         receivers |= {each.rank: each for each in msgspec.msgpack.decode(payload, type=_Manifest).receivers}
     homes = set(ranks)

@@ -9,7 +9,7 @@ import socket
 from collections.abc import Sequence
 
 from towline.net.sockets import short_path
-from towline.pilot.fabric import environment, in_flight
+from towline.pilot.fabric import environment, in_flight, parcel_rings, placement
 from towline.pilot.fabric.direct import DirectSockets
 from towline.pilot.fabric.routing import Routing
 from towline.pilot.fabric.spawn_request import CannotSpawn
@@ -18,12 +18,15 @@ from towline.pilot.router.control import Routes
 from towline.pilot.router.node_file import MAX_PLANES, RINGS, Limits, Mailbox, NodeFile, Phase, pack_record
 from towline.protocol.base import Digest, Record
 from towline.protocol.guests import GUESTS_PER_RANK, guests_of, home_of, is_guest
+from towline.protocol.levels import FIRST_LEVEL
 
 _KIB, _MIB = 1 << 10, 1 << 20
 _MAX_RING_BYTES, _MIN_RING_BYTES = _MIB, 16 * _KIB
 _SPIN_ON_OWN_CORE_S, _SPIN_ON_SHARED_CORE_S = 0.1, 0.002
 _SPIN_ACROSS_SITES_S = 0.0003  # a longer wait is for the link, and the router needs the core meanwhile
 _REPORTED_PAIRS_PER_RANK = 8
+_MOST_EARLY_LANES = 32  # dialled before a message needs them. A dial between sites takes several round trips
+_PARCELS_SHARE = 8  # their rings may take one part in so many of the free memory
 _ADDRESSES, _ADDRESS_BYTES = "addresses", 256  # by rank, for native/fabric/host_name.c
 
 
@@ -67,7 +70,7 @@ def _share_out(free_bytes: int, local_ranks: int, planes: int, guests: int) -> t
 
 
 class Fabric:
-    """A `Part`. `start` does not wait for other nodes: links to them are dialled when a message needs one."""
+    """A `Part`. `start` does not wait for other nodes: a message waits for its link to be dialled."""
 
     def __init__(self, context: NodeContext) -> None:
         self.aborted: asyncio.Future[tuple[int, int]] = asyncio.get_running_loop().create_future()
@@ -87,17 +90,54 @@ class Fabric:
         self._reports: socket.socket | None = None
         self._routing: Routing | None = None
         self._direct: DirectSockets | None = None
+        self._parcels: parcel_rings.ParcelRings | None = None
 
     async def start(self, saved: Sequence[Digest] | None) -> None:
-        context, ranks = self._context, len(self._node_of)
-        own_spin_s = _SPIN_ACROSS_SITES_S if self._far else _SPIN_ON_OWN_CORE_S
-        # Inside a site, busy pairs leave the router for sockets of their own, so one plane is enough.
-        planes = min(MAX_PLANES, max(len(node.ranks) for node in context.launch.nodes)) if self._far else 1
+        """Calls `open` unless that has been done, and puts the messages of a checkpoint in place."""
+        context = self._context
         receivers = await in_flight.read(saved, context.reader, self._local) if saved else []
-        guests, free_bytes = sum(is_guest(each.rank) for each in receivers), shutil.disk_usage(context.run_dir).free
-        ring_bytes, self._most_guests = _share_out(free_bytes, len(self._local), planes, guests)
+        guests = sum(is_guest(each.rank) for each in receivers)
+        if not self._mailboxes:
+            self.open(guests)
         if guests > self._most_guests:
             raise RuntimeError(self._no_room())
+        await in_flight.restore(receivers, context.reader, context.run_dir, self._file)
+        self._spawned = {each.rank: each.spawned for each in receivers if each.spawned}
+        if guests:
+            self._file.share_cores(_SPIN_ON_SHARED_CORE_S)
+
+    def open(self, guests: int = 0) -> None:
+        """All that needs no checkpoint: the shared files, the router, and its first connections.
+
+        Where /dev/shm is small, rings are made smaller to leave room for the `guests` that are known to come.
+        """
+        context = self._context
+        # Inside a site, busy pairs leave the router for sockets of their own, so one plane is enough.
+        planes = min(MAX_PLANES, max(len(node.ranks) for node in context.launch.nodes)) if self._far else 1
+        # Each plane that sends has lanes to dial, and gains nothing without a core for each of its halves.
+        sending_planes = max(1, min(planes, len(self._local), len(os.sched_getaffinity(0)) // 2))
+        free_bytes = shutil.disk_usage(context.run_dir).free
+        ring_bytes, self._most_guests = _share_out(free_bytes, len(self._local), planes, guests)
+        self._make_mailboxes(ring_bytes, planes, sending_planes)
+        if context.launch.level > FIRST_LEVEL:
+            self._prepare_collectives(free_bytes)
+        (context.run_dir / environment.TOPOLOGY_NAME).write_text(environment.TOPOLOGY)
+        (context.run_dir / _ADDRESSES).write_bytes(b"".join(map(_address_entry, self._hosts_by_rank())))
+        self._listen_for_reports()
+        others = set(range(len(context.launch.nodes))) - {context.node}
+        if others:
+            sites = (context.home.deployment.sites[node.endpoint.site] for node in context.launch.nodes)
+            gateways = max(1, *(len(site.gateways) for site in sites))
+            routes = Routes(node_of=self._node_of, far=sorted(self._far), gateways=gateways, planes=planes)
+            if len(others) * sending_planes <= _MOST_EARLY_LANES:
+                routes.early_nodes, routes.early_planes = sorted(others), sending_planes
+            self._routing = Routing(context, routes)
+        if near := others - self._far:
+            self._direct = DirectSockets(context, dict(self._mailboxes), self._node_of, near)
+
+    def _make_mailboxes(self, ring_bytes: int, planes: int, sending_planes: int) -> None:
+        context, ranks = self._context, len(self._node_of)
+        own_spin_s = _SPIN_ACROSS_SITES_S if self._far else _SPIN_ON_OWN_CORE_S
         self._file = NodeFile.create(
             context.run_dir,
             context.launch.incarnation.epoch,
@@ -110,28 +150,18 @@ class Fabric:
             planes=planes,
         )
         self._mailboxes = self._file.mailboxes
-        # Each plane that sends has lanes to dial, and gains nothing without a core for each of its halves.
-        sending_planes = max(1, min(planes, len(os.sched_getaffinity(0)) // 2))
         for index, rank in enumerate(self._local):
             self._mailboxes[rank].plane = index % sending_planes
-        (context.run_dir / environment.TOPOLOGY_NAME).write_text(environment.TOPOLOGY)
         if context.launch.spec.before or context.launch.spec.after:
             (alone := context.run_dir / "alone").mkdir()
             NodeFile.create(alone, 0, 1, [0], _MIN_RING_BYTES, _limits(1), own_cores=False, spin_s=0)
-        (context.run_dir / _ADDRESSES).write_bytes(b"".join(map(_address_entry, self._hosts_by_rank())))
-        self._listen_for_reports()
-        others = set(range(len(context.launch.nodes))) - {context.node}
-        if others:
-            sites = (context.home.deployment.sites[node.endpoint.site] for node in context.launch.nodes)
-            gateways = max(1, *(len(site.gateways) for site in sites))
-            routes = Routes(node_of=self._node_of, far=sorted(self._far), gateways=gateways, planes=planes)
-            self._routing = Routing(context, routes)
-        if near := others - self._far:
-            self._direct = DirectSockets(context, dict(self._mailboxes), self._node_of, near)
-        await in_flight.restore(receivers, context.reader, context.run_dir, self._file)
-        self._spawned = {each.rank: each.spawned for each in receivers if each.spawned}
-        if guests:
-            self._file.share_cores(_SPIN_ON_SHARED_CORE_S)
+
+    def _prepare_collectives(self, free_bytes: int) -> None:
+        launch, run_dir = self._context.launch, self._context.run_dir
+        sites = [node.endpoint.site for node in launch.nodes]
+        placement.write(run_dir, launch.incarnation.epoch, self._node_of, sites, placement.TUNING)
+        if len(self._local) > 1 and parcel_rings.file_bytes(len(self._local)) <= free_bytes // _PARCELS_SHARE:
+            self._parcels = parcel_rings.ParcelRings(run_dir, self._local, self._file.salt)
 
     def _hosts_by_rank(self) -> list[str]:
         addresses = [node.endpoint.address for node in self._context.launch.nodes]
@@ -156,6 +186,8 @@ class Fabric:
                 match self._reports.recv(64).split():
                     case [rank, b"abort", code] if not self.aborted.done():
                         self.aborted.set_result((int(rank), int(code)))
+                    case [b"talks"] if self._direct:
+                        self._direct.look_now()
                     case [rank, b"lost", peer]:
                         self._context.break_off(f"the connection between ranks {int(rank)} and {int(peer)} has broken")
 
@@ -236,13 +268,14 @@ class Fabric:
     async def freeze(self) -> Frozen:
         held = await self._routing.held(list(self._mailboxes)) if self._routing else {}
         spilled = self._direct.freeze() if self._direct else {}
+        parcels = self._parcels.unread() if self._parcels else {}
         records = {}
         for rank, mailbox in self._mailboxes.items():
             # Oldest first: a stream goes from the saved file to a ring, and from the router's ring to a socket.
             saved = in_flight.saved_path(self._context.run_dir, rank)
             pieces = [saved.read_bytes() if saved.exists() else b"", held.get(rank, b""), spilled.get(rank, b"")]
             pieces += (pack_record(*record) for ring in mailbox.from_node for record in ring.records(consume=False))
-            records[rank] = b"".join(pieces)
+            records[rank] = b"".join([*pieces, parcels.get(rank, b"")])
         phases = {rank: mailbox.phase for rank, mailbox in self._mailboxes.items()}
         return in_flight.InFlight(records, phases, dict(self._spawned))
 

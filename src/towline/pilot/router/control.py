@@ -17,6 +17,8 @@ class Routes(Record):
     far: list[int]  # the nodes at other sites
     gateways: int
     planes: int  # the same on every node
+    early_nodes: list[int] = []  # to which each of the first `early_planes` dials a lane at once
+    early_planes: int = 0
 
 
 class NewLane(Message):

@@ -65,44 +65,45 @@ def _round_up(size: int, unit: int) -> int:
     return -(-size // unit) * unit
 
 
-def pack_record(peer: int, data: bytes | memoryview) -> bytes:
-    """For the files of records that a rank replays."""
-    return b"".join((_RECORD.pack(0, peer, len(data)), data, bytes(-(_RECORD.size + len(data)) % _ALIGNMENT)))
+def pack_record(peer: int, data: bytes | memoryview, kind: int = 0) -> bytes:
+    """For the files of records that a rank replays. `kind` takes the place of the stamp."""
+    return b"".join((_RECORD.pack(kind, peer, len(data)), data, bytes(-(_RECORD.size + len(data)) % _ALIGNMENT)))
 
 
 class Ring:
     """Python is either its only writer or its only reader."""
 
-    def __init__(self, data: memoryview, counters: memoryview, salt: int) -> None:
+    def __init__(self, data: memoryview, consumed: memoryview, salt: int) -> None:
+        """`consumed` begins with the word that counts the bytes read."""
         self._data = data
         self._stamps = data.cast("Q")
-        self._counters = counters
+        self._consumed = consumed
         self._salt = salt
         self._size = len(data)
         self._written = 0
 
     @property
     def has_records(self) -> bool:
-        position = self._counters[_CONSUMED]
+        position = self._consumed[0]
         return self._stamps[position % self._size >> 3] == position ^ self._salt
 
     def records(self, *, consume: bool) -> Iterator[tuple[int, memoryview]]:
         """At most one lap. When consuming, a record's bytes are valid only until the next is asked for."""
-        position = self._counters[_CONSUMED]
+        position = self._consumed[0]
         end = position + self._size
         while position < end and self._stamps[(at := position % self._size) >> 3] == position ^ self._salt:
             peer, length = _PEER_AND_LENGTH.unpack_from(self._data, at + 8)
             yield peer, self._data[at + 16 : at + 16 + length]
             position += (length + 16 + _ALIGNMENT - 1) & -_ALIGNMENT
             if consume:
-                self._counters[_CONSUMED] = position
+                self._consumed[0] = position
 
     def write(self, peer: int, data: memoryview) -> int:
         """Writes as much as there is room for, and returns how much that was."""
         done = 0
         while done < len(data):
             at = self._written % self._size
-            room = min(self._size - at, self._counters[_CONSUMED] + self._size - self._written)
+            room = min(self._size - at, self._consumed[0] + self._size - self._written)
             if not room:
                 break
             length = min(len(data) - done, room - 16)
@@ -121,7 +122,7 @@ class Mailbox:
         self.to_router, *inboxes = (
             Ring(
                 memory[rings_at + index * ring_bytes :][:ring_bytes],
-                self._words[_FIRST_RING + index * _RING_WORDS :],
+                self._words[_FIRST_RING + index * _RING_WORDS + _CONSUMED :],
                 salt,
             )
             for index in range(RINGS)
@@ -172,7 +173,7 @@ class Mailbox:
         """By receiver."""
         return self._words[_PEERS : _PEERS + 2 * self._ranks : 2].tolist()
 
-    def routed_pieces(self) -> list[int]:
+    def routed_records(self) -> list[int]:
         """How many records have passed through the router, in either direction, by peer."""
         return self._words[_PEERS + 1 : _PEERS + 2 * self._ranks : 2].tolist()
 
@@ -188,6 +189,7 @@ class NodeFile:
     def __init__(self, run_dir: Path) -> None:
         memory = _map(run_dir / NAME)
         salt, _, ranks, ring_bytes, first_at, mailbox_bytes, rings_at, *_ = _HEADER.unpack_from(memory)
+        self.salt: int = salt
         self._words = memory[:first_at].cast("q")
         self.mailboxes = {
             rank: Mailbox(memory[first_at + index * mailbox_bytes :], ranks, rings_at, ring_bytes, salt)

@@ -35,6 +35,8 @@ class Outbound(Loop[control.ToOutbound]):
         self._busy: set[int] = set()  # nodes to which packets were pending at the last tick, or have been sent since
         self._settling: int | None = None
         self._unreachable: list[int] = []
+        for node in routes.early_nodes if plane < routes.early_planes else ():
+            self._widen(node, 1)
 
     def run(self) -> None:
         tick_at_s = 0.0

@@ -1,0 +1,68 @@
+/* A plan is one rank's part in one collective call: a list of sends, receives, copies and folds. Making one needs neither
+ * MPI nor the transport. Any layout gives a correct plan and the same result, provided that all ranks use the same one. */
+#ifndef TOWLINE_FABRIC_PLAN_H
+#define TOWLINE_FABRIC_PLAN_H
+#include "fabric/transport/placement.h"
+
+/* Where a communicator's ranks are. A node or a site is named by its lowest rank. */
+struct layout {
+    int ranks, me;
+    int *node, *site; /* by rank */
+    const struct tuning *tuning;
+};
+
+enum collective {
+    ALLREDUCE, /* a barrier is one of no bytes */
+    REDUCE,
+    BROADCAST,
+    ALLGATHER,
+    ALLTOALL,
+    GATHER,
+    SCATTER,
+    PAIRWISE, /* only the two ends of each block know its size, as in MPI_Alltoallv, MPI_Gatherv and MPI_Scatterv */
+};
+
+/* The order of a reduction's operands. Both trees join neighbours first, and are those of MPICH 5.0. PAIRED first joins
+ * ranks 2i and 2i + 1, for as many i as leave a power of two. BINOMIAL counts from the root. */
+enum tree { PAIRED, BINOMIAL };
+
+struct block { long at, bytes; };
+
+struct call {
+    enum collective collective;
+    int root;
+    enum tree tree;
+    int extent; /* of an element. 1 unless it is a reduction */
+    long count; /* of the elements in one rank's block */
+    /* By rank, where blocks differ: both for PAIRWISE, and `receives` for an ALLGATHER. Otherwise null. */
+    const struct block *sends, *receives;
+};
+
+enum base { INPUT, OUTPUT, SCRATCH, BASES };
+struct spot { enum base base; size_t at; };
+
+/* An operand has a floating-point mode, one byte of the scratch memory. Each fold runs in the lower of its operands'
+ * modes, which its result then has. So it does not matter which rank folds, even if the ranks' own modes differ. */
+enum { OWN_MODE_AT = 0, NO_MODE = -1 };
+
+struct step {
+    enum { SEND, RECEIVE, WAIT, COPY, FOLD } verb; /* WAIT is for all that has begun. FOLD: to = from OP to */
+    int rank;
+    int ordinal; /* how many messages the two have had before in this call, in this direction */
+    struct spot from, to;
+    size_t bytes;
+    long from_mode_at, to_mode_at; /* a SEND carries the first beside its bytes, and a RECEIVE stores it in the second */
+};
+
+struct plan {
+    struct step *steps;
+    int count, room;
+    size_t scratch_bytes;
+    bool is_large; /* no message can come before its room is free, so all receives may be posted at the start */
+};
+
+/* Both use the pool. */
+struct plan plan_for(const struct layout *layout, const struct call *call);
+void plan_free(struct plan *plan);
+
+#endif

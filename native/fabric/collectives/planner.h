@@ -1,0 +1,75 @@
+/* What the makers of plans share.
+ *
+ * Ranks form nested groups, one partition at each level: single ranks, nodes, sites, and all. Data goes up through the
+ * levels and comes down again. At each level, some ranks of a group own it. A small vector has one owner, the group's
+ * leader, and a large one is sliced among many. At the top the subgroups' owners may swap what they have, so that data
+ * crosses between sites only once. */
+#ifndef TOWLINE_FABRIC_PLANNER_H
+#define TOWLINE_FABRIC_PLANNER_H
+#include "plan.h"
+
+#define EACH(rank) for (int rank = 0; rank < p->ranks; rank++)
+
+enum { MAX_LEVELS = 40 };
+struct range { long low, high; }; /* of elements */
+
+struct level {
+    int *group;         /* by rank: the lowest rank of its group */
+    struct range *owns; /* by rank */
+    bool swaps;         /* the subgroups' owners keep their ranges, and nothing comes down */
+};
+
+struct planner {
+    struct plan plan;
+    const struct call *call;
+    const struct tuning *tuning;
+    int ranks, me;
+    const int *node, *site;
+    bool spans_nodes, spans_sites;
+    struct level levels[MAX_LEVELS];
+    int top;
+    struct spot output; /* in a reduce, only the root has one of its own */
+    struct temporary *temporaries;
+};
+
+static inline struct spot after(struct spot spot, size_t bytes) { return (struct spot){spot.base, spot.at + bytes}; }
+static inline long length_of(struct range range) { return MAX(range.high - range.low, 0); }
+static inline size_t bytes_of(const struct planner *p, long elements) { return elements * p->call->extent; }
+
+/* plan.c */
+/* Zeros, which last until the plan is made. */
+void *temporary(struct planner *p, size_t count, size_t each);
+struct spot scratch(struct planner *p, size_t bytes);
+/* What these three return is valid until the next step is added. */
+struct step *add_step(struct planner *p, int verb, int rank, struct spot from, struct spot to, size_t bytes);
+struct step *send_to(struct planner *p, int rank, struct spot from, size_t bytes);
+struct step *receive_from(struct planner *p, int rank, struct spot to, size_t bytes);
+void copy(struct planner *p, struct spot from, struct spot to, size_t bytes);
+void wait_for_all(struct planner *p);
+
+/* levels.c */
+void make_levels(struct planner *p);
+void choose_owners(struct planner *p);
+/* Writes the ranks of `rank`'s group in order, and returns how many there are. */
+int members_of(const struct planner *p, const int *group, int rank, int *members);
+int index_in(const int *group, int rank);
+int leader_of(const struct planner *p, int level, int rank);
+/* What `from` sends to `to` on the way up to a level. On the way down, the same range goes back. */
+struct range passes(const struct planner *p, int level, int from, int to);
+/* The leaders below a level swap whole blocks. `sizes` and `spots` are by leader. */
+void swap_blocks(struct planner *p, int level, const size_t *sizes, const struct spot *spots);
+/* Brings the output from the owners at the top to the ranks that need it. */
+void come_down(struct planner *p);
+void plan_broadcast(struct planner *p);
+
+/* reductions.c */
+void plan_reduction(struct planner *p);
+
+/* exchanges.c */
+void plan_allgather(struct planner *p);
+void plan_alltoall(struct planner *p);
+void plan_gather(struct planner *p);
+void plan_scatter(struct planner *p);
+void plan_pairwise(struct planner *p);
+
+#endif

@@ -1,0 +1,188 @@
+/* Steps through a plan. */
+#include "communicators.h"
+#include <string.h>
+#include <xmmintrin.h>
+
+enum { NUMBER_BITS = 24, ORDINAL_BITS = 20 }; /* of a parcel's tag, below the communicator's context */
+
+/* What each parcel carries beside its bytes. */
+union note {
+    struct {
+        uint8_t operand_mode, sender_mode;
+        bool modes_differ;
+        int32_t generation;
+    };
+    uint64_t word;
+};
+
+/* Floating-point modes: flushing to zero and rounding in the SSE unit, and precision and rounding in the x87 unit. */
+
+enum { SSE_FLUSH_AND_ROUNDING = 0xe000, SSE_ZERO_OPERANDS = 0x40, X87_MODES = 0xf00 };
+
+static uint16_t x87_control(void) {
+    uint16_t control;
+    __asm__ volatile("fnstcw %0" : "=m"(control));
+    return control;
+}
+
+static uint8_t current_mode(void) {
+    unsigned sse = _mm_getcsr();
+    return (sse & SSE_FLUSH_AND_ROUNDING) >> 8 | (sse & SSE_ZERO_OPERANDS) >> 2 | (x87_control() & X87_MODES) >> 8;
+}
+
+static void set_mode(unsigned mode) {
+    unsigned others = _mm_getcsr() & ~(SSE_FLUSH_AND_ROUNDING | SSE_ZERO_OPERANDS);
+    _mm_setcsr(others | (mode << 8 & SSE_FLUSH_AND_ROUNDING) | (mode << 2 & SSE_ZERO_OPERANDS));
+    uint16_t control = (x87_control() & ~X87_MODES) | (mode << 8 & X87_MODES);
+    __asm__ volatile("fldcw %0" : : "m"(control));
+}
+
+/* Steps */
+
+static char *address_of(const struct run *run, struct spot spot) {
+    return (spot.base == SCRATCH ? run->scratch : spot.base == INPUT ? (char *)run->input : run->output) + spot.at;
+}
+
+static struct parcel parcel_of(const struct run *run, int at) {
+    const struct step *step = &run->plan->plan.steps[at];
+    uint64_t call = (uint64_t)run->communicator->context << NUMBER_BITS | run->number % (1 << NUMBER_BITS);
+    return (struct parcel){run->communicator->peers[step->rank], call << ORDINAL_BITS | step->ordinal,
+                           address_of(run, step->to), step->bytes, &run->receipts[at]};
+}
+
+static void send_step(struct run *run, const struct step *step) {
+    union note note = {.word = 0};
+    note.operand_mode = step->from_mode_at == NO_MODE ? 0 : run->scratch[step->from_mode_at];
+    note.sender_mode = run->mode;
+    note.modes_differ = run->modes_differ;
+    note.generation = run->heard_generation;
+    struct parcel parcel = parcel_of(run, run->next_step);
+    parcel_send(&parcel, note.word);
+}
+
+static void take_note(struct run *run, const struct step *step, const struct receipt *receipt) {
+    union note note = {.word = receipt->note};
+    if (step->to_mode_at != NO_MODE) run->scratch[step->to_mode_at] = note.operand_mode;
+    run->modes_differ |= note.modes_differ || note.sender_mode != run->mode;
+    run->heard_generation = MAX(run->heard_generation, note.generation);
+    run->too_long |= receipt->size > step->bytes;
+    run->too_short |= receipt->size < step->bytes;
+}
+
+/* `thread_mode` is the one that the thread has now. */
+static void fold_step(struct run *run, const struct step *step, uint8_t *thread_mode) {
+    uint8_t *modes = (uint8_t *)run->scratch;
+    uint8_t mode = modes[step->to_mode_at] = MIN(modes[step->from_mode_at], modes[step->to_mode_at]);
+    if (mode != *thread_mode) set_mode(mode);
+    *thread_mode = mode;
+    long count = step->bytes == (size_t)run->call.extent ? 1 : step->bytes / run->call.extent;
+    run->fold(address_of(run, step->from), address_of(run, step->to), count, run->type, run->op);
+}
+
+/* Looks at each message that has begun since the last WAIT. True if all have ended. */
+static bool all_have_ended(struct run *run) {
+    const struct step *steps = run->plan->plan.steps;
+    const int *peers = run->communicator->peers;
+    bool all = true;
+    run->awaited = NO_PEER;
+    for (int at = run->first_awaited; at < run->next_step; at++)
+        if (steps[at].verb == RECEIVE && run->receipts[at].state == NOT_POSTED) parcel_prefetch(peers[steps[at].rank]);
+    for (int at = run->first_awaited; at < run->next_step; at++) {
+        struct receipt *receipt = &run->receipts[at];
+        if (steps[at].verb == RECEIVE && receipt->state < ENDED_UNSEEN) {
+            struct parcel parcel = parcel_of(run, at);
+            parcel_look(&parcel);
+        }
+        if (steps[at].verb == RECEIVE && receipt->state == ENDED_UNSEEN) {
+            take_note(run, &steps[at], receipt);
+            receipt->state = ENDED_SEEN;
+        }
+        if ((steps[at].verb == SEND || steps[at].verb == RECEIVE) && receipt->state < ENDED_UNSEEN) {
+            int peer = peers[steps[at].rank];
+            if (is_remote(peer)) run->awaited = run->awaited == NO_PEER || run->awaited == peer ? peer : ANY_PEER;
+            all = false;
+        }
+        if (all) run->first_awaited = at + 1;
+    }
+    return all;
+}
+
+/* A small message is simply looked for. A large one that came before its receive would be copied twice. */
+static void post_if_large(struct run *run, int at) {
+    const struct step *step = &run->plan->plan.steps[at];
+    if (step->verb != RECEIVE || step->bytes <= SMALL_PARCEL_BYTES || run->receipts[at].state != NOT_POSTED) return;
+    struct parcel parcel = parcel_of(run, at);
+    parcel_receive(&parcel);
+}
+
+static bool take_steps(struct run *run) {
+    const struct plan *plan = &run->plan->plan;
+    uint8_t program_mode = current_mode(), thread_mode = program_mode;
+    for (; run->next_step < plan->count; run->next_step++) {
+        const struct step *step = &plan->steps[run->next_step];
+        if (step->verb == WAIT && !all_have_ended(run)) break;
+        if (step->verb == SEND) send_step(run, step);
+        if (step->verb == RECEIVE) post_if_large(run, run->next_step);
+        if (step->verb == FOLD) fold_step(run, step, &thread_mode);
+        if (step->verb != COPY) continue;
+        char *from = address_of(run, step->from), *to = address_of(run, step->to);
+        if (from != to) memmove(to, from, step->bytes);
+    }
+    if (thread_mode != program_mode) set_mode(program_mode);
+    return run->next_step == plan->count;
+}
+
+/* A call's life */
+
+static bool all_hear_all(const struct call *call) {
+    return call->collective == ALLREDUCE || call->collective == ALLGATHER || call->collective == ALLTOALL;
+}
+
+static bool all_hear_root(const struct call *call) { return call->collective == BROADCAST || call->collective == SCATTER; }
+
+static size_t memory_bytes(const struct plan *plan) { return plan->scratch_bytes + plan->count * sizeof(struct receipt); }
+
+void run_begin(struct run *run) {
+    struct communicator *c = run->communicator;
+    run->number = c->calls_begun++;
+    run->mode = current_mode();
+    run->awaited = ANY_PEER;
+    bool is_heard = all_hear_all(&run->call) || (all_hear_root(&run->call) && run->call.root == c->layout.me);
+    run->heard_generation = is_heard ? newest_generation() : 0;
+    c->unfinished_calls++;
+}
+
+/* False if earlier calls may yet change the layout that this one must use. */
+static bool start_steps(struct run *run) {
+    struct communicator *c = run->communicator;
+    __typeof__(&c->recent[0]) recent = &c->recent[run->number % MOST_OVERLAPPING];
+    if (run->number != c->calls_planned || recent->is_running) return false;
+    c->agreed_generation = MAX(c->agreed_generation, recent->heard);
+    c->calls_planned++;
+    recent->is_running = true;
+    run->plan = plan_acquire(c, &run->call);
+    const struct plan *plan = &run->plan->plan;
+    run->scratch = pool_alloc(memory_bytes(plan));
+    run->scratch[OWN_MODE_AT] = run->mode;
+    run->receipts = memset(run->scratch + plan->scratch_bytes, 0, plan->count * sizeof(struct receipt));
+    for (int at = 0; plan->is_large && at < plan->count; at++) post_if_large(run, at);
+    note_send();
+    return true;
+}
+
+static void finish(struct run *run) {
+    struct communicator *c = run->communicator;
+    c->recent[run->number % MOST_OVERLAPPING] = (__typeof__(*c->recent)){false, run->heard_generation};
+    if (run->blocks) c->agreed_generation = MAX(c->agreed_generation, run->heard_generation);
+    if (run->blocks && all_hear_all(&run->call)) c->modes_differ |= run->modes_differ;
+    c->unfinished_calls--;
+    pool_free(run->scratch, memory_bytes(&run->plan->plan));
+    plan_release(c, run->plan);
+}
+
+bool run_advance(struct run *run) {
+    if (!run->plan && !start_steps(run)) return false;
+    if (!take_steps(run)) return false;
+    finish(run);
+    return true;
+}

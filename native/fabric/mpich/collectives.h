@@ -1,0 +1,73 @@
+/* What the wrappers of MPICH's collectives need: its datatypes, its operations, and its way of making progress. */
+#ifndef TOWLINE_FABRIC_MPICH_COLLECTIVES_H
+#define TOWLINE_FABRIC_MPICH_COLLECTIVES_H
+#include "fabric/collectives/run.h"
+#include "mpich.h"
+
+enum { LEFT_TO_MPICH = -1 };
+
+/* datatypes.c */
+
+/* A buffer as a call's arguments give it. */
+struct data {
+    char *start;
+    int type;
+    long count;                   /* of each block, unless it `is_varied` */
+    const void *counts, *offsets; /* by rank */
+    bool is_varied, has_wide_counts;
+};
+
+/* The same as blocks of plain bytes: in the program's memory if its type has no holes, and otherwise in a packed copy. */
+struct buffer {
+    struct data data;
+    int blocks;
+    long type_bytes, type_extent, block_bytes, total_bytes;
+    bool is_dense, is_staged, owns_type;
+    char *bytes;
+    struct block *varied; /* by rank, once it is staged */
+};
+
+static inline bool is_builtin_type(int type) { return (unsigned)type >> 24 == 0x4c; }
+static inline int builtin_size(int type) { return type >> 8 & 0xff; }
+
+/* From malloc, so not between fabric_enter and fabric_leave. */
+void *allocate(size_t bytes);
+/* False if the arguments are wrong. It allocates nothing. */
+bool buffer_describe(struct buffer *buffer, struct data data, int blocks);
+/* Sets `bytes`. With `always` they are a copy, even of a type without holes. */
+void buffer_stage(struct buffer *buffer, bool always);
+/* `at` counts from `bytes`, and is valid once the buffer is staged. */
+struct block buffer_block(const struct buffer *buffer, int index);
+/* These do nothing unless the bytes are a copy. */
+void buffer_pack(struct buffer *buffer, int index, int comm);
+void buffer_pack_all(struct buffer *buffer, int comm);
+void buffer_unpack_all(struct buffer *buffer);
+/* Keeps what unpacking needs, since the program may free its type once a call that does not block has returned. */
+void buffer_outlive_call(struct buffer *buffer);
+void buffer_free(struct buffer *buffer);
+
+/* Null unless both are predefined, and go together. */
+fold_function *fold_for(int type, int op);
+
+/* requests.c */
+
+struct pending {
+    struct run run;
+    struct buffer in, out;
+    struct block *sparse_blocks;
+    bool unpacks;      /* `out`, at the end */
+    bool sizes_differ; /* between this rank's own arguments */
+    int comm, *request_out, request, error;
+};
+
+enum { ALL_RANKS = -1 };
+/* Whether MPICH reduces that type with that operation. It raises no error. */
+bool mpich_accepts(int type, int op);
+/* False if the communicator's collectives are left to MPICH. */
+bool pending_begin(struct pending *pending, int comm, int *request);
+/* A block for each rank, which lasts as long as the call: all of the buffer's, or its one block for that rank alone. */
+const struct block *pending_blocks(struct pending *pending, const struct buffer *buffer, int rank);
+/* Returns an MPI error code: when the call has ended, or if it has a request, when it has begun. */
+int pending_carry_out(struct pending *pending);
+
+#endif

@@ -1,0 +1,38 @@
+"""The file `fabric.placement`: where each rank is, and the choices that its collectives and sockets follow.
+
+Mirrors native/fabric/transport/placement.h. A rank keeps each incarnation's file, and a communicator's ranks change to
+a newer one together. So the figures here may change between releases, and no result depends on them.
+"""
+
+import struct
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+NAME = "fabric.placement"
+EARLY_RECORDS = 3  # after so many through the routers, a pair gets a socket if its ranks have few
+
+
+class Tuning(NamedTuple):
+    """As `struct tuning`, which explains them. journal/collectives.md has the timings behind them."""
+
+    node_fan: int = 8
+    site_fan: int = 8
+    large_node_fan: int = 4
+    node_swappers: int = 4
+    slice_bytes: int = 8 << 10
+    large_allgather_bytes: int = 64 << 10
+    bundled_block_bytes: int = 16 << 10
+    light_spin_ns: int = 100_000_000
+    light_bytes: int = 64 << 10
+    records_before_socket: int = EARLY_RECORDS
+
+
+TUNING = Tuning()
+
+
+def write(run_dir: Path, epoch: int, node_of: Sequence[int], sites: Sequence[str], tuning: Tuning) -> None:
+    """`sites` is by node."""
+    site_of = [sites.index(site) for site in sites]
+    header = struct.pack("<12Q", epoch, len(sites), *tuning)
+    (run_dir / NAME).write_bytes(header + b"".join(struct.pack("<ii", node, site_of[node]) for node in node_of))

@@ -1,0 +1,158 @@
+/* Runs every rank's plan in one process, with a fold that neither commutes nor associates. Build it with the planner.
+ *   plans TRIALS   random calls on random layouts
+ *   plans          prints how many messages pass between nodes in an allreduce of 512 ranks on 8 */
+#include "fabric/collectives/plan.h"
+#include <assert.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+enum { MOST = 512 };
+struct message { struct message *next; size_t size; int ordinal, crossings; uint8_t mode; char bytes[]; };
+struct value { uint64_t word; uint8_t mode; };
+static struct message *queues[MOST][MOST];
+static int node[MOST], site[MOST];
+static struct rank { struct plan plan; char *bases[BASES]; int at, received, crossings; } ranks[MOST];
+static struct tally { long between_nodes, site_bytes; int crossings; } tally;
+static struct tuning tuning = {8, 8, 4, 4, 8 << 10, 64 << 10, 16 << 10};
+
+void *pool_alloc(size_t size) { return malloc(size); }
+void pool_free(void *block, size_t size) { free(block); }
+
+static uint64_t word(int rank, long i) { return (rank * 0x9e3779b97f4a7c15 >> 7) + (i + 77) * 0xbf58476d1ce4e5b9; }
+static uint8_t mode_of(int rank) { return word(rank, 0) % 251; }
+
+static struct value fold(struct value from, struct value to) {
+    uint8_t mode = MIN(from.mode, to.mode);
+    return (struct value){(from.word * 0x9e3779b97f4a7c15 >> 7) + (to.word * 31 ^ to.word >> 29) + mode, mode};
+}
+
+/* As MPICH's loops have it, on its first rank. */
+static uint64_t wanted_sum(const struct call *call, int size, long i) {
+    struct value values[MOST];
+    int count = 0, pairs = call->tree == PAIRED ? size - (1 << (31 - __builtin_clz(size))) : 0;
+    for (int at = 0; at < size; at++, count++) {
+        int rank = call->tree == PAIRED ? at : (at + call->root) % size;
+        values[count] = (struct value){word(rank, i), mode_of(rank)};
+        if (at < 2 * pairs) at++, values[count] = fold(values[count], (struct value){word(at, i), mode_of(at)});
+    }
+    for (int mask = 1; mask < count; mask *= 2)
+        for (int at = 0; at + mask < count; at += 2 * mask) values[at] = fold(values[at + mask], values[at]);
+    return values->word;
+}
+
+static void send_step(int me, const struct step *step) {
+    struct rank *r = &ranks[me];
+    struct message **end = &queues[me][step->rank], *message = malloc(sizeof *message + step->bytes);
+    bool far = site[me] != site[step->rank];
+    *message = (struct message){NULL, step->bytes, step->ordinal, r->crossings + far};
+    if (step->from_mode_at != NO_MODE) message->mode = r->bases[SCRATCH][step->from_mode_at];
+    memcpy(message->bytes, r->bases[step->from.base] + step->from.at, step->bytes);
+    while (*end) end = &(*end)->next;
+    *end = message;
+    tally.between_nodes += node[me] != node[step->rank], tally.site_bytes += far * step->bytes;
+}
+
+static bool receive_step(int me, const struct step *step) {
+    struct rank *r = &ranks[me];
+    struct message *message = queues[step->rank][me];
+    if (!message) return false;
+    assert(message->size == step->bytes && message->ordinal == step->ordinal);
+    memcpy(r->bases[step->to.base] + step->to.at, message->bytes, message->size);
+    if (step->to_mode_at != NO_MODE) r->bases[SCRATCH][step->to_mode_at] = message->mode;
+    r->crossings = MAX(r->crossings, message->crossings);
+    queues[step->rank][me] = message->next, free(message);
+    return true;
+}
+
+static bool advance(int me) {
+    struct rank *r = &ranks[me];
+    int began = r->at;
+    for (; r->at < r->plan.count; r->at++) {
+        struct step *step = &r->plan.steps[r->at];
+        uint64_t *from = (void *)(r->bases[step->from.base] + step->from.at), *to = (void *)(r->bases[step->to.base] + step->to.at);
+        uint8_t *modes = (void *)r->bases[SCRATCH];
+        assert(step->to.base != INPUT || step->verb == SEND);
+        if (step->verb == COPY) memmove(to, from, step->bytes);
+        if (step->verb == SEND) send_step(me, step);
+        for (size_t i = 0; step->verb == FOLD && i < step->bytes / 8; i++)
+            to[i] = fold((struct value){from[i], modes[step->from_mode_at]}, (struct value){to[i], modes[step->to_mode_at]}).word;
+        if (step->verb == FOLD) modes[step->to_mode_at] = MIN(modes[step->to_mode_at], modes[step->from_mode_at]);
+        for (; step->verb == WAIT && r->received < r->at; r->received++)
+            if (r->plan.steps[r->received].verb == RECEIVE && !receive_step(me, &r->plan.steps[r->received])) return r->at > began;
+    }
+    return r->at > began;
+}
+
+static uint64_t wanted_word(const struct call *call, int me, long count, long i, const uint64_t *sums) {
+    uint64_t untouched = word(me, i);
+    bool is_root = me == call->root;
+    if (call->receives && i % count * 8 >= call->receives[i / count].bytes) return untouched;
+    if (call->collective == ALLGATHER || (call->collective == GATHER && is_root)) return word(i / count, i % count);
+    if (call->collective == ALLTOALL) return word(i / count, me * count + i % count);
+    if (call->collective == SCATTER && i < count) return word(call->root, me * count + i);
+    if (call->collective == BROADCAST) return word(call->root, i);
+    return call->collective == ALLREDUCE || (call->collective == REDUCE && is_root) ? sums[i] : untouched;
+}
+
+static void run(int size, struct call call) {
+    long count = call.count * call.extent / 8, words = count * (call.collective >= ALLGATHER ? size : 1);
+    tally = (struct tally){0};
+    for (int me = 0; me < size; me++) {
+        struct plan plan = plan_for(&(struct layout){size, me, node, site, &tuning}, &call);
+        ranks[me] = (struct rank){plan, {malloc(8 * words), malloc(8 * words), calloc(plan.scratch_bytes, 1)}};
+        ranks[me].bases[SCRATCH][OWN_MODE_AT] = mode_of(me);
+        for (long i = 0; i < words; i++) ((uint64_t *)ranks[me].bases[INPUT])[i] = word(me, i);
+        memcpy(ranks[me].bases[OUTPUT], ranks[me].bases[INPUT], 8 * words);
+    }
+    for (bool moved = true; moved;) {
+        moved = false;
+        for (int me = 0; me < size; me++) moved |= advance(me);
+    }
+    uint64_t *sums = malloc(8 * count);
+    for (long i = 0; call.collective <= REDUCE && i < count; i++) sums[i] = wanted_sum(&call, size, i);
+    for (int me = 0; me < size; me++) {
+        assert(ranks[me].at == ranks[me].plan.count);
+        for (int to = 0; to < size; to++) assert(!queues[me][to]);
+        for (long i = 0; i < words; i++) assert(((uint64_t *)ranks[me].bases[OUTPUT])[i] == wanted_word(&call, me, count, i, sums));
+        tally.crossings = MAX(tally.crossings, ranks[me].crossings);
+        for (int base = 0; base < BASES; base++) free(ranks[me].bases[base]);
+        plan_free(&ranks[me].plan);
+    }
+    free(sums);
+}
+
+/* Returns the number of sites. */
+static int place_at_random(int size) {
+    int nodes = 1 + rand() % 12, sites = 1 + rand() % 3, scattered = rand() % 2, numbers[MOST], sites_used = 0;
+    for (int rank = 0, number = 0; rank < size; rank++) {
+        numbers[rank] = number = scattered ? rand() % nodes : number + (rand() % size < nodes);
+        for (node[rank] = 0; numbers[node[rank]] != number;) node[rank]++;
+        for (site[rank] = 0; numbers[site[rank]] * 7 % sites != number * 7 % sites;) site[rank]++;
+        sites_used += site[rank] == rank;
+    }
+    return sites_used;
+}
+
+static void try_at_random(int size) {
+    int sites = place_at_random(size), collective = rand() % PAIRWISE;
+    tuning = (struct tuning){2 + rand() % 8, 2 + rand() % 8, 2 << rand() % 5, rand() % 6, 64 << rand() % 6, 128 << rand() % 6, 8 << rand() % 8};
+    long count = 1 + rand() % (1 << rand() % (collective < ALLGATHER ? 12 : 6));
+    bool has_root = collective != ALLREDUCE && collective != ALLGATHER && collective != ALLTOALL;
+    struct call call = {collective, has_root ? rand() % size : 0, collective == REDUCE && rand() % 2 ? BINOMIAL : PAIRED, 8, count};
+    if (collective > REDUCE) call.extent = 1, call.count = 8 * count;
+    struct block blocks[MOST];
+    for (int rank = 0; rank < size; rank++) blocks[rank] = (struct block){rank * call.count, 8 * (rand() % (count + 1))};
+    if (collective == ALLGATHER && rand() % 2) call.receives = blocks;
+    run(size, call);
+    assert(tally.crossings <= 1);
+    assert(collective != BROADCAST || tally.site_bytes == call.count * (sites - 1));
+}
+
+int main(int argc, char **argv) {
+    for (int trial = 0; argc > 1 && trial < atoi(argv[1]); trial++) try_at_random(2 + rand() % (trial % 50 ? 40 : 200));
+    if (argc > 1) return 0;
+    for (int rank = 0; rank < MOST; rank++) node[rank] = rank / 64 * 64;
+    run(MOST, (struct call){ALLREDUCE, .extent = 8, .count = 1});
+    printf("%ld\n", tally.between_nodes);
+}
