@@ -41,7 +41,7 @@ class Bench:
 
     def start_towline(self, *arguments, options=("--checkpoint-every", "1h")):
         env = self.lab.env if self.lab else {key: value for key, value in os.environ.items() if key != "TOWLINE_HOME"}
-        return self._start([BIN / "towline", "run", "-n", self.ranks, *options, "--", "./traffic", *arguments], env)
+        return self.start([BIN / "towline", "run", "-n", self.ranks, *options, "--", "./traffic", *arguments], env)
 
     def towline(self, *arguments):
         return result_of(self.start_towline(*arguments))
@@ -53,7 +53,7 @@ class Bench:
             launcher = self.lab.mpiexec(self.places) if self.lab else [BIN / "mpiexec", "-n", self.ranks]
             env = os.environ | stock_env(settings)
             try:
-                process = self._start([*launcher, self.inputs / "traffic", *arguments], env)
+                process = self.start([*launcher, self.inputs / "traffic", *arguments], env)
                 results[f"stock {name}"] = result_of(process, 90)
             except RuntimeError as error:
                 print(f"stock with {name}: {error}", file=sys.stderr)
@@ -62,7 +62,7 @@ class Bench:
     def start_gforker(self, *arguments):
         """Hydra deadlocks with hundreds of ranks on one host, so this is stock's best launcher for them."""
         command = [BIN / "mpiexec.gforker", "-n", self.ranks, self.inputs / "traffic", *arguments]
-        return self._start(command, os.environ | stock_env(SHARED_MEMORY["ofi"]))
+        return self.start(command, os.environ | stock_env(SHARED_MEMORY["ofi"]))
 
     def compare(self, case, arguments, figures, args):
         """Runs Towline and stock in turn."""
@@ -71,7 +71,7 @@ class Bench:
             for who, result in results.items():
                 yield case, who, {figure: result[figure] for figure in figures}
 
-    def _start(self, command, env):
+    def start(self, command, env):
         pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
         return subprocess.Popen(list(map(str, command)), cwd=self.inputs, env=env, text=True, **pipes)
 
