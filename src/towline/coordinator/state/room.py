@@ -29,6 +29,9 @@ from towline.protocol.transfers import Urgency
 from towline.scheduler import events
 from towline.scheduler.instructions import CutJob
 
+_REFUSAL_LEASES = 10  # a refused cut keeps its turn for longer than the scheduler waits to ask again
+_MEMORY_OF_SIZES = 0.9  # a guess that is too low fails a cut, so it falls slowly
+
 _Cut = tuple[JobId, int, int]  # with its epoch and number
 
 
@@ -45,6 +48,7 @@ class _Refusal:
     needs: dict[str, int]
     is_urgent: bool
     since_s: float
+    last_s: float
 
 
 def _shown(size_bytes: int) -> str:
@@ -57,7 +61,7 @@ class Room:
         self._sites = {site: _SiteRoom() for site in custody.storage}
         self._refused: dict[JobId, _Refusal] = {}
         self._tried: dict[JobId, tuple[_Cut, float]] = {}  # the last cut that was ordered although it seemed too large
-        self._changed_bytes: dict[JobId, int] = {}  # what the last cut that was seen had to write
+        self._changed_bytes: dict[JobId, int] = {}  # the most that its recent cuts have had to write
         self._told: set[JobId] = set()  # their stories say that they keep one checkpoint
 
     def admit(self, order: CutJob) -> bool:
@@ -73,7 +77,7 @@ class Room:
         short = [site for site, size in needs.items() if size > self._spare_bytes(site, job.id, is_urgent)]
         if short and not self._may_try(job, short, is_urgent):
             since_s = self._refused[job.id].since_s if job.id in self._refused else context.now_s
-            self._refused[job.id] = _Refusal(job.epoch, needs, is_urgent, since_s)
+            self._refused[job.id] = _Refusal(job.epoch, needs, is_urgent, since_s, context.now_s)
             context.tell(events.CutFailed(job=job.id, no_room=True, request=order.request))
             return False
         if short:
@@ -84,12 +88,15 @@ class Room:
         return True
 
     def _spare_bytes(self, site: str, job: JobId, is_urgent: bool) -> float:
-        """An urgent cut that has been refused gets the next room that comes free."""
+        """Room that comes free is owed to the cuts that have been refused: the urgent ones, and then in turn."""
         storage = self._custody.storage[site]
         if not storage.usage.servers_up or not storage.reachable or storage.usage.failing:
             return math.inf  # the write finds another site, or says what is wrong
-        others = (each for name, each in self._refused.items() if each.is_urgent and name != job and not is_urgent)
-        owed_bytes = sum(each.needs.get(site, 0) for each in others)
+        turn = not is_urgent, self._refused[job].since_s if job in self._refused else math.inf
+        ahead = (each for each in self._refused.values() if (not each.is_urgent, each.since_s) < turn)
+        # One that can never fit must not keep out those that can.
+        most_bytes = storage.usage.free_bytes if self._sites[site].is_exhausted else math.inf
+        owed_bytes = sum(need for each in ahead if (need := each.needs.get(site, 0)) <= most_bytes)
         return storage.usage.free_bytes - sum(self._sites[site].reserved.values()) - owed_bytes
 
     def _may_try(self, job: Job, short: list[str], is_urgent: bool) -> bool:
@@ -119,7 +126,8 @@ class Room:
         """Each site writes what its ranks have changed, and another that is to hold the cut may need all of it."""
         assert job.run
         size_bytes, ranks = self._size_bytes(job), job.run.sites
-        changed_bytes = self._changed_bytes.get(job.id, size_bytes) if job.run.stored_cut else size_bytes
+        builds_on_last = 0 < job.run.stored_cut == job.run.answered_cut
+        changed_bytes = self._changed_bytes.get(job.id, size_bytes) if builds_on_last else size_bytes
         shares = {site: changed_bytes * count // sum(ranks.values()) for site, count in ranks.items()}
         needs = {site: share for site, share in shares.items() if site in copy_to or not copy_to}
         needs |= {site: size_bytes for site in copy_to[: self._context.deployment.copies] if {site} != ranks.keys()}
@@ -144,15 +152,19 @@ class Room:
 
     def probed(self, site: str) -> None:
         running = {job.id: job for job in self._running()}
+        forgotten_s = self._context.now_s - _REFUSAL_LEASES * self._context.timing.lease_s
         self._refused = {
-            n: each for n, each in self._refused.items() if n in running and running[n].epoch == each.epoch
+            name: each
+            for name, each in self._refused.items()
+            if name in running and running[name].epoch == each.epoch and each.last_s > forgotten_s
         }
         self._tried = {name: each for name, each in self._tried.items() if name in running}
         self._told &= running.keys()
         self._changed_bytes = {name: size for name, size in self._changed_bytes.items() if name in running}
         for name, job in running.items():
             if job.candidates and job.candidates[-1].written_bytes is not None:
-                self._changed_bytes[name] = job.candidates[-1].written_bytes
+                earlier_bytes = int(_MEMORY_OF_SIZES * self._changed_bytes.get(name, self._size_bytes(job)))
+                self._changed_bytes[name] = max(job.candidates[-1].written_bytes, earlier_bytes)
         next_needs = {name: self._next_needs(job) for name, job in running.items()}
         self._sites[site].reserved = {cut: size_bytes for where, cut, size_bytes in self._under_way() if where == site}
         self._custody.storage[site].freeable_bytes = sum(map(self._size_bytes, self._with_spare_checkpoint(site)))
