@@ -1,4 +1,4 @@
-TARGETS += $(OUT)/libtowline-failing-reads.so
+TARGETS += $(OUT)/libtowline-disk-faults.so
 
-$(OUT)/libtowline-failing-reads.so: lab/failing_reads.c
-	$(CC) $(CFLAGS) $(SHARED) -U_FORTIFY_SOURCE -o $@ $< -ldl
+$(OUT)/libtowline-disk-faults.so: lab/disk_faults.c
+	$(CC) $(CFLAGS) $(SHARED) -U_FORTIFY_SOURCE -o $@ $< -ldl -pthread

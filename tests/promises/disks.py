@@ -2,6 +2,8 @@
 
 import contextlib
 import operator
+import os
+import re
 import shutil
 import sqlite3
 import tempfile
@@ -26,10 +28,11 @@ class Disks:
     """Some servers' indexes as they are now, and their chunk files as they are when read."""
 
     def __init__(self, stores, scratch):
-        self._indexes, self._files = [], defaultdict(list)
+        self._stores, self._indexes, self._files = [], [], defaultdict(list)
         for store in stores:
             with contextlib.suppress(FileNotFoundError):  # it is being wiped
                 self._indexes.append(_copy_of_index(store / "index.sqlite", scratch / store.name))
+                self._stores.append(store)
                 for path in store.glob("chunks/*/*"):
                     self._files[path.name.partition(".")[0]].append(path)
 
@@ -46,6 +49,12 @@ class Disks:
             with contextlib.suppress(sqlite3.DatabaseError):
                 for (data,) in index.execute("SELECT data FROM chunks WHERE digest = ? AND data NOT NULL", [digest]):
                     yield data
+        for store, index in zip(self._stores, self._indexes, strict=True):
+            with contextlib.suppress(sqlite3.DatabaseError, OSError, ValueError, TypeError):
+                for (blob,) in index.execute("SELECT blob FROM chunks WHERE digest = ? AND blob LIKE '%@%'", [digest]):
+                    pack, offset, size, _ = re.split("[@+:]", blob)
+                    with (store / "chunks" / pack).open("rb") as file:
+                        yield os.pread(file.fileno(), min(int(size), 4 << 20), int(offset))
         for path in self._files.get(digest, ()):
             with contextlib.suppress(FileNotFoundError):
                 yield path.read_bytes()

@@ -46,11 +46,11 @@ class Nemesis:
             blind = [self._pilot] * 2 + [self._daemon] * 3 + [self._freeze, self._zombie, self._network, self._one_way]
             blind += [self._leader, self._clock, self._fill, self._queue, self._cancel, self._cancel_at_the_end]
             blind += [self._lose_storage, self._lose_replica, self._lose_agent_disk, self._power, self._one_process]
-            blind += [self._fail_reads]
+            blind += [self._fail_reads, self._slow_disk]
             self._deck = blind + [lambda phase=phase: self._in_phase(phase) for phase in PHASES]
             if self._only_disks:
                 self._deck = [self._fail_reads, self._lose_storage, self._lose_replica, self._lose_agent_disk]
-                self._deck += [self._fill, self._pilot]
+                self._deck += [self._fill, self._slow_disk, self._pilot]
             self._luck.shuffle(self._deck)
         try:
             label = self._deck.pop()()
@@ -167,6 +167,9 @@ class Nemesis:
         for daemon in everywhere if self._luck.random() < 0.5 else [self._one_of(kind)]:
             self._fault("disk_unreadable", daemon=daemon, duration_s=duration_s)
         return f"disk_unreadable {kind}"
+
+    def _slow_disk(self):
+        return self._fault("disk_slow", daemon=self._one_of("store"), factor=0.001)
 
     def _queue(self):
         kind = self._luck.choice(["queue_down", "queue_hides", "submit_times_out"])
@@ -289,8 +292,8 @@ class Nemesis:
 
         found = wait_for(look, _LOOK_S, 0.005)
         if found and phase == "copy":  # until a chunk of this cut has reached its second site
-            chunks = self._chunks()
-            arrived = wait_for(lambda: _at_two_sites(self._chunks() - chunks), _LOOK_S / 2, 0.005)
+            chunks, site = self._chunks(), found[1].host.split("-")[1]
+            arrived = wait_for(lambda: {each for each, _ in self._chunks() - chunks} - {site}, _LOOK_S / 2, 0.005)
             return found if arrived else None
         return found
 
@@ -302,7 +305,8 @@ class Nemesis:
 
     def _chunks(self):
         with contextlib.suppress(FileNotFoundError):
-            return {(path.parts[-5], path.stem) for path in self._lab.home.glob("sites/*/store-*/chunks/*/*")}
+            paths = self._lab.home.glob("sites/*/store-*/chunks/*/*")
+            return {(path.parts[-5], path.stem) for path in paths if path.suffix != ".pack"}
         return set()
 
 
@@ -312,7 +316,3 @@ def _is_on(process, node):
         parent = process.with_name((process / "stat").read_text().rpartition(")")[2].split()[1])
         names = {(each / "comm").read_text().strip() for each in (process, parent)}
         return (process / "ns/net").readlink() == node and names.isdisjoint({"sh", "wrapper"})
-
-
-def _at_two_sites(chunks):
-    return len({digest for _, digest in chunks}) < len(chunks)

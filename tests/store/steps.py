@@ -9,8 +9,8 @@ CUT = Hold("1", 1, 1)
 SIZES = (0, 1, 5000, 200_000, 300_000, 1 << 20, MAX_CHUNK_BYTES, 70_000, 150_000, 160_000, 170_000, 180_000)
 
 
-async def write(client, site, hold=CUT, sizes=SIZES, copy_to=()):
-    writer = client.writer(site, hold, copy_to)
+async def write(client, site, hold=CUT, sizes=SIZES, copy_to=(), **options):
+    writer = client.writer(site, hold, copy_to, **options)
     chunks = {await writer.put(data): data for data in map(os.urandom, sizes)}
     inner = await writer.put_manifest(b"inner", chunks)
     root = await writer.put_manifest(b"root", manifests=[inner])

@@ -10,7 +10,7 @@ import pytest
 
 from tests.store.steps import CUT, SIZES, assert_readable, failure, keeping, write
 from tests.support.stores import Stores
-from towline.lab.disk_faults import FailingReads, flip_bits
+from towline.lab.disk_faults import DiskSwitch, flip_bits
 from towline.net.credentials import issue
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import Stored
@@ -24,7 +24,7 @@ from towline.store.server.daemon import make_sure
 
 @pytest.fixture
 def reads(tmp_path, monkeypatch):
-    failing = FailingReads(tmp_path / "switch")
+    failing = DiskSwitch(tmp_path / "switch")
     for name, value in failing.environment.items():
         monkeypatch.setenv(name, value)
     return failing
@@ -46,14 +46,14 @@ async def test_the_only_copy_outlasts_reads_that_fail(tmp_path, reads):
         client, admin = stores.client("a"), stores.admin()
         root, chunks = await write(client, "a")
         keep, files = keeping([Stored(root=root, sites=["a"])]), stores.blobs("a")
-        reads.set(stores.path("a", 0) / "chunks")
+        reads.fail_reads(stores.path("a", 0) / "chunks")
         error = await failure(assert_readable(client, chunks))
         assert error.code == "unreachable" and "Input/output error" in str(error)
         assert (await failure(admin.make_durable(root, "a", ["a"]))).code == "unreachable"
         collected = await admin.collect("a", keep)
         assert (collected.incomplete, collected.doubtful) == ([], [root])
         assert "cannot read 1 of its chunks" in (await admin.usage("a")).problem
-        reads.set(None)
+        reads.fail_reads(None)
 
         async def is_well():
             return (await admin.usage("a")).problem is None
@@ -67,7 +67,7 @@ async def test_a_file_that_can_never_be_read_gives_way_to_a_whole_copy(tmp_path,
     async with Stores(tmp_path / "home", servers=1) as stores:
         admin, (root, chunks) = stores.admin(), await write(stores.client("a"), "a")
         size_bytes = await admin.make_durable(root, "b", ["a"])
-        reads.set(bad := stores.blobs("b")[0])
+        reads.fail_reads(bad := stores.blobs("b")[0])
         await assert_readable(stores.client("b"), chunks)
         await admin.make_durable(root, "b", ["a"])
         stores.kill("a", 0)
@@ -78,14 +78,14 @@ async def test_a_file_that_can_never_be_read_gives_way_to_a_whole_copy(tmp_path,
 async def test_an_index_that_cannot_be_read_for_a_while_is_kept(tmp_path, reads):
     async with Stores(tmp_path / "home", "a", servers=1) as stores:
         root, chunks = await write(stores.client("a"), "a", sizes=[100_000] * 60 + [1 << 20])  # more than its cache
-        reads.set(stores.path("a", 0) / "index.sqlite")
+        reads.fail_reads(stores.path("a", 0) / "index.sqlite")
         assert (await failure(assert_readable(stores.client("a"), chunks))).code == "unreachable"
 
         async def has_tried_to_open_it():
             return "nothing is deleted" in stores.log("a", 0)
 
         await eventually(has_tried_to_open_it)
-        reads.set(None)
+        reads.fail_reads(None)
         await eventually(lambda: stores.admin().collect("a", keeping([Stored(root=root, sites=["a"])])))
         await assert_readable(stores.client("a"), chunks)
         assert not list(stores.path("a", 0).glob("*.damaged"))

@@ -16,9 +16,12 @@ from towline.store.client import StoreClient
 
 
 class Stores:
-    def __init__(self, path, sites=("a", "b"), servers=2, gateways=1, lease_s=6.0):
+    def __init__(self, path, sites=("a", "b"), servers=2, gateways=1, lease_s=6.0, direct=False):
         gateways = gateways if len(sites) > 1 else 0
         self.home = describe_local(path, sites, stores=servers, gateways=gateways, timing=Timing(lease_s=lease_s))
+        for site in self.home.deployment.sites.values():
+            for store in site.stores:
+                store.direct = direct
         self.processes = {}
         self._opened = []
 

@@ -4,13 +4,13 @@ import asyncio
 import contextlib
 import functools
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 from typing import Protocol, TypeVar
 
 from towline.coordinator.state import instructions as do
 from towline.coordinator.state.core import Coordinator
 from towline.host.tasks import cancel_all
-from towline.protocol.base import Digest, Refusal
+from towline.protocol.base import Refusal
 from towline.protocol.store import Keep
 from towline.store.admin import StoreAdmin
 from towline.store.api import StoreError
@@ -34,15 +34,14 @@ class StoreErrands:
         self._driver = driver
         self._tasks: set[asyncio.Task[None]] = set()
         self._copies: dict[int, asyncio.Task[None]] = {}
-        self._turns: defaultdict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(TURNS_PER_SITE))
+        self._turns: dict[tuple[str, int], asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(TURNS_PER_SITE))
 
     def carry_out(self, instruction: do.MakeDurable | do.CallOff | do.ProbeStorage | do.Collect) -> None:
         admin = self._admin
         match instruction:
-            case do.MakeDurable(ticket, root, site, sources, urgent):
-                make_durable = functools.partial(admin.make_durable, urgent=True) if urgent else self._make_durable
+            case do.MakeDurable(ticket):
                 task = self._copies[ticket] = self._start(
-                    lambda: make_durable(root, site, sources),
+                    lambda: self._make_durable(instruction),
                     lambda state, result: state.copied(ticket, result if isinstance(result, StoreError) else None),
                 )
                 task.add_done_callback(lambda _: self._copies.pop(ticket))
@@ -60,13 +59,18 @@ class StoreErrands:
         await cancel_all(self._tasks)
         await self._admin.close()
 
-    async def _make_durable(self, root: Digest, site: str, sources: Sequence[str]) -> int:
+    async def _make_durable(self, order: do.MakeDurable) -> int:
         """Each call under way needs its own connection, so a burst would spend the leader's time on handshakes.
 
         A long copy gives up its turn and goes on, so that it keeps no short one waiting.
         """
-        async with self._turns[site]:
-            copy = asyncio.ensure_future(self._admin.make_durable(root, site, sources))
+        make_durable = functools.partial(
+            self._admin.make_durable, order.root, order.site, order.sources, urgency=order.urgency
+        )
+        if order.urgent:
+            return await make_durable(urgent=True)
+        async with self._turns[order.site, order.urgency]:
+            copy = asyncio.ensure_future(make_durable())
             try:
                 await asyncio.wait([copy], timeout=TURN_S)
             except asyncio.CancelledError:

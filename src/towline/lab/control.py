@@ -8,7 +8,16 @@ from towline.protocol.base import Message, Record
 from towline.sim.trace import Count, FaultKind, Positive
 
 DaemonFault = Literal[
-    "kill", "lose_host", "freeze", "wipe", "copy_disk", "rewind", "disk_full", "disk_damaged", "disk_unreadable"
+    "kill",
+    "lose_host",
+    "freeze",
+    "wipe",
+    "copy_disk",
+    "rewind",
+    "disk_full",
+    "disk_damaged",
+    "disk_unreadable",
+    "disk_slow",
 ]
 PilotFault = Literal["expire_pilot", "preempt_pilot", "kill_pilot", "crash_pilot", "outlive_kill", "isolate_pilot"]
 QueueFault = Literal["queue_hides", "submit_times_out"]

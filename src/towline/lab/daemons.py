@@ -13,7 +13,7 @@ from collections.abc import Callable
 
 from towline.host.services import Service
 from towline.lab import linux
-from towline.lab.disk_faults import FailingReads, flip_bits
+from towline.lab.disk_faults import DiskSwitch, flip_bits
 from towline.lab.machines import Machines, freeze, processes_of, send_signal
 from towline.lab.power import PowerSupply
 from towline.lab.record import Recorder
@@ -37,8 +37,9 @@ class Daemon:
         self._old_disk = machines.files.lab / "old-disks" / service.name
         self._holds = 0  # faults that keep it down
         self._fulls = 0  # faults that fill its disk
+        self._iops: list[float] = []  # of the faults that slow its disk
         self._outages = 0  # faults that fail its reads
-        self._reads = FailingReads(machines.files.lab / "failing-reads" / service.name)
+        self._switch = DiskSwitch(machines.files.lab / "disk-faults" / service.name)
         self._killed = False
         self._power: PowerSupply | None = None
         self._meddling = asyncio.Lock()
@@ -56,14 +57,14 @@ class Daemon:
         else:
             self._disk.mkdir(parents=True, exist_ok=True)
             shown = {self._disk: self._disk} | ({files.queue(site): files.queue(site)} if kind == "agent" else {})
-        shown[self._reads.switch] = self._reads.switch
+        shown[self._switch.switch] = self._switch.switch
         arguments = self.service.command(self._machines.home)[1:]
         log_fd = self._open_log()
         try:
             identity = Identity(kind, str(index), site)
             prepare = self._power.plug_in if self._power else None
             self.pid = self._machines.run_python(
-                self.machine, arguments, identity, shown, log_fd, self._exited, prepare, self._reads.environment
+                self.machine, arguments, identity, shown, log_fd, self._exited, prepare, self._switch.environment
             )
         finally:
             os.close(log_fd)
@@ -137,12 +138,14 @@ class Daemon:
     async def wipe(self) -> Callable[[], None]:
         async with self._meddling:
             come_back = await self.kill()
-            if self._disk.exists():
-                shutil.rmtree(self._disk)
+            for entry in self._disk.glob("*"):  # the directory itself may be mounted on the site's nodes
+                shutil.rmtree(
+                    entry, ignore_errors=True
+                ) if entry.is_dir() and not entry.is_symlink() else entry.unlink()
         return come_back
 
     def copy_disk(self) -> None:
-        if not self._disk.exists():
+        if not any(self._disk.glob("*")):
             raise Refusal(f"{self.name} has no disk")
         thaw = freeze([self.machine])
         try:
@@ -155,7 +158,7 @@ class Daemon:
         if not self._old_disk.exists():
             raise Refusal(f"{self.name} has no older disk yet: strike it with copy_disk first")
         come_back = await self.wipe()
-        shutil.copytree(self._old_disk, self._disk, symlinks=True)
+        shutil.copytree(self._old_disk, self._disk, symlinks=True, dirs_exist_ok=True)
         return come_back
 
     async def damage_disk(self, luck: random.Random) -> Callable[[], None]:
@@ -169,10 +172,19 @@ class Daemon:
     def fail_reads(self) -> Callable[[], None]:
         def mend() -> None:
             self._outages -= 1
-            self._reads.set(self._disk if self._outages else None)
+            self._switch.fail_reads(self._disk if self._outages else None)
 
         self._outages += 1
-        self._reads.set(self._disk)
+        self._switch.fail_reads(self._disk)
+        return mend
+
+    def slow_disk(self, iops: float) -> Callable[[], None]:
+        def mend() -> None:
+            self._iops.remove(iops)
+            self._switch.limit_iops(min(self._iops, default=None))
+
+        self._iops.append(iops)
+        self._switch.limit_iops(min(self._iops))
         return mend
 
     def fill_disk(self) -> Callable[[], None]:

@@ -1,4 +1,4 @@
-"""What a disk can do short of being lost: fail its reads for a while, or change a bit and say nothing."""
+"""What a disk can do short of being lost: be slow, fail its reads for a while, or change a bit and say nothing."""
 
 import contextlib
 import os
@@ -12,17 +12,22 @@ _BYTES_PER_FLIP = 64 << 10
 _MOST_FLIPS_IN_A_FILE = 8
 
 
-class FailingReads:
+class DiskSwitch:
     """A switch for processes that are started with `environment`. It does not reach etcd, which uses no libc."""
 
     def __init__(self, switch: Path) -> None:
         self.switch = switch
         switch.parent.mkdir(parents=True, exist_ok=True)
-        switch.write_bytes(bytes(_PATH_MAX))
-        library = NATIVE_DIR / "libtowline-failing-reads.so"
-        self.environment = {"LD_PRELOAD": str(library), "TOWLINE_FAILING_READS": str(switch)}
+        switch.write_bytes(bytes(_PATH_MAX + 4))
+        library = NATIVE_DIR / "libtowline-disk-faults.so"
+        self.environment = {"LD_PRELOAD": str(library), "TOWLINE_DISK_FAULTS": str(switch)}
 
-    def set(self, under: Path | None) -> None:
+    def limit_iops(self, iops: float | None) -> None:
+        """Syncs then take turns, and four operations each."""
+        with self.switch.open("r+b", buffering=0) as file:
+            os.pwrite(file.fileno(), round(1e6 / iops if iops else 0).to_bytes(4, "little"), _PATH_MAX)
+
+    def fail_reads(self, under: Path | None) -> None:
         """Reads of every file whose path begins so fail with EIO. None: they work again."""
         path = os.fsencode(under.resolve()) if under else b"\0"
         with self.switch.open("r+b", buffering=0) as file:

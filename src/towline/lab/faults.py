@@ -23,6 +23,7 @@ from towline.sim.trace import Fault
 
 Undo = Callable[[], None]
 _MAX_STEP_S = 1e9
+_USUAL_IOPS = 10_000
 
 
 @dataclass(eq=False)
@@ -120,6 +121,9 @@ class Faults:
                 return [strike.daemon], [self._daemon(strike).fill_disk()]
             case "disk_damaged":
                 return [strike.daemon], [await self._daemon(strike).damage_disk(self._luck)]
+            case "disk_slow":
+                iops = max(1.0, _USUAL_IOPS * _needed(strike, "factor", strike.factor))
+                return [strike.daemon], [self._daemon(strike).slow_disk(iops)]
             case "disk_unreadable":
                 return [strike.daemon], [self._daemon(strike).fail_reads()]
             case "copy_disk":

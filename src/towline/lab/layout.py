@@ -24,6 +24,7 @@ from towline.sim.trace import Site, Trace
 
 DEPLOYMENT_NAME = "lab"
 MAX_SITES = 16
+_FASTER_THAN_A_DISK_BYTES_S = 2e9
 MAX_DAEMONS_OF_A_KIND = 32
 MAX_NODES_PER_SITE = 60_000
 
@@ -37,6 +38,7 @@ class Options(Record):
     coordinators: int | None = None  # in all: 1 or 3; by default 3 where there are three sites and etcd is installed
     timing: Timing | None = None  # by default scaled to the trace
     outbound_only: list[str] = []  # sites that accept no connection from outside
+    shared_storage: list[str] | None = None  # sites whose nodes see their stores' disks; see `shares_storage`
     shared: list[str] = []  # paths that all sites see, as if installed at each
     start: list[str] = msgspec.field(default_factory=lambda: ["coordinator", "agent", "gateway", "store"])
 
@@ -140,6 +142,13 @@ def _coordinators(trace: Trace, options: Options) -> list[CoordinatorConfig]:
     return replicas
 
 
+def shares_storage(site: Site, options: Options) -> bool:
+    """The lab limits rates only on its network, so by default only a cluster with limits above a disk's shares one."""
+    if options.shared_storage is not None:
+        return site.name in options.shared_storage
+    return site.kind == "batch" and min(site.storage_bytes_s, site.node_bytes_s) >= _FASTER_THAN_A_DISK_BYTES_S
+
+
 def _site(trace: Trace, site: Site, options: Options, timing: Timing) -> SiteConfig:
     name, config, addresses = site.name, site.config(trace.tell_bandwidths), Addresses(trace, site.name)
     config.provider = LabConfig(
@@ -151,7 +160,11 @@ def _site(trace: Trace, site: Site, options: Options, timing: Timing) -> SiteCon
         for index in range(options.agents)
     ]
     config.stores = [
-        StoreConfig(address=f"{addresses.store(index)}:7200", path=f"sites/{name}/store-{name}-{index}")
+        StoreConfig(
+            address=f"{addresses.store(index)}:7200",
+            path=f"sites/{name}/store-{name}-{index}",
+            direct=shares_storage(site, options),
+        )
         for index in range(options.stores)
     ]
     config.gateways = [GatewayConfig(address=f"{addresses.gateway(index)}:7300") for index in range(options.gateways)]

@@ -144,12 +144,15 @@ class Queue:
         pilot.machines = [self.take_machine() for _ in range(pilot.request.nodes)]
         self._note("started", pilot, machines=[machine.name for machine in pilot.machines])
         arguments = ProviderSite(self._machines.home, self.site.name).proxy_arguments(pilot.request.id)
+        home = self._machines.home
+        disks = [home.resolve(store.path) for store in home.deployment.sites[self.site.name].stores if store.direct]
+        shared = {disk: disk for disk in disks if disk.is_dir()}
         identity = Identity("proxy", "node", self.site.name)
         with open(self._machines.files.logs / f"pilots-{self.site.name}.log", "ab") as log:
             for node, machine in enumerate(pilot.machines):
                 exited = functools.partial(self._proxy_exited, pilot, node)
                 pilot.proxies[node] = self._machines.run_python(
-                    machine, [*arguments, str(node)], identity, {}, log.fileno(), exited
+                    machine, [*arguments, str(node)], identity, shared, log.fileno(), exited
                 )
 
     def _proxy_exited(self, pilot: QueuedPilot, node: int, status: int) -> None:

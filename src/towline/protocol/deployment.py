@@ -64,6 +64,7 @@ class StoreConfig(Config):
     s3_url: str | None = None  # s3://bucket/prefix; `path` then holds only bookkeeping
     s3_endpoint: str | None = None
     quota_bytes: int | None = None
+    direct: bool = True  # nodes that can see `path` write and read there themselves
 
 
 class SiteConfig(Config):

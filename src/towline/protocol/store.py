@@ -14,6 +14,7 @@ from towline.protocol.mirror import MirrorRequest
 from towline.protocol.transfers import Urgency
 
 MAX_DIGESTS = 4096  # in one request
+BULK_BYTES = 256 << 10  # a smaller message never waits behind larger ones, nor holds them up
 IN_DOUBT = -1  # in place of a size: the server may have the chunk, but cannot read it or cannot tell
 
 _Digest = Annotated[Digest, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
@@ -75,6 +76,7 @@ class Usage(Record):
     highest_term: int = 0
     highest_revision: int = 0
     disks: dict[int, DiskAge] = {}  # by server
+    slow: list[str] = []  # for a person: the servers that work avoids
     unreadable: bool = False  # some of its chunks
     failing: bool = False  # it is `full` because of an error, which freeing room would not mend
     level: int = FIRST_LEVEL  # the lowest of its servers' releases
@@ -87,6 +89,7 @@ class Claim(Message):
     hold: Hold | None = None
     copy_to: Sites = []
     with_doubts: bool = False  # the answer may hold IN_DOUBT
+    urgency: Urgency = Urgency.RESTART  # of the copy
 
 
 class Put(Message):
@@ -101,6 +104,43 @@ class Get(Message):
     """-> None, followed by those of the chunks that the server has, as far as one message takes them."""
 
     digests: Digests
+    urgency: Urgency | None = None  # None: it neither waits for other transfers nor holds them up
+    unchecked: bool = False  # the server need not hash them: the caller asks again without this if one is wrong
+
+
+class FindBlobs(Message):
+    """-> dict[Digest, tuple[str, int]]: names in the server's `chunks` directory, and sizes, for a node to read."""
+
+    digests: Digests
+
+
+class PackDirectory(Record):
+    name: Annotated[str, msgspec.Meta(pattern=r"\A[^/]+\Z")]  # in the server's `chunks` directory
+    most_bytes: int  # of the first pack
+
+
+class OpenPacks(Message):
+    """-> PackDirectory, newly made. See `store/pack.py`."""
+
+    hold: Hold
+
+
+class HandOver(Message):
+    """-> int, once the pack is indexed: the most that the next may hold."""
+
+    hold: Hold
+    pack: Annotated[str, msgspec.Meta(pattern=r"\A[^/]{1,200}/[0-9]{1,9}\.pack\Z")]
+    size_bytes: _Number
+    table_hash: bytes
+    copy_to: Sites = []
+    urgency: Urgency = Urgency.RESTART
+
+
+class WatchTurn(Message):
+    """From a node that is writing packs. -> bool, when it changes or after a while: whether it should pause."""
+
+    urgency: Urgency
+    is_paused: bool
 
 
 class GetThrough(Message):
@@ -116,6 +156,8 @@ class Pull(Message):
 
     digests: Digests
     sources: Sites
+    urgency: Urgency = Urgency.RESTART
+    root: Digest = ""  # of the copy that it is a part of
 
 
 class Offer(Message):
@@ -123,6 +165,7 @@ class Offer(Message):
 
     sizes: Annotated[dict[_Digest, _Size], msgspec.Meta(max_length=MAX_DIGESTS)]
     hold: Hold
+    urgency: Urgency = Urgency.RESTART
 
 
 class WarmUp(Message):
@@ -164,6 +207,7 @@ class MakeDurable(Message):
     leader: Leader
     root: Digest
     sources: Sites
+    urgency: Urgency = Urgency.RESTART
 
 
 class CheckRoot(Message):
@@ -226,5 +270,6 @@ class GetUsage(Message):
 
 Request = (
     Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | Mark
+    | FindBlobs | OpenPacks | HandOver | WatchTurn
     | MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep | SweepRecent | GetUsage | MirrorRequest
 )  # fmt: skip

@@ -11,7 +11,8 @@ class Urgency(enum.IntEnum):
     RESCUE = 0  # a cut that races its pilot's end
     RESTART = 1  # a job or a person stands still until the data has arrived
     MOVE = 2  # a planned move
-    PERIODIC = 3  # periodic cuts, their copies, and repair
+    PERIODIC = 3  # periodic cuts and their copies
+    UPKEEP = 4  # repair
 
 
 class Transfer(Record):

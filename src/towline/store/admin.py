@@ -22,9 +22,12 @@ from towline.protocol.store import (
     SweepRecent,
     Usage,
 )
+from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet
 from towline.store.remote import Server
+
+_SHOWN_LAG_S = 2.0  # a server is then called slow even if its site has no better one
 
 
 async def _ask_all(servers: Iterable[Server], request: Callable[[Server], Message], reply: Any) -> dict[Server, Any]:
@@ -89,13 +92,21 @@ class StoreAdmin:
                 if tried == len(servers) or not another_may_do:
                     raise
 
-    async def make_durable(self, root: Digest, site: str, sources: Sequence[str], *, urgent: bool = False) -> int:
+    async def make_durable(
+        self,
+        root: Digest,
+        site: str,
+        sources: Sequence[str],
+        *,
+        urgent: bool = False,
+        urgency: Urgency = Urgency.RESTART,
+    ) -> int:
         """Returns, with their size in bytes, once all that `root` reaches is hash-checked and fsynced at `site`.
 
         It is also the repair. From before the call, every collection at `site` must be told to keep `root`.
         `urgent`: a person waits, so it soon fails at a silent site for which another could stand in.
         """
-        request = MakeDurable(leader=self._leader(), root=root, sources=list(sources))
+        request = MakeDurable(leader=self._leader(), root=root, sources=list(sources), urgency=urgency)
         last_resort = site in sources or len(self._fleet.search_order()) <= self._fleet.network.deployment.copies
         prompt_tries = len(self._fleet.servers(site)) - last_resort if urgent else 0
         try:
@@ -166,6 +177,11 @@ async def site_usage(fleet: Fleet, site: str, request: GetUsage | None = None) -
         free_bytes=sum(part.free_bytes for part in parts),
         sent_bytes=sum(part.sent_bytes for part in parts),
         full=all(part.full for part in parts),
+        slow=[
+            f"{server} is slow: a commit takes {server.lag_s:.1f} s"
+            for server in answers
+            if fleet.is_slow(server) or server.lag_s > _SHOWN_LAG_S
+        ],
         unreadable=any(part.unreadable for part in parts),
         failing=all(part.failing for part in parts),
         disks={index: age for part in parts for index, age in part.disks.items()},

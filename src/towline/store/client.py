@@ -9,6 +9,7 @@ from towline.protocol.base import Digest
 from towline.protocol.store import GetThrough, Hold, WarmUp
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, Reader, StoreError, Writer
+from towline.store.direct_reads import DirectReads
 from towline.store.fleet import Fleet
 from towline.store.manifest import load_manifest
 from towline.store.writer import SiteWriter
@@ -22,9 +23,13 @@ class NearestReader:
     def __init__(self, fleet: Fleet, sites: Sequence[str], room: asyncio.Semaphore, urgency: Urgency) -> None:
         self._fleet, self._room, self._urgency = fleet, room, urgency
         self._sites = fleet.search_order(sites)
+        is_node = fleet.network.identity.role == "proxy" and fleet.network.identity.site in self._sites
+        self._direct = DirectReads(fleet) if is_node else None
 
     async def get(self, chunk: Digest) -> Data:
         async with self._room:
+            if self._direct and (data := await self._direct.get(chunk)) is not None:
+                return data
             return await self._fleet.patiently(lambda: self._get(chunk))
 
     async def _get(self, chunk: Digest) -> Data:
@@ -37,10 +42,13 @@ class NearestReader:
                 except StoreError as error:
                     if error.code != "unreachable" or not server.is_suspect():
                         raise
-        return await self._fleet.get(chunk, self._sites)
+        return await self._fleet.get(chunk, self._sites, self._urgency)
 
     async def get_manifest(self, manifest: Digest) -> bytes:
-        return (await load_manifest(self.get, manifest)).payload
+        loaded = await load_manifest(self.get, manifest)
+        if self._direct:
+            self._direct.expect(loaded.chunks)
+        return loaded.payload
 
 
 class StoreClient:

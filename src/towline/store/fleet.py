@@ -1,7 +1,8 @@
 """The store servers of a deployment, as one process sees them.
 
 Each chunk ranks a site's servers by a hash, and belongs on the first that works. It may be on any of them all the
-same, so a search ends only when every server has answered. A suspect server is tried last.
+same, so a search ends only when every server has answered. A slow server is tried after the others, and a
+suspect one last.
 """
 
 import asyncio
@@ -9,6 +10,8 @@ import contextlib
 import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import TypeVar
 
 from blake3 import blake3
@@ -18,11 +21,16 @@ from towline.host.tasks import Tasks, for_each
 from towline.net.network import Network
 from towline.protocol.base import Digest, Endpoint
 from towline.protocol.store import IN_DOUBT, Claim
+from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError
+from towline.store.pack import is_shared
 from towline.store.remote import Quiet, Server
 from towline.store.wire import Chunks, fit_messages
 
 _RETRY_EVERY_S = 0.25
+_SLOW_LAG_S, _SLOW_FACTOR = 0.2, 4
+_UNSHARED_S = 60.0  # until a node looks again for a server's directory
+_DISK_THREADS = 24
 _ATTEMPTS_FOR_A_PERSON = 5
 MAX_PROMPT_DIGESTS = 256  # to give up wrongly on more would cost longer in copies than the wait
 
@@ -38,6 +46,7 @@ class Fleet:
     def __init__(self, network: Network) -> None:
         self.network = network
         self.background = Tasks()
+        self.disk_threads = ThreadPoolExecutor(_DISK_THREADS, "packs")  # made on demand
         self._known: dict[str, list[Server]] = {}
         self._lay_out()
 
@@ -71,6 +80,7 @@ class Fleet:
 
     async def close(self) -> None:
         await self.background.close()
+        self.disk_threads.shutdown(wait=False)
         for servers in self._servers.values():
             for server in servers:
                 server.close()
@@ -106,10 +116,32 @@ class Fleet:
         return sorted(self._servers, key=lambda site: (rank.get(site, 2), self._rtt_ms.get(site, math.inf)))
 
     def ranked(self, site: str, key: str) -> list[Server]:
-        def rank(server: Server) -> tuple[bool, bytes]:
-            return server.is_suspect(), blake3(f"{key}/{server.index}".encode()).digest(8)
+        def rank(server: Server) -> tuple[bool, bool, bytes]:
+            return server.is_suspect(), self.is_slow(server), blake3(f"{key}/{server.index}".encode()).digest(8)
 
-        return sorted(self.servers(site), key=rank)
+        return sorted(servers, key=rank) if len(servers := self.servers(site)) > 1 else servers[:]
+
+    def is_slow(self, server: Server) -> bool:
+        """Only beside another server of its site: when all are busy, none is avoided."""
+        others = (each for each in self.servers(server.site) if not each.is_suspect())
+        return server.lag_s > _SLOW_LAG_S and any(server.lag_s > _SLOW_FACTOR * each.lag_s for each in others)
+
+    def turn_keeper(self, site: str) -> Server:
+        """The one that hands out turns for the whole site. It needs no disk for that."""
+        return min(self.servers(site), key=Server.is_suspect)
+
+    async def shared_directory(self, server: Server) -> Path | None:
+        """Where this node finds the server's chunks, if they may be on a file system that the two share."""
+        config = self.network.deployment.sites[server.site].stores[server.index]
+        if not config.direct or config.s3_url or now_s() < server.unshared_since_s + _UNSHARED_S:
+            return None
+        if not server.shared_directory:
+            path = self.network.home.resolve(config.path) / "chunks"
+            if await asyncio.get_running_loop().run_in_executor(self.disk_threads, is_shared, path):
+                server.shared_directory = path
+            else:
+                server.unshared_since_s = now_s()
+        return server.shared_directory
 
     async def patiently(self, attempt: Callable[[], Awaitable[T]]) -> T:
         """Rides out the restart of a server or a gateway.
@@ -159,13 +191,13 @@ class Fleet:
 
         await for_each(shares, place_share, len(shares))
 
-    async def get(self, digest: Digest, sites: Sequence[str]) -> Data:
+    async def get(self, digest: Digest, sites: Sequence[str], urgency: Urgency | None = None) -> Data:
         errors = []
         servers = sorted((s for site in sites for s in self.ranked(site, digest)), key=Server.is_suspect)
         tries = [(server, len(servers) == 1) for server in servers]
         for server, patient in tries:
             try:
-                getting = server.get([digest])
+                getting = server.get([digest], urgency)
                 if digest in (found := await (getting if patient else server.promptly(getting))):
                     return found[digest]
             except Quiet:

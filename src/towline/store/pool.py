@@ -8,6 +8,7 @@ import ctypes
 import mmap
 import weakref
 from collections import deque
+from collections.abc import Sequence
 
 from towline.protocol.base import Digest
 from towline.store.api import Data, digest_of
@@ -32,6 +33,20 @@ def borrow(size_bytes: int) -> memoryview:
     return memoryview(loan).cast("B")[:size_bytes]
 
 
+def whole_pages(pieces: Sequence[Data]) -> memoryview:
+    """The pieces end to end, from a page boundary, with zeros up to the next. One finished buffer is not copied."""
+    size_bytes = sum(map(len, pieces))
+    padded_bytes = -(-size_bytes // mmap.PAGESIZE) * mmap.PAGESIZE
+    if len(pieces) == 1 and isinstance(pieces[0], memoryview) and finished_digest(pieces[0]):
+        view = memoryview(pieces[0].obj).cast("B")[:padded_bytes]
+    else:
+        view, at = borrow(max(padded_bytes, LEAST_POOLED_BYTES))[:padded_bytes], 0
+        for piece in pieces:
+            view[at : (at := at + len(piece))] = piece
+    view[size_bytes:] = bytes(padded_bytes - size_bytes)
+    return view
+
+
 def held_bytes(data: Data) -> int:
     """The memory that keeping `data` takes."""
     return memoryview(memoryview(data).obj).nbytes
@@ -46,10 +61,16 @@ def release_idle() -> None:
         idle.clear()
 
 
-def finish(view: memoryview) -> memoryview:
+def hash_once(data: Data) -> tuple[Digest, Data]:
+    """Like `finish`, for any data, and gives the digest too."""
+    view = finish(memoryview(data))
+    return finished_digest(view) or digest_of(view), view
+
+
+def finish(view: memoryview, digest: Digest | None = None) -> memoryview:
     """Hashes what `borrow` gave, while it is still in the processor's cache. The borrower writes to it no more."""
     if isinstance(view.obj, ctypes.Array):
-        vars(view.obj)["finished"] = len(view), digest_of(view)
+        vars(view.obj)["finished"] = len(view), digest or digest_of(view)
     return view.toreadonly()
 
 

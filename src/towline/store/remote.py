@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Awaitable, Sequence
+from pathlib import Path
 from typing import Any, TypeVar
 
 from towline.host.clock import now_s
@@ -16,6 +17,7 @@ from towline.host.tasks import Tasks
 from towline.net.network import DIAL_LIMIT_S, Network
 from towline.protocol.base import Digest, Endpoint, Message
 from towline.protocol.store import Get
+from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError
 from towline.store.wire import MAX_LEADER_HEADER_BYTES, Chunks, Header, Wire, decode
 
@@ -46,6 +48,9 @@ class Server:
         self._answer_s = _ANSWER_S + _DIAL_ROUND_TRIPS * rtt_s
         self._heard_at_s = -math.inf
         self._quiet = False
+        self._lag_s = 0.0
+        self.shared_directory: Path | None = None
+        self.unshared_since_s = -math.inf  # when this host last found that it cannot use the server's directory
         self._checking: asyncio.Task[None] | None = None
 
     def __str__(self) -> str:
@@ -56,6 +61,11 @@ class Server:
             self._probe_at_s = math.inf
             self._background.start(self.probe())
         return self._probe_at_s is not None or self._quiet
+
+    @property
+    def lag_s(self) -> float:
+        """How long its disk took for a commit, if it has said so lately."""
+        return self._lag_s if now_s() < self._heard_at_s + self._network.silence_s else 0.0
 
     def is_silent(self) -> bool:
         """Suspect, and slow to fail, so that it is not even worth trying."""
@@ -147,6 +157,7 @@ class Server:
             self._quiet = False
             raise StoreError(f"{self} is out of reach: {error}") from None
         self._probe_at_s, self._quiet, self._timed_out, self._heard_at_s = None, False, False, now_s()
+        self._lag_s = header.lag_s
         if header.error:
             raise StoreError(decode(header.body, str), header.error)
         return header, found
@@ -157,5 +168,5 @@ class Server:
     async def fetch(self, request: Message) -> Chunks:
         return (await self._ask(request))[1]
 
-    async def get(self, digests: list[Digest]) -> Chunks:
-        return await self.fetch(Get(digests=digests))
+    async def get(self, digests: list[Digest], urgency: Urgency | None = None) -> Chunks:
+        return await self.fetch(Get(digests=digests, urgency=urgency))

@@ -17,12 +17,13 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, Any, TypeVar
 
 import msgspec
+from blake3 import blake3
 
 from towline.net.channel import decoder_of
 from towline.net.link import TAG_BYTES, Cipher, Link
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Data, ErrorCode, StoreError, digest_of
-from towline.store.pool import borrow
+from towline.store.pool import borrow, finish
 
 WIRE_VERSION = 2
 MAX_CHUNKS = 1024  # in one message, and together at most MAX_CHUNK_BYTES
@@ -30,6 +31,7 @@ MAX_HEADER_BYTES = 1 << 20
 MAX_LEADER_HEADER_BYTES = 64 << 20  # a coordinator lists every root
 _FRAME_BYTES = 1 << 20
 _ON_LOOP_BYTES = 32 << 10  # less work than handing it to a thread
+_UNWATCHED_S = 0.05  # most requests are answered sooner than this, and need no watch on their caller
 _PACED_BURST_S = 0.002
 _CATCH_UP_S = 0.004  # a sender that is later than this stays late, rather than send a burst
 _LEAST_PACED_BYTES = 16 << 10
@@ -44,6 +46,7 @@ class Header(msgspec.Struct, array_like=True):
     body: msgspec.Raw
     sizes: Annotated[list[Annotated[int, msgspec.Meta(ge=0)]], msgspec.Meta(max_length=MAX_CHUNKS)]
     error: ErrorCode | None  # the body is then its text
+    lag_s: float = 0.0  # in a reply: how long the server's disk takes for a commit at present
 
 
 def decode(data: Data | msgspec.Raw, shape: Any) -> Any:
@@ -62,6 +65,7 @@ class Wire:
         self._max_header_bytes = max_header_bytes
         self._sealer, self._opener = Cipher(link.send_key), Cipher(link.receive_key)
         self._busy: asyncio.Future[Any] | None = None
+        self.lag_s = 0.0
         timeout = struct.pack("ll", *divmod(int(link.silence_s * 1e6), 1_000_000))
         for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
             self._sock.setsockopt(socket.SOL_SOCKET, option, timeout)
@@ -127,13 +131,35 @@ class Wire:
         await self._in_thread(lambda: self._send(str(error), (), error.code))
 
     async def while_working(self, work: asyncio.Future[T]) -> T:
-        """Keeps the caller waiting until `work` is done. It is cancelled if the caller has gone."""
+        """Keeps the caller waiting until `work` is done. It is cancelled as soon as the caller has gone."""
         try:
-            while not (await asyncio.wait([work], timeout=self.silence_s / 4))[0]:
-                await self._in_thread(lambda: self._write(self._seal(b"")))
+            if not (await asyncio.wait([work], timeout=_UNWATCHED_S))[0]:
+                while not await self._wait_watching(work):
+                    await self._in_thread(lambda: self._write(self._seal(b"")))
             return work.result()
         finally:
             work.cancel()
+
+    async def _wait_watching(self, work: asyncio.Future[Any]) -> bool:
+        """Returns whether `work` has ended within a quarter of the silence that the caller allows."""
+        loop, fd = asyncio.get_running_loop(), self._sock.fileno()
+        gone: asyncio.Future[None] = loop.create_future()
+
+        def look() -> None:
+            loop.remove_reader(fd)
+            with contextlib.suppress(OSError):
+                if self._sock.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT):  # chunks that wait to be read
+                    return
+            gone.set_result(None)
+
+        loop.add_reader(fd, look)
+        try:
+            await asyncio.wait([work, gone], timeout=self.silence_s / 4, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            loop.remove_reader(fd)
+        if gone.done():
+            raise ConnectionError(f"{self.peer} hung up")
+        return work.done()
 
     # The rest blocks.
 
@@ -157,7 +183,7 @@ class Wire:
 
     def _frames(self, body: object, chunks: Sequence[Data], error: ErrorCode | None) -> Iterator[memoryview]:
         """Frames of data share one buffer."""
-        yield self._seal(msgspec.msgpack.encode((WIRE_VERSION, body, [len(chunk) for chunk in chunks], error)))
+        yield self._seal(msgspec.msgpack.encode((WIRE_VERSION, body, list(map(len, chunks)), error, self.lag_s)))
         data = memoryview(chunks[0] if len(chunks) == 1 else b"".join(chunks))
         buffer = borrow(min(len(data), _FRAME_BYTES) + 4 + TAG_BYTES)
         for at in range(0, len(data), _FRAME_BYTES):
@@ -208,11 +234,14 @@ class Wire:
     def _read_chunks(self, sizes: list[int]) -> Chunks:
         data = borrow(sum(sizes))
         buffer = borrow(min(len(data), _FRAME_BYTES) + 4 + TAG_BYTES)
+        hasher = blake3()
         for at in range(0, len(data), _FRAME_BYTES):
             plain = data[at : at + _FRAME_BYTES]
             self._opener.open_into(self._fill(buffer[: 4 + len(plain) + TAG_BYTES])[4:], plain)
+            if len(sizes) == 1:
+                hasher.update(plain)  # while it is in the processor's cache
         if len(sizes) == 1:
-            return {digest_of(data): data.toreadonly()}
+            return {(digest := hasher.hexdigest()): finish(data, digest)}
         chunks: Chunks = {}
         for size in sizes:
             chunk, data = bytes(data[:size]), data[size:]

@@ -1,4 +1,7 @@
-"""Writes to one site: chunks are hashed, gathered into messages, and sent to their servers in the background."""
+"""Writes to one site: chunks are hashed, gathered into messages, and stored in the background.
+
+A node that shares a file system with its site's store writes a cut there as packs. All else goes through the servers.
+"""
 
 import asyncio
 from collections import OrderedDict
@@ -12,10 +15,12 @@ from towline.protocol.transfers import Urgency
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
 from towline.store.fleet import Fleet
 from towline.store.manifest import save_manifest
-from towline.store.pool import borrow, finished_digest
+from towline.store.pack_writer import PackWriter
+from towline.store.pool import borrow, finish, finished_digest
 from towline.store.remote import Server
 from towline.store.wire import MAX_CHUNKS, Chunks
 
+LEAST_PACKED_BYTES = 1 << 20  # a smaller cut is stored sooner by one commit of a server's index
 _MESSAGES_IN_FLIGHT = 32  # each waits for several flushes of a disk
 _HASHED_IN_THREAD_BYTES = 128 << 10
 _SLICE_BYTES = 512 << 10
@@ -30,7 +35,7 @@ def _copy_and_hash(data: memoryview) -> tuple[Digest, Data]:
     for at in range(0, len(data), _SLICE_BYTES):
         copy[at : at + _SLICE_BYTES] = data[at : at + _SLICE_BYTES]
         hasher.update(copy[at : at + _SLICE_BYTES])
-    return hasher.hexdigest(), copy
+    return (digest := hasher.hexdigest()), finish(copy, digest)
 
 
 class SiteWriter:
@@ -43,6 +48,8 @@ class SiteWriter:
         self._room = asyncio.Semaphore(_MESSAGES_IN_FLIGHT)
         self._sending: set[asyncio.Future[None]] = set()
         self._failure: StoreError | None = None
+        is_own_cut = hold.epoch > 0 and (fleet.network.identity.role, fleet.network.identity.site) == ("proxy", site)
+        self._packs = PackWriter(fleet, hold, self._copy_to, urgency, self._through_servers) if is_own_cut else None
 
     async def put(self, data: Data) -> Digest:
         view = memoryview(data).cast("B")
@@ -76,6 +83,8 @@ class SiteWriter:
         self._dispatch()
         if self._sending:
             await asyncio.wait(self._sending)
+        if self._packs and not self._failure:
+            await self._packs.sync()
         self._raise_failure()
 
     def _raise_failure(self) -> None:
@@ -95,17 +104,31 @@ class SiteWriter:
             self._failure = self._failure or StoreError("the write was broken off")
 
     async def _send(self, chunks: Chunks) -> None:
+        try:
+            async with self._room:
+                if self._failure:
+                    return
+                if self._packs and (self._packs.is_open or sum(map(len, chunks.values())) >= LEAST_PACKED_BYTES):
+                    await self._packs.add(chunks)
+                else:
+                    await self._through_servers(chunks)
+        except StoreError as error:
+            self._failure = self._failure or error
+
+    async def _through_servers(self, chunks: Chunks) -> None:
+        await self._fleet.patiently(lambda: self._spread(chunks))
+
+    async def _spread(self, chunks: Chunks) -> None:
         async def place(server: Server, digests: list[Digest]) -> None:
-            had = await server.call(Claim(digests=digests, hold=self._hold, copy_to=self._copy_to), dict[Digest, int])
-            if missing := [digest for digest in digests if digest not in had]:
+            was_slow = self._fleet.is_slow(server)
+            claim = Claim(digests=digests, hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)
+            had = await server.call(claim, dict[Digest, int])
+            missing = [digest for digest in digests if digest not in had]
+            if missing and self._fleet.is_slow(server) and not was_slow:  # its answer has just said so
+                await self._spread({digest: chunks[digest] for digest in missing})
+            elif missing:
                 put = Put(hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)
                 if await server.call(put, list[Digest], [chunks[digest] for digest in missing]) != missing:
                     raise StoreError(f"{server} received other data than was sent")
 
-        is_cut = self._hold.epoch > 0
-        try:
-            async with self._room:
-                if not self._failure:
-                    await self._fleet.patiently(lambda: self._fleet.spread(self._site, chunks, place, patient=is_cut))
-        except StoreError as error:
-            self._failure = self._failure or error
+        await self._fleet.spread(self._site, chunks, place, patient=self._hold.epoch > 0)

@@ -63,6 +63,7 @@ class Upkeep:
             if chores.collecting_since_s is None:
                 shrunk, chores.vanished_bytes = chores.vanished_bytes > 0, 0
             replaced = self._note_disks(site, result.disks)
+            storage.notices["slow"] = "; ".join(result.slow)
             changed = result.servers_up != before.servers_up or result.unreadable != before.unreadable
             if not was_reachable or shrunk or replaced or changed:
                 chores.audit_at_s = chores.rested_at_s = 0.0  # data may be down to one copy, which cannot wait
@@ -250,7 +251,7 @@ class Upkeep:
         stuck = sum(copying.trouble is not None for copying in self._repairs.values())
         room = min(MAX_REPAIRS + stuck, 32 * MAX_REPAIRS) - len(self._repairs)
         for root in [root for root in needed if root in short and root not in self._repairs][: max(0, room)]:
-            self._begin_repair(root, Urgency.PERIODIC)
+            self._begin_repair(root, Urgency.UPKEEP)
 
     def _begin_repair(self, root: Digest, urgency: Urgency) -> None:
         holders = self._custody.stored(root).sites

@@ -148,6 +148,8 @@ class Checker:
         for site in () if may_name_anything else stores.servers:
             if garbage := stores.chunks_at(site) - needed:
                 return f"{site} keeps {len(garbage)} chunks that nothing needs"
+            if packs := [name for server in stores.servers[site] for name in server.disk.leftovers()]:
+                return f"{site} keeps the packs {packs}, which nothing needs"
         for site, queue in self._world.queues.items():
             if any(allocation.state != "ended" for allocation in queue.allocations):
                 return f"{site} keeps a pilot that nothing needs"

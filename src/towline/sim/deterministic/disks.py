@@ -8,6 +8,7 @@ from types import SimpleNamespace
 from towline.protocol.base import Digest
 from towline.sim.deterministic.kernel import Kernel
 from towline.store.api import Data
+from towline.store.pack import place_in_name
 from towline.store.server.blobs import blob_name
 
 
@@ -27,7 +28,9 @@ class Disk:
 
     def wipe(self) -> None:
         self.database = sqlite3.connect(":memory:", isolation_level=None)
-        self._blobs: dict[str, bytes] = {}
+        self._blobs: dict[str, bytes | bytearray] = {}  # with the packs
+        self._directories: dict[str, None] = {}
+        self._unsynced_packs: dict[str, None] = {}
         self._unsettled: dict[str, None] = {}
         self._seen_changes = 0
         self.chunks = {}
@@ -36,6 +39,9 @@ class Disk:
         for name in self._unsettled:
             if self._kernel.chance(0.5):
                 self.delete(name)
+        for name in [name for name in self._unsynced_packs if name in self._blobs]:
+            self._blobs[name] = bytes(len(self._blobs[name]))
+        self._seen_changes = -1
         self.audit()
 
     @property
@@ -48,6 +54,9 @@ class Disk:
         self.database.execute(sql, (silently, digest))
         for name in [name for name in self._blobs if name.startswith(digest)]:
             self._blobs[name] = bytes(len(self._blobs[name]) if silently else 1)
+        for (blob,) in self.database.execute("SELECT blob FROM chunks WHERE digest = ?", (digest,)).fetchall():
+            if blob and (place := place_in_name(blob)) and isinstance(pack := self._blobs.get(place.pack), bytearray):
+                pack[place.offset : place.offset + place.size] = bytes(place.size)
         self.chunks.pop(digest, None)
 
     def damage_facts(self) -> None:
@@ -60,11 +69,23 @@ class Disk:
             return
         self._seen_changes, before, self.chunks = self.database.total_changes, self.chunks, {}
         for digest, size, blob, data in self.database.execute("SELECT digest, size, blob, data FROM chunks"):
-            if len(data := self._blobs.get(blob, b"") if blob else data) == size and (any(data) or not size):
+            if len(data := self._contents(blob) if blob else data) == size and (any(data) or not size):
                 self.chunks[digest] = None
                 self._archive[digest] = data
         if deleted := before.keys() - self.chunks.keys():
             self._on_deleted(deleted)
+
+    def _contents(self, name: str) -> bytes:
+        if place := place_in_name(name):
+            return bytes(self._blobs.get(place.pack, b"")[place.offset : place.offset + place.size])
+        return bytes(self._blobs.get(name, b""))
+
+    def leftovers(self) -> list[str]:
+        """Packs in which the index has no chunk."""
+        used = {
+            blob.partition("@")[0] for (blob,) in self.database.execute("SELECT blob FROM chunks WHERE blob NOT NULL")
+        }
+        return [name for name in self._blobs if name.endswith(".pack") and name not in used]
 
     # As a path
 
@@ -88,17 +109,17 @@ class Disk:
 
     def settle(self, names: Iterable[str]) -> None:
         for name in names:
-            self._unsettled.pop(name, None)
+            self._unsettled.pop(name.partition("@")[0], None)
 
     def read(self, name: str, *, cached: bool = True) -> bytes:
         if self._unreadable and self._kernel.chance(self.failing_share):
             raise OSError(errno.EIO, "Input/output error")
-        if name not in self._blobs:
+        if name.partition("@")[0] not in self._blobs:
             raise FileNotFoundError(errno.ENOENT, name)
-        return self._blobs[name]
+        return self._contents(name)
 
     def stamp(self, name: str) -> str:
-        return str(len(self.read(name)))
+        return str(len(self.read(name.partition("@")[0])))
 
     def delete(self, name: str) -> None:
         self._blobs.pop(name, None)
@@ -106,10 +127,46 @@ class Disk:
 
     def listing(self) -> dict[str, tuple[int, str]]:
         is_readable = not self._unreadable
-        return {name: (len(data), str(len(data)) * is_readable) for name, data in self._blobs.items()}
+        empty = {name: (0, "") for name in self._directories if not self.list_directory(name)}
+        return empty | {name: (len(data), str(len(data)) * is_readable) for name, data in self._blobs.items()}
 
     def adopt(self, names: Iterable[str]) -> None:
-        self.settle(names)
+        for name in names:
+            self.settle([name])
+            self.sync_pack(name)
+
+    # As the files of packs
+
+    @property
+    def pack_files(self) -> "Disk":
+        return self
+
+    def make_directory(self, name: str) -> None:
+        self._directories[name] = None
+
+    def list_directory(self, name: str) -> list[str]:
+        return [each for each in self._blobs if each.startswith(f"{name}/")]
+
+    def remove_if_empty(self, directory: str) -> None:
+        if not self.list_directory(directory):
+            self._directories.pop(directory, None)
+
+    def create_pack(self, name: str) -> bytearray:
+        if name.partition("/")[0] not in self._directories:
+            raise FileNotFoundError(errno.ENOENT, name)
+        assert name not in self._blobs, "a pack is written once"
+        self._blobs[name] = data = bytearray()
+        self._unsettled[name] = self._unsynced_packs[name] = None
+        return data
+
+    def sync_pack(self, name: str) -> None:
+        self._unsynced_packs.pop(name, None)
+
+    def open_pack(self, name: str) -> tuple[int, str]:
+        return len(self.read(name)), self.stamp(name)
+
+    def read_part(self, name: str, offset: int, size_bytes: int) -> bytes:
+        return self.read(name)[offset : offset + size_bytes]
 
     def free_bytes(self) -> int:
         return 0 if self._kernel.now_s < self.full_until_s else 1 << 40

@@ -2,14 +2,25 @@
 
 from collections.abc import Iterator
 
-from towline.protocol.store import BeginCollection, Claim, MakeDurable, MarkRoots, Put, Request, Sweep, SweepRecent
+from towline.protocol.store import (
+    BeginCollection,
+    Claim,
+    HandOver,
+    MakeDurable,
+    MarkRoots,
+    OpenPacks,
+    Put,
+    Request,
+    Sweep,
+    SweepRecent,
+)
 from towline.sim.deterministic.breach import require
 
 
 def _standings(request: Request) -> Iterator[tuple[str, int]]:
     if isinstance(request, MakeDurable | BeginCollection | MarkRoots | Sweep | SweepRecent):
         yield "term", request.leader.term
-    elif isinstance(request, Claim | Put) and request.hold and request.hold.epoch:
+    elif isinstance(request, Claim | Put | OpenPacks | HandOver) and request.hold and request.hold.epoch:
         yield f"job {request.hold.name}'s epoch", request.hold.epoch
 
 

@@ -19,11 +19,11 @@ from typing import Any
 from towline.host import cpu, disk
 from towline.net import lifeline
 from towline.pilot import cores, crew, directories, fabric, files, output, page
-from towline.sim.deterministic import disks, links, parts, ranks
+from towline.sim.deterministic import disks, links, parts, ranks, shared_files
 from towline.sim.deterministic.crew import Crew
 from towline.sim.deterministic.kernel import Kernel
 from towline.sim.deterministic.wire import Wire
-from towline.store import wire
+from towline.store import pack, wire, writer
 from towline.store.server import index
 
 _kernels: list[Kernel] = []  # the one that runs
@@ -65,6 +65,10 @@ _STAND_INS: list[tuple[object, object]] = [
     (directories.remove_tree, _nothing),
     (disk.sync_directory, _nothing),
     (index.connect, disks.connect),
+    (pack.is_shared, lambda _: True),
+    (pack.PackFile, lambda path: shared_files.PackFile(_kernels[0], path)),
+    (pack.read_range, lambda *args, **options: shared_files.read_range(_kernels[0], *args, **options)),
+    (writer.LEAST_PACKED_BYTES, 400),  # as much as the larger of its cuts
     # The ranks, and the parts of a proxy that touch them
     (cores.CoreClaim, lambda *_: SimpleNamespace(cores=[], release=_nothing)),
     (page.NodePage, ranks.Page),

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, cast
 
 from towline.protocol.base import Digest
 from towline.protocol.identity import Identity
-from towline.protocol.store import MakeDurable, MarkRoots, Put, Request, Sweep, SweepRecent
+from towline.protocol.store import HandOver, MakeDurable, MarkRoots, OpenPacks, Put, Request, Sweep, SweepRecent
 from towline.sim.deterministic.cuts import Contents
 from towline.sim.deterministic.disks import Disk
 from towline.sim.deterministic.fencing import Fencing
@@ -35,7 +35,7 @@ class _WatchedRequests(Requests):
             await pause(server.host, draw.expovariate(1 / world.copy_s))
         elif isinstance(request, MarkRoots):
             await pause(server.host, draw.expovariate(draw.choice(world.marking_rates)))
-        if isinstance(request, MakeDurable | Put | MarkRoots | Sweep | SweepRecent):
+        if isinstance(request, MakeDurable | Put | OpenPacks | HandOver | MarkRoots | Sweep | SweepRecent):
             world.faults.tempt(server.host, 0.3)
         staleness = server.fencing.arrived(request)
         answer = await super()._answer(peer, request, chunks)
@@ -49,6 +49,7 @@ class StoreServer:
         self._identity, self._config = Identity("store", str(index), site), world.deployment.sites[site].stores[index]
         self.host = Host(world.kernel, f"store-{site}-{index}", site)
         self.host.after_work = disk.audit
+        world.kernel.shared_disks[site, self._config.path.strip("/")] = disk
         self.fencing = Fencing(self.host.name)
         self._down_until_s = 0.0
         self._start()

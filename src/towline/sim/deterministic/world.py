@@ -48,8 +48,8 @@ class Summary:
     terms: int
 
 
-def store_configs(count: int) -> list[StoreConfig]:
-    return [StoreConfig(address=f"store{index}", path="") for index in range(count)]
+def store_configs(count: int, *, direct: bool = False) -> list[StoreConfig]:
+    return [StoreConfig(address=f"store{index}", path=f"/store{index}", direct=direct) for index in range(count)]
 
 
 def draw_deployment(draw: random.Random) -> Deployment:
@@ -60,7 +60,7 @@ def draw_deployment(draw: random.Random) -> Deployment:
         return SiteConfig(
             provider=LocalConfig(),
             agents=[AgentConfig(address=f"agent{index}", path="") for index in range(draw.choice([1, 1, 2]))],
-            stores=store_configs(draw.choice([0, 1, 2, 2] if name == "c" else [1, 2])),
+            stores=store_configs(draw.choice([0, 1, 2, 2] if name == "c" else [1, 2]), direct=draw.random() < 0.6),
             kind="batch" if batch else "on_demand",
             slots_per_node=draw.randint(1, 4),
             node_limit=2,

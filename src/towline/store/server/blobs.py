@@ -11,11 +11,12 @@ import secrets
 import shutil
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from towline.host.disk import sync_directory
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Data
+from towline.store.pack import hold_of, place_in_name, read_range
 from towline.store.pool import borrow
 
 _FILES_PER_DIRECTORY = 4096
@@ -23,11 +24,55 @@ _LEAST_DIRECT_BYTES = 1 << 20
 _BLOB_NAME = re.compile(r"(?:[0-9a-f]+-[0-9]+/)?([0-9a-f]{64})\.[0-9a-f]+")
 
 
+class Row(NamedTuple):
+    """One chunk in the index."""
+
+    digest: Digest
+    size: int
+    blob: str | None
+    stamp: str | None = None
+    data: Data | None = None
+
+    @property
+    def owns_blob(self) -> bool:
+        """A damaged row may name another chunk's file, or no file at all."""
+        return isinstance(self.blob, str) and digest_in_name(self.blob) == self.digest
+
+    @property
+    def pack(self) -> str | None:
+        return self.blob.partition("@")[0] if isinstance(self.blob, str) and "@" in self.blob else None
+
+
+class PackFiles(Protocol):
+    """Directories that nodes write in. A file's name is `DIRECTORY/FILE`."""
+
+    def make_directory(self, name: str) -> None: ...
+
+    def list_directory(self, name: str) -> list[str]: ...
+
+    def remove_if_empty(self, directory: str) -> None: ...
+
+    def open_pack(self, name: str) -> tuple[int, str]:
+        """Its size and stamp. Opening a file is what makes NFS fetch them afresh."""
+
+    def read_part(self, name: str, offset: int, size_bytes: int) -> Data: ...
+
+    def adopt(self, names: Iterable[str]) -> None: ...
+
+    def delete(self, name: str) -> None: ...
+
+
 class Blobs(Protocol):
-    """A blob's name ends in `DIGEST.NONCE` and is never used twice, so a deletion cannot hit a newer copy."""
+    """A blob's name ends in `DIGEST.NONCE` and is never used twice, so a deletion cannot hit a newer copy.
+
+    Or it is a `Place` in a pack, which can be read and stamped, and goes only with the pack.
+    """
 
     inline_below_bytes: int  # smaller chunks are kept in the index
     checks_itself: bool  # it finds silent damage on its own, and reads cost money
+
+    @property
+    def pack_files(self) -> PackFiles | None: ...
 
     def write(self, digest: Digest, data: Data) -> tuple[str, str]:
         """Returns the blob's name and stamp. It is durable after `settle`."""
@@ -43,7 +88,10 @@ class Blobs(Protocol):
     def delete(self, name: str) -> None: ...
 
     def listing(self) -> dict[str, tuple[int, str]]:
-        """The size and the stamp of every blob. The stamp is empty if they cannot be read."""
+        """The size and the stamp of every blob and pack. The stamp is empty if they cannot be read.
+
+        It also lists the empty directories of packs.
+        """
 
     def adopt(self, names: Iterable[str]) -> None:
         """Syncs blobs that an earlier run wrote but did not index."""
@@ -56,6 +104,8 @@ def blob_name(digest: Digest) -> str:
 
 
 def digest_in_name(name: str) -> Digest | None:
+    if place := place_in_name(name):
+        return place.digest
     return match[1] if (match := _BLOB_NAME.fullmatch(name)) else None
 
 
@@ -103,8 +153,32 @@ class DiskBlobs:
         path.mkdir(mode=0o700, exist_ok=True)
         sync_directory(path.parent)
         for directory in path.iterdir():
-            with contextlib.suppress(OSError):
-                directory.rmdir()
+            if not hold_of(directory.name):
+                self.remove_if_empty(directory.name)
+
+    @property
+    def pack_files(self) -> PackFiles:
+        return self
+
+    def make_directory(self, name: str) -> None:
+        (self._path / name).mkdir(mode=0o700)
+
+    def list_directory(self, name: str) -> list[str]:
+        with contextlib.suppress(FileNotFoundError):
+            return [f"{name}/{file}" for file in os.listdir(self._path / name)]
+        return []
+
+    def remove_if_empty(self, directory: str) -> None:
+        with contextlib.suppress(OSError):
+            (self._path / directory).rmdir()
+            self._settled.discard(directory)
+
+    def open_pack(self, name: str) -> tuple[int, str]:
+        with (self._path / name).open("rb", buffering=0) as file:
+            return (status := os.fstat(file.fileno())).st_size, _stamp(status)
+
+    def read_part(self, name: str, offset: int, size_bytes: int) -> Data:
+        return read_range(self._path / name, offset, size_bytes, cached=False)
 
     def write(self, digest: Digest, data: Data) -> tuple[str, str]:
         name = f"{self._run}-{next(self._count) // _FILES_PER_DIRECTORY}/{blob_name(digest)}"
@@ -133,6 +207,11 @@ class DiskBlobs:
             self._settled |= directories
 
     def read(self, name: str, *, cached: bool = True) -> Data:
+        if place := place_in_name(name):
+            path, offset, size_bytes = self._path / place.pack, place.offset, place.size
+            with contextlib.suppress(PermissionError):
+                return read_range(path, offset, size_bytes, 0 if cached else os.O_NOATIME, cached=cached)
+            return read_range(path, offset, size_bytes, cached=cached)
         with open(self._path / name, "rb", opener=None if cached else _open_unnoticed) as file:
             if not cached:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
@@ -144,7 +223,7 @@ class DiskBlobs:
             return view[:done].toreadonly()
 
     def stamp(self, name: str) -> str:
-        return _stamp(os.stat(f"{self._path}/{name}"))
+        return _stamp(os.stat(f"{self._path}/{name.partition('@')[0]}"))
 
     def delete(self, name: str) -> None:
         (self._path / name).unlink(missing_ok=True)
@@ -152,7 +231,9 @@ class DiskBlobs:
     def listing(self) -> dict[str, tuple[int, str]]:
         found = {}
         for directory in filter(Path.is_dir, self._path.iterdir()):
-            for name in os.listdir(directory):
+            if not (names := self.list_directory(directory.name)) and hold_of(directory.name):
+                found[directory.name] = 0, ""
+            for name in (each.partition("/")[2] for each in names):
                 try:
                     status = os.stat(f"{directory}/{name}")
                     found[f"{directory.name}/{name}"] = status.st_size, _stamp(status)

@@ -19,7 +19,7 @@ import itertools
 import logging
 import sqlite3
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -31,12 +31,15 @@ from towline.host.tasks import batches, for_each, uninterrupted
 from towline.protocol.base import Digest
 from towline.protocol.store import Hold
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
-from towline.store.server.blobs import Blobs, digest_in_name
+from towline.store.server.blobs import Blobs, Row, digest_in_name
 from towline.store.server.collection import Collector
-from towline.store.server.index import Index
+from towline.store.server.index import Change, Index
+from towline.store.server.packs import Packs
+from towline.store.wire import fit_messages
 
 _DISK_THREADS = 24
 _ROWS_AT_ONCE = 256
+_VERIFIERS, _VERIFIED_ROWS_AT_ONCE = 6, 4
 _INSERT_ATTEMPTS = 5
 _TRUSTED_S, _MOST_TRUSTED = 6 * 3600.0, 1 << 20  # a hash check is relied on for one to two such periods
 _HOLD = "INSERT OR IGNORE INTO held VALUES (?, ?, ?, ?)"
@@ -47,25 +50,12 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 
-class Row(NamedTuple):
-    digest: Digest
-    size: int
-    blob: str | None
-    stamp: str | None = None
-    data: Data | None = None
-
-    @property
-    def owns_blob(self) -> bool:
-        """A damaged row may name another chunk's file, or no file at all."""
-        return isinstance(self.blob, str) and digest_in_name(self.blob) == self.digest
-
-
 class _Finding(NamedTuple):
     """What a look at one copy showed. With none of the fields set, it is whole."""
 
     row: Row
     data: Data | None = None
-    new_stamp: str | None = None
+    hashed_at: str | None = None  # the file's stamp, if its bytes have just been hashed
     absent: bool = False
     damaged: bool = False
     error: OSError | None = None
@@ -93,10 +83,12 @@ class ChunkStore:
         self._unsettled: list[str] = []  # used only by the index's thread
         self.index = Index(path / "index.sqlite", self._settle, suspect=suspect)
         self._threads = ThreadPoolExecutor(_DISK_THREADS, "disk")
-        self.collector = Collector(self.index, self._delete_garbage)
+        self.packs = Packs(self, blobs.pack_files) if blobs.pack_files else None
+        self.collector = Collector(self.index, self._delete_garbage, self._sweep_packs)
+        self._verifying = asyncio.Semaphore(2 * _VERIFIERS)  # which leaves threads for other work
         self.is_sure = False
         self.has_seen_damage = suspect
-        self._hashed = set[Digest](), set[Digest]()  # lately, and a while before that
+        self._hashed = set[int](), set[int]()  # the copies that were hashed lately, and a while before that
         self._hashed_since_s = now_s()
         self.unreadable: dict[Digest, _Finding] = {}
         self._dying: Counter[Digest] = Counter()
@@ -108,7 +100,7 @@ class ChunkStore:
         await self.index.close()
         self._threads.shutdown(wait=False, cancel_futures=True)
 
-    async def _off_loop(self, work: Callable[..., T], *args: object) -> T:
+    async def off_loop(self, work: Callable[..., T], *args: object) -> T:
         with _as_store_error():
             return await asyncio.get_running_loop().run_in_executor(self._threads, work, *args)
 
@@ -159,14 +151,30 @@ class ChunkStore:
         finding = _Finding(row, absent=True)
         for use_cache in (cached, False) if row.owns_blob else ():
             try:
+                stamp = None if self._blobs.checks_itself else self._blobs.stamp(row.blob)
                 data = self._blobs.read(row.blob, cached=use_cache)
             except OSError as error:
                 finding = _Finding(row, absent=True) if error.errno == errno.ENOENT else _Finding(row, error=error)
                 continue
             if digest_of(data) == row.digest:
-                return _Finding(row, data) if len(data) == row.size else _Finding(row, absent=True)
+                return _Finding(row, data, stamp) if len(data) == row.size else _Finding(row, absent=True)
             finding = _Finding(row, damaged=True)
         return finding
+
+    def _read_unchecked(self, row: Row) -> _Finding:
+        """For a reader that hashes it anyway. The first read does hash it, which spares `sizes` a read of its own."""
+        if row.blob and row.digest not in self.unreadable and self._is_hashed(row):
+            with contextlib.suppress(OSError):
+                return _Finding(row, self._blobs.read(row.blob))
+        return self._read_copy(row)
+
+    def _is_hashed(self, row: Row) -> bool:
+        return any(hash((row.blob, row.stamp)) in each for each in self._hashed)
+
+    def _note_hashed(self, rows: Iterable[Row]) -> None:
+        if len(self._hashed[0]) > _MOST_TRUSTED or now_s() > self._hashed_since_s + _TRUSTED_S:
+            self._hashed, self._hashed_since_s = (set(), self._hashed[0]), now_s()
+        self._hashed[0].update(hash((row.blob, row.stamp)) for row in rows if row.blob)
 
     def _check_copy(self, row: Row, rely: bool) -> _Finding:
         """A blob is read again if it was rewritten or unreadable, or is to be relied on and was not hashed lately."""
@@ -175,16 +183,21 @@ class ChunkStore:
             with contextlib.suppress(OSError):
                 stamp = self._blobs.stamp(row.blob)
             is_plausible = isinstance(row.size, int) and 0 <= row.size <= MAX_CHUNK_BYTES
-            is_trusted = not rely or self._blobs.checks_itself or any(row.digest in each for each in self._hashed)
+            is_trusted = not rely or self._blobs.checks_itself or self._is_hashed(row)
             if stamp and stamp == row.stamp and is_plausible and is_trusted and row.digest not in self.unreadable:
                 return _Finding(row)
         finding = self._read_copy(row, cached=False)
-        return finding._replace(data=finding.data and b"", new_stamp=None if stamp == row.stamp else stamp)
+        return finding._replace(data=None, hashed_at=finding.hashed_at or stamp)
 
-    def _note_hashed(self, digests: Iterable[Digest]) -> None:
-        if len(self._hashed[0]) > _MOST_TRUSTED or now_s() > self._hashed_since_s + _TRUSTED_S:
-            self._hashed, self._hashed_since_s = (set(), self._hashed[0]), now_s()
-        self._hashed[0].update(digests)
+    def _examine(self, digests: Sequence[Digest], look: Callable[[Row], _Finding | None]) -> list[_Finding]:
+        """A file that is absent may only just have been replaced, so its row is read again."""
+        findings = []
+        for row in self._rows(digests):
+            finding = look(row)
+            while finding and finding.absent and (now := self._rows([row.digest])) and now[0].blob != finding.row.blob:
+                finding = look(now[0])
+            findings += [finding] if finding else []
+        return findings
 
     async def _act_on(self, findings: Sequence[_Finding]) -> None:
         for finding in findings:
@@ -194,55 +207,87 @@ class ChunkStore:
                 self.unreadable[finding.row.digest] = finding
             else:
                 self.unreadable.pop(finding.row.digest, None)
-        self._note_hashed(finding.row.digest for finding in findings if finding.row.blob and finding.data is not None)
-        self.has_seen_damage |= any(finding.damaged for finding in findings)
+        hashed = [each for each in findings if each.is_whole and each.hashed_at]
+        self._note_hashed(each.row._replace(stamp=each.hashed_at) for each in hashed)
+        stamps = [
+            (each.hashed_at, each.row.digest, each.row.blob) for each in hashed if each.hashed_at != each.row.stamp
+        ]
         gone = [finding.row for finding in findings if finding.absent or finding.damaged]
-        stamps = [(each.new_stamp, *each.row[:3:2]) for each in findings if each.is_whole and each.new_stamp]
+        damaged = [finding.row for finding in findings if finding.damaged]
+        self.has_seen_damage |= bool(damaged)
+        if not gone and not stamps:
+            return
         with contextlib.suppress(StoreError):  # a full disk; what is gone reads as absent all the same
+            if self.packs and (absent := {each.row.pack for each in findings if each.absent and each.row.pack}):
+                await self.packs.forget(sorted(absent))
             if gone:
                 self.collector.note_lost()
                 log.warning("dropping damaged or missing copies", extra={"count": len(gone), "first": gone[0].digest})
-                await self._delete(gone, [finding.row for finding in findings if finding.damaged])
+                await self._delete(gone, damaged)
             if stamps:
                 sql = "UPDATE chunks SET stamp = ? WHERE digest = ? AND blob = ?"
                 await self.index.change(lambda db: db.executemany(sql, stamps).rowcount)
 
-    async def read(self, digests: Sequence[Digest], *, cached: bool = True) -> dict[Digest, Data]:
+    async def read(
+        self, digests: Sequence[Digest], *, cached: bool = True, unchecked: bool = False
+    ) -> dict[Digest, Data]:
         """Those that are here and whole, up to MAX_CHUNK_BYTES in all. Ask `doubt` about the others."""
+        room_bytes = MAX_CHUNK_BYTES
 
-        def read() -> list[_Finding]:
-            findings, room_bytes = list[_Finding](), MAX_CHUNK_BYTES
-            for row in self._rows(digests):
-                if findings and not (isinstance(row.size, int) and row.size <= room_bytes):
-                    continue
-                findings.append(finding := self._read_copy(row, cached=cached))
-                room_bytes -= len(finding.data or b"")
-            return findings
+        def look(row: Row) -> _Finding | None:
+            nonlocal room_bytes
+            if room_bytes < MAX_CHUNK_BYTES and not (isinstance(row.size, int) and row.size <= room_bytes):
+                return None
+            finding = self._read_unchecked(row) if unchecked else self._read_copy(row, cached=cached)
+            room_bytes -= len(finding.data or b"")
+            return finding
 
-        findings = await self._off_loop(read)
+        findings = await self.off_loop(self._examine, digests, look)
         await self._act_on(findings)
         return {finding.row.digest: finding.data for finding in findings if finding.data is not None}
 
     async def sizes(self, digests: Sequence[Digest], *, rely: bool = False) -> dict[Digest, int]:
         """Of those chunks that are here and look whole. Ask `doubt` about the others.
 
-        `rely`: the answer stands in for a write, or makes something count, so silent damage must not pass.
+        `rely`: the answer stands in for a write, or makes something count, so it must have been hashed here lately.
         """
         sizes: dict[Digest, int] = {}
+        unhashed: list[Digest] = []
 
-        async def check(batch: Sequence[Digest]) -> None:
-            findings = await self._off_loop(lambda: [self._check_copy(row, rely) for row in self._rows(batch)])
+        def look(row: Row) -> _Finding | None:
+            if rely and row.blob and not self._blobs.checks_itself and not self._is_hashed(row):
+                unhashed.append(row.digest)
+                return None
+            return self._check_copy(row, rely)
+
+        async def check(batch: Sequence[Digest], look: Callable[[Row], _Finding | None]) -> None:
+            findings = await self.off_loop(self._examine, batch, look)
             await self._act_on(findings)
             sizes.update((finding.row.digest, finding.row.size) for finding in findings if finding.is_whole)
 
-        await for_each(batches([d for d in digests if d not in self._dying], _ROWS_AT_ONCE), check, 4)
+        async def verify(batch: Sequence[Digest]) -> None:
+            async with self._verifying:
+                await check(batch, lambda row: self._check_copy(row, rely))
+
+        living = [digest for digest in digests if digest not in self._dying]
+        await for_each(batches(living, _ROWS_AT_ONCE), lambda batch: check(batch, look), 4)
+        if unhashed:  # from the end, since a copy that is under way hashes them from the start
+            position = {digest: at for at, digest in enumerate(living)}
+            unhashed.sort(key=position.__getitem__, reverse=True)
+            await for_each(batches(unhashed, _VERIFIED_ROWS_AT_ONCE), verify, _VERIFIERS)
         return sizes
+
+    async def blobs_of(self, digests: Sequence[Digest]) -> dict[Digest, tuple[str, int]]:
+        """Names and sizes, unchecked."""
+        sql = f"SELECT digest, size, blob FROM chunks WHERE digest IN ({','.join('?' * len(digests))})"
+        rows = itertools.starmap(Row, await self.off_loop(self.index.query, sql, digests))
+        return {row.digest: (row.blob, row.size) for row in rows if row.blob and row.owns_blob}
 
     async def indexed(self, digests: Sequence[Digest]) -> list[Digest]:
         """Those that were here and readable when last looked at. It asks nothing of the disk or the bucket."""
         self.index.check_present()
         sql = f"SELECT digest FROM chunks WHERE digest IN ({','.join('?' * len(digests))})"
-        found = (row[0] for row in await self._off_loop(self.index.query, sql, digests))
+        found = (row[0] for row in await self.off_loop(self.index.query, sql, digests))
         return [digest for digest in found if digest not in self._dying and digest not in self.unreadable]
 
     async def claim(self, digests: Sequence[Digest], hold: Hold | None, *, rely: bool = True) -> dict[Digest, int]:
@@ -262,7 +307,7 @@ class ChunkStore:
 
     async def digests_after(self, digest: str, count: int) -> list[Digest]:
         sql = "SELECT digest FROM chunks WHERE digest > ? ORDER BY digest LIMIT ?"
-        return [row[0] for row in await self._off_loop(self.index.query, sql, (digest, count))]
+        return [row[0] for row in await self.off_loop(self.index.query, sql, (digest, count))]
 
     async def retry_unreadable(self) -> None:
         """Stops at the first batch of which nothing can be read, and begins with another next time."""
@@ -283,26 +328,32 @@ class ChunkStore:
 
         def compare() -> tuple[list[Row], list[Digest]]:
             listed = self._blobs.listing()
+            pack_names.extend(name for name in listed if name.startswith("p-"))
             sql = "SELECT digest, size, blob, stamp FROM chunks WHERE blob NOT NULL"
             changed = []
             for row in itertools.starmap(Row, self.index.query(sql, slow=True)):
                 found = listed.pop(row.blob, None) if row.blob and row.owns_blob else None
+                if row.pack and row.owns_blob and row.pack in listed:
+                    found = row.size, listed[row.pack][1]
                 if found != (row.size, row.stamp):
                     changed.append(row.digest)
             # With no stamp, each is hashed before it is relied on.
             readable = ((digest_in_name(name), size, name) for name, (size, stamp) in listed.items() if stamp)
             return [Row(digest, size, name) for digest, size, name in readable if digest], changed
 
+        pack_names: list[str] = []
         self._changed_meanwhile.append(busy := set(self._changing))
         try:
-            strays, changed = await self._off_loop(compare)
+            strays, changed = await self.off_loop(compare)
             strays = [row for row in strays if row.digest not in busy]
         finally:
             self._changed_meanwhile = [other for other in self._changed_meanwhile if other is not busy]
         with self._changing_files([row.digest for row in strays]):
             for batch in batches(strays, 16 * _ROWS_AT_ONCE):
-                await self._off_loop(self._blobs.adopt, [row.blob for row in batch])
-                await self._insert(list(batch), None, proven=False)
+                await self.off_loop(self._blobs.adopt, [row.blob for row in batch])
+                await self.insert(list(batch), None, proven=False)
+        if self.packs:
+            await self.packs.note_listing(pack_names)
         self.is_sure = True
         if verify:
             await self.sizes([*changed, *(row.digest for row in strays)])
@@ -320,38 +371,70 @@ class ChunkStore:
 
     async def write(self, chunks: dict[Digest, Data], hold: Hold | None) -> None:
         """The caller has checked the hashes. A write goes on if its caller gives up, so that the counts stay right."""
-        size = sum(map(len, chunks.values()))
-        self.require_room(size)
-        self._arriving_bytes += size
-        await uninterrupted(self._write(chunks, hold, size))
+        await uninterrupted(self._write(chunks, lambda rows: self.insert(rows, hold)))
 
-    async def _write(self, chunks: dict[Digest, Data], hold: Hold | None, size: int) -> None:
+    @contextlib.contextmanager
+    def reserving(self, size: int, *, is_written: bool = False) -> Iterator[None]:
+        """`is_written`: it has its room on the disk already, and only the quota can refuse it."""
+        over_quota = (
+            self._quota_bytes is not None and self.stored_bytes + self._arriving_bytes + size > self._quota_bytes
+        )
+        if over_quota or not is_written:
+            self.require_room(size)
+        self._arriving_bytes += size
+        try:
+            yield
+        finally:
+            self._arriving_bytes -= size
+
+    async def unpack(self, rows: Sequence[Row]) -> int:
+        """Gives these chunks files of their own: written, synced, read back, and then switched. Returns the bytes."""
+        old, moved_bytes = {row.digest: row for row in rows}, 0
+
+        async def switch(new: list[Row]) -> None:
+            nonlocal moved_bytes
+            findings = await self.off_loop(lambda: [self._read_copy(row, cached=False) for row in new if row.blob])
+            if not all(finding.is_whole for finding in findings):
+                raise StoreError("a chunk did not read back as it was written")
+            left = await self._replace(new, old)
+            moved_bytes += sum(row.size for row in new) - sum(row.size for row in left)
+            await self._delete_blobs(left)
+
+        sizes = {row.digest: min(row.size, MAX_CHUNK_BYTES) for row in rows if isinstance(row.size, int)}
+        for group in fit_messages(sizes):
+            await self._write(await self.read(list(group)), switch)
+        return moved_bytes
+
+    async def _write(self, chunks: dict[Digest, Data], index: Callable[[list[Row]], Awaitable[None]]) -> None:
         inline = self._blobs.inline_below_bytes
         rows = [Row(digest, len(data), None, None, data) for digest, data in chunks.items() if len(data) < inline]
         large = [digest for digest, data in chunks.items() if len(data) >= inline]
 
         async def write_blob(digest: Digest) -> None:
-            name, stamp = await self._off_loop(self._blobs.write, digest, chunks[digest])
+            name, stamp = await self.off_loop(self._blobs.write, digest, chunks[digest])
             rows.append(Row(digest, len(chunks[digest]), name, stamp))
 
-        with self._changing_files(large):
+        with self.reserving(sum(map(len, chunks.values()))), self._changing_files(large):
             try:
                 for outcome in await asyncio.gather(*map(write_blob, large), return_exceptions=True):
                     if outcome:
                         raise outcome
-                await self._insert(rows, hold)
+                self._note_hashed(rows)
+                await index(rows)
             except StoreError as error:
                 if error.code == "full":  # after any other error, the index may name them
                     await self._delete_blobs(rows)
                 raise
-            finally:
-                self._arriving_bytes -= size
 
-    async def _insert(self, rows: list[Row], hold: Hold | None, *, proven: bool = True) -> None:
+    async def insert(
+        self, rows: list[Row], hold: Hold | None, *, proven: bool = True, also: Change[None] | None = None
+    ) -> None:
         """Leaves in `rows` those that it has not dealt with. `proven`: their hashes have just been checked."""
 
         def insert(db: sqlite3.Connection) -> list[Row]:
             self._unsettled += [row.blob for row in rows if row.blob]
+            if also:
+                also(db)
             if hold:
                 db.executemany(_HOLD, [(*astuple(hold), row.digest) for row in rows])
             return [row for row in rows if not db.execute(_INSERT, row).rowcount]
@@ -360,24 +443,29 @@ class ChunkStore:
             self.collector.touch(offered := [row.digest for row in rows], hold)
             duplicates = await self.index.change(insert)
             self.collector.note_added((Counter(offered) - Counter(row.digest for row in duplicates)).keys())
-            self._note_hashed({row.digest for row in rows if row.blob and proven} - {row.digest for row in duplicates})
             rows[:] = duplicates
+            if not rows:
+                return
             whole = await self.sizes([row.digest for row in rows], rely=True)  # a damaged copy must give way
             spare = [row for row in rows if row.digest in whole]
             blocked = [row for row in rows if row.digest not in whole and row.digest in self.unreadable]
             rows[:] = [row for row in rows if row.digest not in whole and row.digest not in self.unreadable]
             await self._delete_blobs(spare)
-            if blocked and proven:
-                rows += await self._replace_unreadable(blocked)
+            if blocked and not proven:  # an unverified copy never displaces another
+                findings = await self.off_loop(lambda rows: [self._check_copy(row, True) for row in rows], blocked)
+                blocked = [finding.row for finding in findings if finding.is_whole]
+            if blocked:
+                old = {row.digest: self.unreadable[row.digest].row for row in blocked if row.digest in self.unreadable}
+                rows += await self._replace(blocked, old)
             if not rows:
                 return
         raise StoreError("it cannot replace a damaged copy")
 
-    async def _replace_unreadable(self, rows: list[Row]) -> list[Row]:
-        """Returns those whose old copy has gone or been replaced meanwhile."""
-        old = {row.digest: self.unreadable[row.digest].row for row in rows if row.digest in self.unreadable}
+    async def _replace(self, rows: list[Row], old: dict[Digest, Row]) -> list[Row]:
+        """Switches to new copies, and deletes the old. Returns those whose old copy has gone meanwhile."""
 
         def replace(db: sqlite3.Connection) -> list[Row]:
+            self._unsettled += [row.blob for row in rows if row.blob]
             return [
                 row
                 for row in rows
@@ -385,9 +473,11 @@ class ChunkStore:
             ]
 
         replaced = {row.digest for row in await self.index.change(replace)}
-        for digest in old:
-            self.unreadable.pop(digest, None)
-        await self._delete_blobs([old[digest] for digest in replaced])
+        for row in rows:
+            self.unreadable.pop(row.digest, None)
+        await self._delete_blobs(
+            [old[row.digest] for row in rows if row.digest in replaced and old[row.digest].blob != row.blob]
+        )
         return [row for row in rows if row.digest not in replaced]
 
     # Deleting
@@ -397,9 +487,14 @@ class ChunkStore:
 
         async def delete(row: Row) -> None:
             with contextlib.suppress(StoreError):
-                await self._off_loop(self._blobs.delete, row.blob)
+                await self.off_loop(self._blobs.delete, row.blob)
 
-        await for_each([row for row in rows if row.owns_blob], delete, 4)
+        if self.packs:
+            self.packs.note_thinned(row.pack for row in rows if row.pack)
+        await for_each([row for row in rows if row.owns_blob and not row.pack], delete, 4)
+
+    async def _sweep_packs(self, has_ended: Callable[[Hold], bool], lasts: Callable[[Digest], bool]) -> int:
+        return await self.packs.sweep(has_ended, lasts) if self.packs else 0
 
     async def _delete_garbage(self, rows: Sequence[tuple[Digest, int, str | None]]) -> int:
         garbage = [Row(*row) for row in rows]
@@ -414,7 +509,7 @@ class ChunkStore:
             sql = """DELETE FROM chunks WHERE digest = ?1 AND (blob IS ?2 OR NOT instr(blob, ?1) OR ?2 LIKE '%\ufffd%')
                 AND (?3 OR data IS ?4 OR typeof(data) NOT IN ('blob', 'null'))"""
             gone = [row for row in rows if db.execute(sql, (row.digest, row.blob, unread, row.data)).rowcount]
-            return sum(row.size for row in gone if isinstance(row.size, int))
+            return sum(row.size for row in gone if isinstance(row.size, int) and not row.pack)
 
         digests = [row.digest for row in rows]
         with self._changing_files(digests):

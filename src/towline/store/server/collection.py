@@ -32,6 +32,7 @@ _ROWS = "SELECT rowid, digest, size, blob FROM chunks"
 _MISSED = "missed/"  # and a root: the highest row number when it was first missed
 
 Delete = Callable[[Sequence[tuple[Digest, int, str | None]]], Awaitable[int]]
+SweepPacks = Callable[[Callable[[Hold], bool], Callable[[Digest], bool]], Awaitable[int]]
 log = logging.getLogger(__name__)
 
 
@@ -45,8 +46,8 @@ class Collection:
 
 
 class Collector:
-    def __init__(self, index: Index, delete: Delete) -> None:
-        self._index, self._delete = index, delete
+    def __init__(self, index: Index, delete: Delete, sweep_packs: SweepPacks) -> None:
+        self._index, self._delete, self._sweep_packs = index, delete, sweep_packs
         self._current: Collection | None = None
         self._recent: set[Digest] = set()
         self._last_swept = ""  # the ID of the collection since which `_recent` is complete
@@ -82,7 +83,8 @@ class Collector:
         first_cuts = {(hold.name, hold.epoch): hold.cut for hold in sorted(holds, key=lambda hold: -hold.cut)}
 
         def has_ended(hold: Hold) -> bool:
-            return hold not in collection.holds and hold.cut < first_cuts.get((hold.name, hold.epoch), hold.cut + 1)
+            is_listed = hold.cut >= first_cuts.get((hold.name, hold.epoch), hold.cut + 1)
+            return not is_listed and hold not in collection.holds and self._current is collection
 
         def read_holds(db: sqlite3.Connection) -> tuple[list[Hold], set[Digest]]:
             db.execute("DELETE FROM held WHERE typeof(name) || typeof(epoch) || typeof(cut) != 'textintegerinteger'")
@@ -104,8 +106,10 @@ class Collector:
                 log.debug("collecting what no root or hold needs", extra={"digests": [row[0] for row in garbage]})
                 freed_bytes += await self._delete(garbage)
         if self._current is collection:
-            ended = [astuple(hold) for hold in known if has_ended(hold)]
             self._recent -= collection.lasting
+            freed_bytes += await self._sweep_packs(has_ended, lambda digest: digest not in self._recent)
+        if self._current is collection:
+            ended = [astuple(hold) for hold in known if has_ended(hold)]
             self._current, self._last_swept = None, collection.ticket.partition("/")[0]
             await self._index.change(lambda db: db.executemany(f"DELETE {_OF_HOLD}", ended).rowcount)
         return freed_bytes

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from towline.host.tasks import batches, for_each
 from towline.protocol.base import Digest
 from towline.protocol.store import MAX_DIGESTS, Hold, Offer, WarmUp
+from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError
 from towline.store.fleet import Fleet
 from towline.store.remote import Server
@@ -28,13 +29,13 @@ class Forwarder:
 
     def __init__(self, fleet: Fleet, to: str) -> None:
         self._fleet, self._to = fleet, to
-        self._waiting: dict[Hold, dict[Digest, int]] = {}
+        self._waiting: dict[tuple[Urgency, Hold], dict[Digest, int]] = {}
         self._waiting_digests = 0
         self._sending = False
 
-    def add(self, sizes: dict[Digest, int], hold: Hold) -> None:
+    def add(self, sizes: dict[Digest, int], hold: Hold, urgency: Urgency) -> None:
         if sizes and self._waiting_digests < _MAX_WAITING_DIGESTS:
-            self._waiting.setdefault(hold, {}).update(sizes)
+            self._waiting.setdefault((urgency, hold), {}).update(sizes)
             self._waiting_digests += len(sizes)
             if not self._sending:
                 self._sending = True
@@ -48,16 +49,17 @@ class Forwarder:
         try:
             while waiting := self._waiting:
                 self._waiting, self._waiting_digests = {}, 0
-                await for_each(waiting.items(), lambda item: self._offer(*item), _HOLDS_AT_ONCE)
+                offers = sorted(waiting.items(), key=lambda item: item[0][0])
+                await for_each(offers, lambda item: self._offer(*item[0], item[1]), _HOLDS_AT_ONCE)
         except StoreError as error:
             self._waiting, self._waiting_digests = {}, 0
             log.debug("an early copy failed: %s", error)
         finally:
             self._sending = False
 
-    async def _offer(self, hold: Hold, sizes: dict[Digest, int]) -> None:
+    async def _offer(self, urgency: Urgency, hold: Hold, sizes: dict[Digest, int]) -> None:
         async def offer(server: Server, share: list[Digest]) -> None:
-            await server.call(Offer(sizes={digest: sizes[digest] for digest in share}, hold=hold))
+            await server.call(Offer(sizes={digest: sizes[digest] for digest in share}, hold=hold, urgency=urgency))
 
         for batch in batches(list(sizes), MAX_DIGESTS):
             await self._fleet.spread(self._to, batch, offer)

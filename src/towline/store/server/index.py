@@ -9,8 +9,10 @@ has been examined. It is replaced only on proof of damage, and what can still be
 
 import asyncio
 import logging
+import math
 import sqlite3
 import threading
+from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -19,12 +21,20 @@ from typing import Any, TypeVar
 
 from blake3 import blake3
 
+from towline.host.clock import now_s
 from towline.host.disk import sync_directory
 from towline.host.sqlite import is_damaged, move_aside
 from towline.protocol.base import Refusal
 from towline.store.api import StoreError
 
 INDEX_VERSION = 2
+
+
+def _own_size(row: str) -> str:
+    """As SQL. A pack counts as a whole, so a chunk in one adds nothing."""
+    return f"{row}.size * (instr(coalesce({row}.blob, ''), '@') = 0)"
+
+
 # Each takes the index from the version at its position to the next.
 _MIGRATIONS = [
     """
@@ -33,19 +43,26 @@ _MIGRATIONS = [
         WITHOUT ROWID;
     CREATE TABLE facts (key TEXT PRIMARY KEY, value) WITHOUT ROWID;
     """,
-    """
+    f"""
     CREATE TABLE checked_facts (key TEXT PRIMARY KEY, value, checksum BLOB) WITHOUT ROWID;
     INSERT INTO checked_facts SELECT key, value, checksum(key, value) FROM facts;
     CREATE TABLE totals AS SELECT coalesce(sum(size), 0) AS size_bytes, count(*) AS chunks FROM chunks;
+    CREATE TABLE packs (name TEXT PRIMARY KEY, size INTEGER) WITHOUT ROWID;
+    CREATE INDEX by_blob ON chunks (blob);
     CREATE TRIGGER added AFTER INSERT ON chunks
-        BEGIN UPDATE totals SET size_bytes = size_bytes + new.size, chunks = chunks + 1; END;
+        BEGIN UPDATE totals SET size_bytes = size_bytes + {_own_size("new")}, chunks = chunks + 1; END;
     CREATE TRIGGER removed AFTER DELETE ON chunks
-        BEGIN UPDATE totals SET size_bytes = size_bytes - old.size, chunks = chunks - 1; END;
+        BEGIN UPDATE totals SET size_bytes = size_bytes - {_own_size("old")}, chunks = chunks - 1; END;
+    CREATE TRIGGER moved AFTER UPDATE OF blob ON chunks
+        BEGIN UPDATE totals SET size_bytes = size_bytes + {_own_size("new")} - {_own_size("old")}; END;
+    CREATE TRIGGER pack_added AFTER INSERT ON packs BEGIN UPDATE totals SET size_bytes = size_bytes + new.size; END;
+    CREATE TRIGGER pack_removed AFTER DELETE ON packs BEGIN UPDATE totals SET size_bytes = size_bytes - old.size; END;
     """,
 ]
 _TOTALS = "SELECT CAST(total(size_bytes) AS INTEGER), CAST(total(chunks) AS INTEGER) FROM totals"
-_MISCOUNT = """
-SELECT CAST(total(size) AS INTEGER) - (SELECT size_bytes FROM totals), count(*) - (SELECT chunks FROM totals)
+_MISCOUNT = f"""
+SELECT CAST(total({_own_size("chunks")}) + (SELECT total(size) FROM packs) AS INTEGER)
+    - (SELECT size_bytes FROM totals), count(*) - (SELECT chunks FROM totals)
 FROM chunks
 """
 
@@ -92,6 +109,9 @@ def _open(path: Path) -> sqlite3.Connection:
         db.execute("SELECT key, value, checksum, size_bytes, chunks FROM checked_facts, totals LIMIT 0")
         db.execute("EXPLAIN INSERT INTO chunks VALUES (0, 0, 0, 0, 0)")
         db.execute("EXPLAIN DELETE FROM chunks")
+        db.execute("EXPLAIN UPDATE chunks SET blob = 0")
+        db.execute("EXPLAIN INSERT INTO packs (name, size) VALUES (0, 0)")
+        db.execute("EXPLAIN DELETE FROM packs")
     except BaseException:
         db.close()
         raise
@@ -137,6 +157,13 @@ class Index:
         self._committer: asyncio.Task[None] | None = None
         self.size_bytes, self.chunk_count = 0, 0
         self.facts: dict[str, Any] = {}
+        self._commits_s = deque([0.0] * 3, maxlen=3)
+        self._committing_since_s = math.inf
+
+    @property
+    def lag_s(self) -> float:
+        """How long a commit takes. One that was slow does not count, unless it is still going on."""
+        return max(sorted(self._commits_s)[1], now_s() - self._committing_since_s)
 
     def load(self) -> None:
         """Blocks. A damaged fact is forgotten, as if the disk were new: a wrong term would refuse every leader."""
@@ -209,6 +236,7 @@ class Index:
         while batch := self._waiting:
             self._waiting = []
             changes = [change for change, _ in batch]
+            self._committing_since_s, changed_before = now_s(), self._writer.total_changes
             try:
                 results = await asyncio.get_running_loop().run_in_executor(self._thread, self._commit, changes)
             except Exception as error:
@@ -219,6 +247,9 @@ class Index:
                 for (_, future), result in zip(batch, results, strict=True):
                     if not future.done():
                         future.set_result(result)
+                if self._writer.total_changes != changed_before:  # else it had nothing to sync
+                    self._commits_s.append(now_s() - self._committing_since_s)
+            self._committing_since_s = math.inf
 
     def _commit(self, changes: list[Change[Any]]) -> list[Any]:
         try:

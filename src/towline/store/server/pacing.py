@@ -21,6 +21,7 @@ _SPREAD_TURNS = 8
 _SPREAD_ROUND_TRIPS = 12  # at most, so that a lone message is not held up much
 _LEAST_STREAMS, _MOST_STREAMS = 3, 24  # of one server to one site
 _HANDLING_S = 0.02  # to read a chunk, and to check it at the other end
+_QUEUED_S, _QUEUED_ROUND_TRIPS = 0.08, 4
 _UNPACED_BYTES = 64 << 10
 _MAX_TURN_DELAY_S = 0.5  # a sender does not wait for longer than this to hear of its turn
 
@@ -91,8 +92,12 @@ class Pacer:
         share = math.ceil(1.5 * needed / len(self._fleet.servers(self._site)))
         return min(max(share, _LEAST_STREAMS), _MOST_STREAMS)
 
+    def delay_s(self, other: str) -> float | None:
+        """How long a periodic fetch should take. None where pacing already keeps the queues short."""
+        return None if self.bytes_s(other) else _QUEUED_S + _QUEUED_ROUND_TRIPS * self._rtt_s(other)
+
     async def _ask_for_turn(self, other: str, size_bytes: int) -> float:
-        keeper = self._fleet.ranked(self._site, "turns")[0]
+        keeper = self._fleet.turn_keeper(self._site)
         if str(keeper.index) != self._fleet.network.identity.name:
             with contextlib.suppress(StoreError):
                 return float(await keeper.call(Reserve(site=other, size_bytes=size_bytes), float))

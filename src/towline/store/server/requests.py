@@ -5,10 +5,11 @@ import contextlib
 import logging
 import secrets
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
 from typing import assert_never, get_args
 
+from towline.host.clock import now_s
 from towline.host.tasks import uninterrupted
 from towline.net.link import Link
 from towline.protocol.base import Digest
@@ -16,19 +17,22 @@ from towline.protocol.identity import Identity, Role
 from towline.protocol.levels import LEVEL
 from towline.protocol.mirror import ReadMirror, RefillMirror, UpdateMirror
 from towline.protocol.store import (
+    BULK_BYTES,
     IN_DOUBT,
     BeginCollection,
     CheckRoot,
     Claim,
     DiskAge,
+    FindBlobs,
     Get,
     GetThrough,
     GetUsage,
-    Hold,
+    HandOver,
     MakeDurable,
     Mark,
     MarkRoots,
     Offer,
+    OpenPacks,
     Pull,
     Put,
     Request,
@@ -37,7 +41,9 @@ from towline.protocol.store import (
     SweepRecent,
     Usage,
     WarmUp,
+    WatchTurn,
 )
+from towline.protocol.transfers import Urgency
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 from towline.store.fleet import Fleet
 from towline.store.remote import IDLE_S, Server
@@ -47,16 +53,20 @@ from towline.store.server.fence import Fence
 from towline.store.server.forwarding import Forwarder, Fresh
 from towline.store.server.mirror import MirrorFile
 from towline.store.server.pacing import Pacer
+from towline.store.server.packs import Packs
+from towline.store.server.precedence import FirstSeen, RightOfWay, Window
 from towline.store.server.roots import Roots
 from towline.store.wire import MAX_CHUNKS, MAX_HEADER_BYTES, MAX_LEADER_HEADER_BYTES, Chunks, Header, Wire, decode
 
 _TRANSFERS_AT_ONCE = 32  # of each kind and for each site, so that one cannot starve or deadlock another
+_PERIODIC_PUT_S = 0.1
 _READERS: set[Role] = set(get_args(Role)) - {"gateway"}
 _WRITERS: set[Role] = {"user", "admin", "proxy", "coordinator"}
 _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((Get, GetThrough, GetUsage), _READERS),
     ((Put, Claim), _WRITERS),
     ((Claim, Offer, Pull, Reserve, Mark), {"store"}),
+    ((FindBlobs, OpenPacks, HandOver, WatchTurn), {"proxy"}),
     ((WarmUp,), {"proxy", "store"}),
     ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, Sweep, SweepRecent), {"coordinator"}),
     ((ReadMirror, UpdateMirror, RefillMirror), {"coordinator"}),
@@ -88,13 +98,16 @@ class Requests:
         self._fence = Fence(store.index)
         self.mirror = MirrorFile(store.index)
         self._pacer = Pacer(fleet, self._site)
-        self._puller = Puller(fleet, store, self._site, self._pacer.streams_from)
+        self._puller = Puller(fleet, store, self._site, self._pacer)
         self._roots = Roots(fleet, self._site)
         self._forwarders = {to: Forwarder(fleet, to) for to in fleet.search_order() if to != self._site}
         self._fresh = Fresh()
         self._new_disk_identity = secrets.token_hex(8)
         self._retrying: asyncio.Task[None] | None = None
-        self._transfers: dict[object, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(_TRANSFERS_AT_ONCE))
+        self._windows: dict[object, Window] = defaultdict(lambda: Window(_TRANSFERS_AT_ONCE))
+        self._windows[Put, self._site] = Window(_TRANSFERS_AT_ONCE, _PERIODIC_PUT_S)
+        self._first_seen = FirstSeen()
+        self._uplink, self._file_system = RightOfWay(), RightOfWay()
         self.sent_bytes = store.index.facts.get("sent_bytes", 0)
 
     async def serve(self, link: Link) -> None:
@@ -110,54 +123,89 @@ class Requests:
         except StoreError as error:
             await wire.read_chunks(header)
             return await wire.refuse(error)
-        async with contextlib.AsyncExitStack() as stack:
-            if header.sizes or isinstance(request, GetThrough) or (isinstance(request, Get) and request.digests):
-                room = self._transfers[type(request), wire.peer.site]
-                entering = stack.enter_async_context(room)
-                await (wire.while_working(asyncio.ensure_future(entering)) if room.locked() else entering)
+        async with self._turn(wire, request, sum(header.sizes)):
             chunks = await wire.read_chunks(header)
             try:
                 answer = await wire.while_working(asyncio.ensure_future(self._answer(wire.peer, request, chunks)))
             except StoreError as error:
                 named = str(error).startswith(("store ", "no ")) or error.code not in ("full", "unreachable")
                 return await wire.refuse(error if named else StoreError(f"{self._name}: {error}", error.code))
+            wire.lag_s = self._store.index.lag_s
             if isinstance(answer, _Sending):
                 await wire.reply(None, answer.chunks, answer.bytes_s)
             else:
                 await wire.reply(answer)
 
+    @contextlib.asynccontextmanager
+    async def _turn(self, wire: Wire, request: Request, size_bytes: int) -> AsyncIterator[None]:
+        """Whatever moves chunks waits for a place, in the order of its urgency."""
+        if not isinstance(request, Put | Get | GetThrough) or (isinstance(request, Get) and not request.digests):
+            yield
+            return
+        urgency = Urgency.RESCUE if request.urgency is None else request.urgency
+        if isinstance(request, Put):
+            rank = self._first_seen.rank(request.hold, urgency if size_bytes >= BULK_BYTES else Urgency.RESCUE)
+        else:
+            rank = urgency, now_s()
+            if wire.peer.site != self._site and urgency >= Urgency.PERIODIC and self._uplink.must_wait(urgency):
+                await wire.while_working(asyncio.ensure_future(self._uplink.await_turn(urgency)))
+        window = self._windows[type(request), wire.peer.site]
+        if not window.try_enter(rank):
+            entering = asyncio.ensure_future(window.enter(rank))
+            try:
+                await wire.while_working(entering)
+            except BaseException:
+                if entering.done() and not entering.cancelled():
+                    window.leave()
+                raise
+        began_s = now_s()
+        try:
+            yield
+        finally:
+            window.leave(now_s() - began_s if size_bytes > MAX_CHUNK_BYTES // 4 else None)
+
     async def _answer(self, peer: Identity, request: Request, chunks: Chunks) -> object:
         if isinstance(request, MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep | SweepRecent):
             await self._fence.admit_leader(request.leader)
-        if isinstance(request, Claim | Put) and request.hold:
+        if isinstance(request, Claim | Put | OpenPacks | HandOver) and request.hold:
             await self._fence.admit_hold(request.hold)
         match request:
             case Claim():
                 rely = request.hold is not None or peer.site == self._site  # another site hashes what it fetches
                 sizes = await self._store.claim(request.digests, request.hold, rely=rely)
-                self._forward(sizes, request.hold, request.copy_to)
+                self._forward(sizes, request)
                 doubts = filter(self._store.doubt, request.digests if request.with_doubts else ())
                 return dict.fromkeys(doubts, IN_DOUBT) | sizes
             case Put():
                 await self._store.write(chunks, request.hold)
                 if request.copy_to:
                     self._fresh.keep(chunks)
-                self._forward({digest: len(data) for digest, data in chunks.items()}, request.hold, request.copy_to)
+                self._forward({digest: len(data) for digest, data in chunks.items()}, request)
                 return list(chunks)
             case Get():
                 if peer.site != self._site and (fresh := self._fresh.take(request.digests)):
-                    return await self._sending(peer, fresh)
-                found = await self._store.read(request.digests[:MAX_CHUNKS])
+                    return await self._sending(peer, fresh, request.urgency)
+                found = await self._store.read(request.digests[:MAX_CHUNKS], unchecked=request.unchecked)
                 if not found and (doubt := next(filter(None, map(self._store.doubt, request.digests)), None)):
                     raise StoreError(doubt)
-                return await self._sending(peer, list(found.values()))
+                return await self._sending(peer, list(found.values()), request.urgency)
             case GetThrough():
-                return await self._sending(peer, [await self._puller.read_through(request.digest, request.sources)])
+                data = await self._puller.read_through(request.digest, request.sources, request.urgency)
+                return await self._sending(peer, [data], request.urgency)
+            case FindBlobs():
+                return await self._store.blobs_of(request.digests)
+            case OpenPacks():
+                return await self._packs().open_directory(request.hold)
+            case HandOver():
+                self._forward(await uninterrupted(self._packs().take_over(request)), request)
+                return self._packs().allowance_bytes()
+            case WatchTurn():
+                return await self._file_system.watch(request.urgency, request.is_paused)
             case Pull():
-                await self._puller.pull(request.digests, request.sources)
+                await self._puller.pull(request)
                 return None
             case Offer():
-                await self._puller.take_offer(self._server_of(peer), request.sizes, request.hold)
+                await self._puller.take_offer(self._server_of(peer), request)
                 return None
             case WarmUp():
                 for site in request.targets:
@@ -169,7 +217,7 @@ class Requests:
             case Reserve():
                 return self._pacer.reserve(request.site, request.size_bytes)
             case MakeDurable():
-                return await self._roots.make_durable(request.root, request.sources)
+                return await self._roots.make_durable(request)
             case CheckRoot():
                 return await self._roots.is_whole(request.root)
             case BeginCollection():
@@ -204,13 +252,20 @@ class Requests:
                 return server
         raise StoreError(f"{peer} is not in this server's list of stores", "invalid")
 
-    def _forward(self, sizes: dict[Digest, int], hold: Hold | None, copy_to: list[str]) -> None:
-        for site in copy_to:
-            if hold and site in self._forwarders:
-                self._forwarders[site].add(sizes, hold)
+    def _packs(self) -> Packs:
+        if not self._store.packs:
+            raise StoreError("its chunks are not on a file system", "invalid")
+        return self._store.packs
 
-    async def _sending(self, peer: Identity, chunks: list[Data]) -> _Sending:
+    def _forward(self, sizes: dict[Digest, int], request: Claim | Put | HandOver) -> None:
+        for site in request.copy_to:
+            if request.hold and site in self._forwarders:
+                self._forwarders[site].add(sizes, request.hold, request.urgency)
+
+    async def _sending(self, peer: Identity, chunks: list[Data], urgency: Urgency | None) -> _Sending:
         size_bytes = sum(map(len, chunks))
+        if peer.site != self._site and urgency is not None and size_bytes >= BULK_BYTES:
+            self._uplink.note(urgency)
         bytes_s = await self._pacer.await_turn(peer.site, size_bytes)
         if peer.site != self._site:
             self.sent_bytes += size_bytes

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from towline.host.tasks import batches, for_each
 from towline.protocol.base import Digest
-from towline.protocol.store import MAX_DIGESTS, Mark, Marked, MarkRoots, Pull
+from towline.protocol.store import MAX_DIGESTS, MakeDurable, Mark, Marked, MarkRoots, Pull
 from towline.store.api import Data, StoreError
 from towline.store.fleet import MAX_PROMPT_DIGESTS, Fleet, not_found
 from towline.store.manifest import Manifest, load_manifest
@@ -66,11 +66,11 @@ class Roots:
             sizes.update((digest, size) for digest, (_, size) in found.items())
         return sizes
 
-    async def _bring_here(self, digests: Sequence[Digest], sources: list[str]) -> int:
+    async def _bring_here(self, digests: Sequence[Digest], request: MakeDurable) -> int:
         """Ends with a round that finds nothing missing, because a server may lose its disk during a long copy."""
 
         async def pull(server: Server, share: list[Digest]) -> None:
-            await server.call(Pull(digests=share, sources=sources))
+            await server.call(Pull(digests=share, sources=request.sources, urgency=request.urgency, root=request.root))
 
         async def spread(share: Sequence[Digest]) -> None:
             await self._fleet.spread(self._site, share, pull, patient=len(digests) > MAX_PROMPT_DIGESTS)
@@ -82,18 +82,18 @@ class Roots:
             await for_each(batches(missing, MAX_DIGESTS), spread, 2)
         raise StoreError(f"the store at {self._site} keeps losing what is copied to it")
 
-    async def make_durable(self, root: Digest, sources: list[str]) -> int:
+    async def make_durable(self, request: MakeDurable) -> int:
         """Manifests come first, so that a collection meanwhile can see which chunks they need."""
-        sites = self._fleet.search_order(sources)
+        root, sites = request.root, self._fleet.search_order(request.sources)
 
         async def bring(level: Sequence[Digest]) -> Get:
-            await self._bring_here(level, sources)
+            await self._bring_here(level, request)
             return lambda digest: self._fleet.get(digest, sites)
 
         digests, gaps = _reach(root, await _walk([root], bring))
         if gaps:
             raise gaps[0]
-        return await self._bring_here(list(digests), sources)
+        return await self._bring_here(list(digests), request)
 
     async def is_whole(self, root: Digest) -> bool:
         digests, gaps = _reach(root, await _walk([root], lambda level: self._read_here(level, [])))

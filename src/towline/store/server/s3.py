@@ -36,6 +36,7 @@ def _as_os_error() -> Iterator[None]:
 class S3Blobs:
     inline_below_bytes = 0  # the bucket alone must be enough to rebuild the server
     checks_itself = True
+    pack_files = None
 
     def __init__(self, url: str, endpoint: str | None, server: str) -> None:
         parts = urlsplit(url)

@@ -1,0 +1,263 @@
+"""Writes one node's share of a cut as packs. `pack.py` has the rules."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TypeVar
+
+from towline.host.clock import now_s
+from towline.host.tasks import for_each
+from towline.protocol.store import HandOver, Hold, OpenPacks, PackDirectory, WatchTurn
+from towline.protocol.transfers import Urgency
+from towline.store.api import StoreError, digest_of
+from towline.store.fleet import Fleet
+from towline.store.pack import MAX_PACK_CHUNKS, PackFile, Place, encode_ending, lay_out, read_range
+from towline.store.remote import Server
+from towline.store.wire import MAX_CHUNKS, Chunks, fit_messages
+
+_WRITES_AT_ONCE = 8
+_IDLE_S = 5.0  # after which a pack is handed over, since its cut may have been given up
+_LEAST_STREAMED_S, _STREAMED_SHARE = 0.02, 0.1  # a pack that is awaited elsewhere closes at this share of the cut's age
+_TRICKLE_S = 1.0  # a writer that must give way still writes once in this time
+_WATCH_LINGER_S = 0.1
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class _Pack:
+    name: str
+    file: PackFile
+    most_bytes: int
+    end: int = 0
+    places: list[Place] = field(default_factory=list)  # of the chunks that have been written
+    chunk_count: int = 0
+    writes: set[asyncio.Future[None]] = field(default_factory=set)
+    timer: asyncio.TimerHandle | None = None
+
+
+class Turn:
+    """Holds a writer back while a more urgent one writes to the same file system. One server keeps track for a site."""
+
+    def __init__(self, fleet: Fleet, site: str, urgency: Urgency) -> None:
+        self._fleet, self._site, self._urgency = fleet, site, urgency
+        self._may_write = asyncio.Event()
+        self._may_write.set()
+        self._watching: asyncio.Task[None] | None = None
+        self._expiry: asyncio.TimerHandle | None = None
+        self._trickle = asyncio.Lock()
+
+    def begin(self) -> None:
+        if self._expiry:
+            self._expiry.cancel()
+        self._watching = self._watching or self._fleet.background.start(self._watch())
+
+    async def wait(self) -> None:
+        if not self._may_write.is_set():
+            with contextlib.suppress(TimeoutError):
+                async with self._trickle, asyncio.timeout(_TRICKLE_S):
+                    await self._may_write.wait()
+
+    def end_soon(self) -> None:
+        self._expiry = asyncio.get_running_loop().call_later(_WATCH_LINGER_S, self.end)
+
+    def end(self) -> None:
+        if self._watching:
+            self._watching.cancel()
+        self._watching = None
+        self._may_write.set()
+
+    async def _watch(self) -> None:
+        keeper = self._fleet.turn_keeper(self._site)
+        with contextlib.suppress(StoreError):  # it only saves time
+            while True:
+                request = WatchTurn(urgency=self._urgency, is_paused=not self._may_write.is_set())
+                self._may_write.clear() if await keeper.call(request, bool) else self._may_write.set()
+        self._may_write.set()
+
+
+class PackWriter:
+    def __init__(
+        self,
+        fleet: Fleet,
+        hold: Hold,
+        copy_to: Sequence[str],
+        urgency: Urgency,
+        through_servers: Callable[[Chunks], Awaitable[None]],
+    ) -> None:
+        self._fleet, self._hold, self._copy_to, self._urgency = fleet, hold, list(copy_to), urgency
+        self._site = fleet.network.identity.site
+        self._through_servers = through_servers
+        self._turn = Turn(fleet, self._site, urgency)
+        self._began_s = now_s()
+        self._server: Server | None = None
+        self._directory = PackDirectory(name="", most_bytes=0)
+        self._top = Path()
+        self._count = 0
+        self._open: _Pack | None = None
+        self._opening = asyncio.Lock()
+        self._room = asyncio.Semaphore(_WRITES_AT_ONCE)
+        self._adding = 0
+        self._sealing: set[asyncio.Task[None]] = set()
+        self._failure: StoreError | None = None
+        self._has_given_up = False
+
+    @property
+    def is_open(self) -> bool:
+        return self._open is not None or self._opening.locked()
+
+    async def _off_loop(self, work: Callable[..., T], *args: object) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._fleet.disk_threads, work, *args)
+
+    async def add(self, chunks: Chunks) -> None:
+        """Returns once the chunks' memory is free. They are stored after `sync`."""
+        self._adding += 1
+        try:
+            is_written = not self._has_given_up and await self._write(chunks)
+        finally:
+            self._adding -= 1
+            if not self._adding:
+                self._turn.end_soon()
+        if not is_written:
+            await self._through_servers(chunks)
+        if self._failure:
+            raise self._failure
+
+    async def _write(self, chunks: Chunks) -> bool:
+        async with self._room:
+            if self._server:
+                self._turn.begin()
+            await self._turn.wait()
+            async with self._opening:
+                if not self._has_given_up and not self._open:
+                    self._open = await self._begin_pack()
+                if self._has_given_up or not (pack := self._open):
+                    return False
+                offset = pack.end
+                places, pack.end = lay_out(pack.name, offset, chunks)
+                pack.chunk_count += len(places)
+
+            async def write() -> None:
+                try:
+                    await self._off_loop(pack.file.write, offset, [chunks[place.digest] for place in places])
+                    pack.places += places
+                except OSError as error:
+                    self._give_up(error)
+
+            pack.writes.add(writing := self._fleet.background.start(write()))
+            writing.add_done_callback(pack.writes.discard)
+            if pack.end >= pack.most_bytes or pack.chunk_count > MAX_PACK_CHUNKS - MAX_CHUNKS:
+                self._seal(pack)
+            elif not self._copy_to:
+                self._seal_after(pack, _IDLE_S)
+            await asyncio.shield(writing)
+            return not self._has_given_up
+
+    def _give_up(self, error: Exception) -> None:
+        if not self._has_given_up:
+            log.warning("the rest of this cut goes through the store's servers: %s", error)
+        self._has_given_up = True
+
+    async def _begin_pack(self) -> _Pack | None:
+        try:
+            if not self._server and not await self._open_directory():
+                self._has_given_up = True
+                return None
+            name, self._count = f"{self._directory.name}/{self._count}.pack", self._count + 1
+            pack = _Pack(name, await self._off_loop(PackFile, self._top / name), self._directory.most_bytes)
+        except (OSError, StoreError) as error:
+            if self._server and isinstance(error, FileNotFoundError | PermissionError):
+                self._server.unshared_since_s = now_s()  # a directory of the same name on this node's own disk
+            self._give_up(error)
+            return None
+        self._turn.begin()
+        if self._copy_to:
+            self._seal_after(pack, max(_LEAST_STREAMED_S, _STREAMED_SHARE * (now_s() - self._began_s)))
+        return pack
+
+    async def _open_directory(self) -> bool:
+        """At any one server that shares its file system with this node, has room, and is not slow."""
+        for server in self._fleet.ranked(self._site, secrets.token_hex(4)):
+            if not server.is_suspect() and (top := await self._fleet.shared_directory(server)):
+                try:
+                    directory = await server.promptly(server.call(OpenPacks(hold=self._hold), PackDirectory))
+                except StoreError as error:
+                    if error.code == "fenced":
+                        raise
+                    continue  # `invalid` if it runs a release that has no packs
+                self._server, self._directory, self._top = server, directory, top
+                if not self._fleet.is_slow(server):
+                    break
+        return self._server is not None
+
+    def _seal_after(self, pack: _Pack, delay_s: float) -> None:
+        if pack.timer:
+            pack.timer.cancel()
+        pack.timer = asyncio.get_running_loop().call_later(delay_s, self._seal, pack)
+
+    def _seal(self, pack: _Pack) -> None:
+        if pack is self._open:
+            self._open = None
+            if pack.timer:
+                pack.timer.cancel()
+            self._sealing.add(task := self._fleet.background.start(self._hand_over(pack)))
+            task.add_done_callback(self._sealing.discard)
+
+    async def _hand_over(self, pack: _Pack) -> None:
+        assert self._server
+        if pack.writes:
+            await asyncio.wait(pack.writes)
+        try:
+            try:
+                if len(pack.places) < pack.chunk_count:
+                    raise OSError("a write to it has failed")
+                ending, table_hash = encode_ending(pack.places)
+                await self._off_loop(pack.file.finish, pack.end, ending)
+                request = HandOver(
+                    hold=self._hold,
+                    pack=pack.name,
+                    size_bytes=pack.end + len(ending),
+                    table_hash=table_hash,
+                    copy_to=self._copy_to,
+                    urgency=self._urgency,
+                )
+                self._directory.most_bytes = await self._server.call(request, int)
+            except (OSError, StoreError) as error:
+                self._give_up(error)
+                with contextlib.suppress(OSError):
+                    await self._off_loop(pack.file.close)
+                await self._send_again(pack)
+        except (OSError, StoreError) as error:
+            self._failure = self._failure or (error if isinstance(error, StoreError) else StoreError(str(error)))
+
+    async def _send_again(self, pack: _Pack) -> None:
+        """Their memory has long been reused, so the chunks are read back from the pack, and hashed."""
+        places = {place.digest: place for place in pack.places}
+
+        def read(sizes: dict[str, int]) -> Chunks:
+            path = self._top / pack.name
+            chunks = {digest: read_range(path, *places[digest][1:3], cached=False) for digest in sizes}
+            if any(digest_of(data) != digest for digest, data in chunks.items()):
+                raise OSError(f"{path} does not hold what was written to it")
+            return chunks
+
+        async def send(sizes: dict[str, int]) -> None:
+            await self._through_servers(await self._off_loop(read, sizes))
+
+        await for_each(fit_messages({digest: place.size for digest, place in places.items()}), send, _WRITES_AT_ONCE)
+
+    async def sync(self) -> None:
+        """After every `add` has returned."""
+        if self._open:
+            self._seal(self._open)
+        if self._sealing:
+            await asyncio.wait(self._sealing)
+        if not self._adding:
+            self._turn.end()
+        if self._failure:
+            raise StoreError(str(self._failure), self._failure.code)

@@ -1,0 +1,203 @@
+"""A server's side of packs: it makes their directories, takes them over, and removes or compacts them.
+
+Nothing in a directory is touched while its hold lasts. After that, a pack goes when no chunk in it is needed. A file
+that was never handed over goes too if this process made its directory, and so knows that. Any other is indexed by its
+table, as unverified chunks, since an index may have been lost. A zombie's later files are found by the next audit.
+"""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import secrets
+import sqlite3
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from typing import TYPE_CHECKING
+
+from towline.protocol.base import Digest
+from towline.protocol.store import HandOver, Hold, PackDirectory
+from towline.store.api import MAX_CHUNK_BYTES, StoreError
+from towline.store.pack import MAX_PACK_BYTES, Place, hold_of, read_table
+from towline.store.server.blobs import PackFiles, Row
+
+if TYPE_CHECKING:
+    from towline.store.server.chunk_store import ChunkStore
+
+_LOOK_AGAIN_S = (0.05, 0.5, 2.0)  # NFS may go on saying for a while that a new file does not exist
+# A pack is compacted when less of it is in use: always, and if its chunks will last or room is short.
+_NEARLY_EMPTY, _WASTEFUL = 0.125, 0.7
+_COMPACTED_BYTES_PER_SWEEP = 4 << 30
+_ROWS_OF_PACK = "FROM chunks WHERE blob > ?1 || '@' AND blob < ?1 || 'A'"  # A follows @
+
+log = logging.getLogger(__name__)
+
+
+class Packs:
+    def __init__(self, store: "ChunkStore", files: PackFiles) -> None:
+        self._store, self._files = store, files
+        self._opened: dict[str, set[str]] = {}  # this process's directories, with the packs that were handed over
+        self._unknown: set[str] = set()  # directories in which a listing showed a file that is not indexed, or none
+        self._thinned: set[str] = set()  # packs that may have room to free
+        self._taking: Counter[str] = Counter()
+        self._removing: set[str] = set()
+
+    async def open_directory(self, hold: Hold) -> PackDirectory:
+        if not hold_of(name := f"p-{hold.name}.{hold.epoch}.{hold.cut}-{secrets.token_hex(8)}"):
+            raise StoreError("only a job's cut is written as packs", "invalid")
+        self._store.require_room(MAX_CHUNK_BYTES)
+        self._store.collector.touch([], hold)
+        self._opened[name] = set()
+        await self._store.off_loop(self._files.make_directory, name)
+        return PackDirectory(name=name, most_bytes=self.allowance_bytes())
+
+    def allowance_bytes(self) -> int:
+        """For a writer's next pack. A pack counts only once it is handed over, so the writers share the room."""
+        share_bytes = self._store.free_bytes() // (len(self._opened) + 1)
+        return max(MAX_CHUNK_BYTES, min(share_bytes, MAX_PACK_BYTES - 4 * MAX_CHUNK_BYTES))
+
+    def _read_table(self, pack: str) -> tuple[list[Place], bytes, int, str]:
+        """With the table's hash, and the file's size and stamp."""
+        size_bytes, stamp = self._files.open_pack(pack)
+        return *read_table(pack, size_bytes, functools.partial(self._files.read_part, pack)), size_bytes, stamp
+
+    async def take_over(self, request: HandOver) -> dict[Digest, int]:
+        """Returns the sizes of the pack's chunks."""
+        pack = request.pack
+        if hold_of(pack) != request.hold or pack in self._removing:
+            raise StoreError(f"{pack} is not a pack of that cut", "invalid")
+        self._store.collector.touch([], request.hold)
+        self._taking[pack] += 1
+        try:
+            for delay_s in (*_LOOK_AGAIN_S, None):
+                try:
+                    places, table_hash, size_bytes, stamp = await self._store.off_loop(self._read_table, pack)
+                    break
+                except StoreError:
+                    if delay_s is None:
+                        raise
+                    await asyncio.sleep(delay_s)
+            if (size_bytes, table_hash) != (request.size_bytes, request.table_hash):
+                raise StoreError(f"{pack} is not the file that the node wrote", "invalid")
+            with self._store.reserving(size_bytes, is_written=True):
+                self._opened.get(pack.partition("/")[0], set()).add(pack)
+                await self._index(pack, places, size_bytes, stamp, request.hold)
+        finally:
+            self._taking -= Counter([pack])
+        return {place.digest: place.size for place in places}
+
+    async def _index(self, pack: str, places: list[Place], size_bytes: int, stamp: str, hold: Hold | None) -> None:
+        def add_pack(db: sqlite3.Connection) -> None:
+            db.execute("INSERT OR IGNORE INTO packs VALUES (?, ?)", (pack, size_bytes))
+
+        self._thinned.add(pack)  # some of its chunks may be here already
+        rows = [Row(place.digest, place.size, str(place), stamp) for place in places]
+        await self._store.insert(rows, hold, proven=False, also=add_pack)
+
+    async def _adopt(self, pack: str) -> bool:
+        """False if it has no whole table."""
+        try:
+            places, _, size_bytes, stamp = await self._store.off_loop(self._read_table, pack)
+        except StoreError as error:
+            if error.code == "invalid":
+                return False
+            raise
+        await self._store.off_loop(self._files.adopt, [pack])
+        await self._index(pack, places, size_bytes, stamp, None)
+        return True
+
+    async def _known(self, directory: str = "") -> dict[str, int]:
+        sql = "SELECT name, size FROM packs WHERE name >= ?1 AND name < ?1 || '~'"
+        rows = await self._store.off_loop(self._store.index.query, sql, (directory,))
+        return {name: size for name, size in rows if isinstance(name, str) and isinstance(size, int)}
+
+    async def note_listing(self, names: Iterable[str]) -> None:
+        """`names`: all that a listing of the disk has shown. A new index takes in every pack that has a table."""
+        known, index = await self._known(), self._store.index
+        unknown = [name for name in names if name not in known and hold_of(name)]
+        self._unknown.update(name.partition("/")[0] for name in unknown)
+        self._thinned.update(known)
+        if "covers_packs" not in index.facts:
+            for pack in [name for name in unknown if "/" in name and name.partition("/")[0] not in self._opened]:
+                try:
+                    await self._adopt(pack)
+                except StoreError as error:
+                    if error.code != "newer":
+                        raise
+            await index.note("covers_packs", 1)
+
+    def note_thinned(self, packs: Iterable[str]) -> None:
+        self._thinned.update(packs)
+
+    async def forget(self, packs: Iterable[str]) -> None:
+        """For files that seem to be absent. They are not deleted, and are indexed again if they come back."""
+        names = [(pack,) for pack in packs]
+        await self._store.index.change(lambda db: db.executemany("DELETE FROM packs WHERE name = ?", names).rowcount)
+
+    async def sweep(self, has_ended: Callable[[Hold], bool], lasts: Callable[[Digest], bool]) -> int:
+        """After the chunks have been swept. Returns the bytes freed."""
+
+        def is_over(name: str) -> bool:
+            return bool((hold := hold_of(name)) and has_ended(hold)) and name not in self._taking
+
+        for directory in sorted(filter(is_over, {*self._opened, *self._unknown})):
+            with _logged_failure(directory):
+                await self._clear_directory(directory)
+        freed_bytes, compacted_bytes = 0, 0
+        is_short = self._store.free_bytes() < self._store.stored_bytes / 4
+        for pack in sorted(filter(is_over, self._thinned)):
+            with _logged_failure(pack):
+                self._thinned.discard(pack)
+                size_bytes = (await self._known(pack)).get(pack, 0)
+                sql = f"SELECT digest, size, blob, stamp {_ROWS_OF_PACK}"
+                rows = [Row(*row) for row in await self._store.off_loop(self._store.index.query, sql, (pack,))]
+                used_bytes = sum(row.size for row in rows if isinstance(row.size, int))
+                if not size_bytes or used_bytes >= _WASTEFUL * size_bytes:
+                    continue
+                self._thinned.add(pack)  # until it has gone
+                is_due = is_short or used_bytes < _NEARLY_EMPTY * size_bytes or any(lasts(row.digest) for row in rows)
+                if rows and is_due and compacted_bytes < _COMPACTED_BYTES_PER_SWEEP:
+                    compacted_bytes += used_bytes
+                    freed_bytes -= await self._store.unpack(rows)
+                if (is_due or not rows) and await self._remove(pack):
+                    freed_bytes += size_bytes
+        return freed_bytes
+
+    async def _clear_directory(self, directory: str) -> None:
+        known, handed_over = await self._known(f"{directory}/"), self._opened.get(directory)
+        for pack in await self._store.off_loop(self._files.list_directory, directory):
+            if pack not in known and pack not in self._taking:
+                is_garbage = handed_over is not None and pack not in handed_over
+                if is_garbage or not await self._adopt(pack):
+                    await self._remove(pack)
+        await self._store.off_loop(self._files.remove_if_empty, directory)
+        self._opened.pop(directory, None)
+        self._unknown.discard(directory)
+
+    async def _remove(self, pack: str) -> bool:
+        """Only if the index has no chunk in it."""
+
+        def is_unused(db: sqlite3.Connection) -> bool:
+            return not db.execute(f"SELECT 1 {_ROWS_OF_PACK} LIMIT 1", (pack,)).fetchone()
+
+        if pack in self._taking:
+            return False
+        self._removing.add(pack)
+        try:
+            if not await self._store.index.change(is_unused):  # in line, and it needs no room on a full disk
+                return False
+            await self._store.off_loop(self._files.delete, pack)
+            await self._store.off_loop(self._files.remove_if_empty, pack.partition("/")[0])
+            await self.forget([pack])
+        finally:
+            self._removing.discard(pack)
+        self._thinned.discard(pack)
+        return True
+
+
+@contextlib.contextmanager
+def _logged_failure(name: str) -> Iterator[None]:
+    try:
+        yield
+    except StoreError as error:
+        log.warning("%s is left as it is until the next collection: %s", name, error)

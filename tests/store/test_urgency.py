@@ -1,0 +1,129 @@
+"""Who goes first. How much time that saves is for `benchmarks/transfers.py`."""
+
+import asyncio
+
+from tests.store.steps import CUT, SIZES, assert_readable, write
+from tests.support.stores import Stores
+from towline.lab.disk_faults import DiskSwitch
+from towline.protocol.deployment import LinkConfig
+from towline.protocol.store import Hold
+from towline.protocol.transfers import Urgency
+from towline.store.fleet import Fleet
+from towline.store.pack_writer import Turn
+from towline.store.server.precedence import Window
+
+MEGABYTE = 1 << 20
+
+
+async def test_places_go_by_urgency_and_then_to_the_older_transfer():
+    window, order = Window(1), []
+
+    async def transfer(rank):
+        await window.enter(rank)
+        order.append(rank)
+        window.leave()
+
+    await window.enter((Urgency.PERIODIC, 0))
+    ranks = [(urgency, since_s) for since_s in (2, 1) for urgency in reversed(Urgency)]
+    tasks = [asyncio.create_task(transfer(rank)) for rank in ranks]
+    await asyncio.sleep(0)
+    tasks.pop().cancel()
+    window.leave()
+    await asyncio.gather(*tasks)
+    assert order == sorted(ranks[:-1])
+
+
+def test_periodic_work_keeps_only_a_short_queue_and_urgent_work_passes_it():
+    window, periodic = Window(24, delay_s=0.1), (Urgency.PERIODIC, 0)
+
+    def settle(messages_s):
+        under_way = 0
+        for _ in range(200):
+            while window.try_enter(periodic):
+                under_way += 1
+            window.leave(under_way / messages_s)
+            under_way -= 1
+        for _ in range(under_way):
+            window.leave()
+        return under_way + 1
+
+    assert [settle(rate) for rate in (30, 150, 1000, 5)] == [3, 15, 24, 2]
+    assert [window.try_enter(periodic) for _ in range(3)] == [True, True, False]
+    assert window.try_enter((Urgency.RESCUE, 9))
+
+
+def over_a_slow_link(path):
+    stores = Stores(path, servers=1)
+    stores.home.deployment.links[:] = [LinkConfig(between=("a", "b"), rtt_ms=1, bytes_s=20e6)]
+    return stores
+
+
+async def until_copying(stores):
+    while not stores.blobs("b"):
+        await asyncio.sleep(0.02)
+
+
+async def test_an_urgent_copy_overtakes_and_one_that_is_called_off_stops_and_is_taken_up_again(tmp_path):
+    async with over_a_slow_link(tmp_path) as stores, asyncio.timeout(120):
+        client, admin = stores.client("a"), stores.admin()
+        urgent, _ = await write(client, "a", Hold("2", 1, 1), [3 * MEGABYTE] * 4)
+        periodic, _ = await write(client, "a", sizes=[3 * MEGABYTE] * 50, copy_to=["a", "b"], urgency=Urgency.PERIODIC)
+        copy = asyncio.create_task(admin.make_durable(periodic, "b", ["a"], urgency=Urgency.PERIODIC))
+        await until_copying(stores)
+        await admin.make_durable(urgent, "b", ["a"], urgency=Urgency.MOVE)
+        await asyncio.sleep(0.5)
+        assert not copy.done()
+        copy.cancel()
+        counts = [-1, len(stores.blobs("b"))]
+        while counts[-1] != counts[-2]:
+            await asyncio.sleep(1.5)
+            counts.append(len(stores.blobs("b")))
+        assert counts[-1] < 54
+        sizes = [await admin.make_durable(root, "b", ["a"]) for root in (periodic, urgent)]
+        assert (await admin.usage("a")).sent_bytes == sum(sizes)
+
+
+async def test_a_newer_cut_ends_the_early_copy_of_the_one_before(tmp_path):
+    async with over_a_slow_link(tmp_path) as stores, asyncio.timeout(120):
+        client, admin = stores.client("a"), stores.admin()
+        older, _ = await write(client, "a", CUT, [3 * MEGABYTE] * 50, ["a", "b"])
+        newer, _ = await write(client, "a", Hold("1", 1, 2), [3 * MEGABYTE] * 2, ["a", "b"])
+        while not await admin.is_whole(newer, "b"):
+            await asyncio.sleep(0.05)
+        assert not await admin.is_whole(older, "b")
+
+
+async def test_a_node_pauses_its_packs_while_a_more_urgent_one_writes(site):
+    def turn(urgency):
+        (made := Turn(site.closing(Fleet(site.network("proxy", "a"))), "a", urgency)).begin()
+        return made
+
+    async def until(*expected):
+        async with asyncio.timeout(60):
+            while tuple(each._may_write.is_set() for each in (periodic, move)) != expected:
+                await asyncio.sleep(0.01)
+
+    periodic, move = turn(Urgency.PERIODIC), turn(Urgency.MOVE)
+    await until(False, True)
+    rescue = turn(Urgency.RESCUE)
+    await until(False, False)
+    await periodic.wait()  # it is never starved
+    rescue.end()
+    await until(False, True)
+    move.end()
+    await until(True, True)
+
+
+async def test_work_avoids_a_slow_server_which_is_named(tmp_path, monkeypatch):
+    async with Stores(tmp_path / "home", "a", servers=3) as stores, asyncio.timeout(120):
+        for name, value in (switch := DiskSwitch(tmp_path / "switch")).environment.items():
+            monkeypatch.setenv(name, value)
+        stores.kill("a", 1)
+        await stores.start("a", 1)
+        switch.limit_iops(2)
+        admin = stores.admin()
+        while not any("store 1 at a is slow" in text for text in (await admin.usage("a")).slow):
+            pass
+        _, chunks = await write(stores.client("a"), "a", Hold.of_upload("inputs"), SIZES * 4)
+        assert stores.blobs("a") and not list(stores.path("a", 1).glob("chunks/*/*"))
+        await assert_readable(stores.client("a"), chunks)
