@@ -1,6 +1,6 @@
-"""How long submissions take just after a store server has fallen silent. The whole system runs, in a lab.
+"""How long submissions take just after a store server has fallen silent, or slow. The whole system runs, in a lab.
 
-.venv/bin/python -m benchmarks.silent_store [--servers 2] [--submissions 3]
+.venv/bin/python -m benchmarks.silent_store [--servers 2] [--submissions 3] [--iops 10]
 
 Each submission has new inputs and a new client, which knows nothing of the silence. There are three sites.
 """
@@ -32,6 +32,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--servers", type=int, default=2, help="at each site")
     parser.add_argument("--submissions", type=int, default=3)
+    parser.add_argument("--iops", type=float, help="its disk does this many operations a second, and it stays up")
     args = parser.parse_args()
     lab_trace = trace(*(site(name, wait_s=(900, 900)) for name in SITES), rtt_ms=20)
     for name in SITES[:2]:
@@ -40,7 +41,8 @@ def main():
             running_lab(Path(scratch, "lab"), lab_trace, timing=Timing(), stores=args.servers) as lab,
         ):
             before_s = time_submission(lab, scratch)
-            lab.fault("lose_host", daemon=f"store-{name}-0", duration_s=600)
+            fault = {"kind": "disk_slow", "factor": args.iops / 10_000} if args.iops else {"kind": "lose_host"}
+            lab.fault(**fault, daemon=f"store-{name}-0", duration_s=600)
             after = ", ".join(f"{time_submission(lab, scratch):.1f}" for _ in range(args.submissions))
         print(f"a server at {name}: {before_s:.1f} s before, then {after} s", flush=True)
 

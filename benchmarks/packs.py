@@ -1,0 +1,187 @@
+"""Times one store server beside the limits of its disk: a cut from many nodes, its restore, and its copy.
+
+.venv/bin/python -m benchmarks.packs [--nodes N] [--megabytes N] [--through-servers]
+
+The nodes are processes that hash and write incompressible chunks. The two sites talk over loopback, with no gateway.
+"""
+
+import argparse
+import asyncio
+import mmap
+import multiprocessing
+import os
+import socket
+import tempfile
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
+
+import uvloop
+
+from tests.support.stores import Stores
+from towline.host.home import Home
+from towline.host.tasks import for_each
+from towline.net.network import Network
+from towline.protocol.identity import Identity
+from towline.protocol.store import Hold, Keep
+from towline.store.api import MAX_CHUNK_BYTES
+from towline.store.client import StoreClient
+from towline.store.pool import borrow, finish
+
+THREADS = 4  # of a node
+
+
+def wait_until(at):
+    time.sleep(max(0.0, at - time.monotonic()))
+
+
+def direct_io(path, chunks, writing, start_at):
+    """The limit: one file, in huge pages, with nothing hashed. Returns when it ended."""
+    buffers = [mmap.mmap(-1, MAX_CHUNK_BYTES, mmap.MAP_PRIVATE) for _ in range(2 * THREADS)]
+    for buffer in buffers:
+        buffer.madvise(mmap.MADV_HUGEPAGE)
+        buffer.write(os.urandom(MAX_CHUNK_BYTES))
+    wait_until(start_at)
+    fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_DIRECT)
+    os.ftruncate(fd, chunks * MAX_CHUNK_BYTES)
+
+    def lane(first):
+        for number in range(first, chunks, len(buffers)):
+            (os.pwritev if writing else os.preadv)(fd, [buffers[first]], number * MAX_CHUNK_BYTES)
+
+    with ThreadPoolExecutor(len(buffers)) as threads:
+        list(threads.map(lane, range(len(buffers))))
+    os.fsync(fd)
+    os.close(fd)
+    return time.monotonic(), None
+
+
+async def write_share(client, hold, chunks, copy_to=(), start_at=0.0, **options):
+    """As a proxy does it: fills a pooled buffer and hashes it in a thread. Returns the manifest."""
+    state, digests = os.urandom(MAX_CHUNK_BYTES), {}
+    source = os.memfd_create("state")
+    os.write(source, state)
+
+    def fill(_):
+        os.preadv(source, [view := borrow(MAX_CHUNK_BYTES)], 0)
+        view[:16] = os.urandom(16)
+        return finish(view)
+
+    async def put(number):
+        digests[number] = await writer.put(await asyncio.to_thread(fill, number))
+
+    [fill(0) for _ in range(40)]  # a proxy's pool is warm after its first cut
+    await asyncio.sleep(start_at - time.monotonic())
+    writer = client.writer(client.nearest_site(), hold, copy_to, **options)
+    await for_each(range(chunks), put, THREADS)
+    manifest = await writer.put_manifest(b"", [digests[number] for number in range(chunks)])
+    await writer.sync()
+    os.close(source)
+    return manifest, list(digests.values())
+
+
+def as_node(home, work, *args):
+    async def run():
+        client = StoreClient(Network(Home(home), Identity("proxy", "node", "a")))
+        await client.all_answer("a")
+        result = await work(client, *args)
+        ended_at = time.monotonic()
+        await client.close()
+        return ended_at, result
+
+    return uvloop.run(run())
+
+
+async def read_share(client, manifest, digests, start_at):
+
+    await asyncio.sleep(start_at - time.monotonic())
+    reader = client.reader()
+    await reader.get_manifest(manifest)
+    await for_each(digests, reader.get, 16)
+
+
+def cpu_s(stores, site):
+    fields = Path(f"/proc/{stores.processes['store', site, 0].pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+async def measure(args, stores, pool):
+    chunks, loop, home = args.megabytes // 4, asyncio.get_running_loop(), stores.home.path
+    gigabytes, admin = args.nodes * chunks * MAX_CHUNK_BYTES / 1e9, stores.admin()
+
+    async def on_nodes(calls, after=None):
+        """Returns the seconds, each site's server's core-seconds a gigabyte, and the results."""
+        start_at = time.monotonic() + 2.5
+        ends = [loop.run_in_executor(pool, *call, start_at) for call in calls]
+        await asyncio.sleep(start_at - time.monotonic())
+        before = [cpu_s(stores, site) for site in "ab"]
+        ends, results = zip(*await asyncio.gather(*ends), strict=True)
+        if after:
+            await after(results)
+        took_s = (time.monotonic() if after else max(ends)) - start_at
+        return (
+            took_s,
+            [(cpu_s(stores, site) - was) / gigabytes for site, was in zip("ab", before, strict=True)],
+            results,
+        )
+
+    async def count(shares):
+        writer = stores.client("a").writer("a", Hold("1", 1, 2))
+        root = await writer.put_manifest(b"", manifests=[manifest for manifest, _ in shares])
+        await writer.sync()
+        await asyncio.gather(*(admin.make_durable(root, site, ["a"]) for site in "ab"))
+
+    async def keep_nothing():
+        return Keep(roots=[], holds=[])
+
+    files = [home / f"limit-{node}" for node in range(args.nodes)]
+    write_limit_s, *_ = await on_nodes([(direct_io, file, chunks, True) for file in files])
+    read_limit_s, *_ = await on_nodes([(direct_io, file, chunks, False) for file in files])
+    for file in files:
+        file.unlink()
+    cut_s, (cut_cpu, _), shares = await on_nodes(
+        [(as_node, home, write_share, Hold("1", 1, 1), chunks, ())] * args.nodes
+    )
+    read_s, (read_cpu, _), _ = await on_nodes([(as_node, home, read_share, *share) for share in shares])
+    later_s, later_cpu, _ = await on_nodes([(direct_io, files[0], 0, True)], lambda _: count(shares))
+    await asyncio.gather(*(admin.collect(site, keep_nothing) for site in "ab"))
+    streamed = [(as_node, home, write_share, Hold("1", 1, 2), chunks, ["a", "b"])] * args.nodes
+    copy_s, copy_cpu, _ = await on_nodes(streamed, count)
+    print(f"{gigabytes:.1f} GB from {args.nodes} nodes; core-seconds are a server's, for each GB")
+    for what, took_s, limit_s, cpu in (
+        ("cut", cut_s, write_limit_s, cut_cpu),
+        ("read", read_s, read_limit_s, read_cpu),
+    ):
+        print(f"{what} {took_s:.2f} s, {took_s / limit_s:.2f} x direct I/O ({limit_s:.2f} s), {cpu:.3f} core-s")
+    for what, took_s, (near, far) in (("copied later", later_s, later_cpu), ("cut and copy", copy_s, copy_cpu)):
+        print(
+            f"{what} {took_s:.2f} s, {8 * gigabytes / took_s:.1f} Gbit/s, {near:.2f} core-s to send, {far:.2f} to take"
+        )
+
+
+def free_address():
+    with socket.create_server(("127.0.0.1", 0)) as sock:
+        return f"127.0.0.1:{sock.getsockname()[1]}"
+
+
+async def run(args, pool):
+    with tempfile.TemporaryDirectory() as name:
+        stores = Stores(Path(name), servers=1, gateways=0, lease_s=20, direct=not args.through_servers)
+        for site in stores.home.deployment.sites.values():
+            site.stores[0].address = free_address()
+        async with stores:
+            await measure(args, stores, pool)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--megabytes", type=int, default=1024, help="of each node")
+    parser.add_argument("--through-servers", action="store_true", help="as at a site with no shared file system")
+    args = parser.parse_args()
+    with ProcessPoolExecutor(args.nodes, multiprocessing.get_context("spawn")) as pool:
+        uvloop.run(run(args, pool))
+
+
+if __name__ == "__main__":
+    main()
