@@ -4,6 +4,7 @@ The first touch of a page costs more than hashing, encrypting and sending what i
 the last view of it has gone, so no thread, not even a cancelled cut's, can meet another's data in it.
 """
 
+import contextlib
 import ctypes
 import mmap
 import weakref
@@ -14,6 +15,7 @@ from towline.protocol.base import Digest
 from towline.store.api import Data, digest_of
 
 LEAST_POOLED_BYTES = 128 << 10  # malloc keeps smaller blocks by itself
+_HUGE_PAGE_BYTES = 2 << 20
 _MAX_IDLE_BYTES = {1 << bits: 16 << 20 for bits in range(17, 21)} | {2 << 20: 128 << 20, 4 << 20: 384 << 20}
 _idle = {size_bytes: deque[mmap.mmap](maxlen=most // size_bytes) for size_bytes, most in _MAX_IDLE_BYTES.items()}
 
@@ -28,6 +30,9 @@ def borrow(size_bytes: int) -> memoryview:
         memory = idle.pop()  # the newest, which may still be in the processor's cache
     except IndexError:
         memory = mmap.mmap(-1, capacity_bytes, mmap.MAP_PRIVATE)
+        if capacity_bytes >= _HUGE_PAGE_BYTES:  # a disk takes direct I/O far faster in few pieces
+            with contextlib.suppress(OSError):
+                memory.madvise(mmap.MADV_HUGEPAGE)
     loan = (ctypes.c_ubyte * capacity_bytes).from_buffer(memory)
     weakref.finalize(loan, idle.append, memory)
     return memoryview(loan).cast("B")[:size_bytes]
