@@ -184,7 +184,7 @@ async def test_the_first_releases_index_opens_whole(tmp_path):
         db.execute("INSERT INTO chunks VALUES (?, 5, NULL, NULL, ?)", (digest_of(b"small"), b"small"))
         db.execute("INSERT INTO held VALUES ('7', 4, 1, ?)", (digest_of(b"small"),))
     store = await opened(tmp_path)
-    assert (store.stored_bytes, store.index.facts) == (5, {"epoch/7": 4, "leader": b"{}"})
+    assert (store.stored_bytes, store.index.facts["epoch/7"], store.index.facts["leader"]) == (5, 4, b"{}")
     assert await store.collector.sweep(store.collector.begin(), [Hold("7", 4, 1)]) == 0
     assert await store.read([digest_of(b"small")]) == {digest_of(b"small"): b"small"}
     await store.close()

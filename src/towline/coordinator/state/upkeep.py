@@ -134,7 +134,6 @@ class Upkeep:
                 holders.remove(site)
                 custody.storage[site].lost_copies = True
                 context.ledger.copies.put(root, Copies(sites=holders))
-                self._survey_at_s = context.now_s
         for root in filter(custody.is_lost, result.whole):  # as when a file system was not mounted for a while
             context.ledger.copies.put(root, Copies(sites=[site]))
             self._survey_at_s = context.now_s
@@ -143,6 +142,7 @@ class Upkeep:
                 job.reason = job.reason or None
                 context.narrate(job, "found", f"its output is back at {site}")
         if result.incomplete:
+            self._survey()  # at once, or the site would look well for a moment
             self._wake_jobs()
 
     def _note_doubts(self, site: str, result: Collected) -> None:
