@@ -38,6 +38,25 @@ always enters the copy: a current directory must exist on the next node too. The
 `$TMPDIR` is `/proc/thread-self/fd/800/scratch`. A made-up path such as `/tmp/towline` would not work for static programs.
 `/proc/self/...` makes `realpath` arrive at `/dev/fd/800` again, and hiding that link would break `readlink /proc/self`.
 
+## What the walk costs
+
+Microseconds of CPU for one call, from `benchmarks/programs/path_calls.c`, one run each on a busy machine:
+
+| Call | Native | First release | Always walking | With the short cut |
+|---|---|---|---|---|
+| `stat data` | 1.1 | 1.5 | 4.9 | 3.9 |
+| `stat history/day1` | 1.2 | 1.7 | 6.5 | 5.0 |
+| `lstat` in an open directory, as `find` and `rm -r` do | 1.1 | 1.6 | 8.4 | 2.4 |
+| `stat $PWD/history/day1` | 1.5 | 6.5 | 12.8 | 12.9 |
+| `stat /usr/bin/env` | 1.3 | 1.7 | 5.3 | 5.6 |
+
+I had guessed that the walk would hardly show. Most of it was finding where a relative path starts, through `getcwd` or `/proc`. The
+short cut asks only whether the starting directory's inode is in a mount, and whether each name is a link. What is left is one more
+system call for each name. A model that opens a file each step does not notice, so I stopped there.
+
+Starting a script by a mapped path first held 17 KiB of buffers on the stack. With the 17 KiB that `exec` already used, that overran
+the 32 KiB which glibc gives a child of `posix_spawn`, and `popen` died. No test of paths used `popen`. The promise checker's did.
+
 ## Writing back
 
 "In place" is not a matter of always opening the old file: `sed -i` must break a hard link, and `>` must not. The job's files
@@ -57,6 +76,10 @@ Earlier results could be left out of the inputs, or out of the output. Leaving t
 
 The first 8 seeds found one difference from `mpiexec`, which stays: a job writes to a file, and then removes its only submitted
 name, while a hard link to it lies elsewhere. The write reaches nobody, since the output has no such file.
+
+150 seeds found a real fault. The job appended to a file, renamed it, and made another of the old name. Changing the inode in place
+gave the old name a new time, so it was taken for the user's edit and set aside. One seed also hung under stock `mpiexec`: GNU
+`realpath` loops on a link that leads through itself.
 
 Tests that already existed found what I had missed: Python loads its extension modules by absolute path through the loader, and a
 virtual environment's `python` is a link whose own name matters.

@@ -172,6 +172,24 @@ static int map(struct walk *walk, int at, int is_relative, enum use use) {
     return RESOLVED | (walk->mount ? IN_MOUNT : 0) | (walk->differs ? REWRITTEN : 0);
 }
 
+/* The usual case: a relative path that starts in a mount, and meets no `..` and no link, needs no walk. `copy` is
+ * written to, and has room for the path. */
+static int stays_in_mount(int at, const char *path, enum use use, char *copy) {
+    struct stat status;
+    char text[1];
+    if (*path == '/' || strstr(path, "..") || SYS(newfstatat, at, "", &status, AT_EMPTY_PATH)) return 0;
+    if (!entry_of(&status) || !lies_in_mount(status.st_ino)) return 0;
+    strcpy(copy, path);
+    for (char *end = strchrnul(copy, '/');; end = strchrnul(end + 1, '/')) {
+        char separator = *end;
+        if (!separator && (use == NAMES || use == LOOKS)) return 1;
+        *end = 0;
+        long length = SYS(readlinkat, at, copy, text, sizeof text);
+        if (length != -EINVAL || !separator) return length < 0;
+        *end = separator;
+    }
+}
+
 int map_path_for(int at, const char *path, enum use use, int reads, char *out, long room) {
     if (!has_mounts() || !path || !*path) return 0;
     const char *given = path;
@@ -187,7 +205,7 @@ int map_path_for(int at, const char *path, enum use use, int reads, char *out, l
     *walk.rest = '/';
     memcpy(walk.rest + 1, path, length + 1);
     shim_enter(); /* what the kernel reports holds only on this node */
-    int result = map(&walk, at, *path != '/', use);
+    int result = stays_in_mount(at, path, use, shown) ? IN_MOUNT : map(&walk, at, *path != '/', use);
     shim_leave();
     return result;
 }

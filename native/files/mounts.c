@@ -1,6 +1,7 @@
 /* Looks paths up in the table of mounts.h. */
 #include "mounts.h"
 #include "call.h"
+#include <stdlib.h>
 #include <sys/mman.h>
 
 static const char *table;
@@ -19,7 +20,17 @@ int has_mounts(void) { return table != 0; }
 
 static const struct mounts_header *header(void) { return (const void *)table; }
 
-static const struct mount *rows(void) { return (const void *)(header() + 1); }
+static const uint64_t *inodes(void) { return (const void *)(header() + 1); }
+
+static const struct mount *rows(void) { return (const void *)(inodes() + header()->inode_count); }
+
+static int compare_inodes(const void *one, const void *other) {
+    return (*(const uint64_t *)one > *(const uint64_t *)other) - (*(const uint64_t *)one < *(const uint64_t *)other);
+}
+
+int lies_in_mount(uint64_t inode) {
+    return !bsearch(&inode, inodes(), header()->inode_count, sizeof inode, compare_inodes);
+}
 
 const char *real_of(const struct mount *mount) { return table + mount->real_at; }
 

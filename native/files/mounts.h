@@ -6,10 +6,11 @@
 enum { MOUNTS_BYTES = 1 << 26 }; /* of address space */
 enum { MOUNTED, ON_THE_WAY, LINK_ON_THE_WAY, NODES_OWN };
 
-/* The file starts with a header. Rows follow, and then their strings, each with a zero byte after it. */
+/* The file starts with a header. Inode numbers follow, then rows, and then their strings, each with a zero byte. */
 struct mounts_header {
     uint32_t count;         /* rows that lead from a shown path to a real one, sorted by the shown one */
     uint32_t reverse_count; /* rows after those, whose `real` is a path as this node's kernel reports it */
+    uint64_t inode_count;   /* of the job's directories that lie in no mount, sorted */
 };
 
 struct mount {
@@ -18,11 +19,13 @@ struct mount {
     uint32_t shown_at, shown_bytes; /* offsets are from the start of the file */
     uint32_t real_at, real_bytes;
 };
-_Static_assert(sizeof(struct mounts_header) == 8 && sizeof(struct mount) == 20, "as in mounts.py");
+_Static_assert(sizeof(struct mounts_header) == 16 && sizeof(struct mount) == 20, "as in mounts.py");
 
 /* At the start of a process, and after each restore. A job that has no table sees the node's own paths. */
 void load_mounts(void);
 int has_mounts(void);
+/* Of a directory that is on the board. */
+int lies_in_mount(uint64_t inode);
 const char *real_of(const struct mount *mount);
 /* For an absolute path with no `.`, `..` or empty component: the deepest MOUNTED row that holds it, or null.
  * `*own_row` is set to the row of the path itself, or null. */

@@ -20,7 +20,6 @@ def lay_out(replica: Replica, saved: SavedFiles, own_directories: Iterable[Path]
     if len(listing) > MAX_FILES:
         raise CannotFollow(f"the working directory has {len(listing):,} files, and the limit is {MAX_FILES:,}")
     replica.mounts = Mounts(replica.root, saved.paths, own_directories)
-    replica.mounts.write_table()
     model, ids = replica.model, {b"": ROOT}
     directories = []
     for file_id, entry, history in listing:
@@ -45,6 +44,7 @@ def lay_out(replica: Replica, saved: SavedFiles, own_directories: Iterable[Path]
             model.inodes[file_id].is_rewritten = True
     if saved.paths:
         _nest_working_directory(replica, saved.paths.directory)
+        replica.mounts.write_table()
     for file_id, directory, history in reversed(directories):  # last, as one may be read-only
         inode = model.inodes[file_id]
         model.set_mode(inode, stat.S_IFDIR | directory.mode)

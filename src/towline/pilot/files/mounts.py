@@ -20,7 +20,7 @@ SHOWN_ROOT = b"/dev/fd/800"  # ROOT_PATH in native/files/call.h
 SHOWN_SCRATCH = b"/proc/thread-self/fd/800/scratch"
 COPY = b"submitter"
 
-_HEADER, _ROW = struct.Struct("II"), struct.Struct("HHIIII")  # native/files/mounts.h
+_HEADER, _ROW = struct.Struct("IIQ"), struct.Struct("HHIIII")  # native/files/mounts.h
 _MOST_BYTES = 1 << 26
 
 
@@ -74,12 +74,14 @@ class Mounts:
         return os.fsdecode(SHOWN_SCRATCH if self.paths else SHOWN_ROOT + b"/scratch")
 
     def write_table(self) -> None:
-        if not self.paths:
-            return
+        """Once the directories are on the disk."""
+        assert self.paths
+        stand_ins = [self._root, self._copy, *(self._copy + path for path in self.paths.directories_on_the_way)]
+        inodes = sorted(os.lstat(path).st_ino for path in stand_ins)
         rows = sorted(self._rows.items(), key=lambda item: item[0])
         reverse = [(b"", _Row(Kind.MOUNTED, self._copy)), (SHOWN_SCRATCH, _Row(Kind.MOUNTED, self._root + b"/scratch"))]
-        table, strings = bytearray(_HEADER.pack(len(rows), len(reverse))), bytearray()
-        start = _HEADER.size + _ROW.size * (len(rows) + len(reverse))
+        table = bytearray(_HEADER.pack(len(rows), len(reverse), len(inodes)) + struct.pack(f"{len(inodes)}Q", *inodes))
+        start, strings = len(table) + _ROW.size * (len(rows) + len(reverse)), bytearray()
         for shown, row in rows + reverse:
             at = start + len(strings)
             table += _ROW.pack(row.kind, row.is_fixed, at, len(shown), at + len(shown) + 1, len(row.real))
