@@ -11,6 +11,7 @@ the state over the nodes' own connections.
 
 import argparse
 import itertools
+import json
 import statistics
 import tempfile
 import time
@@ -23,6 +24,13 @@ from towline.protocol.deployment import Timing
 
 NODE_BYTES_S, STORAGE_BYTES_S = 2.5e9, 4e9
 FAULTS = {"planned": "preempt_pilot", "kill": "kill_pilot", "crash": "crash_pilot"}
+
+
+def proxies_steps(home, since_at):
+    for log in Path(home).rglob("*.log"):
+        for line in log.read_text(errors="replace").splitlines():
+            if '"towline.pilot.' in line and (entry := json.loads(line))["at"] >= since_at:
+                yield entry["at"], f"  proxy: {entry['text']} {entry.get('steps_s', '')}"
 
 
 def measure(kind, args, scratch):
@@ -57,9 +65,10 @@ def measure(kind, args, scratch):
         [status] = client.wait([job_id], 120)
         assert status.state == "completed" and status.incarnations[-1].resumed_from, status
         story = [line for line in client.story(job_id) if line.at >= struck_at]
+        story = sorted([*((line.at, line.text) for line in story), *proxies_steps(lab.home, struck_at)])
     gaps = [(end - start, start) for start, end in itertools.pairwise(step_times(log)) if end > struck_at - 2]
     if args.verbose:
-        print(*(f"  {line.at - struck_at:7.3f} s  {line.text}" for line in story), sep="\n")
+        print(*(f"  {at - struck_at:7.3f} s  {text}" for at, text in story), sep="\n")
         print(f"  the gap began at {max(gaps)[1] - struck_at:.3f} s")
     return max(gaps)[0] - statistics.median(gap_s for gap_s, _ in gaps)
 

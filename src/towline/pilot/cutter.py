@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import itertools
+import logging
 from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
 
 import msgspec
 
-from towline.host.clock import now_s
+from towline.host.clock import Stopwatch, now_s
 from towline.pilot.files import merge
 from towline.pilot.gang import Gang
 from towline.pilot.member import FABRIC, FILES
@@ -22,6 +23,8 @@ from towline.protocol.store import Hold
 from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
 from towline.store.client import StoreClient
+
+log = logging.getLogger(__name__)
 
 FINAL_CUT = 1 << 31
 _MOST_ALLOCATING_S = 2.0  # by which a cut may come late, so that its pause is shorter
@@ -38,6 +41,7 @@ class Capture:
     final: bool
     pause_s: float
     signals: int
+    steps: Stopwatch
 
 
 @dataclass(frozen=True)
@@ -97,15 +101,18 @@ class Cutter:
     async def _capture(self, stay_parked: bool, final: bool, copy_to: Sequence[str]) -> Capture:
         if self._gang.launch.spec.checkpoint == "files" and self._phase != "ranks" and not final:
             raise CannotCut(f"the `{self._phase}` step is running")
+        steps = Stopwatch()
         if self._gang.launch.spec.checkpoint != "files" and not final:  # a marker does not wait
             allocate_s = 0.0 if stay_parked else min(_MOST_ALLOCATING_S, self._timing.patience_s / 4)
             async with asyncio.timeout(self._timing.patience_s):  # or the parked ranks would wait for the backlog
                 await self._gang.ask_all(gang.CatchUp(allocate_s=allocate_s, copy_to=list(copy_to)))
+        steps.note("catch up")
         self._attempt += 1
         attempt, started_s = self._attempt, now_s()
         park = gang.Park(attempt=attempt, final=final, whole=self._whole_owed)
         async with asyncio.timeout(None if final else self._timing.patience_s):
             standings = await self._gang.ask_all(park, gang.Standing)
+            steps.note("park")
             if park.whole:
                 self._whole_owed, self._written_at = False, set()
             if self._gang.launch.spec.restart_marker and not (final or any(node.at_marker for node in standings)):
@@ -115,11 +122,13 @@ class Cutter:
                 if not final and not parts[name].may_cut([node.parts[name] for node in standings]):
                     raise CannotCut(_REFUSALS[name])
             await self._gang.ask_all(gang.Settle(attempt=attempt))
+        steps.note("settle")
         await self._gang.ask_all(gang.Freeze(attempt=attempt, stay_parked=stay_parked))
+        steps.note("freeze")
         pause_s = now_s() - started_s
         if not stay_parked:
             await self._gang.ask_all(gang.Thaw(attempt=attempt))
-        return Capture(attempt, self._phase, final, pause_s, self._gang.own.signals)
+        return Capture(attempt, self._phase, final, pause_s, self._gang.own.signals, steps)
 
     async def store(
         self,
@@ -143,6 +152,7 @@ class Cutter:
     async def _write(self, capture: Capture, request: gang.Store) -> Written:
         cut, copy_to = request.cut, request.copy_to
         nodes: list[gang.NodeStored] = await self._gang.ask_all(request, gang.NodeStored)
+        capture.steps.note("store")
         site = site_to_write(self._store, copy_to)
         sites = sorted({site, *(node.site for node in nodes)})
         self._written_at.update(sites)
@@ -159,6 +169,8 @@ class Cutter:
         manifests = [snapshot.files, *snapshot.output, *itertools.chain(*snapshot.parts.values())]
         root = await writer.put_manifest(msgspec.msgpack.encode(snapshot), manifests=manifests)
         await writer.sync()
+        capture.steps.note("root")
+        log.info("stored cut %d", cut, extra=self._gang.own.facts | {"steps_s": capture.steps.ends_s})
         if len(self._written_at) > len(sites):  # so that later cuts do not depend on a site that they no longer use
             self.start_afresh()
         stored = Stored(root=root, sites=sorted(self._written_at))

@@ -14,7 +14,7 @@ from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.launches import assignments, launch_of, next_epoch
 from towline.coordinator.state.records import Job, Run
 from towline.protocol.base import Digest, Endpoint, Incarnation, JobId
-from towline.protocol.jobs import WRITABLE_VARIABLE, Stored
+from towline.protocol.jobs import Stored
 from towline.protocol.orders import Assignment, EarlyLaunch
 from towline.protocol.transfers import Urgency
 from towline.scheduler.instructions import PrepareJob
@@ -85,8 +85,6 @@ class EarlyLaunches:
         """What the job will resume from if all goes well. None while that is unknown, or it is too soon to read it."""
         run, unknown = job.run, (None, Urgency.RESTART)
         assert run is not None
-        if job.holds_slots and WRITABLE_VARIABLE in self._context.ledger.specs[job.id].env:
-            return unknown  # a restore takes the locks that the old ranks may hold on files outside
         if (run.is_live and not run.stay_parked) or (job.holds_slots and run.asked_cut > run.answered_cut):
             return unknown
         if not job.candidates:
