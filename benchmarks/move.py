@@ -5,8 +5,8 @@
 
 The figure is the longest gap between two steps, on the program's own clock, less one step. `planned` is a preemption
 with notice; `kill` is unwarned; after a `crash` the death cannot be confirmed, so the lease must run out.
-The transfer time is the state over the link for a planned move. Otherwise the new site has a copy already, and it is
-the state over the nodes' own connections.
+The transfer time is the size of the cut over the link for a planned move. Otherwise the new site has a copy already,
+and it is the state over the nodes' own connections.
 """
 
 import argparse
@@ -65,12 +65,13 @@ def measure(kind, args, scratch):
         [status] = client.wait([job_id], 120)
         assert status.state == "completed" and status.incarnations[-1].resumed_from, status
         story = [line for line in client.story(job_id) if line.at >= struck_at]
+        sizes = [line.figures["size_bytes"] for line in story if getattr(line, "figures", None)]
         story = sorted([*((line.at, line.text) for line in story), *proxies_steps(lab.home, struck_at)])
     gaps = [(end - start, start) for start, end in itertools.pairwise(step_times(log)) if end > struck_at - 2]
     if args.verbose:
         print(*(f"  {at - struck_at:7.3f} s  {text}" for at, text in story), sep="\n")
         print(f"  the gap began at {max(gaps)[1] - struck_at:.3f} s")
-    return max(gaps)[0] - statistics.median(gap_s for gap_s, _ in gaps)
+    return max(gaps)[0] - statistics.median(gap_s for gap_s, _ in gaps), max(sizes, default=None)
 
 
 def main():
@@ -86,8 +87,8 @@ def main():
     state_bytes = args.ranks * args.megabytes << 20
     for kind in args.kinds:
         with tempfile.TemporaryDirectory() as scratch:
-            still_s = measure(kind, args, Path(scratch))
-        transfer_s = state_bytes / (
+            still_s, stored_bytes = measure(kind, args, Path(scratch))
+        transfer_s = (stored_bytes or state_bytes) / (
             args.link_mb_s * 1e6 if kind == "planned" else min(args.nodes * NODE_BYTES_S, STORAGE_BYTES_S)
         )
         allowed_s = 1.25 * transfer_s + 2 + (Timing().lease_s if kind == "crash" else 0)

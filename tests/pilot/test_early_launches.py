@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tests.pilot.test_moves import COUNT, counted
 from towline.protocol.orders import Broken, EarlyLaunch, Exited, Started
+from towline.store.admin import site_usage
 
 
 def rank_processes(nodes):
@@ -75,3 +76,17 @@ async def test_what_was_given_up_is_killed_and_never_built_again_under_its_name(
     await run.stop()
     broken = await rig.send(launch, nodes).report(Broken)
     assert broken.cause == "pilot" and "given up" in broken.reason
+
+
+async def test_an_early_launch_fetches_nothing_of_the_cut_from_another_site_by_itself(two_sites):
+    rig = two_sites
+    old, new = await rig.add_nodes("a", "b")
+    run = rig.launch(spec := await rig.spec(2, "sh", "-c", COUNT), [old])
+    await run.report(Started)
+    launch = replace(rig.plan(spec, [new], await run.cut(stay_parked=True)), early="1.1")
+    before = await site_usage(rig.store._fleet, "b")
+    new.order(EarlyLaunch(launch=launch))
+    await asyncio.sleep(1)
+    assert (await site_usage(rig.store._fleet, "b")).stored_bytes == before.stored_bytes
+    await run.stop()
+    assert await rig.printed(await rig.send(launch, [new]).report(Exited)) == counted(0, 1)

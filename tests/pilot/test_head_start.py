@@ -1,10 +1,11 @@
-"""Reading a moving job's chunks ahead at its likely next node."""
+"""Reading a moving job's chunks ahead at its next node."""
 
 import asyncio
 import sys
 
 import pytest
 
+from towline.pilot.arrivals import Arrivals
 from towline.pilot.head_start import PrimedReader
 from towline.protocol.base import Endpoint
 from towline.protocol.orders import Exited, Started
@@ -35,9 +36,9 @@ async def test_a_move_is_right_whatever_became_of_the_guess(two_sites, tmp_path,
     while not (gates / "ready").exists():
         await asyncio.sleep(0.05)
     endpoint = Endpoint("b", "unix:run/nobody") if guess == "dead" else heir.joins[0].info.endpoint
-    checkpoint = await run.cut(stay_parked=True, heirs=[endpoint])
-    async with asyncio.timeout(60):  # no copy was ordered, so only the heir's reads bring chunks to its site
-        while guess != "dead" and stored_bytes(rig, "b") < 64 << 20:
+    checkpoint = await run.cut(stay_parked=True, copy_to=["a", "b"], heirs=[endpoint])
+    async with asyncio.timeout(60):
+        while stored_bytes(rig, "b") < 64 << 20:
             await asyncio.sleep(0.1)
     await run.stop()
     (gates / "go").touch()
@@ -50,6 +51,7 @@ async def test_a_chunk_that_was_read_ahead_is_given_up_when_used():
         async def get(self, chunk):
             return b"from the store"
 
-    reader = PrimedReader(Store())
+    reader = PrimedReader(Store(), arrivals := Arrivals(None))
+    arrivals.stop_waiting()
     reader.chunks["x"] = b"read ahead"
     assert [await reader.get("x"), await reader.get("x")] == [b"read ahead", b"from the store"]

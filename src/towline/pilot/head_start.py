@@ -1,6 +1,6 @@
-"""Lets the node that a moving job will probably land on read its chunks while the rest are still being copied.
+"""Lets a moving job's next node read its chunks while the cut is still being written, and so has no root yet.
 
-It is only a guess and a cache. The restore reads what the counted checkpoint names, and finds some of it here.
+It is only a cache. The restore reads what the root names, and finds some of it here.
 """
 
 import asyncio
@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Callable
 from towline.host.tasks import Tasks
 from towline.net.channel import Channel
 from towline.net.link import Link
+from towline.pilot.arrivals import Arrivals
 from towline.protocol.base import Digest, JobId
 from towline.protocol.gang import Coming
 from towline.store.api import Data, Reader, StoreError
@@ -23,7 +24,7 @@ LEAST_BYTES = 32 << 20  # of a node's share, below which a restore has nothing t
 KEPT_S = 30.0  # after the last chunk came
 MAX_KEPT_BYTES, MEMORY_SHARE = 4 << 30, 0.125
 _MAX_WAITING = 4096
-_FETCHERS, _TRIES, _RETRY_S = 12, 10, 0.1
+_FETCHERS = 12
 
 
 class Announcer:
@@ -60,6 +61,7 @@ class HeadStart:
         self._store = store
         self._limit_bytes = min(MAX_KEPT_BYTES, int(memory_bytes * MEMORY_SHARE))
         self._job: JobId | None = None
+        self._arrivals = Arrivals(store)
         self._waiting: asyncio.Queue[Coming] = asyncio.Queue(_MAX_WAITING)
         self._kept: dict[Digest, Data] = {}
         self._fetched_bytes = 0
@@ -83,13 +85,11 @@ class HeadStart:
     async def _fetch(self) -> None:
         while self._fetched_bytes < self._limit_bytes:
             coming = await self._waiting.get()
-            for _ in range(_TRIES):
-                with contextlib.suppress(StoreError):  # it may still be on its way to the first store
-                    data = self._kept[coming.chunk] = await self._store.reader([coming.site]).get(coming.chunk)
-                    self._fetched_bytes += held_bytes(data)
-                    self._keep_longer()
-                    break
-                await asyncio.sleep(_RETRY_S)
+            await self._arrivals.wait_for(coming.chunk)
+            with contextlib.suppress(StoreError):
+                data = self._kept[coming.chunk] = await self._store.reader([coming.site]).get(coming.chunk)
+                self._fetched_bytes += held_bytes(data)
+                self._keep_longer()
 
     def _keep_longer(self) -> None:
         if self._expiry:
@@ -104,7 +104,8 @@ class HeadStart:
         if self._expiry:
             self._expiry.cancel()
         self._job, self._kept, self._fetched_bytes, self._fetchers = None, {}, 0, []
-        self._waiting = asyncio.Queue(_MAX_WAITING)
+        self._arrivals.stop_waiting()
+        self._waiting, self._arrivals = asyncio.Queue(_MAX_WAITING), Arrivals(self._store)
         return kept
 
     async def close(self) -> None:
@@ -113,14 +114,18 @@ class HeadStart:
 
 
 class PrimedReader:
-    """Gives up each chunk that was read ahead as it is used."""
+    """Gives up each chunk that was read ahead as it is used. Others it reads once `arrivals` lets it."""
 
-    def __init__(self, reader: Reader) -> None:
-        self.source = reader
+    def __init__(self, reader: Reader, arrivals: Arrivals) -> None:
+        self._reader, self._arrivals = reader, arrivals
         self.chunks: dict[Digest, Data] = {}
 
     async def get(self, chunk: Digest) -> Data:
-        return self.chunks.pop(chunk) if chunk in self.chunks else await self.source.get(chunk)
+        if chunk in self.chunks:
+            return self.chunks.pop(chunk)
+        await self._arrivals.wait_for(chunk)
+        return await self._reader.get(chunk)
 
     async def get_manifest(self, manifest: Digest) -> bytes:
-        return await self.source.get_manifest(manifest)
+        await self._arrivals.wait_for(manifest)
+        return await self._reader.get_manifest(manifest)

@@ -11,11 +11,12 @@ from typing import Any, Literal
 
 import msgspec
 
-from towline.host.clock import now_s
+from towline.host.clock import Stopwatch, now_s
 from towline.host.cpu import missing_flags
 from towline.host.tasks import Tasks, together
 from towline.net.channel import Channel
 from towline.net.link import Link
+from towline.pilot.arrivals import Arrivals
 from towline.pilot.bundles import unpack_bundle
 from towline.pilot.changes import Changes
 from towline.pilot.cores import CoreClaim
@@ -35,7 +36,6 @@ from towline.protocol.base import Refusal
 from towline.protocol.gang import Failure, NodeState
 from towline.protocol.orders import NO_SIGNAL, Broken, Launch, Report
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Follow, Phase, Snapshot
-from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
 
 log = logging.getLogger(__name__)
@@ -65,9 +65,13 @@ class Member:
         run_dir = self._make_directory(station.memory_dir)
         line = station.switchboard.open(launch, node)
         self._cuts = NodeCuts(launch.incarnation, station.store, self._open_cut, line.dial_heir)
-        self._reader = PrimedReader(station.store.reader(launch.input_sites))
+        self._arrivals = Arrivals(station.store)
+        self._killing.callback(self._arrivals.stop_waiting)
+        self._source = station.store.reader([*(launch.resume.sites if launch.resume else ()), *launch.input_sites])
+        self._reader = PrimedReader(self._source, self._arrivals)
         self._cleanup.callback(self._reader.chunks.clear)
         self._knows_its_start = False
+        self._steps = Stopwatch()
         self.context = NodeContext(
             launch=launch,
             node=node,
@@ -81,6 +85,7 @@ class Member:
             reader=self._reader,
             fail=lambda text: self._fail(Failure(text=text)),
             break_off=self._break_here,
+            software_reader=self._source,
         )
         self._output = Output(self.context.data_dir / "output", self.context.reader, self._break_here)
         self._cleanup.callback(self._output.close)
@@ -92,10 +97,10 @@ class Member:
         self._cleanup.push_async_callback(asyncio.to_thread, remove_tree, path)
         return path
 
-    def resume_as(self, launch: Launch, urgency: Urgency) -> None:
-        """Gives the checkpoint to start from, or none. Later calls give the same one, and may know more sites of it."""
-        sites = [*(launch.resume.sites if launch.resume else ()), *launch.input_sites]
-        self._reader.source = self._station.store.reader(sites, urgency)
+    def resume_as(self, launch: Launch, *, is_early: bool) -> None:
+        """Gives the checkpoint to start from, or none. Until the launch, only what has reached this site is read."""
+        if not is_early:
+            self._arrivals.stop_waiting()
         self._launch.resume = launch.resume
         if not self._knows_its_start:
             self._knows_its_start = True
@@ -172,7 +177,7 @@ class Member:
                         self._crew.signal_ranks(number)
             case gang.CatchUp(allocate_s=allocate_s, copy_to=copy_to):
                 if copy_to:
-                    self._cuts.expect(self._crew.resident_bytes(), copy_to)
+                    self._cuts.expect(self._crew.resident_bytes(), copy_to, is_move=not allocate_s)
                 if allocate_s:
                     await self._crew.processes.prepare_buffers(allocate_s)
                 return await self.files.flush()
@@ -199,6 +204,8 @@ class Member:
         self._cleanup.push_async_callback(self.files.close)
         self.fabric = Fabric(dataclasses.replace(context, break_off=lambda why: self.break_off(why, "network")))
         self._cleanup.push_async_callback(self.fabric.close)
+        if launch.early:
+            self.fabric.open()
         snapshot, _ = await together([self._start_parts(), self._open_crew()])
         ranks = [rank for phase in ("before", "ranks", "after") for rank in self._crew.ranks_of(phase)]
         await self._output.start(ranks, snapshot.output if snapshot else [])
@@ -207,30 +214,37 @@ class Member:
                 await self._crew.load(self._phase, snapshot.parts[IMAGES])
             self._restored, self.signals = True, snapshot.signals
         self._reader.chunks.clear()
+        self._steps.note("processes")
         await self._changes.until(lambda: context.page.leased)
+        self._steps.note("lease")
+        log.info("ready", extra=self.facts | {"steps_s": self._steps.ends_s})
 
     async def _open_crew(self) -> None:
         bundle = await self._unpack_bundle()
         self._crew = Crew(self.context, self.files, self.fabric, self._output, self._claim, bundle)
         self._killing.push_async_callback(self._crew.close)
+        self._steps.note("software")
 
     async def _start_parts(self) -> Snapshot | None:
         await self._changes.until(lambda: self._knows_its_start)
+        self._steps.note("order")
         snapshot = None
         if resume := self._launch.resume:
             snapshot = msgspec.msgpack.decode(await self._reader.get_manifest(resume.root), type=Snapshot)
             if snapshot.version != SNAPSHOT_VERSION:
                 raise RuntimeError(f"the checkpoint has version {snapshot.version}; this reads {SNAPSHOT_VERSION}")
         self._phase = snapshot.phase if snapshot else "before" if self._spec.before else "ranks"
+        self._steps.note("snapshot")
         saved = snapshot.parts if snapshot else {}
         files = self.files.start([snapshot.files, *saved[FILES]] if snapshot else None)
         await together([files, self.fabric.start(saved.get(FABRIC))])
+        self._steps.note("files and messages")
         return snapshot
 
     async def _unpack_bundle(self) -> Path | None:
         if self._spec.bundle is None:
             return None
-        return await unpack_bundle(self._spec.bundle, self.context.reader, self.context.cache_dir)
+        return await unpack_bundle(self._spec.bundle, self._source, self.context.cache_dir)
 
     async def _begin(self, phase: Phase) -> None:
         await self._changes.until(lambda: self.context.page.leased)

@@ -133,9 +133,9 @@ class NodeCuts:
         """Whether a new attempt would spoil one that is still of use."""
         return self._cut is not None and (self._cut.parked or gang.Store in self._steps)
 
-    def expect(self, size_bytes: int, copy_to: Sequence[str]) -> None:
+    def expect(self, size_bytes: int, copy_to: Sequence[str], *, is_move: bool) -> None:
         """Lets the stores get ready while the ranks are being parked."""
-        if size_bytes >= _LEAST_WARMED_BYTES:
+        if is_move or size_bytes >= _LEAST_WARMED_BYTES:
             with contextlib.suppress(StoreError):  # the write will meet the same trouble, and report it
                 self._store.warm_up(site_to_write(self._store, copy_to), copy_to)
 

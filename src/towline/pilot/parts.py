@@ -61,6 +61,7 @@ class NodeContext:
     reader: Reader
     fail: Callable[[str], None]  # the program did something that Towline cannot run rightly: fail the job
     break_off: Callable[[str], None]  # this incarnation cannot go on, through no fault of the program
+    software_reader: Reader | None = None  # unlike `reader`, it never waits for a checkpoint's copy to bring a chunk
 
 
 @dataclass

@@ -7,7 +7,6 @@ from towline.pilot.lead import Lead
 from towline.pilot.member import Member
 from towline.pilot.station import Station
 from towline.protocol.orders import Launch, Report
-from towline.protocol.transfers import Urgency
 
 
 def slots_taken(launch: Launch, node: int) -> int:
@@ -24,7 +23,7 @@ class Tenant:
         self.stopping: asyncio.Task[None] | None = None
 
     def launch(self, launch: Launch) -> None:
-        self.member.resume_as(launch, Urgency.RESTART)
+        self.member.resume_as(launch, is_early=False)
         if self.lead:
             self.lead.note_launch()
 

@@ -47,7 +47,6 @@ class EarlyLaunch(Message):
     """
 
     launch: Launch
-    urgency: Urgency = Urgency.RESTART  # of reading the checkpoint
     called_off: bool = False
 
 

@@ -80,6 +80,12 @@ class StoreClient:
         """`sites` are tried first, after the caller's own; then every other site."""
         return NearestReader(self._fleet, sites, self._reading, urgency)
 
+    async def at_own_site(self, chunks: Sequence[Digest]) -> list[Digest]:
+        """Those that the caller's site holds by now. If it has no store there is nothing to wait for, so all."""
+        if (site := self._fleet.network.identity.site) not in self._fleet.search_order():
+            return list(chunks)
+        return list((await self._fleet.locate(chunks, self._fleet.responsive(site)))[0])
+
     async def answering_first(self, sites: Sequence[str]) -> list[str]:
         """The same sites, beginning with the first at which a server answers promptly."""
         for at, site in enumerate(sites[:-1]):

@@ -16,7 +16,6 @@ from towline.coordinator.state.records import Job, Run
 from towline.protocol.base import Digest, Endpoint, Incarnation, JobId
 from towline.protocol.jobs import Stored
 from towline.protocol.orders import Assignment, EarlyLaunch
-from towline.protocol.transfers import Urgency
 from towline.scheduler.instructions import PrepareJob
 
 
@@ -50,14 +49,14 @@ class EarlyLaunches:
             return
         if job.outcome or job.halting or job.ending or job.held_by:
             return self.call_off(job)
-        context, (resume, urgency) = self._context, self._fill_from(job)
+        context, resume = self._context, self._fill_from(job)
         root = resume.root if resume else None
         if early.root not in (None, root) or early.epoch != next_epoch(context.ledger, job):
             self.call_off(job)
             early = self._begin(job, early.nodes)
         if root != early.root or context.now_s >= early.sent_s + context.repeat_s:
             early.root, early.sent_s = root, context.now_s
-            self._send(job, early, resume, urgency)
+            self._send(job, early, resume)
 
     def conclude(self, job: Job, run: Run) -> str:
         """Returns the name of the early launch that this new incarnation takes over, if any."""
@@ -81,28 +80,23 @@ class EarlyLaunches:
         context.due[job.id] = None
         return early
 
-    def _fill_from(self, job: Job) -> tuple[Stored | None, Urgency]:
+    def _fill_from(self, job: Job) -> Stored | None:
         """What the job will resume from if all goes well. None while that is unknown, or it is too soon to read it."""
-        run, unknown = job.run, (None, Urgency.RESTART)
-        assert run is not None
-        if (run.is_live and not run.stay_parked) or (job.holds_slots and run.asked_cut > run.answered_cut):
-            return unknown
+        run = job.run
+        if not run or (run.is_live and not run.stay_parked) or (job.holds_slots and run.asked_cut > run.answered_cut):
+            return None
         if not job.candidates:
-            return (self._custody.stored(job.kept[-1].root), Urgency.RESTART) if job.kept else unknown
-        newest = job.candidates[-1]
-        if not newest.copy_to:  # reading it would use the link before its turn
-            return unknown
-        return Stored(root=newest.root, sites=newest.sources), newest.urgency
+            return self._custody.stored(job.kept[-1].root) if job.kept else None
+        newest = job.candidates[-1]  # before its copy's turn, a site with no store would use the link for it
+        return Stored(root=newest.root, sites=newest.sources) if newest.copy_to else None
 
     def call_off(self, job: Job) -> None:
         if (early := self._early.pop(job.id, None)) and early.sent_s > -inf:
-            self._send(job, early, None, Urgency.RESTART, called_off=True)
+            self._send(job, early, None, called_off=True)
 
-    def _send(
-        self, job: Job, early: _Early, resume: Stored | None, urgency: Urgency, *, called_off: bool = False
-    ) -> None:
+    def _send(self, job: Job, early: _Early, resume: Stored | None, *, called_off: bool = False) -> None:
         launch = launch_of(self._context.ledger, self._custody, job, Incarnation(job.id, early.epoch), early.nodes)
         launch.resume, launch.early = resume, early.name
-        order = EarlyLaunch(launch=launch, urgency=urgency, called_off=called_off)
+        order = EarlyLaunch(launch=launch, called_off=called_off)
         for site in dict.fromkeys(node.endpoint.site for node in early.nodes):
             self._context.order(site, order)

@@ -91,6 +91,9 @@ class Fabric(_Part):
         super().__init__(context)
         self.aborted = asyncio.get_running_loop().create_future()
 
+    def open(self) -> None:
+        pass
+
     async def start(self, saved: Sequence[Digest] | None) -> None:
         if saved:
             inboxes = (await load_pieces(self._context.reader, saved)).inboxes
