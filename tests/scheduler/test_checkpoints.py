@@ -116,7 +116,7 @@ def test_a_move_by_choice_that_has_not_begun_does_not_hide_a_wall_limit():
     bench.submit("1", 1)
     bench.tell(events.JobStarted(job="1"))
     job = bench.scheduler.state.jobs["1"]
-    job.no_cut_before_s = bench.now_s + 900
+    job.cuts.no_cut_before_s = bench.now_s + 900
     bench.scheduler.state.depart(job, "better slots were free", optional=True)
     assert ["wall limit" in each.why for each in only(CutJob, bench.wait(950))] == [True]
 

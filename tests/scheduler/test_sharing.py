@@ -81,9 +81,9 @@ def test_a_job_wider_than_any_site_takes_the_closest_ones():
 
 def test_fifty_expiries_of_a_fifteen_second_limit_lose_no_work():
     sites = [site(name, 2, slots=2, wall_s=15, wait_s=(0.5, 2)) for name in "ab"]
-    (job,) = by_id(simulate(trace(sites, [member(1, 3, 600, state_bytes_per_rank=1e6)]))).values()
+    (job,) = by_id(simulate(trace(sites, [member(1, 3, 700, state_bytes_per_rank=1e6)]))).values()
     assert len(job.interruptions) >= 50 and not any(each.redone_s for each in job.interruptions)
-    assert job.ended_s < 1.4 * 600
+    assert job.ended_s < 1.25 * 700
 
 
 def full_bench(nodes, jobs, shares=None):

@@ -37,9 +37,11 @@ def check_books(state):
         for pilot in site.running.values():
             assert sum(node.free_slots + taken[node] for node in pilot.nodes) == pilot.slots
             assert pilot.free_slots == sum(max(node.free_slots, 0) for node in pilot.nodes)
+        cuts = [cut for job in state.jobs.values() for cut in [*job.cuts.copying, job.cuts.writing] if cut]
+        assert site.storage.writes.keys() | site.storage.incoming.keys() <= set(cuts)
         for link in site.links.values():
-            copies = [cut for job in state.jobs.values() for cut in [*job.copying, job.cutting] if cut]
-            assert abs(link.copying_bytes - sum(cut.link_bytes.get(link, 0) for cut in copies)) < 1e3
+            booked_bytes = link.urgent_bytes + sum(link.periodic_copies.values())
+            assert abs(booked_bytes - sum(cut.link_bytes.get(link, 0) for cut in cuts)) < 1e3
 
 
 def site(**settings):

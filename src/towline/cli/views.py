@@ -61,7 +61,9 @@ def state(job: JobStatus) -> Text:
 
 
 def where(job: JobStatus) -> str:
-    return placement(job.incarnations[-1].sites) if job.incarnations and job.state not in {*ENDED, "queued"} else ""
+    if not job.incarnations or job.state in {*ENDED, "queued"}:
+        return ""
+    return placement(job.incarnations[-1].sites) + (f", {job.slowdown:.3g} times slower" if job.slowdown else "")
 
 
 def job_list(jobs: Sequence[JobStatus], *, every_row: bool = False) -> RenderableType:
@@ -177,7 +179,7 @@ def _site_state(site: SiteStatus) -> Text:
 
 
 def site_list(sites: Sequence[SiteStatus]) -> Table:
-    headers = ("SITE", "STATE", "PILOTS", "QUEUED", "BUSY", "SLOT-HOURS", "GOODPUT", "STORED", "SENT", "")
+    headers = ("SITE", "STATE", "PILOTS", "QUEUED", "BUSY", "SLOT-HOURS", "GOODPUT", "STORED", "SENT", "COST", "")
     rows = [
         (
             site.name,
@@ -189,7 +191,8 @@ def site_list(sites: Sequence[SiteStatus]) -> Table:
             f"{site.useful_slot_s / site.granted_slot_s:.2f}" if site.granted_slot_s else "",
             size(site.stored_bytes),
             size(site.sent_bytes),
-            site.problem or "",
+            f"{site.cost:,.2f}" if site.cost else "",
+            "; ".join(filter(None, (site.problem, site.bottleneck))),
         )
         for site in sites
     ]

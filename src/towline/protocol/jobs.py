@@ -129,6 +129,7 @@ class JobStatus(Record):
     running_since_at: float | None = None  # since when it has been adding to that
     saving: bool = False  # a checkpoint that a user asked for has yet to count
     held: bool = False
+    slowdown: float | None = None  # while it spans sites: how many times as long its steps are measured to take
     lead: Endpoint | None = None  # the proxy to ask for live output, while there is one
 
 

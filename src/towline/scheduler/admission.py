@@ -35,6 +35,8 @@ def refusal(sites: dict[str, Site], job: JobSubmitted) -> str | None:
         needed_gb = (job.memory_per_rank_bytes or 0) / 1e9
         return f"it can never fit: a rank needs {needed_gb:.3g} GB of memory, and no node with enough cores has that"
     most = {site.name: site.stated_node_limit * ranks for site, ranks in fitting.items()}
+    if job.max_slowdown == 1 and max(most.values()) < job.ranks <= sum(most.values()):
+        return f"no one site holds its {job.ranks} ranks, and its max_slowdown of 1 forbids it to span sites"
     if job.ranks > sum(most.values()):
         each = ", ".join(f"{name} {ranks}" for name, ranks in most.items())
         return (

@@ -4,18 +4,19 @@ import math
 
 from towline.protocol.base import JobId, PilotId
 from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
-from towline.scheduler import admission, experience, explain, launching, moves, queue, sharing
-from towline.scheduler.checkpoints import Checkpoints
+from towline.scheduler import admission, bottlenecks, crowding, experience, explain, launching, moves, queue, sharing
 from towline.scheduler.events import Event, JobSubmitted
 from towline.scheduler.instructions import Instruction
 from towline.scheduler.ledger import Ledger
 from towline.scheduler.placement import Placement
 from towline.scheduler.provisioning import Provisioning
 from towline.scheduler.state import State
+from towline.scheduler.transfers import Transfers
 
 # A pass takes time in proportion to the jobs, so the gap between passes grows likewise, and their share of a core
 # stays the same. Cuts, copies and launches are not held up by it.
 PLACEMENT_GAP_S_PER_JOB = 0.002
+REFILL_GAP_S_PER_JOB = 0.00003  # once a job has ended, since its slots then stand idle
 PROVISIONING_GAP_S_PER_JOB = 0.03
 FEW_JOBS = 20
 
@@ -39,8 +40,8 @@ class Scheduler:
         self.state = State(sites, links, timing)
         self.state.shares = shares or {}
         self.state.copies = min(self.state.copies, self.most_copies)
-        self._checkpoints = Checkpoints(self.state)
-        self._ledger = Ledger(self.state, self._checkpoints)
+        self._transfers = Transfers(self.state)
+        self._ledger = Ledger(self.state, self._transfers)
         self.placement = self.placement_type(self.state)
         self.provisioning = self.provisioning_type(self.state, pilot_prefix)
         self._placed_s = self._provisioned_s = self._ticked_s = -math.inf
@@ -57,8 +58,9 @@ class Scheduler:
         state.advance(now_s)
         if state.now_s >= self._placement_due_s:
             self._place()
-        self._checkpoints.plan()
-        launching.launch(state)
+        self._transfers.plan()
+        for job in launching.launch(state):
+            self._transfers.forget(job)
         if state.now_s >= self._provisioning_due_s:
             self._provisioned_s, self._provisioning_is_stale = state.now_s, False
             self.provisioning.provision()
@@ -72,11 +74,14 @@ class Scheduler:
             sharing.note_use(state, state.now_s - self._ticked_s)
             self._ticked_s = state.now_s
             queue.update_horizons(state)
-            self._checkpoints.measure_load()
+            self._transfers.review()
+            crowding.set_limits(state)
+            bottlenecks.review(state)
         if is_tick or state.now_s >= state.next_departure_s:
-            moves.plan_deadlines(state)
+            self._transfers.departures.plan()
         moves.leave_closed_sites(state)
-        state.changed = False
+        moves.leave_silent_pilots(state)
+        state.changed = state.has_slots_to_refill = False
         self._is_placing = not self.placement.place()
         if self._is_placing:
             return
@@ -97,11 +102,12 @@ class Scheduler:
         if self._is_placing:
             return state.now_s
         if state.changed:
-            gap_s = PLACEMENT_GAP_S_PER_JOB * max(len(state.jobs) - FEW_JOBS, 0)
+            per_job_s = REFILL_GAP_S_PER_JOB if state.has_slots_to_refill else PLACEMENT_GAP_S_PER_JOB
+            gap_s = per_job_s * max(len(state.jobs) - FEW_JOBS, 0)
             return min(self._placed_s + min(gap_s, state.timing.lease_s / 4), state.next_departure_s)
         if not state.jobs and not state.pilots:
             return math.inf
-        return min(self._ticked_s + state.tick_s, state.next_departure_s)
+        return min(self._ticked_s + state.tick_s, state.next_departure_s, state.next_silence_s)
 
     @property
     def _provisioning_due_s(self) -> float:
@@ -113,7 +119,7 @@ class Scheduler:
     @property
     def wake_at_s(self) -> float | None:
         """When `decide` should next be called if nothing happens."""
-        due_s = min(self._placement_due_s, self._provisioning_due_s, self._checkpoints.wake_at_s)
+        due_s = min(self._placement_due_s, self._provisioning_due_s, self._transfers.wake_at_s)
         return None if due_s == math.inf else max(due_s, self.state.now_s)
 
     def refusal(self, job: JobSubmitted) -> str | None:
@@ -137,16 +143,26 @@ class Scheduler:
         known = self.state.pilots.get(pilot)
         return explain.pilot_reason(self.state, known) if known else ""
 
+    def bottleneck(self, now_s: float, site: str) -> str | None:
+        """How the site's storage, uplink or quota holds jobs back, and what would help."""
+        self.state.advance(now_s)
+        return "; ".join(bottlenecks.at(self.state, self.state.sites[site])) or None
+
+    def slowdown(self, job: JobId) -> float | None:
+        """How many times as long the job's steps have been measured to take across its present sites."""
+        known = self.state.jobs.get(job)
+        return known.measured.slowdowns.get(frozenset(known.gang.sites)) if known and known.gang else None
+
     def progress_s(self, job: JobId) -> float:
         """The run time that the job's newest checkpoint holds."""
         known = self.state.jobs.get(job)
-        return known.saved_s if known else 0.0
+        return known.cuts.saved_s if known else 0.0
 
     def cut_progress_s(self, job: JobId, cut: int) -> float | None:
         """The run time that a stored cut holds, for CutFound after a failover."""
         known = self.state.jobs.get(job)
-        cuts = [*known.copying, known.held] if known else []
-        return next((each.progress_s for each in cuts if each and each.number == cut), None)
+        cuts = known.cuts.stored if known else []
+        return next((each.progress_s for each in cuts if each.number == cut), None)
 
     def experience(self, now_s: float) -> bytes:
         """What has been learned, for the next leader: at most about 2 kB a site. An old one is nearly as good."""

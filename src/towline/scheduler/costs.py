@@ -4,6 +4,7 @@ import itertools
 import math
 
 from towline.protocol.deployment import Timing
+from towline.protocol.orders import Profile
 from towline.scheduler.jobs import Gang, Job
 from towline.scheduler.sites import Link, Site
 
@@ -11,8 +12,11 @@ GUESSED_PAUSE_S = 0.2
 GUESSED_LAUNCH_S = 1.0
 GUESSED_EXCHANGES_PER_S = 10.0
 GUESSED_CROSSING_SHARE = 0.3
+MOST_CROSSINGS = 16  # of one exchange, at the round trip that is believed
+SLOWEST_LINK_BYTES_S = 1e7
 STORING_SLOWS_BY = 0.1  # hashing and sending an image takes cores from the ranks
 LATENCY_S = 0.25  # of a store or a copy, however small
+SPARE_LIFE = 0.02  # of a pilot's, at most, is kept in hand for a change of leader
 LONGEST_INTERVAL_S = 3600.0
 STORES_PER_INTERVAL = 8  # a job is not being stored for more of its time than one part in this
 THRIFT = 0.1  # the share of its time that a job with time in hand may lose to save slots or money
@@ -27,7 +31,7 @@ SLACK_AT_RISK = 0.05  # in any one loss, since several may be to come
 def write_bytes_s(job: Job, site: Site, ranks: int) -> float:
     """The rate at which so many of a job's ranks can write to, or read from, their site's storage."""
     nodes = max(ranks / (job.per_node.get(site) or 1), 1.0)
-    return min(site.storage_bytes_s, nodes * site.node_bytes_s)
+    return min(site.storage.bytes_s, nodes * site.node_bytes_s)
 
 
 def ideal_store_s(job: Job, sites: dict[Site, int]) -> float:
@@ -37,18 +41,28 @@ def ideal_store_s(job: Job, sites: dict[Site, int]) -> float:
 
 def store_s(job: Job, sites: dict[Site, int]) -> float:
     """From asking for a cut until it is stored."""
-    return (job.pause_s or GUESSED_PAUSE_S) + max(job.store_s or 0.0, ideal_store_s(job, sites))
+    return (job.measured.pause_s or GUESSED_PAUSE_S) + max(job.measured.store_s or 0.0, ideal_store_s(job, sites))
+
+
+def outflow_bytes_s(site: Site) -> float:
+    """The rate at which copies can leave the site."""
+    links_bytes_s = sum(1 / link.copy_s(1.0) for target, link in site.links.items() if target.storage.writable)
+    return min(site.uplink_bytes_s, links_bytes_s or math.inf, site.storage.bytes_s)
+
+
+def pilots_per_gang(job: Job, site: Site) -> int:
+    return math.ceil(job.spec.ranks / job.per_node[site] / site.config.max_nodes_per_pilot)
 
 
 def copy_s(job: Job, site: Site) -> float:
     """A copy over the site's best link."""
-    times_s = [link.copy_s(job.state_bytes) for target, link in site.links.items() if target.writable]
+    times_s = [link.copy_s(job.state_bytes) for target, link in site.links.items() if target.storage.writable]
     return LATENCY_S + min(times_s) if times_s else 0.0
 
 
 def move_s(job: Job, sites: dict[Site, int]) -> float:
     """How long the job stands still in a planned move."""
-    launch_s = max(job.launch_s or 0.0, GUESSED_LAUNCH_S + ideal_store_s(job, sites))
+    launch_s = max(job.measured.launch_s or 0.0, GUESSED_LAUNCH_S + ideal_store_s(job, sites))
     if len(sites) == 1:
         return store_s(job, sites) + copy_s(job, next(iter(sites))) + launch_s
     return store_s(job, sites) + _gather_and_scatter_s(job, sites) + launch_s
@@ -76,28 +90,28 @@ def span_cost(job: Job, sites: dict[Site, int]) -> float:
 
 
 def usual_move_s(job: Job) -> float:
-    if job.known_move_s is None:
-        site = job.checkpoint_sites[0] if job.checkpoint_sites else next(iter(job.per_node))
-        job.known_move_s = move_s(job, job.gang.sites if job.gang and job.gang.sites else {site: job.spec.ranks})
-    return job.known_move_s
+    if job.measured.move_s is None:
+        site = job.cuts.checkpoint_sites[0] if job.cuts.checkpoint_sites else next(iter(job.per_node))
+        job.measured.move_s = move_s(job, job.gang.sites if job.gang and job.gang.sites else {site: job.spec.ranks})
+    return job.measured.move_s
 
 
 def usual_margin_s(job: Job, gang: Gang, timing: Timing) -> float:
-    if job.known_margin_s is None:
-        job.known_margin_s = margin_s(job, gang.sites, timing)
-    return job.known_margin_s
+    if job.measured.margin_s is None:
+        job.measured.margin_s = margin_s(job, gang.sites, timing)
+    return job.measured.margin_s
 
 
 def margin_s(job: Job, sites: dict[Site, int], timing: Timing) -> float:
     """How long before a deadline the last cut must begin. It allows for a slow store and a change of leader."""
     life_s = min(site.life_s for site in sites)
-    return min(2 * store_s(job, sites) + min(2 * timing.patience_s, 0.1 * life_s), 0.4 * life_s)
+    return min(2 * store_s(job, sites) + min(2 * timing.patience_s, SPARE_LIFE * life_s), 0.4 * life_s)
 
 
 def least_life_s(job: Job, site: Site, timing: Timing) -> float:
     """A pilot with less time than this is not worth starting the job on. A fresh one always is."""
     sites = {site: job.spec.ranks}
-    if not job.cuttable:
+    if not job.cuts.are_possible:
         return min(1.1 * (job.spec.time_s or math.inf), 0.9 * site.life_s, 86400.0)
     return min(margin_s(job, sites, timing) + 3 * move_s(job, sites), 0.55 * site.life_s)
 
@@ -116,18 +130,37 @@ def link_loads(job: Job, sites: dict[Site, int]) -> dict[Link, float]:
 
 
 def slowdown(job: Job, sites: dict[Site, int]) -> float:
-    """Step time across these sites over step time at one: latency, or the links' spare bandwidth if that is worse."""
+    """Step time across these sites over step time at one: as measured there, or else by latency or spare bandwidth."""
     if len(sites) < 2:
         return 1.0
-    exchanges_per_s = traits.exchanges_per_s if (traits := job.traits) else GUESSED_EXCHANGES_PER_S
-    rtt_s = max(one.links[other].rtt_s for one, other in itertools.combinations(sites, 2))
-    by_latency = 1 + exchanges_per_s * rtt_s / 2
+    if job.measured.slowdowns and (measured := job.measured.slowdowns.get(frozenset(sites))):
+        return measured
     own = job.gang.link_loads if job.gang else {}
     by_bandwidth = [
         load / max(link.bytes_s - link.messages_bytes_s + own.get(link, 0.0), link.bytes_s / 4)
         for link, load in link_loads(job, sites).items()
     ]
-    return max([by_latency, *by_bandwidth])
+    computing_share = job.measured.computing_share or 1.0
+    by_latency = 1 + computing_share * _latency_share(job, sites)
+    return max([by_latency, *(computing_share * each for each in by_bandwidth)])
+
+
+def _latency_share(job: Job, sites: dict[Site, int]) -> float:
+    """The seconds of waiting for other sites in each second of computing."""
+    exchanges_per_s = traits.exchanges_per_s if (traits := job.traits) else GUESSED_EXCHANGES_PER_S
+    return exchanges_per_s * max(one.links[other].rtt_s for one, other in itertools.combinations(sites, 2)) / 2
+
+
+def note_slowdown(job: Job, sites: dict[Site, int], profile: Profile) -> None:
+    """Its ranks would also wait for each other at one site.
+
+    Where that has not been measured, no more of their waiting is put down to the links than these could have caused.
+    """
+    if profile.computing_share:
+        most = 1 + MOST_CROSSINGS * _latency_share(job, sites) + profile.cross_site_bytes_s / SLOWEST_LINK_BYTES_S
+        at_one_site = job.measured.computing_share
+        measured = at_one_site / profile.computing_share if at_one_site else min(1 / profile.computing_share, most)
+        job.measured.slowdowns[frozenset(sites)] = max(measured, 1.0)
 
 
 def best_interval_s(job: Job, gang: Gang) -> float:
@@ -137,7 +170,7 @@ def best_interval_s(job: Job, gang: Gang) -> float:
 
 def _interval_s(job: Job, sites: dict[Site, int], surprises_per_s: float) -> float:
     one_store_s = store_s(job, sites)
-    cost_s = (job.pause_s or GUESSED_PAUSE_S) + STORING_SLOWS_BY * one_store_s
+    cost_s = (job.measured.pause_s or GUESSED_PAUSE_S) + STORING_SLOWS_BY * one_store_s
     youngs_s = math.sqrt(2 * cost_s / surprises_per_s)
     return max(min(youngs_s, LONGEST_INTERVAL_S), STORES_PER_INTERVAL * one_store_s)
 
@@ -170,7 +203,7 @@ def _risk(job: Job, sites: dict[Site, int], losses_per_s: float, surprises_per_s
 
 def site_overhead(job: Job, site: Site) -> float:
     """The share of its time that the job would lose at a site, on pilots that are yet to be requested."""
-    pilots = math.ceil(job.spec.ranks / job.per_node[site] / site.config.max_nodes_per_pilot)
+    pilots = pilots_per_gang(job, site)
     sites = {site: job.spec.ranks}
     moving = move_s(job, sites) / site.life_s
     return moving + _risk(job, sites, pilots * site.losses.per_s, pilots * site.surprises.per_s)
@@ -187,7 +220,7 @@ def fetch_s(job: Job, sites: dict[Site, int]) -> float:
     """The extra time that a restore takes at sites which do not hold the checkpoint."""
     if job.gang:
         return 0.0  # the copy will be sent to wherever it goes
-    holders = job.copying[-1].copy_to[:2] if job.copying else job.checkpoint_sites
+    holders = job.cuts.copying[-1].copy_to[:2] if job.cuts.copying else job.cuts.checkpoint_sites
     if not holders:
         return 0.0
     rank_bytes = job.state_bytes / job.spec.ranks
@@ -207,4 +240,4 @@ def worth(job: Job, gang: Gang, now_s: float) -> float:
     overhead += risk(job, gang)
     paid = sum(ranks for site, ranks in gang.sites.items() if site.on_demand) / job.spec.ranks
     value = (1 - paid * thrift(job, now_s)) / (slowdown(job, gang.sites) * (1 + overhead))
-    return value if all(site.can_store(job.state_bytes) for site in gang.sites) else value * UNWRITABLE_WORTH
+    return value if all(site.storage.writable for site in gang.sites) else value * UNWRITABLE_WORTH

@@ -5,12 +5,12 @@ import math
 from collections import Counter
 from dataclasses import dataclass, field
 
-from towline.scheduler import costs, queue
+from towline.scheduler import aiming, costs, queue, uncounted
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Job
 from towline.scheduler.moves import LEAST_GAIN, PAYBACK, is_stranded, likely_stay_s
 from towline.scheduler.sites import Site
-from towline.scheduler.spanning import is_worth_spanning, limits, must_span, splits
+from towline.scheduler.spanning import is_acceptable, is_worth_spanning, limits, must_span, splits
 from towline.scheduler.state import State
 
 ASK_PAYBACK = 2 * PAYBACK  # a pilot that the job then did not move to would stand idle
@@ -43,6 +43,7 @@ class Demand:
         self._sites = sorted((site for site in self.needs if site.open), key=self._waits_s.__getitem__)
         self._homeless: set[tuple[object, ...]] = set()
         self._measured: set[tuple[object, ...]] = set()
+        self._at_their_best: set[tuple[object, ...]] = set()
         self._second_homes: list[tuple[Job, Site]] = []
         self._earlier_homes: list[tuple[Job, Site]] = []  # a request keeps its place when another site is asked too
         self._overheads: dict[tuple[object, ...], float] = {}
@@ -53,7 +54,7 @@ class Demand:
         leaving = [job for job in {**state.placed, **state.claiming} if self._count_placed(job)]
         users = [queue.queue_of(user, state.now_s) for user in state.users.values() if user.seekers]
         waiting = [job for turn in itertools.zip_longest(*users) for job in turn if job]
-        for job in sorted(waiting, key=lambda job: job.reserved_s is None):
+        for job in sorted(waiting, key=lambda job: job.wait.reserved_s is None):
             self._find_home(job)
         for job in leaving:
             self._find_stopgap(job)
@@ -71,7 +72,9 @@ class Demand:
             return False
         self._add(job, gang.sites)
         self._second_homes.append((job, gang.main_site))
-        return not job.claim and (job.leave_at_s < self._soon_s or (self._any_silent and is_stranded(self._state, job)))
+        return not job.claim and (
+            job.stay.leave_at_s < self._soon_s or (self._any_silent and is_stranded(self._state, job))
+        )
 
     def _add(self, job: Job, sites: dict[Site, int]) -> None:
         for site, ranks in sites.items():
@@ -83,18 +86,24 @@ class Demand:
         """In ranks."""
         if not job.can_use(site):
             return 0
-        return int((site.slot_limit - self.needs[site].slots) / job.footprint(site, 1) + 1e-6)
+        state = self._state
+        if state.uncounted_since_s < math.inf and site.on_demand and not uncounted.is_worth_asking(state, job, site):
+            return 0
+        return int((min(site.slot_limit, site.most_slots) - self.needs[site].slots) / job.footprint(site, 1) + 1e-6)
 
     def _find_home(self, job: Job) -> None:
         shape = job.shape
         if shape in self._homeless:
-            job.slots_due_s = math.inf
+            job.wait.slots_due_s = math.inf
             return
         ranks = job.spec.ranks
         room = {site: self._room(job, site) for site in self._sites}
         fitting = [site for site in room if room[site] >= ranks]
         home = {min(fitting, key=lambda site: self._delay_s(job, site)): ranks} if fitting else self._split(job, room)
-        job.slots_due_s = max((self._waits_s[site] for site in home), default=math.inf) if fitting else math.inf
+        job.wait.slots_due_s = max((self._waits_s[site] for site in home), default=math.inf) if fitting else math.inf
+        job.wait.home = (
+            next(iter(home)) if fitting and self._waits_s[next(iter(home))] < self._soon_s - self._state.now_s else None
+        )
         if not home:
             self._homeless.add(shape)
             for site in job.per_node:
@@ -103,16 +112,16 @@ class Demand:
         home = self._slowest_parts_first(job, home)
         for site, site_ranks in home.items():
             need = self.needs[site]
-            if (shape, site) not in self._measured and not job.gang and not job.held:
+            if (shape, site) not in self._measured and not job.gang and not job.cuts.held:
                 self._measured.add((shape, site))
                 need.least_life_s = min(need.least_life_s, costs.least_life_s(job, site, self._state.timing))
                 missing = min(site_ranks, room[site]) - Room(self._state, job).ranks_at(site)
                 need.missing_slots = max(need.missing_slots, job.footprint(site, missing))
         self._add(job, home)
-        earlier = [(job, site) for site in job.asked_at if site not in home]
+        earlier = [(job, site) for site in job.wait.asked_at if site not in home]
         self._earlier_homes += earlier
         if fitting and not any(site.on_demand for site in home):
-            job.asked_at.update(dict.fromkeys(home))
+            job.wait.asked_at.update(dict.fromkeys(home))
         elif fitting and not earlier:
             self._second_homes.append((job, next(iter(home))))
 
@@ -132,9 +141,14 @@ class Demand:
 
     def _delay_s(self, job: Job, site: Site) -> float:
         unspoken_slots = site.running_slots - self.needs[site].slots
-        covered = unspoken_slots >= job.footprint(site, job.spec.ranks) and (job.gang or job.held or job.copying)
+        covered = unspoken_slots >= job.footprint(site, job.spec.ranks) and (
+            job.gang or job.cuts.held or job.cuts.copying
+        )
         run_s = min(job.left_s(self._state.now_s), 86400.0)
-        return (0.0 if covered else self._waits_s[site]) + 0.25 * run_s * self._overhead(job, site)
+        holders, link_s = aiming.holders(job), 0.0
+        if job.stay.site and site is not job.stay.site:  # it would tie its copy to one link, or need a second pass
+            link_s = costs.copy_s(job, job.stay.site) * (2 if holders and site not in holders else 1)
+        return (0.0 if covered else self._waits_s[site]) + link_s + 0.25 * run_s * self._overhead(job, site)
 
     def _overhead(self, job: Job, site: Site) -> float:
         key = (job.user, job.spec.ranks, site)
@@ -145,13 +159,14 @@ class Demand:
     def _split(self, job: Job, room: dict[Site, int]) -> dict[Site, int]:
         ranks, forced = job.spec.ranks, must_span(job)
         options = [split for split in splits(ranks, room) if is_worth_spanning(job, split, self._state.now_s)]
-        if not options and job.reserved_s is not None:  # smaller jobs in its way will end or be moved out
+        if not options and job.wait.reserved_s is not None:  # smaller jobs in its way will end or be moved out
             most = limits(job)
             yielding = [site for site in most if any(other.slots < job.slots for other in site.jobs)]
             options = splits(ranks, most) if forced else [{site: ranks} for site in yielding if most[site] >= ranks]
+            options = [split for split in options if is_acceptable(job, split)]
         run_s = min(job.left_s(self._state.now_s), *(site.life_s for site in job.per_node), 86400.0)
 
-        impatience = 1 + (self._state.now_s - job.waiting_since_s) / max(run_s, 1.0)
+        impatience = 1 + (self._state.now_s - job.wait.since_s) / max(run_s, 1.0)
 
         def finish_s(split: dict[Site, int]) -> float:
             wait_s = max(self._gathering_s(site, job.footprint(site, ranks)) for site, ranks in split.items())
@@ -175,7 +190,7 @@ class Demand:
             self._find_home(job)
             return
         own = job.gang.main_site
-        stays_s = job.leave_at_s - state.now_s
+        stays_s = job.stay.leave_at_s - state.now_s
         if state.has_ripe_request(own) or len(job.gang.sites) > 1:
             return
         for site in self._sites:
@@ -188,11 +203,16 @@ class Demand:
         """Asks for slots where the job would run faster, or for free, for long enough to repay the move."""
         now_s, ranks = self._state.now_s, job.spec.ranks
         here = job.gang.sites if job.gang and len(job.gang.sites) > 1 else {}
-        if not here and job.shape in self._homeless:
+        kind = (job.shape, job.user, first)
+        if not here and (job.shape in self._homeless or kind in self._at_their_best):
             return
         fitting = [site for site in self._sites if self._room(job, site) + here.get(site, 0) >= ranks]
         if not fitting and not here:
             self._homeless.add(job.shape)
+        own = 0.0 if here else self._overhead(job, first)
+        if not here and all(site.on_demand >= first.on_demand and self._overhead(job, site) >= own for site in fitting):
+            self._at_their_best.add(kind)
+            return
         thrift = costs.thrift(job, now_s)
 
         def loss(site: Site) -> float:

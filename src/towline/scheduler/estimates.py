@@ -1,4 +1,4 @@
-"""What the scheduler learns of a site: how long its queue takes, and how often it loses pilots."""
+"""What the scheduler learns of a site: how long its queue takes, how often it loses pilots, and its bandwidths."""
 
 from collections import deque
 from collections.abc import Iterable
@@ -7,6 +7,12 @@ SAMPLES_KEPT = 200
 LEAST_STARTS = 3
 PRIOR_EVENTS = 0.3  # a first guess is worth less than one real event
 EVENTS_REMEMBERED = 200.0
+TELLING_S = 2.0  # a shorter transfer shows latency, not bandwidth
+TELLING_BYTES = 64 << 20  # and a smaller one that took long was held up by something else
+TRANSFERS_KEPT = 48
+SETTLED_AFTER = 12  # transfers
+CONFIRMED_AFTER = 6  # transfers under full load, without a gain
+PROBE_FOR, PROBE_EVERY = 24, 500  # transfers
 
 
 def blend(old: float | None, new: float) -> float:
@@ -14,6 +20,60 @@ def blend(old: float | None, new: float) -> float:
     if old is None:
         return new
     return old + (0.5 if new > old else 0.25) * (new - old)
+
+
+class Bandwidth:
+    """The rate that finished transfers prove: the most bytes a second of those that lay wholly within one span.
+
+    Each sample is a lower bound, so the best of the recent ones is taken. Only one taken under full load displaces a
+    better one.
+    """
+
+    def __init__(self, samples_kept: int) -> None:
+        self.bytes_s = 0.0  # until a transfer has been long enough to tell
+        self.least_bytes_s = 0.0  # by any transfer
+        self._transfers: deque[tuple[float, float]] = deque(maxlen=TRANSFERS_KEPT)
+        self._samples: deque[float] = deque(maxlen=samples_kept)
+        self._told = self._since_gain = 0
+
+    @property
+    def is_settled(self) -> bool:
+        return self._told >= SETTLED_AFTER or self.is_confirmed
+
+    @property
+    def is_confirmed(self) -> bool:
+        return self._since_gain >= CONFIRMED_AFTER
+
+    @property
+    def is_probing(self) -> bool:
+        """Whether to try for more: for as long as that works, and now and then after."""
+        return self._since_gain % PROBE_EVERY < PROBE_FOR
+
+    def note(self, began_s: float, now_s: float, size_bytes: float, is_full: bool = True) -> bool:
+        """Returns whether the estimate has risen markedly."""
+        if now_s <= began_s:
+            return False
+        self._transfers.append((began_s, size_bytes))
+        best_bytes_s = total_bytes = 0.0
+        for since_s, each_bytes in sorted(self._transfers, reverse=True):
+            total_bytes += each_bytes
+            best_bytes_s = max(best_bytes_s, total_bytes / (now_s - since_s))
+        self.least_bytes_s = max(self.least_bytes_s, best_bytes_s)
+        is_telling = now_s - began_s >= TELLING_S and size_bytes >= TELLING_BYTES
+        if not (is_telling or 0 < self.bytes_s < best_bytes_s):
+            return False
+        has_gained = best_bytes_s > 1.05 * self.bytes_s
+        self._told += 1
+        self._since_gain = 0 if has_gained else self._since_gain + is_full
+        if is_full or best_bytes_s > self.bytes_s:
+            self._samples.append(best_bytes_s)
+            self.bytes_s = max(self._samples)
+        return has_gained
+
+    def resume(self, bytes_s: float) -> None:
+        self._samples.append(bytes_s)
+        self.bytes_s = self.least_bytes_s = bytes_s
+        self._told = SETTLED_AFTER
 
 
 class Waits:

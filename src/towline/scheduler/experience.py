@@ -12,8 +12,9 @@ import msgspec
 
 from towline.scheduler.estimates import SAMPLES_KEPT
 from towline.scheduler.processors import Processors
-from towline.scheduler.sites import DAY_S, WORST_SLOWNESS, Site
+from towline.scheduler.sites import DAY_S, Site
 from towline.scheduler.state import State
+from towline.scheduler.transfers import rates
 
 EXPERIENCE_VERSION = 1
 MAX_EXPERIENCE_BYTES = 1 << 20
@@ -35,9 +36,11 @@ class _Site(msgspec.Struct, kw_only=True):
     surprises: tuple[Positive, Positive]
     node_bytes_s: Positive | None
     overshot_age_s: Amount | None
-    link_slowness: dict[str, Annotated[float, msgspec.Meta(ge=1, le=WORST_SLOWNESS)]]
     cpu_flags: list[str] = []
     vendors: list[str] = []
+    storage_bytes_s: Positive | None = None
+    outflow_bytes_s: Positive | None = None
+    links_bytes_s: dict[str, Positive] = {}
 
 
 class _Versioned(msgspec.Struct):
@@ -64,7 +67,9 @@ def _summarize_site(site: Site, now_s: float) -> _Site:
         surprises=site.surprises.evidence,
         node_bytes_s=site.node_bytes_s if site.node_rate_is_measured else None,
         overshot_age_s=now_s - site.overshot_at_s if now_s - site.overshot_at_s < DAY_S else None,
-        link_slowness={target.name: link.slowness for target, link in site.links.items() if link.slowness > 1},
+        storage_bytes_s=site.storage.bandwidth.bytes_s or None,
+        outflow_bytes_s=site.outflow.bytes_s or None,
+        links_bytes_s={to.name: link.bandwidth.bytes_s for to, link in site.links.items() if link.bandwidth.bytes_s},
         cpu_flags=[] if site.config.cpu_flags else sorted(site.processors.flags),
         vendors=sorted(site.processors.vendors),
     )
@@ -83,8 +88,13 @@ def recall(state: State, data: bytes) -> None:
             if learned.node_bytes_s:
                 site.note_node_rate(learned.node_bytes_s)
             site.overshot_at_s = -math.inf if learned.overshot_age_s is None else state.now_s - learned.overshot_age_s
-            for target, link in site.links.items():
-                link.slowness = learned.link_slowness.get(target.name, 1.0)
+            known = [(site.storage.bandwidth, learned.storage_bytes_s), (site.outflow, learned.outflow_bytes_s)]
+            known += [(link.bandwidth, learned.links_bytes_s.get(to.name)) for to, link in site.links.items()]
+            for bandwidth, bytes_s in known:
+                if bytes_s:
+                    bandwidth.resume(bytes_s)
+    rates.believe_storage(state)
+    rates.believe_links(state)
 
 
 def _decode(data: bytes) -> _Experience:

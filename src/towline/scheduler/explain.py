@@ -2,19 +2,15 @@
 
 import math
 
-from towline.scheduler import costs, queue, reservations, sharing
+from towline.scheduler import bottlenecks, costs, queue, reservations, sharing
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Job
+from towline.scheduler.placement import spans_from_s
 from towline.scheduler.processors import Processors, may_suit
 from towline.scheduler.sites import Pilot, Site
-from towline.scheduler.spanning import must_span
+from towline.scheduler.spanning import least_slowdown, limits, must_span
 from towline.scheduler.state import State
-
-
-def duration(seconds: float) -> str:
-    if seconds < 90:
-        return f"{max(seconds, 1):.0f} s"
-    return f"{seconds / 60:.0f} min" if seconds < 5400 else f"{seconds / 3600:.1f} h"
+from towline.scheduler.wording import duration
 
 
 def reason(state: State, job: Job) -> str | None:
@@ -23,16 +19,22 @@ def reason(state: State, job: Job) -> str | None:
         return job.blocked
     if job.phase == "stopping":
         return "waiting for its old ranks to stop"
-    if job.copying or job.held:
+    if job.cuts.held and not state.can_count(job):
+        return "waiting for a second site that can store its checkpoint"
+    if job.cuts.held and job.cuts.held.sites[0].link_queue_s:
+        return f"waiting for its turn on the link out of {job.cuts.held.sites[0].name}"
+    if job.cuts.copying or job.cuts.held:
         return "waiting for its checkpoint to reach a second site"
     if job.claim:
         return "waiting for other jobs to make way"
-    if state.now_s < job.retry_at_s:
-        return f"waiting to try again after {job.false_starts} starts that broke off"
+    if state.now_s < job.wait.retry_at_s:
+        return f"waiting to try again after {job.wait.false_starts} starts that broke off"
     usable = [site for site in job.per_node if job.can_use(site)]
     if sum(site.node_limit * job.per_node[site] for site in usable) < job.spec.ranks:
         closed = [_why_closed(job, site) for site in job.per_node if site not in usable]
         return "; ".join([*closed, *(_grants(site) for site in usable if site.node_limit < site.stated_node_limit)])
+    if (most := job.spec.max_slowdown) and job.traits and must_span(job) and (least := least_slowdown(job)) > most:
+        return f"it has to span sites, where a step takes {least:.3g} times as long, and its max_slowdown is {most:g}"
     short = [site for site in usable if site.wanted_slots > site.running_slots]
     if coming := [site.name for site in short if site.queued and not _is_troubled(site)]:
         return f"waiting for pilots to start at {', '.join(coming)}"
@@ -43,7 +45,7 @@ def reason(state: State, job: Job) -> str | None:
         return "; ".join(f"no pilots from {' or '.join(names)}: {text}" for text, names in troubled.items())
     if not any(site.jobs for site in usable):
         return "waiting for pilots"
-    return f"waiting for {job.slots} free slots" + (", reserved for it" if job.reserved_s is not None else "")
+    return f"waiting for {job.slots} free slots" + (", reserved for it" if job.wait.reserved_s is not None else "")
 
 
 def _is_troubled(site: Site) -> bool:
@@ -68,11 +70,16 @@ def _why_closed(job: Job, site: Site) -> str:
 
 
 def why(state: State, job: Job) -> list[str]:
-    if job.gang and job.phase != "stopping":
-        return _why_running(state, job)
+    is_placed = job.gang is not None and job.phase != "stopping"
+    sites = job.gang.sites if job.gang and is_placed else job.per_node
+    held_back = [f"At {site.name}, {clause}." for site in sites for clause in bottlenecks.at(state, site)]
+    return [*(_why_running(state, job) if is_placed else _why_waiting(state, job)), *held_back]
+
+
+def _why_waiting(state: State, job: Job) -> list[str]:
     lines = []  # they follow the job's state and its reason
-    if job.displaced_why:
-        lines.append(f"It was checkpointed and stopped because {job.displaced_why}.")
+    if job.wait.displaced_why:
+        lines.append(f"It was checkpointed and stopped because {job.wait.displaced_why}.")
     if job.claim:
         return [*lines, f"Slots are set aside for it at {', '.join(site.name for site in job.claim.gang.sites)}."]
     if job.blocked:
@@ -85,9 +92,19 @@ def why(state: State, job: Job) -> list[str]:
         lines.append(f"Jobs ahead of it, by fair share and priority: {len(ahead)}.")
     if len(state.users) > 1 and not sharing.is_within_share(state, job.user):
         lines.append(f"Its user is due {job.user.due_slots:.0f} slots and has been using as many, so others go first.")
-    if job.reserved_s is not None:
+    if job.wait.reserved_s is not None:
         lines.append(_reservation_line(state, job))
     start_s = _expected_start_s(state, job, ahead, room)
+    if (
+        not must_span(job)
+        and (gang := room.across_sites())
+        and (in_s := spans_from_s(state, job) - state.now_s) < start_s
+    ):
+        where = " and ".join(sorted(site.name for site in gang.sites))
+        return [
+            *lines,
+            f"Unless a site has room first, it will be tried across {where} in about {duration(in_s + state.tick_s)}.",
+        ]
     if start_s < math.inf:
         sooner = ", or sooner if it can backfill or others end before their --time" if ahead or state.placed else ""
         return [*lines, f"It should start in about {duration(start_s)}{sooner}."]
@@ -115,15 +132,17 @@ def _why_running(state: State, job: Job) -> list[str]:
     lines = [f"It is {job.phase}, with its ranks placed {where}."]
     lines += [f"It stands still because {site.name} is out of reach." for site in gang.sites if not site.reachable]
     if len(gang.sites) > 1:
-        lines.append(f"Across these sites a step takes about {costs.slowdown(job, gang.sites):.2f} times as long.")
+        basis = "as measured" if frozenset(gang.sites) in job.measured.slowdowns else "by a first estimate"
+        lines.append(f"Across these sites a step takes {costs.slowdown(job, gang.sites):.3g} times as long, {basis}.")
+    lines += [f"Pilot {pilot.id} has fallen silent." for pilot in gang.pilots if pilot in state.silent]
     if job.departure:
         lines.append(f"It is being checkpointed and moved because {job.departure.why}.")
-    elif job.leave_at_s < math.inf:
-        lines.append(f"It will move within {duration(job.leave_at_s - now_s)}, ahead of a wall limit.")
-    if not job.cuttable:
+    elif job.stay.leave_at_s < math.inf:
+        lines.append(f"It will move in about {duration(job.stay.leave_at_s - now_s)}, ahead of a wall limit.")
+    if not job.cuts.are_possible:
         lines.append("It cannot be checkpointed, so it starts again if it loses a pilot.")
-    elif job.cut_due_s < math.inf:
-        lines.append(f"Its next cut is due in {duration(job.cut_due_s - now_s)}.")
+    elif job.cuts.due_s < math.inf:
+        lines.append(f"Its next cut is due in {duration(job.cuts.due_s - now_s)}.")
     if job.left_s(now_s) < math.inf:
         lines.append(f"By its estimate, {duration(job.left_s(now_s))} of run time remain.")
     return lines
@@ -164,11 +183,20 @@ def _expected_start_s(state: State, job: Job, ahead: list[Job], room: Room) -> f
     now_s = state.now_s
     sites = [site for site in job.per_node if job.can_use(site) and (site.running or not _is_troubled(site))]
     borrowed = set(reservations.borrowers(state, job))
-    coming = [
-        (0.0, room.ranks_at(site) * job.spec.cores_per_rank - site.free_slots) for site in sites
-    ]  # of no use to it
-    coming += [each for site in sites for each in reservations.supply(state, site, borrowed)]
-    after_s, _ = reservations.time_to_gather(job.slots + sum(other.slots for other in ahead), coming)
+    coming = {
+        site: [
+            (0.0, room.ranks_at(site) * job.spec.cores_per_rank - site.free_slots),  # the rest is of no use to it
+            *reservations.supply(state, site, borrowed),
+        ]
+        for site in sites
+    }
+    everywhere = [each for at_site in coming.values() for each in at_site]
+    after_s, _ = reservations.time_to_gather(job.slots + sum(other.slots for other in ahead), everywhere)
+    if not must_span(job):  # its own slots must also be at one site
+        whole = (site for site in sites if limits(job)[site] >= job.spec.ranks)
+        after_s = max(
+            after_s, min((reservations.time_to_gather(job.slots, coming[site])[0] for site in whole), default=math.inf)
+        )
     if after_s < math.inf:
         return after_s
     capacity = sum(site.slot_limit for site in sites)

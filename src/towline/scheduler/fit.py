@@ -53,7 +53,9 @@ class Room:
         return list(leaving)[1:]
 
     def might_hold(self, site: Site) -> bool:
-        return site.free_slots + self._extra_slots.get(site, 0) >= self._job.slots and self._job.can_use(site)
+        barred_slots = max(site.running_slots - site.most_slots, 0)
+        slots = site.free_slots - barred_slots + self._extra_slots.get(site, 0)
+        return slots >= self._job.slots and self._job.can_use(site)
 
     def ranks_at(self, site: Site) -> int:
         return sum(ranks for _, ranks, _ in self._offers_at(site))
@@ -68,7 +70,7 @@ class Room:
 
     def across_sites(self) -> Gang | None:
         job = self._job
-        sites = [site for site in job.per_node if job.can_use(site)]
+        sites = [site for site in job.per_node if job.can_use(site) and (site.most_slots == math.inf or must_span(job))]
         if sum(site.free_slots + self._extra_slots.get(site, 0) for site in sites) < job.slots:
             return None
         gangs = [
@@ -104,7 +106,12 @@ class Room:
         job = self._job
         least_deadline_s = self._state.now_s + costs.least_life_s(job, site, self._state.timing)
         for pilot in pilots.values():
-            if pilot.retiring or pilot in self._avoid or pilot.deadline_s < least_deadline_s:
+            if (
+                pilot.retiring
+                or pilot in self._avoid
+                or pilot.deadline_s < least_deadline_s
+                or pilot in self._state.silent
+            ):
                 continue
             parts = [
                 (node, ranks)
@@ -128,7 +135,8 @@ class Room:
                 best_life_s = pilot.deadline_s - now_s
                 break
         # Life beyond the job's end is no use to it, and a little less than the best is worth a tighter gang.
-        enough_s = min(0.7 * best_life_s, 1.1 * self._job.left_s(now_s) + self._state.timing.patience_s)
+        share = 0.7 if self._state.uncounted_since_s == math.inf else 0.99  # else only its longest run is of use
+        enough_s = min(share * best_life_s, 1.1 * self._job.left_s(now_s) + self._state.timing.patience_s)
         offers = [offer for offer in offers if offer[0].deadline_s - now_s >= enough_s]
         parts: Parts = []
         while wanted:

@@ -103,4 +103,15 @@ class RefuseJob(Record):
     reason: str
 
 
-Instruction = RequestPilot | ReleasePilot | PlaceJob | CutJob | CopyCut | UnparkJob | StopJob | RefuseJob
+Instruction = (
+    RequestPilot
+    | ReleasePilot
+    | PrepareJob
+    | PlaceJob
+    | CutJob
+    | CopyCut
+    | CancelCopy
+    | UnparkJob
+    | StopJob
+    | RefuseJob
+)

@@ -7,7 +7,8 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from towline.protocol.orders import Profile
-from towline.scheduler.events import JobSubmitted
+from towline.protocol.transfers import Urgency
+from towline.scheduler.events import JobSubmitted, Share
 from towline.scheduler.processors import baseline_for, may_suit
 from towline.scheduler.sites import Link, Node, Site
 
@@ -18,7 +19,7 @@ OVERESTIMATE = 3  # users ask for up to about this many times what a job takes
 class Gang:
     """Slots for all of a job's ranks: how many ranks go on each node."""
 
-    __slots__ = ("link_loads", "parts", "pilots", "sites")
+    __slots__ = ("link_loads", "main_site", "parts", "pilots", "sites")
 
     def __init__(self, parts: list[tuple[Node, int]]) -> None:
         self.parts = parts
@@ -26,15 +27,13 @@ class Gang:
         self.sites: dict[Site, int] = {}
         for node, ranks in parts:
             self.sites[node.pilot.site] = self.sites.get(node.pilot.site, 0) + ranks
+        if parts:  # a gang that an earlier leader placed may have lost them all
+            self.main_site = max(self.sites, key=self.sites.__getitem__)
         self.link_loads: dict[Link, float] = {}  # bytes a second, while it is held
 
     @property
     def deadline_s(self) -> float:
         return min((pilot.deadline_s for pilot in self.pilots), default=math.inf)
-
-    @property
-    def main_site(self) -> Site:
-        return max(self.sites, key=self.sites.__getitem__)
 
 
 @dataclass(eq=False, slots=True)
@@ -45,6 +44,7 @@ class Claim:
     displaced: list[Job]
     why: str
     earned: bool = False  # by right, and not just because the slots were free
+    shares: list[Share] | None = None  # once the coordinator has been told of them
 
 
 @dataclass(eq=False, slots=True)
@@ -53,19 +53,29 @@ class Departure:
 
     why: str
     optional: bool
+    is_last_chance: bool = False  # its pilots end as soon as its cut can be stored
 
 
 @dataclass(eq=False, slots=True)
 class Cut:
     progress_s: float
-    sites: list[Site]
-    since_s: float  # when it was asked for, and later when its copy began
+    sites: list[Site]  # where it is written
+    asked_s: float
     parked: bool = False
-    inherited: bool = False  # from an earlier leader, so that its progress is a guess
-    number: int = 0
+    is_guessed: bool = False  # its progress, since an earlier leader asked for it
+    request: int = 0
+    number: int = 0  # once it is stored
+    urgency: Urgency = Urgency.PERIODIC
+    was_alone: bool = False  # at the storage, when it began
     copy_to: list[Site] = field(default_factory=list)
     link_bytes: dict[Link, float] = field(default_factory=dict)
-    expected_copy_s: float = 0.0
+    copy_began_s: float = 0.0
+    counts_at_s: float = 0.0  # expected
+    was_interrupted: bool = False  # its copy, so that an unknown part of it has been sent
+
+    @property
+    def is_periodic(self) -> bool:
+        return self.urgency >= Urgency.PERIODIC
 
 
 @dataclass(eq=False, slots=True)
@@ -85,7 +95,93 @@ class User:
 
 
 @dataclass(eq=False, slots=True)
+class Wait:
+    """A job's standing in the queue. Placement and provisioning keep it."""
+
+    since_s: float
+    reserved_s: float | None = None  # from then on, smaller jobs only borrow the slots that it needs
+    overdue_at_s: float = math.inf  # when its wait will have outlasted all the work that was ahead of it
+    safe_until_s: float = -math.inf  # it was to end by then, in time for a reservation
+    asked_at: dict[Site, None] = field(default_factory=dict)  # where pilots were requested during this wait
+    home: Site | None = None  # the site that should serve it soonest
+    slots_due_s: float = 0.0  # the wait that is expected for the pilots requested on its behalf
+    backfilled: bool = False  # it was started in slots that happened to be free
+    displaced_why: str | None = None
+    false_starts: int = 0  # incarnations in a row that never ran
+    retry_at_s: float = -math.inf
+
+
+@dataclass(eq=False, slots=True)
+class Stay:
+    """A job's time on its present or last gang. The planners of moves keep it."""
+
+    placed_s: float = -math.inf
+    started_s: float = math.inf
+    site: Site | None = None  # None if it spans
+    leave_at_s: float = math.inf  # from then on it may leave, ahead of a wall limit
+    thrift_spent_s: float = 0.0  # in all its moves that saved slots and no time
+
+
+@dataclass(eq=False, slots=True)
+class Progress:
+    """The run time that a job has done: `base_s` at the instant `at_s`, and `speed` more each second."""
+
+    base_s: float = 0.0
+    at_s: float = 0.0
+    speed: float = 0.0
+    stalled: bool = False
+
+
+@dataclass(eq=False, slots=True)
+class Cuts:
+    """A job's cuts and its checkpoint. The planner of transfers keeps them."""
+
+    writing: Cut | None = None
+    replaced: Cut | None = None  # the periodic cut that `writing` took the place of
+    held: Cut | None = None  # the newest, if it is stored and not being copied
+    copying: list[Cut] = field(default_factory=list)
+    saved_s: float = 0.0  # progress in the newest checkpoint
+    checkpoint_sites: list[Site] = field(default_factory=list)
+    last_cut_s: float = 0.0
+    interval_s: float = 0.0
+    due_s: float = math.inf
+    no_cut_before_s: float = -math.inf
+    no_copy_before_s: float = -math.inf
+    failures: int = 0  # in a row
+    are_possible: bool = True
+
+    @property
+    def stored(self) -> list[Cut]:
+        """Those that do not count yet, the newest last."""
+        return [*self.copying, self.held] if self.held else self.copying.copy()
+
+    @property
+    def stored_s(self) -> float:
+        """Progress in the newest cut that is stored, whether or not it counts yet."""
+        newest = self.held or (self.copying[-1] if self.copying else None)
+        return max(self.saved_s, newest.progress_s) if newest else self.saved_s
+
+
+@dataclass(eq=False, slots=True)
+class Measured:
+    """What a job has shown of itself, and two costs that follow, which are kept until its next event."""
+
+    profile: Profile | None = None
+    size_bytes: float = 0.0  # of a whole cut
+    written_bytes: float = 0.0  # by its last cut
+    pause_s: float | None = None
+    store_s: float | None = None
+    launch_s: float | None = None
+    computing_share: float | None = None  # of its time, at one site
+    slowdowns: dict[frozenset[Site], float] = field(default_factory=dict)  # across the sites that it has spanned
+    move_s: float | None = None
+    margin_s: float | None = None
+
+
+@dataclass(eq=False, slots=True)
 class Job:
+    """`State` keeps the phase and the slots. Each of the other parts says who keeps it."""
+
     spec: JobSubmitted
     user: User
     order: int
@@ -93,53 +189,20 @@ class Job:
     per_node: dict[Site, int]  # ranks that fit on a node, for each site that it may use
     cpu_flags: frozenset[str]  # its baseline
     cpu_flags_fixed: bool  # by its first placement
-    waiting_since_s: float
+
+    wait: Wait
+    progress: Progress
+    cuts: Cuts
+    measured: Measured
+    stay: Stay = field(default_factory=Stay)
+
     phase: Phase = "waiting"
     ended: bool = False
     blocked: str | None = None
     counted_slots: int = 0  # its part of `user.slots`
-    reserved_s: float | None = None  # from then on, smaller jobs only borrow the slots that it needs
-    overdue_at_s: float = math.inf  # when its wait will have outlasted all the work that was ahead of it
-    safe_until_s: float = -math.inf  # it was to end by then, in time for a reservation
-    asked_at: dict[Site, None] = field(default_factory=dict)  # where pilots were requested during this wait
-    slots_due_s: float = 0.0  # the wait that is expected for the pilots requested on its behalf
-    backfilled: bool = False  # it was started in slots that happened to be free
-    thrift_spent_s: float = 0.0  # in moves that saved slots and no time
-    displaced_why: str | None = None
-    false_starts: int = 0  # incarnations in a row that never ran
-    retry_at_s: float = -math.inf
-
     gang: Gang | None = None
     claim: Claim | None = None
     departure: Departure | None = None
-    placed_s: float = -math.inf
-    leave_at_s: float = math.inf
-
-    progress_s: float = 0.0  # run time done as of `progress_at_s`
-    progress_at_s: float = 0.0
-    speed: float = 0.0
-    stalled: bool = False
-
-    cutting: Cut | None = None
-    held: Cut | None = None  # stored, and not being copied
-    copying: list[Cut] = field(default_factory=list)
-    saved_s: float = 0.0  # progress in the newest checkpoint
-    checkpoint_sites: list[Site] = field(default_factory=list)
-    last_cut_s: float = 0.0
-    last_copy_s: float = 0.0
-    cut_due_s: float = math.inf
-    wanted_interval_s: float = math.inf
-    no_cut_before_s: float = -math.inf
-    failed_cuts: int = 0  # in a row
-    cuttable: bool = True
-
-    profile: Profile | None = None
-    size_bytes: float = 0.0
-    pause_s: float | None = None
-    store_s: float | None = None
-    launch_s: float | None = None
-    known_move_s: float | None = None  # costs that every pass needs, kept until the job's next event
-    known_margin_s: float | None = None
 
     @property
     def id(self) -> str:
@@ -153,36 +216,38 @@ class Job:
 
     @property
     def traits(self) -> Profile | None:
-        return self.profile or self.user.profiles.get(self.spec.ranks)
+        return self.measured.profile or self.user.profiles.get(self.spec.ranks)
 
     @property
     def state_bytes(self) -> float:
-        return self.size_bytes or (traits.state_bytes if (traits := self.traits) else 0.0)
+        return self.measured.size_bytes or (traits.state_bytes if (traits := self.traits) else 0.0)
 
     @property
-    def stored_s(self) -> float:
-        """Progress in the newest cut that is stored, whether or not it counts yet."""
-        cuts = [*self.copying, self.held] if self.held else self.copying
-        return max([self.saved_s, *(cut.progress_s for cut in cuts)])
+    def write_bytes(self) -> float:
+        """What its next cut is likely to add. The first of an incarnation may have to write everything."""
+        is_first = self.cuts.last_cut_s <= self.stay.started_s
+        return self.state_bytes if is_first else self.measured.written_bytes or self.state_bytes
 
     @property
     def can_store_here(self) -> bool:
         """A site that seems to have no room is still tried, unless others have: room may be made, or the size wrong."""
-        if self.gang is None or not all(site.can_store(-math.inf) for site in self.gang.sites):
+        if self.gang is None or not all(site.takes_cuts for site in self.gang.sites):
             return False
-        others = next(iter(self.gang.sites)).links if self.gang.sites else {}
-        fits = all(site.can_store(self.state_bytes) for site in self.gang.sites)
-        return fits or sum(site.can_store(self.state_bytes) for site in others) < 2
+        fits = all(site.has_room(self.write_bytes) for site in self.gang.sites)
+        return (
+            fits or sum(site.takes_cuts and site.has_room(self.state_bytes) for site in self.gang.main_site.links) < 2
+        )
+
+    def share_at(self, site: Site) -> float:
+        return self.gang.sites[site] / self.spec.ranks if self.gang else 0.0
 
     def bytes_at(self, site: Site) -> float:
         """The part of its state that is on pilots there."""
-        return self.state_bytes * self.gang.sites[site] / self.spec.ranks if self.gang else 0.0
+        return self.state_bytes * self.share_at(site)
 
     def done_s(self, now_s: float) -> float:
-        return self.progress_s + self.speed * (now_s - self.progress_at_s)
-
-    def set_speed(self, now_s: float, speed: float) -> None:
-        self.progress_s, self.progress_at_s, self.speed = self.done_s(now_s), now_s, speed
+        progress = self.progress
+        return progress.base_s + progress.speed * (now_s - progress.at_s)
 
     def left_s(self, now_s: float) -> float:
         """Run time to go. Infinite without an estimate, or once the estimate has proved too low."""
@@ -193,7 +258,11 @@ class Job:
         return max(left_s, 0.0) if left_s > -0.02 * estimate_s else math.inf
 
     def likely_left_s(self, now_s: float) -> float:
-        """What to compare jobs by. The members of an ensemble all err alike, but unlike estimates are mere bounds."""
+        """What to compare jobs by.
+
+        An ensemble's estimates are all wrong by the same factor, so they compare as they are. Among unlike jobs, an
+        estimate is only an upper bound.
+        """
         left_s = self.left_s(now_s)
         if self.user.is_ensemble or not 0 < left_s < math.inf:
             return left_s

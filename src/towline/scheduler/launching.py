@@ -1,7 +1,8 @@
 """Turns each claim whose slots are clear and whose checkpoint counts into an incarnation."""
 
-from towline.scheduler import neighbours
-from towline.scheduler.instructions import PlaceJob
+from towline.scheduler import costs, neighbours, uncounted
+from towline.scheduler.events import Share
+from towline.scheduler.instructions import PlaceJob, PrepareJob
 from towline.scheduler.jobs import Claim, Job
 from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
@@ -9,23 +10,50 @@ from towline.scheduler.state import State
 WIDE = 4  # times the mean size of the running jobs
 
 
-def launch(state: State) -> None:
+def launch(state: State) -> list[Job]:
+    """Returns the jobs that it has placed."""
+    launched = []
     in_rescue = state.sites_in_rescue() if state.claiming else set()
     for job in list(state.claiming):
-        claim = job.claim
+        claim, cuts = job.claim, job.cuts
         assert claim
         if not all(site.open for site in claim.gang.sites) or any(p.retiring for p in claim.gang.pilots):
             state.drop_claim(job)
-        elif not in_rescue.isdisjoint(claim.gang.sites) and job.state_bytes > claim.gang.main_site.storage_bytes_s:
-            continue  # its restore would take the bandwidth that saves them
-        elif not (job.gang or claim.displaced or job.copying) and not _awaits_copy(state, job):
-            _launch(state, job, claim)
+        elif not job.gang and cuts.held and not all(site.reachable for site in cuts.held.sites) and _awaits(state, job):
+            state.drop_claim(job)  # others can use the slots meanwhile
+        elif job.gang or claim.displaced or _awaits(state, job):
+            if claim.shares is None and (cuts.stored or cuts.writing):
+                state.instructions.append(PrepareJob(job=job.id, shares=_shares(job, claim)))
+        elif in_rescue.isdisjoint(claim.gang.sites) or job.state_bytes <= claim.gang.main_site.storage.bytes_s:
+            _launch(state, job, claim)  # otherwise its restore would take the bandwidth that saves others
+            launched.append(job)
+    return launched
 
 
-def _awaits_copy(state: State, job: Job) -> bool:
-    if job.held is None:
+def _awaits(state: State, job: Job) -> bool:
+    """Whether its newest cut is worth waiting for."""
+    cuts = job.cuts
+    if not cuts.stored:
         return False
-    return state.can_count(job) and all(site.reachable for site in job.held.sites)
+    cut = cuts.stored[-1]
+    worth_s = cut.progress_s - cuts.saved_s
+    if cut is not cuts.held:
+        assert job.claim
+        is_at_hand = bool(cuts.checkpoint_sites) and job.claim.gang.sites.keys() <= set(cuts.checkpoint_sites)
+        return cut.parked or cut.is_guessed or not is_at_hand or worth_s >= cut.counts_at_s - state.now_s
+    if not state.can_count(job):
+        return not uncounted.is_worth_rerunning(state, job, job.claim.gang if job.claim else None)
+    is_stuck = cut.was_interrupted and state.now_s - job.wait.since_s > worth_s + 4 * costs.usual_move_s(job)
+    return (all(site.reachable for site in cut.sites) and not (is_stuck and state.now_s < cuts.no_copy_before_s)) or (
+        state.now_s - job.wait.since_s < worth_s
+    )
+
+
+def _shares(job: Job, claim: Claim) -> list[Share]:
+    if claim.shares is None:
+        pairs = job.measured.profile.pairs if job.measured.profile else []
+        claim.shares = neighbours.shares(claim.gang, job.spec.ranks, pairs)
+    return claim.shares
 
 
 def _is_wide(state: State, job: Job) -> bool:
@@ -35,12 +63,12 @@ def _is_wide(state: State, job: Job) -> bool:
 
 
 def _launch(state: State, job: Job, claim: Claim) -> None:
-    job.claim = job.held = None
-    job.progress_s = job.saved_s
-    if job.reserved_s is not None and not _is_wide(state, job):
-        job.reserved_s = None
-    job.backfilled = not claim.earned
+    job.claim = job.cuts.held = None
+    job.progress.base_s = job.cuts.saved_s
+    if job.wait.reserved_s is not None and not _is_wide(state, job):
+        job.wait.reserved_s = None
+    job.wait.backfilled = not claim.earned
     job.cpu_flags_fixed = True
     state.occupy(job, claim.gang)
-    shares = neighbours.shares(claim.gang, job.spec.ranks, job.profile.pairs if job.profile else [])
-    state.instructions.append(PlaceJob(job=job.id, shares=shares, cpu_flags=sorted(job.cpu_flags), why=claim.why))
+    order = PlaceJob(job=job.id, shares=_shares(job, claim), cpu_flags=sorted(job.cpu_flags), why=claim.why)
+    state.instructions.append(order)

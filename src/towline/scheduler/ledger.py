@@ -8,20 +8,21 @@ import msgspec
 from towline.protocol.site import UNMASKED, PilotNews
 from towline.scheduler import costs, events
 from towline.scheduler.admission import ranks_per_node, refusal
-from towline.scheduler.checkpoints import Checkpoints
 from towline.scheduler.estimates import blend
 from towline.scheduler.instructions import RefuseJob
-from towline.scheduler.jobs import Gang, Job, User
+from towline.scheduler.jobs import Cuts, Gang, Job, Measured, Progress, User, Wait
 from towline.scheduler.sites import Node, Pilot, Site
+from towline.scheduler.spanning import is_regretted
 from towline.scheduler.state import State
+from towline.scheduler.transfers import Transfers
 
 FREE_FALSE_STARTS = 2
 
 
 class Ledger:
-    def __init__(self, state: State, checkpoints: Checkpoints) -> None:
+    def __init__(self, state: State, transfers: Transfers) -> None:
         self._state = state
-        self._checkpoints = checkpoints
+        self._transfers = transfers
         self._orders = itertools.count()
         self._flag_sets: dict[frozenset[str], frozenset[str]] = {}  # thousands of nodes share each
 
@@ -30,12 +31,12 @@ class Ledger:
         if isinstance(event, events.PilotChanged | events.SiteChanged | events.StorageChanged):
             if site := state.sites.get(event.site):
                 self._enter_for_site(site, event)
-                state.changed = True
+                state.changed |= not isinstance(event, events.StorageChanged)
         elif isinstance(event, events.JobSubmitted):
             self._submitted(event)
         elif job := state.jobs.get(event.job):
             self._enter_for_job(job, event)
-            job.known_move_s = job.known_margin_s = None
+            job.measured.move_s = job.measured.margin_s = None
             state.refile(job)
 
     def _enter_for_site(self, site: Site, event: events.Event) -> None:
@@ -50,12 +51,24 @@ class Ledger:
                 if was_reachable != site.reachable:
                     site.silent_since_s = self._state.now_s
                     for job in site.jobs:
-                        self._checkpoints.set_pace(job)
+                        self._state.set_pace(job)
+                    if was_reachable:
+                        self._transfers.site_failed(site)
             case events.StorageChanged():
-                if site.writable and not event.writable and self._state.copies > 1:
-                    self._checkpoints.storage_failed(site)
-                site.writable = event.writable and bool(site.config.stores)
-                site.spare_bytes = (event.quota_bytes or math.inf) - event.used_bytes + event.freeable_bytes
+                self._storage_changed(site, event)
+
+    def _storage_changed(self, site: Site, event: events.StorageChanged) -> None:
+        state, storage = self._state, site.storage
+        was_writable, storage.writable = storage.writable, event.writable and bool(site.config.stores)
+        storage.quota_bytes = event.quota_bytes or math.inf
+        storage.free_bytes = storage.quota_bytes - event.used_bytes + event.freeable_bytes
+        if was_writable == storage.writable:
+            return
+        can_count = sum(each.storage.writable for each in state.sites.values()) >= state.copies
+        state.uncounted_since_s = math.inf if can_count else min(state.uncounted_since_s, state.now_s)
+        state.changed = True
+        if was_writable:
+            self._transfers.site_failed(site)
 
     def _enter_for_job(self, job: Job, event: events.Event) -> None:
         state = self._state
@@ -63,19 +76,25 @@ class Ledger:
             case events.JobFound() if job.gang is None:
                 self._found(job, event)
             case events.JobStarted() if job.phase == "starting":
-                job.launch_s = blend(job.launch_s, max(event.launch_s, state.now_s - job.placed_s))
+                job.measured.launch_s = blend(
+                    job.measured.launch_s, max(event.launch_s, state.now_s - job.stay.placed_s)
+                )
                 self._started(job, 0.0)
             case events.JobStalled():
-                job.stalled = event.stalled
-                self._checkpoints.set_pace(job)
+                job.progress.stalled = event.stalled
+                state.set_pace(job)
             case events.JobProfiled():
                 if job.spec.ranks not in job.user.profiles:
                     for sibling in job.user.jobs:
-                        sibling.known_move_s = sibling.known_margin_s = None
-                job.profile = job.user.profiles[job.spec.ranks] = event.profile
-                if job.gang and len(job.gang.sites) > 1:
+                        sibling.measured.move_s = sibling.measured.margin_s = None
+                job.measured.profile = job.user.profiles[job.spec.ranks] = event.profile
+                if job.gang and len(job.gang.sites) == 1:
+                    job.measured.computing_share = event.profile.computing_share
+                elif job.gang and job.gang.sites:
+                    costs.note_slowdown(job, job.gang.sites, event.profile)
+                    state.changed |= is_regretted(job, job.gang.sites, state.now_s)
                     state.load_links(job, job.gang)
-                    self._checkpoints.set_pace(job)
+                    state.set_pace(job)
             case events.JobStopping():
                 self._broke(job)
             case events.JobVacated() if job.gang:
@@ -90,15 +109,15 @@ class Ledger:
                 state.wind_down(job)
                 self._forget_if_done(job)
             case events.CutStored():
-                self._checkpoints.stored(job, event)
+                self._transfers.stored(job, event)
             case events.CutFound():
-                self._checkpoints.found(job, event)
+                self._transfers.found(job, event)
             case events.CopyFailed():
-                self._checkpoints.copy_failed(job, event.cut)
+                self._transfers.copy_failed(job, event.cut)
             case events.CutCommitted():
-                self._checkpoints.copies.committed(job, event)
+                self._transfers.committed(job, event)
             case events.CutFailed():
-                self._checkpoints.failed(job, event)
+                self._transfers.failed(job, event)
 
     def _submitted(self, event: events.JobSubmitted) -> None:
         state = self._state
@@ -109,6 +128,7 @@ class Ledger:
             return
         user = state.users.setdefault(event.user, User(event.user, state.shares.get(event.user, 1.0)))
         per_node = ranks_per_node(state.sites, event)
+        holders = [state.sites[name] for name in event.checkpoint_sites if name in state.sites]
         job = state.jobs[event.job] = Job(
             spec=event,
             user=user,
@@ -117,11 +137,10 @@ class Ledger:
             per_node=per_node,
             cpu_flags=frozenset(event.cpu_flags),
             cpu_flags_fixed=bool(event.cpu_flags),
-            waiting_since_s=state.now_s - event.age_s,
-            progress_s=event.progress_s,
-            saved_s=event.progress_s,
-            checkpoint_sites=[state.sites[name] for name in event.checkpoint_sites if name in state.sites],
-            size_bytes=event.state_bytes,
+            wait=Wait(since_s=state.now_s - event.age_s),
+            progress=Progress(event.progress_s),
+            cuts=Cuts(saved_s=event.progress_s, checkpoint_sites=holders),
+            measured=Measured(size_bytes=event.state_bytes),
         )
         job.choose_baseline()
         user.jobs[job] = None
@@ -147,20 +166,17 @@ class Ledger:
     def _started(self, job: Job, age_s: float) -> None:
         state = self._state
         assert job.gang
-        job.phase, job.false_starts = "running", 0
-        job.progress_s = job.saved_s + age_s / costs.slowdown(job, job.gang.sites)
-        job.last_cut_s = job.last_copy_s = state.now_s - age_s
-        self._checkpoints.set_pace(job)
-        self._checkpoints.schedule(job)
-        job.leave_at_s = job.gang.deadline_s - costs.margin_s(job, job.gang.sites, state.timing)
-        state.next_departure_s = min(state.next_departure_s, job.leave_at_s)
+        job.phase, job.wait.false_starts = "running", 0
+        job.progress.base_s = job.cuts.saved_s + age_s / costs.slowdown(job, job.gang.sites)
+        job.progress.at_s, job.stay.started_s = state.now_s, state.now_s
+        self._transfers.started(job, age_s)
 
     def _broke(self, job: Job) -> None:
         state = self._state
         if job.phase == "starting":
-            job.false_starts += 1
-            if job.false_starts > FREE_FALSE_STARTS:
-                job.retry_at_s = state.now_s + state.timing.lease_s * min(2.0**job.false_starts / 64, 16)
+            job.wait.false_starts += 1
+            if job.wait.false_starts > FREE_FALSE_STARTS:
+                job.wait.retry_at_s = state.now_s + state.timing.lease_s * min(2.0**job.wait.false_starts / 64, 16)
         state.wind_down(job)
 
     def _vacated(self, job: Job, gang: Gang) -> None:
@@ -171,9 +187,8 @@ class Ledger:
             del site.jobs[job]
         for pilot in gang.pilots:
             pilot.site.job_pilots -= 1
-        if job.cutting:
-            state.end_copy(job.cutting)
-        job.gang, job.cutting, job.phase = None, None, "waiting"
+        self._transfers.vacated(job)
+        job.gang, job.phase = None, "waiting"
         for other in state.claiming:
             if other.claim and job in other.claim.displaced:
                 other.claim.displaced.remove(job)
@@ -182,12 +197,11 @@ class Ledger:
     def _forget_if_done(self, job: Job) -> None:
         state = self._state
         if job.ended and job.gang is None:
-            for cut in job.copying:
-                state.end_copy(cut)
+            self._transfers.forget(job)
             del state.jobs[job.id], job.user.jobs[job]
             if not job.user.jobs:
                 del state.users[job.user.name]
-            state.changed = True
+            state.changed = state.has_slots_to_refill = True
 
     def _pilot_changed(self, site: Site, news: PilotNews, *, outdated: bool) -> None:
         state = self._state
@@ -218,6 +232,11 @@ class Ledger:
                     self._check_node_limit(pilot)
             if news.ends_in_s is not None:
                 pilot.deadline_s = min(pilot.deadline_s, state.now_s + news.ends_in_s)
+            if news.silent_for_s is None:
+                pilot.silent_since_s = math.inf
+                state.silent.pop(pilot, None)
+            else:
+                pilot.silent_since_s, state.silent[pilot] = state.now_s - news.silent_for_s, None
             if news.warned and not pilot.warned:
                 self._pilot_warned(pilot)
 
@@ -252,10 +271,11 @@ class Ledger:
         site, now_s = pilot.site, self._state.now_s
         if site.running_nodes <= site.node_limit:
             return
-        staying = (each for each in site.running.values() if not each.retiring and each.deadline_s > now_s)
-        if sum(each.node_count for each in staying) > site.node_limit:
-            pilot.is_excess = pilot.retiring = True
-            site.overshot_at_s = now_s
+        staying = [each for each in site.running.values() if not each.retiring and each.deadline_s > now_s]
+        if sum(each.node_count for each in staying) <= site.node_limit:
+            return
+        site.overshot_at_s = now_s
+        pilot.is_excess = pilot.retiring = True
 
     def _learn_processors(self, site: Site, flags: frozenset[str]) -> None:
         processors = site.processors.with_node(flags, keeps_flags=bool(site.config.cpu_flags))
@@ -286,7 +306,7 @@ class Ledger:
         for gang, job in list(pilot.gangs.items()):
             if gang is not job.gang:
                 state.drop_claim(job)
-            elif job.cuttable:
+            elif job.cuts.are_possible:
                 state.depart(job, f"pilot {pilot.id} at {pilot.site.name} was given notice")
 
     def _refused(self, site: Site, reason: str) -> None:

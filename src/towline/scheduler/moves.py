@@ -1,9 +1,8 @@
-"""When running jobs leave their pilots: ahead of a deadline, out of a closed site, or for somewhere better."""
+"""When running jobs leave their pilots: out of a closed site, or for somewhere better."""
 
 import math
 
 from towline.scheduler import costs, queue, reservations
-from towline.scheduler.copies import outflow_bytes_s
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Claim, Gang, Job
 from towline.scheduler.placement import MOVES_AT_ONCE, busy_sites
@@ -11,39 +10,9 @@ from towline.scheduler.sites import Pilot, Site
 from towline.scheduler.spanning import is_regretted, limits, must_span
 from towline.scheduler.state import State
 
-DEPARTURE_SHARE = 0.6  # of a site's links, for planned departures: the rest is for the unplanned
 SPARSE = 0.5  # a pilot with no more than this share in use is worth emptying
 PAYBACK = 3  # a move by choice must win back this many times its cost
 LEAST_GAIN = 0.05  # in a gang's worth, for a move by choice
-
-
-def plan_deadlines(state: State) -> None:
-    """Sets when each job must leave, backwards from the last deadline at its site, so that copies never pile up."""
-    deadlines_s = {job: job.gang.deadline_s for job in state.placed if job.phase == "running" and job.gang}
-    free_until_s = dict.fromkeys(state.sites.values(), math.inf)
-    outflows_bytes_s = {site: DEPARTURE_SHARE * outflow_bytes_s(site) for site in state.sites.values()}
-    state.next_departure_s = math.inf
-    for job in sorted(deadlines_s, key=deadlines_s.__getitem__, reverse=True):
-        gang, deadline_s = job.gang, deadlines_s[job]
-        if deadline_s == math.inf or (job.departure and not job.departure.optional) or not job.cuttable or gang is None:
-            continue
-        latest_s = job.leave_at_s = deadline_s - costs.usual_margin_s(job, gang, state.timing)
-        for site in gang.sites:
-            copy_s = job.bytes_at(site) / outflows_bytes_s[site]
-            free_until_s[site] = min(free_until_s[site], latest_s) - copy_s
-            job.leave_at_s = min(job.leave_at_s, max(free_until_s[site], latest_s - site.life_s / 4))
-        if job.leave_at_s > state.now_s:
-            state.next_departure_s = min(state.next_departure_s, job.leave_at_s)
-        else:
-            _leave_for_deadline(state, job, gang)
-
-
-def _leave_for_deadline(state: State, job: Job, gang: Gang) -> None:
-    first = min(gang.pilots, key=lambda pilot: pilot.deadline_s)
-    for pilot in gang.pilots:
-        if pilot.deadline_s <= first.deadline_s + (first.deadline_s - state.now_s) / 2:
-            pilot.retiring = True
-    state.depart(job, f"pilot {first.id} at {first.site.name} was about to reach its wall limit")
 
 
 def leave_closed_sites(state: State) -> None:
@@ -59,19 +28,37 @@ def leave_closed_sites(state: State) -> None:
         for job in list(site.jobs):
             if not site.reachable:
                 _leave_silent_site(state, job, site)
-            elif job.cuttable:
+            elif job.cuts.are_possible:
                 state.depart(job, f"{site.name} {'is being drained' if site.drained else 'has spent its budget'}")
             elif site.over_budget and job.phase != "stopping":
                 state.stop(job, f"{site.name} has spent its budget")
 
 
+def leave_silent_pilots(state: State) -> None:
+    """A job waits for a silent pilot for a lease, and then for as long as its unsaved work would take to redo."""
+    state.next_silence_s = math.inf
+    for pilot in list(state.silent) if state.silent else ():
+        for gang, job in list(pilot.gangs.items()) if pilot.site.reachable else ():
+            if gang is not job.gang:
+                state.drop_claim(job)
+            elif job.phase != "stopping":
+                unsaved_s = job.done_s(pilot.silent_since_s) - job.cuts.stored_s
+                if state.now_s < (until_s := pilot.silent_since_s + max(state.timing.lease_s, unsaved_s)):
+                    state.next_silence_s = min(state.next_silence_s, until_s)
+                    continue
+                pilot.retiring = True
+                pilot.site.surprises.count()
+                state.stop(job, f"pilot {pilot.id} at {pilot.site.name} fell silent")
+
+
 def is_stranded(state: State, job: Job) -> bool:
-    """Whether a site of the job has been silent for much longer than it would take to redo its unsaved work."""
+    """Whether a site of the job has been silent for longer than it would take to redo its uncopied work."""
     if job.gang is None or job.phase == "stopping":
         return False
     silent_s = max((state.now_s - site.silent_since_s for site in job.gang.sites if not site.reachable), default=-1.0)
     patience_s = state.timing.patience_s
-    return silent_s >= min(max(patience_s, 3 * (job.done_s(state.now_s) - job.saved_s)), 20 * patience_s)
+    uncopied_s = job.done_s(state.now_s) - job.cuts.saved_s
+    return silent_s >= max(min(max(patience_s, 3 * uncopied_s), 20 * patience_s), uncopied_s)
 
 
 def _leave_silent_site(state: State, job: Job, site: Site) -> None:
@@ -106,13 +93,13 @@ def improve(state: State) -> None:
     busy = busy_sites(state, MOVES_AT_ONCE)
     tried = set()
     candidates = [job for job in state.placed if job.gang and (job.slots <= most_free or len(job.gang.sites) > 1)]
-    for job in sorted(candidates, key=lambda job: (job.leave_at_s, -job.left_s(now_s))):
+    for job in sorted(candidates, key=lambda job: (job.stay.leave_at_s, -job.left_s(now_s))):
         gang = job.gang
         assert gang
         if not busy.isdisjoint(gang.sites) or not queue.can_move(state, job):
             continue
         kind = (job.shape, *gang.sites) if len(gang.sites) == 1 and not _sparse_pilots(gang) else job
-        if kind not in tried and now_s - job.placed_s > PAYBACK * costs.usual_move_s(job):
+        if kind not in tried and now_s - job.stay.placed_s > PAYBACK * costs.usual_move_s(job):
             if _improve(state, job, gang):
                 busy = busy_sites(state, MOVES_AT_ONCE)
             else:
@@ -127,8 +114,8 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
     if left_s < PAYBACK * cost_s:
         return False
     thrift = costs.thrift(job, now_s)
-    can_spend = job.thrift_spent_s + cost_s <= thrift * job.done_s(now_s) or job.has_time_in_hand(now_s)
-    is_leaving_soon = job.leave_at_s - now_s < state.timing.idle_pilot_s
+    can_spend = job.stay.thrift_spent_s + cost_s <= thrift * job.done_s(now_s) or job.has_time_in_hand(now_s)
+    is_leaving_soon = job.stay.leave_at_s - now_s < state.timing.idle_pilot_s
     expiring = [
         pilot
         for pilot in (gang.pilots if can_spend or is_leaving_soon else ())
@@ -136,7 +123,7 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
         and not state.has_ripe_request(pilot.site)
     ]
     is_paid = any(site.on_demand for site in gang.sites)
-    has_settled = now_s - job.placed_s > queue.turn_s(job) + state.timing.idle_pilot_s
+    has_settled = now_s - job.stay.placed_s > queue.turn_s(job) + state.timing.idle_pilot_s
     sparse = _sparse_pilots(gang) if can_spend and has_settled and left_s > 10 * queue.turn_s(job) else []
     is_risky = costs.risk(job, gang) * likely_stay_s(job, now_s) > PAYBACK * cost_s
     if not (expiring or is_paid or sparse or is_risky or len(gang.sites) > 1):
@@ -160,12 +147,12 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
     would_stay = usable_s > min(left_s, 2 * state.timing.idle_pilot_s)
     if expiring and is_due and better.deadline_s >= gang.deadline_s + longer_by_s:
         why = "a pilot with more time had started"
-        job.thrift_spent_s += cost_s * min((gang.deadline_s - now_s) / gang.main_site.life_s, 1.0)
+        job.stay.thrift_spent_s += cost_s * min((gang.deadline_s - now_s) / gang.main_site.life_s, 1.0)
     elif gain > least_gain and gain * stay_s > PAYBACK * cost_s and would_stay:
         why = "it could run at one site" if len(gang.sites) > len(better.sites) == 1 else "better slots were free"
     elif sparse and gain > -least_gain / 2 and stay_s > 4 * queue.turn_s(job) and _packs_tighter(sparse, better):
         why = "its pilot was mostly idle"
-        job.thrift_spent_s += cost_s
+        job.stay.thrift_spent_s += cost_s
     else:
         return False
     state.depart(job, why, optional=True)
@@ -180,11 +167,11 @@ def likely_stay_s(job: Job, now_s: float) -> float:
 
 def give_up_slow_spans(state: State) -> None:
     for job in list(state.placed):
-        if not (job.gang and len(job.gang.sites) > 1 and job.profile and queue.can_move(state, job)):
+        if not (job.gang and len(job.gang.sites) > 1 and job.measured.profile and queue.can_move(state, job)):
             continue
         if is_regretted(job, job.gang.sites, state.now_s):
             why = "it proved to run too slowly across these sites"
-            if job.done_s(state.now_s) - job.stored_s < costs.usual_move_s(job):
+            if job.done_s(state.now_s) - job.cuts.stored_s < costs.usual_move_s(job):
                 state.stop(job, why)
             else:
                 state.depart(job, why)
@@ -193,7 +180,7 @@ def give_up_slow_spans(state: State) -> None:
 def _successor_lead_s(job: Job, pilot: Pilot) -> float:
     """A successor is requested this long before a deadline, and may start at any time from then on."""
     assert job.gang
-    margin_s = job.gang.deadline_s - job.leave_at_s if job.leave_at_s < math.inf else 0.0
+    margin_s = job.gang.deadline_s - job.stay.leave_at_s if job.stay.leave_at_s < math.inf else 0.0
     return min(pilot.site.waits.long_s + margin_s, 0.75 * pilot.site.life_s)
 
 

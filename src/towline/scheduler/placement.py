@@ -5,10 +5,10 @@ A job that cannot start holds nothing. The first few such jobs get a reservation
 
 import heapq
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable
 
-from towline.scheduler import costs, queue, reservations, sharing, turns
+from towline.scheduler import aiming, costs, crowding, queue, reservations, sharing, turns, uncounted
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Claim, Gang, Job, User
 from towline.scheduler.sites import Site
@@ -24,10 +24,17 @@ MOVES_AT_ONCE_BY_RIGHT = 3  # for fair share and priority
 def busy_sites(state: State, most: float) -> set[Site]:
     """Sites that have enough jobs on their way out."""
     leaving: dict[Site, int] = {}
-    for job in [*state.departing, *(job for job in state.uncopied if job.held)]:
-        for site in job.gang.sites if job.gang else job.held.sites if job.held else ():
+    for job in [*state.departing, *(job for job in state.uncopied if job.cuts.held)]:
+        for site in job.gang.sites if job.gang else job.cuts.held.sites if job.cuts.held else ():
             leaving[site] = leaving.get(site, 0) + 1
     return {site for site, count in leaving.items() if count >= most}
+
+
+def spans_from_s(state: State, job: Job) -> float:
+    """Until then a job that one site could hold waits for one. Pilots on their way are worth waiting for."""
+    waits_s = [site.waits.typical_s for site in job.per_node if site.queued]
+    patience_s = min(2 * min(waits_s, default=math.inf), state.timing.patience_s)
+    return job.wait.since_s + patience_s + 4 * costs.usual_move_s(job)
 
 
 class Placement:
@@ -37,6 +44,8 @@ class Placement:
         self._times: dict[Job, reservations.Reservation] = {}  # as far as this pass has needed them
         self._least_priority = 0  # of the running jobs
         self._no_room: set[tuple[object, ...]] = set()
+        self._can_claim_ahead = False  # no job is waiting that could start at once
+        self._wanted_back = Counter[Site]()  # by the jobs that have just left each site
 
     def place(self) -> bool:
         """Returns whether it has finished. If not, call it again at once."""
@@ -47,16 +56,19 @@ class Placement:
         sharing.update_dues(state)
         self._least_priority = min((job.spec.priority for job in state.placed), default=0)
         users = [user for user in state.users.values() if user.seekers]
-        reserved = [job for user in users for job in user.seekers if job.reserved_s is not None]
+        seekers = [job for user in users for job in user.seekers]
+        self._can_claim_ahead = all(job.gang or job.cuts.stored or aiming.is_fresh(state, job) for job in seekers)
+        self._wanted_back = aiming.slots_wanted_back(state, seekers)
+        reserved = [job for user in users for job in user.seekers if job.wait.reserved_s is not None]
         heads = [queue.queue_of(user, state.now_s)[0] for user in users] if reserved else []
         for job in sorted(reserved, key=lambda job: (-job.slots, job.order)):
             if any(other.spec.priority > job.spec.priority for other in queue.queue_of(job.user, state.now_s)[:1]):
-                job.reserved_s = None
+                job.wait.reserved_s = None
             elif any(head.slots >= job.slots and sharing.goes_before(state, head, job) for head in heads):
                 continue  # a reservation holds only against smaller jobs
             elif self._is_ready(job) and not self._take_free(job) and self._needs_others_slots(job):
                 self._displace(job, reservations.borrowers(state, job), "it was in slots reserved for job", math.inf)
-        self._reserved = {job: None for job in reserved if job.reserved_s is not None and not job.claim}
+        self._reserved = {job: None for job in reserved if job.wait.reserved_s is not None and not job.claim}
 
         lines = [deque(queue.queue_of(user, state.now_s)) for user in users if user.seekers]
         next_up = [(sharing.standing(state, jobs[0]), min(job.order for job in jobs), jobs) for jobs in lines]
@@ -72,6 +84,7 @@ class Placement:
                 if jobs:
                     heapq.heappush(next_up, (sharing.standing(state, jobs[0]), order, jobs))
         self.span_leftovers(passed_over)
+        self._trade_while_queueing()
         return True
 
     def _serve(self, user: User, jobs: deque[Job], passed_over: list[Job]) -> bool:
@@ -92,51 +105,77 @@ class Placement:
         return False
 
     def _is_ready(self, job: Job) -> bool:
-        """A job whose cut still queues for a link would only keep slots idle."""
-        now_s = self._state.now_s
-        if job.held and job.phase != "running":
-            outage_s = max((now_s - site.silent_since_s for site in job.held.sites if not site.reachable), default=0.0)
-            waited_s = max(outage_s, now_s - job.waiting_since_s - 4 * queue.turn_s(job))
-            if waited_s < max(job.held.progress_s - job.saved_s, self._state.timing.patience_s):
+        """A job whose cut still queues for a link would keep slots from jobs that could start."""
+        now_s, held = self._state.now_s, job.cuts.held
+        if held and job.phase != "running" and not self._state.can_count(job):
+            return job in job.user.seekers and uncounted.is_worth_rerunning(self._state, job, None)
+        if job.cuts.held and job.phase != "running" and not (self._can_claim_ahead and job.cuts.held.sites[0].open):
+            outage_s = max(
+                (now_s - site.silent_since_s for site in job.cuts.held.sites if not site.reachable), default=0.0
+            )
+            waited_s = max(outage_s, now_s - job.wait.since_s - 4 * queue.turn_s(job))
+            if waited_s < max(job.cuts.held.progress_s - job.cuts.saved_s, self._state.timing.patience_s):
                 return False
-        return now_s >= job.retry_at_s and job in job.user.seekers
+        return now_s >= job.wait.retry_at_s and job in job.user.seekers
 
     def _may_displace(self, job: Job) -> bool:
         """One that was itself displaced sits out a turn, so that no two rules can undo each other for ever."""
-        return job.displaced_why is None or self._state.now_s - job.waiting_since_s > queue.turn_s(job)
+        return job.wait.displaced_why is None or self._state.now_s - job.wait.since_s > queue.turn_s(job)
 
     def _needs_others_slots(self, job: Job) -> bool:
         """Not if new pilots will serve it about as soon."""
-        waited_s, soon_s = self._state.now_s - job.waiting_since_s, self._state.timing.idle_pilot_s
-        is_provided_for = max(job.slots_due_s, waited_s / 2) < soon_s and not must_span(job)
+        waited_s, soon_s = self._state.now_s - job.wait.since_s, self._state.timing.idle_pilot_s
+        is_provided_for = max(job.wait.slots_due_s, waited_s / 2) < soon_s and not must_span(job)
         return self._may_displace(job) and not is_provided_for
 
     def _reserve(self, job: Job) -> None:
         has_one = any(other.user is job.user for other in self._reserved)
-        most = RESERVATIONS * (2 if self._state.now_s >= job.overdue_at_s else 1)
-        if job.reserved_s is None and len(self._reserved) < most and not has_one:
-            job.reserved_s = self._state.now_s
+        most = RESERVATIONS * (2 if self._state.now_s >= job.wait.overdue_at_s else 1)
+        if job.wait.reserved_s is None and len(self._reserved) < most and not has_one:
+            job.wait.reserved_s = self._state.now_s
             self._reserved[job] = None
 
     def _take_free(self, job: Job) -> bool:
         if not job.gang and job.shape in self._no_room:
             return False
-        room = Room(self._state, job)
+        state = self._state
+        off = [*aiming.worse_than_waiting(state, job, self._wanted_back), *crowding.too_slow_for(job, state.now_s)]
+        if is_uncounted := state.uncounted_since_s < math.inf:
+            off = [site for site in job.per_node if not uncounted.is_worth_asking(state, job, site)]
+        room = Room(state, job)
+        room.keep_off(off)
         gang = room.best()
         while gang and (barred := self._barred_sites(job, gang)):
             room.keep_off(barred)
             gang = room.best()
         if gang is None:
-            if job.cuttable:
+            if job.cuts.are_possible and not off:
                 self._no_room.add(job.shape)
+            return False
+        if is_uncounted and not uncounted.is_worth_rerunning(state, job, gang):
             return False
         self._state.claim(job, Claim(gang, [], "no site can hold it" if len(gang.sites) > 1 else "slots were free"))
         return True
+
+    def _trade_while_queueing(self) -> None:
+        """A copy that has not begun can still go anywhere. So the job that is next on each uplink may yet trade."""
+        state = self._state
+        queueing = [job for job in state.uncopied if job.claim and not job.claim.earned and not job.gang]
+        for site in dict.fromkeys(job.stay.site for job in queueing):
+            job = max((job for job in queueing if job.stay.site is site), key=lambda job: job.left_s(state.now_s))
+            if (claim := job.claim) and site in claim.gang.sites and job.left_s(state.now_s) > job.user.behind_s:
+                changed, instructions = state.changed, len(state.instructions)
+                state.drop_claim(job)
+                if not self.trade_places(job):
+                    state.claim(job, claim)
+                    state.changed, state.instructions[instructions:] = changed, []
 
     def trade_places(self, job: Job) -> bool:
         """A member that is behind, and has to move anyway, takes the safer slots of one that is well ahead."""
         state, now_s = self._state, self._state.now_s
         ahead = turns.well_ahead(state, job) if self._may_displace(job) else []
+        if holders := aiming.holders(job):
+            ahead = [other for other in ahead if other.stay.site in holders]
         free = Room(state, job).best() if ahead else None
         if free is None:
             return False
@@ -154,7 +193,7 @@ class Placement:
 
     def make_room(self, job: Job) -> bool:
         state = self._state
-        if state.now_s - job.waiting_since_s < 2 * costs.usual_move_s(job) or not self._may_displace(job):
+        if state.now_s - job.wait.since_s < 2 * costs.usual_move_s(job) or not self._may_displace(job):
             return False  # pilots may be on their way
         why = "it had time in hand, and gave its turn to job"
         if self._displace(job, turns.with_time_in_hand(state, job), why, MOVES_AT_ONCE):
@@ -197,11 +236,9 @@ class Placement:
         for job in jobs:
             traits = job.traits
             kind = (job.shape, traits and round(traits.exchanges_per_s))
-            if job.claim or job.gang or kind in tried or not job.cuttable:
+            if job.claim or job.gang or kind in tried or not job.cuts.are_possible:
                 continue
-            soonest_s = min((site.waits.typical_s for site in job.per_node if site.queued), default=math.inf)
-            waited_s = state.now_s - job.waiting_since_s
-            if waited_s < min(2 * soonest_s, state.timing.patience_s) + 4 * costs.usual_move_s(job):
+            if state.now_s < spans_from_s(state, job):
                 continue
             gang = Room(state, job).across_sites()
             if gang and not self._barred_sites(job, gang):

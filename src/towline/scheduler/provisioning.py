@@ -17,6 +17,7 @@ from towline.scheduler.spanning import limits
 from towline.scheduler.state import State
 
 REQUESTS_PER_GANG = 4  # at a slow site, for each gang that is missing
+CROWDED_SPARES = 1.25  # times the slots that a site can keep saved, which it holds
 STANDING_QUEUE = 0.25  # of the node limit, at a slow site that is in full use
 
 
@@ -42,6 +43,8 @@ class Provisioning:
             if not site.reachable:
                 continue
             site.wanted_slots = min(need.slots + sizing.spare_slots(site, need), site.slot_limit) if site.open else 0
+            if not site.on_demand and site.wanted_slots >= site.most_slots:  # no standing queue replaces its losses
+                site.wanted_slots = min(CROWDED_SPARES * site.wanted_slots, site.slot_limit)
             idle = self._idle_to_release(site, need)
             self._adjust_queue(site, need, [pilot for pilot, _ in idle])
             self._watch_grants(site, need)
@@ -72,6 +75,7 @@ class Provisioning:
     def release_retired(self, site: Site) -> None:
         for pilot in [pilot for pilot in site.with_room.values() if pilot.retiring and not pilot.gangs]:
             why = "it was given notice" if pilot.warned else "it is near its wall limit"
+            why = "it fell silent" if pilot in self._state.silent else why
             self._state.release(pilot, "it would exceed the site's node_limit" if pilot.is_excess else why)
 
     def _watch_queue(self, site: Site, refresh: bool) -> None:
@@ -102,6 +106,11 @@ class Provisioning:
         state = self._state
         idle = sorted((p for p in site.with_room.values() if not p.gangs), key=lambda p: (p.deadline_s, -p.slots))
         surplus = sum(p.slots for p in site.running.values() if not p.retiring) - site.wanted_slots
+        if idle and not site.on_demand:  # a job that is dear to move does not take its successor early
+            dear = [job for job in site.jobs if costs.usual_move_s(job) > state.timing.idle_pilot_s]
+            for job in dear:
+                if job.stay.leave_at_s - state.now_s < min(site.waits.long_s, job.left_s(state.now_s)):
+                    surplus -= job.slots
         out_of_requests = len(site.running) >= site.config.max_pilots and need.missing_slots > 0
         in_the_way = self._in_the_way(site, need, idle)
         chosen = []
@@ -147,10 +156,15 @@ class Provisioning:
         ahead = self._nodes_ahead(site, need, staying, wanted) if site.open else 0
         hedge = REQUESTS_PER_GANG if sizing.is_slow(self._state, site) else 1
         unasked = math.inf
-        if self._state.now_s - site.overshot_at_s < DAY_S:  # not for ever: late news of an end looks the same
+        has_overshot = self._state.now_s - site.overshot_at_s < DAY_S  # not for ever: late news of an end looks alike
+        if has_overshot:
             hedge, ahead, unasked = 1, min(ahead, room - short), self._cancel_beyond(site, room)
         gang_nodes = min(sizing.usual_gang_nodes(need), config.max_nodes_per_pilot)
         size = sizing.usual_size(self._state, site, gang_nodes, max(wanted, short), ahead)
+        savable = sizing.savable_nodes(self._state, site, gang_nodes, wanted)
+        if savable < config.max_nodes_per_pilot:
+            size = min(size, max(savable, math.ceil(1.5 * wanted / config.max_pilots / gang_nodes) * gang_nodes))
+            self._cancel_unsavable(site, max(savable, size))
         queued = [pilot for pilot in site.queued.values() if not pilot.is_probe]
         queued.sort(key=lambda pilot: (pilot.requested_s, pilot.node_count))
 
@@ -170,7 +184,12 @@ class Provisioning:
             sizing.is_slow(self._state, site) and not short
         ):  # large requests cannot fill the room that a small pilot leaves
             large_ones = [pilot for pilot in queued if pilot.node_count > size]
-            self._cancel_surplus(large_ones, queue_nodes, tolerated, size, largest)
+            ripe_s = self._state.now_s - site.waits.typical_s / 2
+            ripe_nodes = sum(p.node_count for p in queued if p.node_count <= size and p.requested_s < ripe_s)
+            if ripe_nodes >= STANDING_QUEUE * site.node_limit / 2:  # a crash of a large one would hit many jobs
+                self._cancel_surplus(large_ones, 0, 0, size, largest)
+            else:
+                self._cancel_surplus(large_ones, queue_nodes, tolerated, size, largest)
             queue_nodes -= min(size * sum(pilot.id in site.queued for pilot in large_ones), queue_nodes // 2)
             queued = [pilot for pilot in queued if pilot.node_count <= size]
         missing = self._cancel_surplus(queued, queue_nodes, tolerated, size, largest)
@@ -190,12 +209,24 @@ class Provisioning:
         if site.problem or site.refusals > 1:  # one at a time, until the queue works again
             allowed = min(allowed, 1 - len(site.queued))
         # A long way short, large pilots fill the site sooner: fewer of the requests have to come up.
-        large = max(size, min(config.max_nodes_per_pilot, short // hedge) // gang_nodes * gang_nodes)
+        large = max(size, min(savable, short // hedge) // gang_nodes * gang_nodes)
+        if hedge > 1 and config.max_queued_pilots and short and not site.running:
+            # Requests that are made together may share one wait, and then are no hedge. So the spares come later.
+            first_s = min((pilot.requested_s for pilot in site.queued.values()), default=self._state.now_s)
+            if self._state.now_s - first_s < site.waits.typical_s / 5:
+                allowed = min(allowed, math.ceil((short - sum(p.node_count for p in site.queued.values())) / large))
         sizes = sizing.tiles(self._state, site, large if hedge > 1 else size, size, missing, max(wanted, short))
         wall_s = sizing.wall_time_s(self._state, site) if allowed > 0 and (fillers or missing > 0) else None
         for nodes in itertools.islice(itertools.chain(fillers, sizes), max(allowed, 0)):
             if unasked > 0:
                 unasked -= self.request(site, int(min(nodes, unasked)), sizing.staggered(site, wall_s)).node_count
+
+    def _cancel_unsavable(self, site: Site, most_nodes: int) -> None:
+        """Only requests that have hardly begun to wait."""
+        young_s = self._state.now_s - site.waits.typical_s / 10
+        for pilot in [each for each in site.queued.values() if each.node_count > most_nodes]:
+            if pilot.requested_s > young_s:
+                self._state.release(pilot, "a notice could not save all its jobs")
 
     def _cancel_beyond(self, site: Site, room: int) -> int:
         """Keeps the oldest requests that fit in `room` together. Returns how much of it they leave."""
@@ -228,7 +259,8 @@ class Provisioning:
                 if gang is not job.gang or not job.counted_slots:
                     continue
                 ends_in_s = pilot.deadline_s - costs.usual_margin_s(job, gang, state.timing) - state.now_s
-                is_due = ends_in_s <= lead_s + min(state.tick_s, lead_s)
+                early_s = lead_s - costs.usual_move_s(job)  # a successor that starts before the copy ends only ages
+                is_due = ends_in_s <= early_s + min(state.tick_s, early_s)
                 if is_due and (need.backlog or job.left_s(state.now_s) > ends_in_s):
                     expiring_slots += pilot.slots - (0 if need.backlog else pilot.free_slots)
                     break

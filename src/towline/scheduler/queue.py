@@ -43,7 +43,7 @@ def update_horizons(state: State) -> None:
         user.horizon_s, user.queue = min(user.horizon_s, state.horizon_s), None
         overdue_at_s = now_s + max(2 * user.horizon_s, 2 * user.longest_s, OVERDUE_PATIENCES * state.timing.patience_s)
         for job in user.seekers:
-            job.overdue_at_s = min(job.overdue_at_s, overdue_at_s)
+            job.wait.overdue_at_s = min(job.wait.overdue_at_s, overdue_at_s)
 
 
 def queue_of(user: User, now_s: float) -> list[Job]:
@@ -51,9 +51,9 @@ def queue_of(user: User, now_s: float) -> list[Job]:
         left_s = job.likely_left_s(now_s)
         long_s = left_s if 0.3 * user.horizon_s <= left_s < math.inf else 0.0
         late_s = long_s if left_s >= 0.9 * user.horizon_s else 0.0
-        overdue_s = job.waiting_since_s if now_s >= job.overdue_at_s else math.inf
+        overdue_s = job.wait.since_s if now_s >= job.wait.overdue_at_s else math.inf
         is_narrow = job.slots <= widest_site
-        return (-job.spec.priority, is_narrow, overdue_s, -late_s, not job.progress_s, -long_s, job.order)
+        return (-job.spec.priority, is_narrow, overdue_s, -late_s, not job.progress.base_s, -long_s, job.order)
 
     if user.queue is None:
         widest_site = max((site.slot_limit for job in list(user.seekers)[:1] for site in job.per_node), default=0)
@@ -73,7 +73,7 @@ def is_last(job: Job, now_s: float) -> bool:
 
 def can_move(state: State, job: Job) -> bool:
     """Whether the job may be moved by choice."""
-    if job.phase != "running" or job.departure or job.claim or job.stalled or job.gang is None:
+    if job.phase != "running" or job.departure or job.claim or job.progress.stalled or job.gang is None:
         return False
     is_in_reach = all(site.reachable for site in job.gang.sites)
-    return job.cuttable and state.now_s >= job.no_cut_before_s and is_in_reach and state.can_count(job)
+    return job.cuts.are_possible and state.now_s >= job.cuts.no_cut_before_s and is_in_reach and state.can_count(job)

@@ -76,42 +76,42 @@ def backfill(state: State, job: Job, gang: Gang, reservations: list[Reservation]
     touched = [each for each in reservations if not gang.sites.keys().isdisjoint(each.sites)]
     overrun = [each for each in touched if ends_s >= each.at_s or each.at_s == math.inf]
     for each in overrun:
-        is_worth_a_loan = job.cuttable and each.at_s - now_s > MOVES_PER_LOAN * costs.usual_move_s(job)
+        is_worth_a_loan = job.cuts.are_possible and each.at_s - now_s > MOVES_PER_LOAN * costs.usual_move_s(job)
         # One whose time has come has been held up by something else, such as a short wall limit, so no slot need idle.
-        is_stuck = job.cuttable and each.at_s <= now_s
+        is_stuck = job.cuts.are_possible and each.at_s <= now_s
         if job.slots > each.spare_slots and not (is_worth_a_loan or is_stuck):
             return each.sites
     for each in overrun:
         each.spare_slots -= job.slots
-    job.safe_until_s = ends_s if touched and not overrun else -math.inf
+    job.wait.safe_until_s = ends_s if touched and not overrun else -math.inf
     return []
 
 
 def borrowers(state: State, job: Job) -> list[Job]:
     """Smaller jobs that were started in slots which this job had reserved, and outstay its time. The newest first."""
-    if job.reserved_s is None:
+    if job.wait.reserved_s is None:
         return []
     is_widest = must_span(job)
     # A job that spans sites needs so much of each that it reaches further back the longer it has held on.
-    since_s = job.reserved_s - (state.now_s - job.reserved_s) * is_widest
+    since_s = job.wait.reserved_s - (state.now_s - job.wait.reserved_s) * is_widest
     found = [
         other
         for other in state.placed
-        if other.placed_s >= since_s
+        if other.stay.placed_s >= since_s
         and other.slots < job.slots
-        and (other.backfilled or is_widest)
-        and (other.safe_until_s <= state.now_s or is_widest)
-        and not (other.reserved_s is not None and must_span(other))
+        and (other.wait.backfilled or is_widest)
+        and (other.wait.safe_until_s <= state.now_s or is_widest)
+        and not (other.wait.reserved_s is not None and must_span(other))
         and _yields(other, job, state.now_s)
         and (other.phase == "starting" or queue.can_move(state, other))
     ]
-    return sorted(found, key=lambda other: -other.placed_s)
+    return sorted(found, key=lambda other: -other.stay.placed_s)
 
 
 def _yields(job: Job, reserved: Job, now_s: float) -> bool:
     if job.user is not reserved.user:
         outranks = job.spec.priority > reserved.spec.priority and job.user.slots <= job.user.due_slots
-        return not outranks or now_s >= reserved.overdue_at_s
+        return not outranks or now_s >= reserved.wait.overdue_at_s
     if job.spec.priority != reserved.spec.priority:
         return job.spec.priority < reserved.spec.priority
     is_wide = must_span(reserved) and reserved.likely_left_s(now_s) >= job.likely_left_s(now_s)

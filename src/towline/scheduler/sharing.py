@@ -42,7 +42,7 @@ def standing(state: State, job: Job) -> tuple[bool, int, float]:
 
 def goes_before(state: State, job: Job, other: Job) -> bool:
     """By share or by priority, and not just by the slots held at the moment. An overdue job yields to none."""
-    return state.now_s < other.overdue_at_s and standing(state, job)[:2] < standing(state, other)[:2]
+    return state.now_s < other.wait.overdue_at_s and standing(state, job)[:2] < standing(state, other)[:2]
 
 
 def outranked(state: State, job: Job) -> Iterator[Job]:
@@ -50,8 +50,8 @@ def outranked(state: State, job: Job) -> Iterator[Job]:
     now_s, is_within = state.now_s, is_within_share(state, job.user)
     lower = [other for other in state.placed if other.spec.priority < job.spec.priority]
     spare_slots = {user: user.slots - user.due_slots for user in state.users.values()} if lower else {}
-    for other in sorted(lower, key=lambda other: (other.spec.priority, other.user is job.user, -other.placed_s)):
-        has_had_a_turn = min(2 * (now_s - other.placed_s), other.left_s(now_s)) > queue.turn_s(other)
+    for other in sorted(lower, key=lambda other: (other.spec.priority, other.user is job.user, -other.stay.placed_s)):
+        has_had_a_turn = min(2 * (now_s - other.stay.placed_s), other.left_s(now_s)) > queue.turn_s(other)
         if not (has_had_a_turn and queue.can_move(state, other)):
             continue
         if other.user is job.user:
@@ -69,10 +69,10 @@ def over_their_share(state: State, job: Job) -> Iterator[Job]:
         spare_slots = user.slots - level * user.weight
         if spare_slots <= 0:
             return
-        running = (each for each in user.jobs if each.speed)
+        running = (each for each in user.jobs if each.progress.speed)
         for other in sorted(running, key=lambda each: (each.spec.priority, each.left_s(now_s))):
             if other.slots > min(spare_slots, 4 * job.slots) or not queue.can_move(state, other):
                 continue
-            if min(now_s - other.placed_s, other.left_s(now_s)) > 4 * queue.turn_s(other):
+            if min(now_s - other.stay.placed_s, other.left_s(now_s)) > 4 * queue.turn_s(other):
                 spare_slots -= other.slots
                 yield other

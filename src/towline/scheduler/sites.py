@@ -8,19 +8,21 @@ from typing import TYPE_CHECKING
 
 from towline.protocol.base import PilotId
 from towline.protocol.deployment import SiteConfig
-from towline.scheduler.estimates import Rate, Waits
+from towline.scheduler.estimates import TELLING_BYTES, Bandwidth, Rate, Waits
 from towline.scheduler.grants import Grants
 from towline.scheduler.processors import Processors
 
 if TYPE_CHECKING:
-    from towline.scheduler.jobs import Gang, Job
+    from towline.scheduler.jobs import Cut, Gang, Job
 
 GUESSED_BYTES_S = 1e9
 GUESSED_RTT_S = 0.02
-GUESSED_LIVES_PER_CRASH = 10
+GUESSED_LIVES_PER_CRASH = 100
 GUESSED_SHARE_UNWARNED = 0.25
 NODE_RATE_DECAY = 0.999
-WORST_SLOWNESS = 10.0  # of a link
+LINK_SAMPLES = 16
+STORAGE_SAMPLES = 500
+SHORT_S = 1.0  # a copy this short holds nothing up
 DAY_S = 86400.0
 
 
@@ -51,6 +53,7 @@ class Pilot:
     is_probe: bool = False  # it asks a site that seems full for one node more
     deadline_s: float = math.inf
     warned: bool = False
+    silent_since_s: float = math.inf  # one of its proxies, while its agent waits to hear from it
     retiring: bool = False  # it takes no more jobs
     is_excess: bool = False  # it started although the node limit had no room for it
     idle_since_s: float = 0.0
@@ -83,8 +86,19 @@ class Site:
         self.node_bytes_s = config.node_bytes_s or GUESSED_BYTES_S
         self.node_rate_is_measured = False
         self.periodic_node_bytes_s = 0.0  # the best recent rate while ranks ran on, which leave the writing few cores
-        self.storage_bytes_s = config.storage_bytes_s or GUESSED_BYTES_S
-        self.uplink_bytes_s = config.uplink_bytes_s or math.inf
+        self.storage = Storage(bool(config.stores), config.storage_bytes_s or GUESSED_BYTES_S)
+        self.most_slots = math.inf  # that its storage and its uplink can keep saved
+
+        self.links: dict[Site, Link] = {}  # outgoing
+        self.links_in: list[Link] = []
+        self.uplink_bytes_s = config.uplink_bytes_s or math.inf  # as believed, each way
+        self.outflow, self.inflow = Bandwidth(4 * LINK_SAMPLES), Bandwidth(4 * LINK_SAMPLES)
+        self.copies_until_trial = 0  # of whether the uplink can carry one more at once
+        self.unplanned_bytes_s = 0.0  # of cuts that must be copied because pilots are lost
+        self.link_queue_s = 0.0  # how long the copies would take that stopped jobs queue for
+        self.jobs_awaiting_uplink = self.jobs_seen = 0.0  # sums over recent ticks
+        self.next_leave_s = self.needs_uplink_at_s = math.inf
+
         self.processors = Processors.of(config.cpu_flags)
         self.node_memory_bytes = config.memory_per_node_bytes or math.inf
 
@@ -93,8 +107,6 @@ class Site:
         self.drained = False
         self.over_budget = False
         self.problem: str | None = None
-        self.writable = bool(config.stores)
-        self.spare_bytes = math.inf
         self.spent_slot_s = 0.0  # by pilots that have ended
 
         self.queued: dict[PilotId, Pilot] = {}
@@ -104,7 +116,6 @@ class Site:
         self.running_slots = 0
         self.free_slots = 0
         self.jobs: dict[Job, None] = {}  # those with ranks here
-        self.links: dict[Site, Link] = {}  # outgoing
 
         self.wanted_slots = 0.0
         self.requests_made = 0
@@ -146,20 +157,69 @@ class Site:
         if not parked:
             self.periodic_node_bytes_s = max(bytes_s, NODE_RATE_DECAY * self.periodic_node_bytes_s)
 
-    def can_store(self, size_bytes: float) -> bool:
-        is_heard = self.reachable or (not self.config.agents and self.config.provider is None)  # only agents say hello
-        return is_heard and self.writable and self.spare_bytes >= size_bytes
+    @property
+    def is_heard(self) -> bool:
+        return self.reachable or (not self.config.agents and self.config.provider is None)  # only agents say hello
+
+    @property
+    def takes_cuts(self) -> bool:
+        return self.storage.writable and self.is_heard
+
+    def has_room(self, size_bytes: float) -> bool:
+        return self.storage.spare_bytes >= size_bytes
 
 
 @dataclass(eq=False, slots=True)
 class Link:
     """One direction."""
 
+    source: Site
+    target: Site
     rtt_s: float
-    bytes_s: float
-    slowness: float = 1.0  # measured copy time over expected
-    copying_bytes: float = 0.0
+    stated_bytes_s: float | None
+    bytes_s: float = GUESSED_BYTES_S  # as believed
+    bandwidth: Bandwidth = field(default_factory=lambda: Bandwidth(LINK_SAMPLES))
+    urgent_bytes: float = 0.0  # of the copies under way that are not periodic
+    periodic_copies: dict[Cut, float] = field(default_factory=dict)  # and the bytes of each that is
     messages_bytes_s: float = 0.0  # of the jobs that span it
 
     def copy_s(self, size_bytes: float) -> float:
-        return self.slowness * size_bytes / max(self.bytes_s - self.messages_bytes_s, self.bytes_s / 4)
+        return size_bytes / max(self.bytes_s - self.messages_bytes_s, self.bytes_s / 4)
+
+    def is_busy(self, periodic: bool) -> bool:
+        """For a copy that is periodic, or one that is not."""
+        size_bytes = self.urgent_bytes
+        if periodic and self.periodic_copies:
+            size_bytes += sum(self.periodic_copies.values())
+        return size_bytes > 0 and not self.is_short(size_bytes)
+
+    def is_short(self, size_bytes: float) -> bool:
+        """Whether a copy holds nothing up. A large one over an untried link may."""
+        is_known = self.stated_bytes_s or self.bandwidth.least_bytes_s or size_bytes < TELLING_BYTES
+        return bool(is_known) and self.copy_s(size_bytes) < SHORT_S
+
+
+@dataclass(eq=False, slots=True)
+class Storage:
+    writable: bool
+    bytes_s: float  # as believed
+    bandwidth: Bandwidth = field(default_factory=lambda: Bandwidth(STORAGE_SAMPLES))
+    writes: dict[Cut, float] = field(default_factory=dict)  # the bytes a second that each cut under way could take
+    round_s: float = 0.0  # how long it would take to write all of the site's jobs once
+    inbound_bytes: float = 0.0  # of recent copies to it
+    busy_share: float = 0.0  # of its time, that those and its own jobs' restarts take
+    quota_bytes: float = math.inf
+    free_bytes: float = math.inf  # as last reported, less what has been stored since
+    incoming: dict[Cut, float] = field(default_factory=dict)  # the room that is set aside for each cut and copy
+
+    @property
+    def spare_bytes(self) -> float:
+        return self.free_bytes - sum(self.incoming.values()) if self.free_bytes < math.inf else math.inf
+
+    def is_tight(self, share: float) -> bool:
+        """Whether less than this share of a quota is left."""
+        return self.quota_bytes < math.inf and self.spare_bytes < share * self.quota_bytes
+
+    def settle(self, cut: Cut) -> None:
+        """The cut has arrived or failed. It keeps its room until the store's next report."""
+        self.free_bytes -= self.incoming.pop(cut, 0.0)

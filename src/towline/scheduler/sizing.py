@@ -4,12 +4,14 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from towline.scheduler.copies import outflow_bytes_s
+from towline.scheduler.costs import outflow_bytes_s
 from towline.scheduler.demand import Need
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 
 LOSSES_PER_SPARE = 0.5  # of a gang's pilots within one queue wait, from which a spare pilot pays
+OFTEN_LOST = 0.2  # the chance that a pilot does not live to its wall limit
+NOTICE_USE = 0.8
 WALL_MARGIN = 2  # times the estimates
 SHORTEST_WALL_S = 3600
 GOLDEN = (math.sqrt(5) - 1) / 2
@@ -45,6 +47,19 @@ def usual_size(state: State, site: Site, gang_nodes: int, wanted: int, ahead: in
     if is_slow(state, site) and site.config.max_queued_pilots:
         gangs = max(gangs, math.ceil(ahead / site.config.max_queued_pilots / gang_nodes))
     return max(1, min(gang_nodes * gangs, site.config.max_nodes_per_pilot, wanted))
+
+
+def savable_nodes(state: State, site: Site, gang_nodes: int, wanted: int) -> int:
+    """The largest pilot whose jobs the storage can take within one notice, if pilots are often preempted."""
+    config = site.config
+    job = next((job for job in itertools.islice(site.jobs or state.placed, 8) if job.state_bytes), None)
+    if not (job and config.notice_s and site.losses.per_s * site.life_s > OFTEN_LOST):
+        return config.max_nodes_per_pilot
+    gang_bytes = job.state_bytes / job.slots * gang_nodes * config.slots_per_node
+    gangs = max(int(NOTICE_USE * config.notice_s * site.storage.bytes_s / gang_bytes), 1)
+    if config.max_queued_pilots:  # the few requests that may queue must still add up to the site
+        gangs = max(gangs, math.ceil(wanted / config.max_queued_pilots / gang_nodes))
+    return min(gangs * gang_nodes, config.max_nodes_per_pilot)
 
 
 def tiles(state: State, site: Site, size: int, counts_at_most: int, missing: int, wanted: int) -> Iterator[int]:

@@ -34,11 +34,21 @@ def _cost(job: Job, sites: dict[Site, int]) -> float:
     return costs.span_cost(job, sites) if must_span(job) else costs.slowdown(job, sites)
 
 
+def is_acceptable(job: Job, sites: dict[Site, int]) -> bool:
+    """To its user. A job that has no profile yet is tried."""
+    most = job.spec.max_slowdown
+    return most is None or len(sites) < 2 or (most > 1 and (not job.traits or costs.slowdown(job, sites) <= most))
+
+
+def least_slowdown(job: Job) -> float:
+    return min((costs.slowdown(job, split) for split in splits(job.spec.ranks, limits(job))), default=math.inf)
+
+
 def is_worth_spanning(job: Job, sites: dict[Site, int], now_s: float) -> bool:
     slowdown = costs.slowdown(job, sites)
-    if slowdown > (job.spec.max_slowdown or math.inf) or job.spec.max_slowdown == 1:
+    if not is_acceptable(job, sites):
         return False
-    if _cost(job, sites) > worst_slowdown(job, now_s - job.waiting_since_s, now_s):
+    if _cost(job, sites) > worst_slowdown(job, now_s - job.wait.since_s, now_s):
         return False
     return must_span(job) or all(
         link.messages_bytes_s + load / slowdown <= LINK_BUDGET * link.bytes_s
@@ -48,8 +58,8 @@ def is_worth_spanning(job: Job, sites: dict[Site, int], now_s: float) -> bool:
 
 def is_regretted(job: Job, sites: dict[Site, int], now_s: float) -> bool:
     """Whether the job's own profile has shown that it should not have been started across these sites."""
-    waited_s = max(job.placed_s - job.waiting_since_s, 0.0)
-    return _cost(job, sites) > REGRET * worst_slowdown(job, waited_s, now_s)
+    waited_s = max(job.stay.placed_s - job.wait.since_s, 0.0)
+    return not is_acceptable(job, sites) or _cost(job, sites) > REGRET * worst_slowdown(job, waited_s, now_s)
 
 
 def splits(ranks: int, room: dict[Site, int]) -> list[dict[Site, int]]:

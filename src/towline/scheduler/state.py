@@ -7,9 +7,9 @@ from collections.abc import Mapping
 from towline.protocol.base import JobId, PilotId
 from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
 from towline.scheduler import costs
-from towline.scheduler.instructions import Instruction, ReleasePilot, StopJob
-from towline.scheduler.jobs import Claim, Cut, Departure, Gang, Job, User
-from towline.scheduler.sites import GUESSED_BYTES_S, GUESSED_RTT_S, Link, Pilot, Site
+from towline.scheduler.instructions import Instruction, PrepareJob, ReleasePilot, StopJob
+from towline.scheduler.jobs import Claim, Departure, Gang, Job, User
+from towline.scheduler.sites import GUESSED_RTT_S, Link, Pilot, Site
 
 RELEASED_IDS_KEPT = 20_000
 
@@ -22,9 +22,12 @@ class State:
         configured = {frozenset(link.between): link for link in links}
         for one, other in itertools.permutations(self.sites.values(), 2):
             link = configured.get(frozenset((one.name, other.name)))
+            stated = filter(
+                None, (link.bytes_s if link else None, one.config.uplink_bytes_s, other.config.uplink_bytes_s)
+            )
             rtt_s = link.rtt_ms / 1000 if link else GUESSED_RTT_S
-            bytes_s = link.bytes_s if link and link.bytes_s else GUESSED_BYTES_S
-            one.links[other] = Link(rtt_s, min(bytes_s, one.uplink_bytes_s, other.uplink_bytes_s))
+            one.links[other] = Link(one, other, rtt_s, min(stated, default=None))
+            other.links_in.append(one.links[other])
         self.copies = min(2, sum(1 for config in sites.values() if config.stores))
 
         self.shares: Mapping[str, float] = {}
@@ -41,7 +44,11 @@ class State:
         self.uncopied: dict[Job, None] = {}  # stopped, with a cut that must count before they restart
         self.instructions: list[Instruction] = []
         self.next_departure_s = math.inf
+        self.silent: dict[Pilot, None] = {}
+        self.next_silence_s = math.inf  # when a job on one of those has waited long enough
+        self.uncounted_since_s = math.inf  # since when too few sites can store for any cut to count
         self.horizon_s = 0.0  # how long all work would take on all slots
+        self.has_slots_to_refill = False  # a job has ended since the last placement pass
         self.changed = False  # supply or demand, since the last placement pass
 
     def advance(self, now_s: float) -> None:
@@ -62,11 +69,19 @@ class State:
 
     def can_count(self, job: Job) -> bool:
         """Whether enough sites could store a cut of the job. If not, a stop loses the work since its checkpoint."""
-        return sum(site.can_store(-math.inf) for site in self.sites.values()) >= self.copies
+        stored_at = job.cuts.held.sites if job.cuts.held and job.phase != "running" else ()
+        return sum(site in stored_at or site.takes_cuts for site in self.sites.values()) >= self.copies
+
+    def set_pace(self, job: Job) -> None:
+        """Notes how fast the job's run time now passes."""
+        progress, cut = job.progress, job.cuts.writing
+        progress.base_s, progress.at_s, progress.speed = job.done_s(self.now_s), self.now_s, 0.0
+        if job.phase == "running" and job.gang and not progress.stalled and not (cut and cut.parked):
+            progress.speed = all(site.reachable for site in job.gang.sites) / costs.slowdown(job, job.gang.sites)
 
     def sites_in_rescue(self) -> set[Site]:
         """Where jobs under notice still wait for their turn at the storage."""
-        waiting = [job.gang for job in self.departing if job.gang and not job.cutting and not job.failed_cuts]
+        waiting = [job.gang for job in self.departing if job.gang and not job.cuts.writing and not job.cuts.failures]
         return {pilot.site for gang in waiting for pilot in gang.pilots if pilot.warned}
 
     def refile(self, job: Job) -> None:
@@ -81,8 +96,8 @@ class State:
         _file(self.placed, job, job.gang is not None)
         _file(self.claiming, job, job.claim is not None)
         _file(self.departing, job, job.departure is not None and job.phase == "running")
-        _file(self.cutting, job, job.cutting is not None)
-        _file(self.uncopied, job, wanted and job.held is not None and job.phase in ("stopping", "waiting"))
+        _file(self.cutting, job, job.cuts.writing is not None)
+        _file(self.uncopied, job, wanted and job.cuts.held is not None and job.phase in ("stopping", "waiting"))
         slots = job.slots if staying or job.claim else 0
         user.slots += slots - job.counted_slots
         job.counted_slots = slots
@@ -130,9 +145,10 @@ class State:
 
     def occupy(self, job: Job, gang: Gang) -> None:
         """An incarnation begins on a gang that is already held."""
-        job.gang, job.phase, job.placed_s = gang, "starting", self.now_s
-        job.displaced_why, job.slots_due_s, job.overdue_at_s = None, 0.0, math.inf
-        job.asked_at.clear()
+        job.gang, job.phase, job.stay.placed_s = gang, "starting", self.now_s
+        job.wait.displaced_why, job.wait.slots_due_s, job.wait.overdue_at_s = None, 0.0, math.inf
+        job.wait.asked_at.clear()
+        job.wait.home, job.stay.site = None, gang.main_site if len(gang.sites) == 1 else None
         for site in gang.sites:
             site.jobs[job] = None
         for pilot in gang.pilots:
@@ -148,11 +164,13 @@ class State:
         claim.earned = bool(claim.displaced)
         self.claim(job, claim)
         for other in claim.displaced:
-            other.displaced_why, other.reserved_s = f"{why} {job.id}", None
-            self.depart(other, other.displaced_why, optional)
+            other.wait.displaced_why, other.wait.reserved_s = f"{why} {job.id}", None
+            self.depart(other, other.wait.displaced_why, optional)
 
     def drop_claim(self, job: Job) -> None:
         if job.claim:
+            if job.claim.shares:
+                self.instructions.append(PrepareJob(job=job.id, shares=[]))
             self.free(job, job.claim.gang)
             job.claim = None
             self.refile(job)
@@ -162,7 +180,7 @@ class State:
             self.stop(job, why)
         elif job.phase == "running" and (job.departure is None or (job.departure.optional and not optional)):
             if job.departure is None:
-                job.waiting_since_s = self.now_s
+                job.wait.since_s = self.now_s
             job.departure = Departure(why, optional)
             self.changed = True
             self.refile(job)
@@ -183,18 +201,13 @@ class State:
         if job.phase in ("waiting", "stopping"):
             return
         if job.departure is None:
-            job.waiting_since_s = self.now_s
-        job.safe_until_s = -math.inf
-        job.phase, job.departure, job.stalled = "stopping", None, False
-        job.cut_due_s = job.leave_at_s = math.inf
-        job.progress_s, job.speed = job.stored_s, 0.0
+            job.wait.since_s = self.now_s
+        job.wait.safe_until_s = -math.inf
+        job.phase, job.departure, job.progress.stalled = "stopping", None, False
+        job.cuts.due_s = job.stay.leave_at_s = math.inf
+        job.progress.base_s, job.progress.speed = job.cuts.stored_s, 0.0
         self.changed = True
         self.refile(job)
-
-    def end_copy(self, cut: Cut) -> None:
-        for link, size_bytes in cut.link_bytes.items():
-            link.copying_bytes = max(link.copying_bytes - size_bytes, 0.0)
-        cut.link_bytes = {}
 
     def release(self, pilot: Pilot, why: str) -> None:
         self.instructions.append(ReleasePilot(site=pilot.site.name, pilot=pilot.id, why=why))
@@ -205,6 +218,7 @@ class State:
     def forget_pilot(self, pilot: Pilot) -> None:
         site = pilot.site
         del self.pilots[pilot.id]
+        self.silent.pop(pilot, None)
         site.spent_slot_s += pilot.charged_slot_s(self.now_s)
         self.released[pilot.id] = None
         if len(self.released) > RELEASED_IDS_KEPT:

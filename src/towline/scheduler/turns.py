@@ -26,13 +26,13 @@ def with_time_in_hand(state: State, job: Job) -> Iterator[Job]:
     others = (
         other
         for other in job.user.jobs
-        if other.speed
+        if other.progress.speed
         and other.spec.priority <= job.spec.priority
         and (is_surely_last or other.spec.time_s != job.spec.time_s)
     )
     for other in _ahead(state, others, left_s - turn_s(job)):
-        is_fair_swap = other.slots <= WIDER * job.slots and other.reserved_s is None
-        has_had_a_turn = min(other.likely_left_s(now_s), 2 * (now_s - other.placed_s)) > turn_s(other)
+        is_fair_swap = other.slots <= WIDER * job.slots and other.wait.reserved_s is None
+        has_had_a_turn = min(other.likely_left_s(now_s), 2 * (now_s - other.stay.placed_s)) > turn_s(other)
         if is_fair_swap and has_had_a_turn and _can_overlap(job, other):
             yield other
 
@@ -40,14 +40,16 @@ def with_time_in_hand(state: State, job: Job) -> Iterator[Job]:
 def well_ahead(state: State, job: Job) -> list[Job]:
     """If the job has run and is behind most of its ensemble, the members that are far ahead of it."""
     now_s, left_s = state.now_s, job.likely_left_s(state.now_s)
-    if not job.progress_s or not max(job.user.behind_s, job.user.horizon_s) <= left_s < math.inf:
+    if not job.progress.base_s or not max(job.user.behind_s, job.user.horizon_s) <= left_s < math.inf:
         return []
     kind = (job.slots, job.spec.time_s, job.spec.priority)
     alike = (
-        each for each in job.user.jobs if each.speed and (each.slots, each.spec.time_s, each.spec.priority) == kind
+        each
+        for each in job.user.jobs
+        if each.progress.speed and (each.slots, each.spec.time_s, each.spec.priority) == kind
     )
     ahead = _ahead(state, alike, left_s - MOVES_PER_LEAD * costs.usual_move_s(job))
-    return [other for other in ahead if now_s - other.placed_s > turn_s(other)]
+    return [other for other in ahead if now_s - other.stay.placed_s > turn_s(other)]
 
 
 def _ahead(state: State, jobs: Iterable[Job], most_left_s: float) -> Iterator[Job]:

@@ -34,8 +34,8 @@ class _OneSite(Scheduler):
             if not job.per_node:
                 self.state.instructions.append(RefuseJob(job=job.id, reason="no site can hold it"))
                 super().tell(now_s, events.JobEnded(job=job.id))
-            elif job.checkpoint_sites and job.checkpoint_sites[0] in job.per_node:
-                _pin(job, job.checkpoint_sites[0])
+            elif job.cuts.checkpoint_sites and job.cuts.checkpoint_sites[0] in job.per_node:
+                _pin(job, job.cuts.checkpoint_sites[0])
         elif isinstance(event, events.JobFound) and (job := self.state.jobs.get(event.job)) and job.gang:
             for site in job.gang.sites:
                 _pin(job, site)

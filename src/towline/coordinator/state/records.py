@@ -59,6 +59,7 @@ class Run(Record, omit_defaults=True):
     stored_sites: list[str] = []
     signalled: int = 0  # how many of the job's signals its ranks are known to have had
     counted_at: list[float] = []
+    slowdown: float = 1.0  # of its steps, if it spans sites
     useful_until_at: float = 0.0
 
     @property

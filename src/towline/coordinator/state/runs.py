@@ -161,6 +161,9 @@ class Runs:
         if (active := self.active.get(job.id)) and active.run.is_live:
             active.profile = profile
             self._context.tell(events.JobProfiled(job=job.id, profile=profile))
+            if slowdown := self._context.scheduler.slowdown(job.id):
+                active.run.slowdown = slowdown
+                self._context.touch(job.id)
 
     def unpark(self, job: Job) -> None:
         if (run := job.run) and run.is_live and run.stay_parked:
@@ -214,8 +217,9 @@ class Runs:
             self._context.ledger.spans.put(key, span_of(job.run, span.end_s))  # a move's checkpoint counts last
         if (run := job.run) and run.started_at is not None and until_at > run.useful_until_at:
             cores = self._context.ledger.specs[job.id].cores_per_rank
+            useful_s = (until_at - run.useful_until_at) / run.slowdown
             for site, ranks in run.sites.items():
-                self._context.edit_site(site).useful_slot_s += ranks * cores * (until_at - run.useful_until_at)
+                self._context.edit_site(site).useful_slot_s += ranks * cores * useful_s
             run.useful_until_at = until_at
 
     def _watch(self, active: Active) -> None:

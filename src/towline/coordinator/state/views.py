@@ -87,6 +87,7 @@ class Views:
             checkpoint=self._custody.stored(job.kept[-1].root) if job.kept else None,
             saving=job.wanted_cut > 0 and not (job.outcome or job.halting),
             held=job.held_by is not None and job.outcome is None,
+            slowdown=self._context.scheduler.slowdown(job.id),
             time_s=spec.time_s,
             saved_s=job.progress_s,
             running_since_at=_running_since_at(job),
@@ -115,6 +116,11 @@ class Views:
             for site, ranks in active.run.sites.items():
                 if site in statuses:
                     statuses[site].slots_busy += ranks * self._ledger.specs[job].cores_per_rank
+        for name, status in statuses.items():
+            config = self._context.deployment.sites[name]
+            status.cost = config.price_per_slot_hour * status.granted_slot_s / 3600
+            status.cost += config.price_per_gb_out * status.sent_bytes / 1e9
+            status.bottleneck = self._context.scheduler.bottleneck(self._context.now_s, name)
         return list(statuses.values())
 
     def pilots(self, who: Identity, include_ended: bool) -> list[PilotStatus]:

@@ -83,7 +83,7 @@ class Driver:
         if not self._deciding and (wake_at_s := self.policy.wake_at_s) is not None:
             self._timer = self._clock.at(max(wake_at_s, self._clock.now_s + 1e-3), self._decide)
 
-    def _carry_out(self, order: instructions.Instruction | instructions.CancelCopy | instructions.PrepareJob) -> None:
+    def _carry_out(self, order: instructions.Instruction) -> None:
         world, queues = self._world, self.queues
         if isinstance(order, instructions.RequestPilot):
             self._send(order.site, partial(queues.request, order.site, order.pilot, order.nodes, order.wall_s))

@@ -84,10 +84,11 @@ class Flows:
 
 
 def share_by_urgency(flows: list[Flow], leak: float) -> None:
-    """No priority is perfect: the share `leak` of each pipe goes to the flows that are last in line."""
+    """No priority is perfect: the share `leak` of each pipe is kept for the flow that is last in line there."""
     messages = [flow for flow in flows if flow.urgency is None]
     transfers = sorted((flow for flow in flows if flow.urgency is not None), key=lambda flow: flow.urgency or 0)
-    spare = {pipe: (1 - leak) * pipe.bytes_s for flow in flows for pipe in flow.pipes}
+    last = {pipe: flow for flow in transfers for pipe in flow.pipes}
+    spare = {pipe: pipe.bytes_s * (1 - leak * (pipe in last)) for flow in flows for pipe in flow.pipes}
 
     def speed_up(flow: Flow) -> None:
         more_bytes_s = flow.most_bytes_s - flow.bytes_s
@@ -102,12 +103,13 @@ def share_by_urgency(flows: list[Flow], leak: float) -> None:
         flow.bytes_s = 0.0
     share_fairly(messages, spare)
     for flow in transfers:
+        for pipe in flow.pipes:
+            if last[pipe] is flow:
+                spare[pipe] += leak * pipe.bytes_s
         speed_up(flow)
-    for pipe in spare:
-        spare[pipe] += leak * pipe.bytes_s
-    for flow in reversed(transfers):
+    share_fairly(messages, spare)  # what the last could not use
+    for flow in transfers:
         speed_up(flow)
-    share_fairly(messages, spare)
 
 
 def share_fairly(flows: list[Flow], spare: dict[Pipe, float]) -> None:

@@ -27,6 +27,7 @@ class Pilot:
     ends_s: float = math.inf
     joined: bool = False
     frozen: bool = False
+    frozen_s: float = 0.0
     end: End | None = None
     free_slots: list[int] = field(default_factory=list)
     on_change: dict[object, Callable[[], None]] = field(default_factory=dict)  # of the runs on it
@@ -133,9 +134,10 @@ class Queues:
 
     def set_frozen(self, pilot: Pilot, frozen: bool) -> None:
         """An agent gives up on a pilot that stays silent for `patience_s`."""
-        pilot.frozen = frozen
+        pilot.frozen, pilot.frozen_s = frozen, self._clock.now_s
         for changed in list(pilot.on_change.values()):
             changed()
+        self._clock.after(self._world.timing.lease_s / 2 if frozen else 0.0, self._report, pilot)
         if frozen:
             self._clock.after(self._world.timing.patience_s, self._give_up_if_frozen, pilot)
 
@@ -174,6 +176,7 @@ class Queues:
             news.state, news.warned = "running", pilot.span.warned_s is not None
             news.nodes = [NodeInfo(endpoint=Endpoint(site.name, ""), slots=site.slots_per_node)] * pilot.nodes
             news.launched_ago_s = now_s - pilot.span.start_s
+            news.silent_for_s = now_s - pilot.frozen_s if pilot.frozen else None
             news.ends_in_s = pilot.ends_s - now_s if pilot.ends_s < math.inf else None
         return PilotChanged(site=site.name, news=news)
 

@@ -1,0 +1,74 @@
+"""Keeps a moving job's next slots and the target of its copy together, so that its state crosses a link only once.
+
+A job that restarts where it ran needs a second copy anywhere, and so can take whichever link is free. That makes its
+own site the best, as long as slots are due there.
+"""
+
+from collections import Counter
+from collections.abc import Collection
+
+from towline.scheduler import costs
+from towline.scheduler.jobs import Job
+from towline.scheduler.sites import SHORT_S, Site
+from towline.scheduler.spanning import must_span
+from towline.scheduler.state import State
+
+PATIENT_MOVES = 4  # times the cost of a move, for which a job waits for slots at its own site
+GANGS_ON_ORDER = 4  # a site that is so many gangs short will surely have slots for a job that made way
+
+
+def next_sites(job: Job) -> Collection[Site]:
+    """Where the job will run next, as far as is known."""
+    if job.claim:
+        return job.claim.gang.sites
+    if job.wait.displaced_why:
+        short = {site: site.wanted_slots - site.running_slots for site in job.per_node if job.can_use(site)}
+        if short and short[awaited := max(short, key=short.__getitem__)] >= GANGS_ON_ORDER * job.slots:
+            return [awaited]
+    return [job.wait.home] if job.wait.home and not job.wait.displaced_why else ()
+
+
+def holders(job: Job) -> list[Site]:
+    """The sites that will hold the checkpoint from which the job restarts. Empty: that can still be chosen."""
+    cuts = job.cuts
+    if cuts.writing and cuts.writing.parked:
+        return cuts.writing.copy_to[:2]
+    if job.phase == "running" or cuts.held:
+        return []
+    return cuts.copying[-1].copy_to[:2] if cuts.copying else cuts.checkpoint_sites
+
+
+def is_fresh(state: State, job: Job) -> bool:
+    """Whether it stopped so lately that slots at its last site may yet come."""
+    return bool(job.stay.site) and state.now_s - job.wait.since_s < PATIENT_MOVES * costs.usual_move_s(job)
+
+
+def slots_wanted_back(state: State, seekers: list[Job]) -> Counter[Site]:
+    wanted = Counter[Site]()
+    for job in seekers:
+        if job.stay.site and is_fresh(state, job):
+            wanted[job.stay.site] += job.slots
+    return wanted
+
+
+def worse_than_waiting(state: State, job: Job, wanted_back: Counter[Site]) -> list[Site]:
+    """Sites where it would cause a second pass over a link: to restore there, or for a move back."""
+    home = job.stay.site
+    if home is None or not job.can_use(home) or job.wait.displaced_why or must_span(job):
+        return []
+    is_quick = home.waits.typical_s < costs.usual_move_s(job) and state.now_s >= home.retry_at_s
+    is_due = home.on_demand or is_quick or home.free_slots >= job.slots or state.has_ripe_request(home)
+    if not is_due or costs.copy_s(job, home) < SHORT_S or not ((fresh := is_fresh(state, job)) or job.cuts.held):
+        return []
+    thrift, held_at = costs.thrift(job, state.now_s), holders(job)
+    own = costs.site_overhead(job, home) + home.on_demand * thrift
+    return [
+        site
+        for site in job.per_node
+        if site is not home
+        and (
+            (held_at and site not in held_at)
+            or site.free_slots - wanted_back[site] < job.slots
+            or (fresh and costs.site_overhead(job, site) + site.on_demand * thrift > own)
+        )
+    ]

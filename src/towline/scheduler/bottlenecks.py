@@ -1,0 +1,46 @@
+"""Says when a site's storage, uplink or quota holds jobs back, and what would help."""
+
+import math
+
+from towline.scheduler import costs
+from towline.scheduler.sites import Site
+from towline.scheduler.state import State
+from towline.scheduler.wording import duration, rate
+
+MEMORY_PATIENCES = 40  # an hour by default
+TELLING_SHARE = 0.02  # of the jobs' time
+LATE = 2  # times the interval that their risk warrants
+NEARLY_FULL = 0.1
+
+
+def review(state: State) -> None:
+    """Keeps moving averages of how many of each site's jobs run, and how many stand still for its uplink."""
+    kept = math.exp(-state.tick_s / (MEMORY_PATIENCES * state.timing.patience_s))
+    stopped = [job.cuts.stored[-1] for job in state.jobs.values() if job.phase != "running" and job.cuts.stored]
+    for site in state.sites.values():
+        waiting = sum(site in cut.sites for cut in stopped) if site.reachable else 0
+        site.jobs_awaiting_uplink = kept * site.jobs_awaiting_uplink + waiting
+        site.jobs_seen = kept * site.jobs_seen + waiting + len(site.jobs)
+
+
+def at(state: State, site: Site) -> list[str]:
+    """Each is a clause about the site."""
+    found, storage = [], site.storage
+    speed = f"its storage ({rate(storage.bytes_s)})"
+    help_ = "faster storage or more store servers would help"
+    running = [job for job in site.jobs if job.phase == "running" and job.cuts.interval_s]
+    unsaved_s = sum(job.done_s(state.now_s) - job.cuts.stored_s for job in running)
+    if site.most_slots < site.slot_limit:
+        found.append(f"{speed} can keep only {site.most_slots:.0f} of its {site.slot_limit} slots saved; {help_}")
+    elif storage.writes and unsaved_s > LATE * sum(job.cuts.interval_s for job in running) > 0:
+        found.append(f"{speed} is so busy that a lost pilot undoes {duration(unsaved_s / len(running))}; {help_}")
+    if site.jobs_awaiting_uplink > TELLING_SHARE * site.jobs_seen > 0:
+        share, outflow = site.jobs_awaiting_uplink / site.jobs_seen, rate(costs.outflow_bytes_s(site))
+        found.append(
+            f"its jobs stand still for {share:.0%} of their time while checkpoints leave it at {outflow}; "
+            "a faster link or longer wall limits would help"
+        )
+    if storage.is_tight(NEARLY_FULL):
+        full = min(1 - storage.spare_bytes / storage.quota_bytes, 1.0)
+        found.append(f"its quota is {full:.0%} taken, so cuts wait for room; a higher quota_bytes would help")
+    return found

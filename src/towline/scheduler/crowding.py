@@ -1,0 +1,51 @@
+"""How many jobs a site should run. Beyond some number, one more only takes storage and link time from the rest."""
+
+import math
+
+from towline.scheduler import costs
+from towline.scheduler.jobs import Job
+from towline.scheduler.sites import Site
+from towline.scheduler.state import State
+
+LEAST_GAIN = 0.35  # in jobs' worth of progress, from running one more at a site
+FULLEST = 0.95  # that storage or a link can be kept busy
+CROWDED = 0.75  # of a site's slots: one that can keep fewer saved is left to the members that are ahead
+
+
+def set_limits(state: State) -> None:
+    """Only a bandwidth that has been stated, or that more load has failed to raise, may keep jobs off a site."""
+    for site in state.sites.values():
+        site.most_slots = math.inf
+        job = next((job for job in site.jobs or state.placed if job.state_bytes and site in job.per_node), None)
+        is_known = site.config.storage_bytes_s or site.storage.bandwidth.is_confirmed
+        if job is None or not site.storage.writable or not is_known or not job.user.is_ensemble:
+            continue
+        most = site.slot_limit // job.slots
+        if most > 1 and _progress(job, site, most) - _progress(job, site, most - 1) < LEAST_GAIN:
+            best = max(range(1, most + 1), key=lambda count: _progress(job, site, count) - LEAST_GAIN * count)
+            site.most_slots = best * job.slots
+
+
+def _progress(job: Job, site: Site, count: int) -> float:
+    """Run time saved per second by so many jobs like this one."""
+    pilots = costs.pilots_per_gang(job, site)
+    pass_s, copy_s = job.state_bytes / site.storage.bytes_s, job.state_bytes / costs.outflow_bytes_s(site)
+    losses_per_s = pilots * site.losses.per_s
+    unsaved_per_s = losses_per_s if pass_s > site.config.notice_s else min(pilots * site.surprises.per_s, losses_per_s)
+    stops_per_s = losses_per_s / -math.expm1(-losses_per_s * site.life_s)
+    passes_per_s = 3 * stops_per_s + (stops_per_s - unsaved_per_s)  # restores, copies out and in, and last writes
+    overload = count * max(passes_per_s * pass_s, stops_per_s * copy_s) / FULLEST
+    interval_s = count * pass_s / max(1 - count * passes_per_s * pass_s, 0.01)
+    exposed = unsaved_per_s * min(interval_s + pass_s, site.life_s)
+    kept_share = exposed / math.expm1(min(exposed, 50.0))
+    return count * kept_share / max(1 + stops_per_s * (copy_s + pass_s), overload)
+
+
+def too_slow_for(job: Job, now_s: float) -> list[Site]:
+    """While members queue, the sites whose storage cannot keep up are left to those that are ahead."""
+    crowded = [site for site in job.per_node if site.most_slots < CROWDED * site.slot_limit]
+    if not crowded or len(crowded) == len(job.per_node) or not job.user.is_ensemble:
+        return []
+    lead_s = job.left_s(now_s) - costs.usual_move_s(job)
+    ahead = sum(other.left_s(now_s) < lead_s and not other.gang for other in job.user.seekers)
+    return crowded if ahead > len(job.user.seekers) / 2 else []

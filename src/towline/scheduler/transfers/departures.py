@@ -1,0 +1,115 @@
+"""When jobs leave pilots that are near their wall limits.
+
+Only the write to the site's own store has to beat the kill, so that is when a job must leave. But copies that pile up
+keep jobs standing still. So the copies are laid out backwards from the last deadline at each site, and a job may leave
+from its place in that order on. It does once a link is free, and until then it runs on.
+"""
+
+import math
+
+from towline.scheduler import costs
+from towline.scheduler.jobs import Gang, Job
+from towline.scheduler.sites import Site
+from towline.scheduler.state import State
+from towline.scheduler.transfers import routes
+from towline.scheduler.transfers.copies import Copies
+from towline.scheduler.transfers.rates import PASSES_PER_MOVE
+
+LINK_USE = 0.9  # of an uplink, for planned departures, where no pilot is ever lost
+LEAST_LINK_USE = 0.25
+UNPLANNED_WEIGHT = 2.5  # losses come in bursts, so they are left this many times what they need on average
+STORAGE_USE = 0.6  # for the writes of planned departures
+EARLIEST = 0.6  # of a pilot's life before its end, for a job to leave it
+
+
+class Departures:
+    def __init__(self, state: State, copies: Copies) -> None:
+        self._state = state
+        self._copies = copies
+        self._may_leave: dict[Site, list[Job]] = {}  # by deadline
+
+    def expect(self, job: Job) -> None:
+        """A first guess for a job that has just started."""
+        assert job.gang
+        state = self._state
+        job.stay.leave_at_s = job.gang.deadline_s - costs.margin_s(job, job.gang.sites, state.timing)
+        state.next_departure_s = min(state.next_departure_s, job.stay.leave_at_s)
+
+    def plan(self) -> None:
+        state, now_s = self._state, self._state.now_s
+        gangs = {job: job.gang for job in state.placed if job.gang and job.phase == "running"}
+        gangs = {job: gang for job, gang in gangs.items() if job.cuts.are_possible}
+        deadlines_s = {job: deadline_s for job, gang in gangs.items() if (deadline_s := gang.deadline_s) < math.inf}
+        link_until_s = dict.fromkeys(state.sites.values(), math.inf)
+        storage_until_s = link_until_s.copy()
+        spare_bytes_s = {site: _spare_bytes_s(site) for site in link_until_s}
+        self._may_leave, state.next_departure_s = {}, math.inf
+        for site in link_until_s:
+            site.next_leave_s = math.inf
+        for job in sorted(deadlines_s, key=lambda job: (deadlines_s[job], job.left_s(now_s)), reverse=True):
+            gang = gangs[job]
+            may_s = must_s = latest_s = deadlines_s[job] - costs.usual_margin_s(job, gang, state.timing)
+            if job.departure and not job.departure.optional:
+                job.departure.is_last_chance |= latest_s <= now_s
+                continue
+            for site in gang.sites if job.left_s(now_s) > latest_s - now_s else ():  # else it should end in time
+                size_bytes = job.bytes_at(site)
+                survives = math.exp(-site.losses.per_s * max(latest_s - now_s, 0.0))
+                link_until_s[site] = min(link_until_s[site] - survives * size_bytes / spare_bytes_s[site], latest_s)
+                write_bytes_s = STORAGE_USE * site.storage.bytes_s if job.can_store_here else spare_bytes_s[site]
+                storage_until_s[site] = min(storage_until_s[site] - size_bytes / write_bytes_s, latest_s)
+                may_s = min(may_s, max(link_until_s[site], latest_s - EARLIEST * site.life_s))
+                must_s = min(must_s, max(storage_until_s[site], latest_s - site.life_s / 3))
+                if not job.can_store_here:
+                    must_s = min(must_s, max(latest_s - size_bytes / write_bytes_s, latest_s - site.life_s / 3))
+                site.next_leave_s = min(site.next_leave_s, may_s)
+            job.stay.leave_at_s = may_s = min(may_s, must_s)
+            if must_s <= now_s:
+                self._leave(job, gang, is_last_chance=True)
+                continue
+            if may_s <= now_s:
+                self._may_leave.setdefault(gang.main_site, []).insert(0, job)
+            state.next_departure_s = min(state.next_departure_s, may_s if may_s > now_s else must_s)
+
+    def leave_while_links_are_free(self) -> None:
+        state = self._state
+        for site, jobs in self._may_leave.items():
+            jobs[:] = [job for job in jobs if job.phase == "running" and not job.departure and job in site.jobs]
+            if not jobs or site.link_queue_s or not site.reachable or not routes.has_a_way_out(site, periodic=False):
+                continue
+            if any(other in site.jobs for other in state.departing):
+                continue
+            job = next((job for job in jobs if not job.progress.stalled and not job.cuts.failures), None)
+            if job and job.gang and state.can_count(job) and self._has_slots(job, site):
+                sources = list(job.gang.sites)
+                if self._copies.is_free(job, sources, routes.choose_targets(state, job, sources, periodic=False)):
+                    self._leave(job, job.gang, is_last_chance=False)
+
+    def _has_slots(self, job: Job, home: Site) -> bool:
+        """Whether it could run again soon after its copy."""
+        state = self._state
+        return state.has_ripe_request(home) or any(
+            site.free_slots >= job.slots
+            or (
+                site.waits.typical_s < state.timing.idle_pilot_s
+                and (site is home or site.running_slots + job.slots <= site.slot_limit)
+            )
+            for site in job.per_node
+            if job.can_use(site)
+        )
+
+    def _leave(self, job: Job, gang: Gang, is_last_chance: bool) -> None:
+        state = self._state
+        first = min(gang.pilots, key=lambda pilot: pilot.deadline_s)
+        for pilot in gang.pilots:
+            if pilot.deadline_s <= first.deadline_s + (first.deadline_s - state.now_s) / 2:
+                pilot.retiring = True
+        state.depart(job, f"pilot {first.id} at {first.site.name} was about to reach its wall limit")
+        if job.departure:
+            job.departure.is_last_chance = is_last_chance
+
+
+def _spare_bytes_s(site: Site) -> float:
+    """The rate at which planned departures can leave the site."""
+    most_bytes_s = min(costs.outflow_bytes_s(site), site.storage.bytes_s / PASSES_PER_MOVE / STORAGE_USE)
+    return max(LINK_USE * most_bytes_s - UNPLANNED_WEIGHT * site.unplanned_bytes_s, LEAST_LINK_USE * most_bytes_s)

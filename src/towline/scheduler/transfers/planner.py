@@ -1,0 +1,165 @@
+"""Runs the plans for links and stores in order of urgency, and keeps each job's books of cuts.
+
+A cut is written to the storage of the job's own site, and counts once it has been copied to a second. Storage is many
+times faster than links, so jobs are cut as often as risk warrants, and only some of the cuts are copied.
+
+Estimates decide order and timing. They never decide that an idle link or store is waited for.
+"""
+
+from towline.scheduler import events
+from towline.scheduler.estimates import blend
+from towline.scheduler.instructions import UnparkJob
+from towline.scheduler.jobs import Cut, Job
+from towline.scheduler.sites import Site
+from towline.scheduler.state import State
+from towline.scheduler.transfers import rates
+from towline.scheduler.transfers.copies import Copies
+from towline.scheduler.transfers.departures import Departures
+from towline.scheduler.transfers.writes import Writes
+
+
+class Transfers:
+    def __init__(self, state: State) -> None:
+        self._state = state
+        rates.believe_links(state)
+        self.copies = Copies(state)
+        self.writes = Writes(state, self.copies)
+        self.departures = Departures(state, self.copies)
+
+    @property
+    def wake_at_s(self) -> float:
+        return min(self.writes.wake_at_s, self.copies.wake_at_s)
+
+    def review(self) -> None:
+        """What changes slowly."""
+        rates.review(self._state)
+        self.copies.review()
+        self.writes.review()
+
+    def plan(self) -> None:
+        self.copies.for_restarts()
+        self.departures.leave_while_links_are_free()
+        self.writes.for_departures()
+        self.writes.periodic()
+        self.copies.periodic()
+
+    def started(self, job: Job, age_s: float) -> None:
+        job.cuts.last_cut_s = self._state.now_s - age_s
+        self._state.set_pace(job)
+        self.writes.schedule(job)
+        self.departures.expect(job)
+
+    def vacated(self, job: Job) -> None:
+        if job.cuts.writing:
+            self.copies.end(job.cuts.writing)
+        self.writes.end(job)
+        job.cuts.replaced = None
+
+    def forget(self, job: Job) -> None:
+        """Drops its cuts that do not count."""
+        for cut in job.cuts.stored:
+            self._drop(job, cut)
+
+    def site_failed(self, site: Site) -> None:
+        """It is out of reach, or its storage takes no more."""
+        self.copies.avoid(site)
+        if site.reachable and self._state.copies > 1:
+            self.writes.cut_again(site)
+
+    def stored(self, job: Job, event: events.CutStored) -> None:
+        state, cuts = self._state, job.cuts
+        if any(cut.number == event.cut for cut in cuts.stored):
+            return
+        sites = [state.sites[name] for name in event.sites if name in state.sites]
+        if cuts.writing and event.request not in (None, cuts.writing.request):
+            # A periodic cut was stored after all, just as a parked one replaced it.
+            if (late := cuts.replaced) and late.request == event.request and sites:
+                late.number, late.sites, cuts.held = event.cut, sites, late
+            return
+        # One that was not asked for comes from before a failover, at a moment that is not known.
+        cut = cuts.writing or Cut(self._guessed_progress_s(job), [], state.now_s, is_guessed=True)
+        job.measured.size_bytes = event.size_bytes or job.measured.size_bytes
+        job.measured.written_bytes = event.size_bytes if event.written_bytes is None else event.written_bytes
+        rates.wrote(state, job, cut, event)
+        self.writes.end(job)
+        cuts.failures, cuts.last_cut_s, cuts.replaced = 0, cut.asked_s, None
+        cut.number, cut.sites, cuts.held = event.cut, sites or cut.sites, None
+        if cut.copy_to or state.copies < 2:
+            cuts.copying.append(cut)
+            self.copies.go_on(job, cut)
+        elif cut.sites:
+            cuts.held = cut
+        if job.departure and job.departure.optional and not state.can_count(job):
+            state.call_off_departure(job)
+        if job.phase != "running":
+            job.progress.base_s = cuts.stored_s
+        elif cut.parked and job.departure:
+            state.stop(job, job.departure.why)
+        else:
+            if cut.parked:
+                state.instructions.append(UnparkJob(job=job.id))
+            else:
+                job.measured.pause_s = blend(job.measured.pause_s, event.pause_s)
+                job.progress.base_s -= event.pause_s
+            state.set_pace(job)
+            self.writes.schedule(job)
+            self.copies.offer(job)
+
+    def found(self, job: Job, event: events.CutFound) -> None:
+        state = self._state
+        if sites := [state.sites[name] for name in event.sites if name in state.sites]:
+            progress_s = self._guessed_progress_s(job) if event.progress_s is None else event.progress_s
+            job.cuts.held = Cut(progress_s, sites, state.now_s, is_guessed=event.progress_s is None, number=event.cut)
+            job.measured.size_bytes = event.size_bytes or job.measured.size_bytes
+            if job.phase != "running":
+                job.progress.base_s = job.cuts.stored_s
+            else:
+                self.copies.offer(job)
+
+    def _guessed_progress_s(self, job: Job) -> float:
+        return (job.cuts.saved_s + job.done_s(self._state.now_s)) / 2
+
+    def committed(self, job: Job, event: events.CutCommitted) -> None:
+        state, cuts = self._state, job.cuts
+        holders = [state.sites[name] for name in event.sites if name in state.sites]
+        for cut in [cut for cut in cuts.stored if cut.number <= event.cut]:
+            if cut.number == event.cut:
+                rates.copied(state, job, cut, holders)
+            cuts.saved_s = max(cuts.saved_s, cut.progress_s)
+            self._drop(job, cut)
+        cuts.checkpoint_sites = holders
+        state.changed |= job.phase != "running" and not job.claim
+
+    def copy_failed(self, job: Job, number: int) -> None:
+        for cut in [cut for cut in job.cuts.copying if cut.number == number]:
+            self.copies.cancel(job, cut)
+            job.cuts.no_copy_before_s = self._state.now_s + self._state.timing.lease_s
+            self._state.changed = True
+
+    def failed(self, job: Job, event: events.CutFailed) -> None:
+        state, cuts = self._state, job.cuts
+        if event.cut is not None:
+            for cut in [cut for cut in cuts.stored if cut.number == event.cut]:
+                self._drop(job, cut)
+            if job.phase != "running":
+                job.progress.base_s = cuts.stored_s
+                state.changed = True
+            return
+        cuts.are_possible &= not event.lasting
+        if cuts.writing is None or event.request not in (None, cuts.writing.request):
+            return
+        self.copies.end(cuts.writing)
+        self.writes.end(job)
+        cuts.failures += 1
+        cuts.no_cut_before_s = state.now_s + state.timing.lease_s * min(2.0 ** min(cuts.failures, 20) / 32, 8)
+        if job.departure and (job.departure.optional or not cuts.are_possible):
+            state.call_off_departure(job)
+        state.set_pace(job)
+        self.writes.schedule(job)
+
+    def _drop(self, job: Job, cut: Cut) -> None:
+        self.copies.end(cut)
+        if cut is job.cuts.held:
+            job.cuts.held = None
+        else:
+            job.cuts.copying.remove(cut)

@@ -1,0 +1,85 @@
+"""Whom to save when a notice cannot cover everyone.
+
+Cuts are started only as fast as they can finish: ten that share the storage can all miss a kill that five would beat.
+"""
+
+import heapq
+
+from towline.protocol.transfers import Urgency
+from towline.scheduler import costs
+from towline.scheduler.jobs import Job
+from towline.scheduler.sites import Site
+from towline.scheduler.state import State
+
+DELAY_WEIGHT = 10  # a second by which a whole ensemble ends later, against one that a member loses
+HOPELESS = 2  # times the time that is left, which a cut is believed to need
+
+
+def is_warned(job: Job) -> bool:
+    return job.gang is not None and any(pilot.warned for pilot in job.gang.pilots)
+
+
+def urgency(job: Job) -> Urgency:
+    """Of a departing job's cut."""
+    assert job.departure
+    return Urgency.RESCUE if job.departure.is_last_chance or is_warned(job) else Urgency.MOVE
+
+
+def _write_s(job: Job, site: Site) -> float:
+    return job.write_bytes * job.share_at(site) / site.storage.bytes_s
+
+
+def _rescues_s(state: State, site: Site) -> float:
+    """What is left of the rescues that are being written there, if they are served in turn."""
+    cuts = ((job, job.cuts.writing) for job in state.cutting if job in site.jobs and job.phase == "running")
+    rescues = [(job, cut) for job, cut in cuts if cut and cut.urgency == Urgency.RESCUE]
+    whole_s = sum(_write_s(job, site) for job, _ in rescues)
+    return max(whole_s - (state.now_s - max(cut.asked_s for _, cut in rescues)), whole_s / 4) if rescues else 0.0
+
+
+def is_storage_tight(state: State, job: Job) -> bool:
+    """Whether the jobs that are leaving its site need over half of the storage to be saved by this one's deadline."""
+    assert job.gang
+    site = job.gang.main_site
+    leaving_s = sum(_write_s(other, site) for other in state.departing if other in site.jobs)
+    return 2 * leaving_s > job.gang.deadline_s - state.now_s
+
+
+def would_do_harm(state: State, job: Job) -> bool:
+    """Whether its cut would miss its deadline, and take the storage from cuts that can still be of use."""
+    assert job.gang
+    site, left_s = job.gang.main_site, job.gang.deadline_s - state.now_s
+    if left_s <= 0 or not site.storage.writes:
+        return False
+    rescues_s = _rescues_s(state, site)
+    if rescues_s and rescues_s + _write_s(job, site) > left_s:
+        return True
+    return site.storage.bandwidth.is_settled and costs.ideal_store_s(job, job.gang.sites) > HOPELESS * left_s
+
+
+def in_order(state: State, jobs: list[Job]) -> list[Job]:
+    """Earliest deadline first. Where the storage cannot serve all in time, those with least to lose go last."""
+    if len(jobs) == 1:
+        return jobs
+    now_s = state.now_s
+    busy_s = {site: _rescues_s(state, site) for site in {job.gang.main_site for job in jobs if job.gang}}
+    saved: dict[Site, list[tuple[float, int, float, Job]]] = {}
+    given_up: dict[Job, float] = {}
+    by_deadline = sorted(jobs, key=lambda job: (job.gang.deadline_s if job.gang else 0, job.order))
+    for job in by_deadline:
+        assert job.gang
+        site = job.gang.main_site
+        takes_s = _write_s(job, site)
+        unsaved_s = job.done_s(now_s) - job.cuts.stored_s
+        delay_s = max(unsaved_s - job.slack_s(now_s), 0.0)
+        at_stake = (unsaved_s + DELAY_WEIGHT * delay_s) * job.slots / (takes_s + costs.LATENCY_S)
+        if now_s + costs.ideal_store_s(job, job.gang.sites) > job.gang.deadline_s:
+            given_up[job] = at_stake
+            continue
+        heapq.heappush(saved.setdefault(site, []), (at_stake, job.order, takes_s, job))
+        busy_s[site] += takes_s
+        while saved[site] and now_s + busy_s[site] > job.gang.deadline_s:
+            at_stake, _, freed_s, dropped = heapq.heappop(saved[site])
+            busy_s[site] -= freed_s
+            given_up[dropped] = at_stake
+    return sorted(by_deadline, key=lambda job: (job in given_up, -given_up.get(job, 0.0)))

@@ -1,0 +1,74 @@
+"""Which links a copy takes, whether they are free, and where a copy should go."""
+
+from towline.scheduler import aiming
+from towline.scheduler.jobs import Job
+from towline.scheduler.sites import Link, Site
+from towline.scheduler.state import State
+
+QUOTA_KEPT_FREE = 0.15  # from other sites' copies, for the cuts of a site's own jobs
+
+
+def route(job: Job, sources: list[Site], targets: list[Site]) -> dict[Link, float]:
+    """The bytes that each link carries until the cut is at the first two targets."""
+    link_bytes: dict[Link, float] = {}
+    for source in sources if targets else ():
+        holder = source if source in targets else targets[0]
+        for one, other in [(source, holder), *((holder, target) for target in targets[:2])]:
+            if one is not other:
+                link = one.links[other]
+                link_bytes[link] = link_bytes.get(link, 0.0) + job.state_bytes / len(sources)
+    return link_bytes
+
+
+def is_clear(link: Link, periodic: bool) -> bool:
+    """Whether a copy would get at least half of the link now. Periodic copies hold up only each other."""
+    if link.is_busy(periodic):
+        return False
+    source, target = link.source, link.target
+    out_bytes_s = sum(each.bytes_s for each in source.links.values() if each.is_busy(periodic))
+    in_bytes_s = sum(each.bytes_s for each in target.links_in if each.is_busy(periodic))
+    if not (out_bytes_s or in_bytes_s):
+        return True
+    return min(source.uplink_bytes_s - out_bytes_s, target.uplink_bytes_s - in_bytes_s) >= link.bytes_s / 2
+
+
+def has_a_way_out(site: Site, periodic: bool) -> bool:
+    return any(target.storage.writable and is_clear(link, periodic) for target, link in site.links.items())
+
+
+def choose_targets(state: State, job: Job, sources: list[Site], periodic: bool) -> list[Site]:
+    """Where a cut should be held: where it is, where the job runs next, and then where the copy does least harm."""
+    next_sites = () if periodic else aiming.next_sites(job)
+    here = job.gang.sites if job.gang else {}
+
+    def preference(site: Site) -> tuple[float, ...]:
+        storage = site.storage
+        fullness = 2 - storage.spare_bytes / storage.quota_bytes if storage.is_tight(QUOTA_KEPT_FREE) else 0.0
+        first = (site not in sources, fullness, site not in next_sites, -here.get(site, 0))
+        links = [source.links[site] for source in sources if source is not site]
+        copy_s = max((link.copy_s(job.state_bytes) for link in links), default=0.0)
+        if all(link.is_short(job.state_bytes) for link in links):
+            return (*first, 0, max((link.copy_s(link.urgent_bytes + job.state_bytes) for link in links), default=0.0))
+        is_busy = not all(is_clear(link, periodic) for link in links)
+        others = (other for other in state.sites.values() if other not in sources and other is not site)
+        blocks = any(
+            other.needs_uplink_at_s < state.now_s + copy_s and _is_last_way_out(other, site, periodic)
+            for other in others
+        )
+        # The copy also takes the target's storage from the jobs that run there.
+        return (*first, 2 * is_busy + blocks, copy_s * (1 + storage.busy_share * (len(site.jobs) + 1)))
+
+    stored_at = job.cuts.held.sites if job.cuts.held and job.cuts.held.sites is sources else ()
+    usable = [site for site in state.sites.values() if site.takes_cuts or (site in stored_at and site.is_heard)]
+    roomy = [site for site in usable if site in stored_at or site.has_room(job.state_bytes)]
+    if len(roomy) >= state.copies:
+        usable = roomy
+    elif periodic and stored_at:
+        return []  # for any other, the coordinator makes room or says why it cannot
+    return sorted(usable, key=preference)
+
+
+def _is_last_way_out(source: Site, target: Site, periodic: bool) -> bool:
+    """Whether third sites are copying into all of the source's other targets."""
+    others = [site for site in source.links if site is not target and site.storage.writable]
+    return all(any(link.is_busy(periodic) for link in site.links_in if link.source is not source) for site in others)

@@ -1,0 +1,188 @@
+"""When each job is cut, and how a site's storage is shared among the cuts.
+
+Cuts that race a kill go first, then those of other moves, and periodic ones get what is left. A few more are started
+than the storage is believed to take. That keeps it busy whatever the estimate, and shows when the estimate is too low.
+"""
+
+import heapq
+import itertools
+import math
+
+from towline.protocol.transfers import Urgency
+from towline.scheduler import costs
+from towline.scheduler.instructions import CutJob
+from towline.scheduler.jobs import Cut, Job
+from towline.scheduler.sites import Site
+from towline.scheduler.state import State
+from towline.scheduler.transfers import rescue, routes
+from towline.scheduler.transfers.copies import Copies
+
+LOAD_WHILE_LEARNING = 2.0  # times the storage's believed bandwidth, up to which more cuts are started
+SMALL_CUTS_AT_ONCE = 16
+STUCK_AFTER = 5  # times the length of a move, after which a cut no longer holds others up
+QUOTA_FOR_MOVES = 0.05  # periodic cuts leave this much of a quota
+AIMING_S = 5.0  # a planned move waits at most so long for the placement pass that tells where its copy should go
+
+
+class Writes:
+    def __init__(self, state: State, copies: Copies) -> None:
+        self._state = state
+        self._copies = copies
+        self._requests = itertools.count(1)
+        self._due: list[tuple[float, int, Job]] = []
+        self._overdue: dict[Site, dict[Job, None]] = {site: {} for site in state.sites.values()}
+
+    @property
+    def wake_at_s(self) -> float:
+        now_s = self._state.now_s
+        retries_s = [job.cuts.no_cut_before_s for job in self._state.departing if job.cuts.no_cut_before_s > now_s]
+        return min([self._due[0][0] if self._due else math.inf, *retries_s])
+
+    def review(self) -> None:
+        state = self._state
+        for job in state.cutting:
+            longest_s = STUCK_AFTER * costs.usual_move_s(job) + state.timing.patience_s
+            if (cut := job.cuts.writing) and state.now_s - cut.asked_s > longest_s:
+                for site in cut.sites:
+                    site.storage.writes.pop(cut, None)
+
+    def schedule(self, job: Job) -> None:
+        cuts = job.cuts
+        if job.phase == "running" and cuts.are_possible:
+            cuts.interval_s = self._interval_s(job)
+            cuts.due_s = max(cuts.no_cut_before_s, -math.inf if cuts.failures else cuts.last_cut_s + cuts.interval_s)
+            heapq.heappush(self._due, (cuts.due_s, job.order, job))
+
+    def _interval_s(self, job: Job) -> float:
+        assert job.gang
+        spec, site = job.spec, job.gang.main_site
+        if spec.checkpoint_every_s is not None:
+            return spec.checkpoint_every_s
+        interval_s = costs.careful_interval_s(job, job.gang, self._state.now_s)
+        if not site.storage.bandwidth.least_bytes_s and job.measured.pause_s is None:
+            interval_s = min(interval_s, self._state.timing.patience_s)  # nothing is known until something is stored
+        return min(interval_s, (spec.max_uncopied_s or math.inf) / 4)
+
+    def cut_again(self, site: Site) -> None:
+        """Cuts that are only at a site whose storage has failed may be gone, so its jobs are cut to other sites."""
+        for job in site.jobs:
+            if job.gang and job.phase == "running" and job.cuts.are_possible and not job.cuts.writing:
+                job.cuts.due_s = self._state.now_s
+                self._overdue[job.gang.main_site][job] = None
+
+    def for_departures(self) -> None:
+        state = self._state
+        ready = [job for job in state.departing if self.can_cut(job)]
+        for job in rescue.in_order(state, ready) if ready else ():
+            assert job.gang and job.departure
+            sites, urgency = list(job.gang.sites), rescue.urgency(job)
+            is_unaimed = state.changed and not job.claim and state.now_s < job.wait.since_s + AIMING_S
+            if (is_unaimed and not rescue.is_warned(job)) or not self._has_bandwidth(sites, urgency):
+                continue
+            if rescue.would_do_harm(state, job):
+                continue
+            targets = routes.choose_targets(state, job, sites, periodic=False)
+            is_free = self._copies.is_free(job, sites, targets)
+            if job.departure.optional and not is_free and job.gang.main_site.link_queue_s:
+                continue
+            # A copy that runs beside the write takes as much of the storage again.
+            copies_later = job.can_store_here and (not is_free or rescue.is_storage_tight(state, job))
+            self._cut(job, [] if copies_later else targets, urgency, job.departure.why)
+
+    def periodic(self) -> None:
+        state = self._state
+        while self._due and self._due[0][0] <= state.now_s:
+            due_s, _, job = heapq.heappop(self._due)
+            if due_s == job.cuts.due_s and job.gang:
+                self._overdue[job.gang.main_site][job] = None
+        for site, jobs in self._overdue.items():
+            if jobs and site.reachable and self._has_bandwidth([site], Urgency.PERIODIC):
+                self._cut_neediest(site, jobs)
+
+    def _cut_neediest(self, site: Site, jobs: dict[Job, None]) -> None:
+        now_s = self._state.now_s
+        for job in [job for job in jobs if job.cuts.due_s > now_s or job not in site.jobs]:
+            del jobs[job]
+        for job in sorted(jobs, key=lambda job: -self._need(job, site)):
+            assert job.gang
+            if job.departure or not self.can_cut(job):
+                continue
+            if not self._has_bandwidth(list(job.gang.sites), Urgency.PERIODIC):
+                if len(job.gang.sites) == 1:
+                    return
+                continue
+            # The rest of a quota is for moves. A cut that replaces another takes no more room in the end.
+            is_crowded = site.storage.is_tight(QUOTA_FOR_MOVES / (2 if job.cuts.held else 1))
+            if is_crowded and job.can_store_here and len(site.jobs) > 1 and job.spec.checkpoint_every_s is None:
+                continue
+            if (targets := self._copies.targets_with_write(job)) is not None:
+                del jobs[job]
+                self._cut(job, targets, Urgency.PERIODIC, "periodic")
+            elif not (site.storage.writable or routes.has_a_way_out(site, periodic=True)):
+                return
+
+    def _need(self, job: Job, site: Site) -> float:
+        """Its unsaved work, which weighs more the further the job is behind the rest of its ensemble."""
+        if job.spec.checkpoint_every_s is not None:
+            return math.inf
+        now_s, round_s = self._state.now_s, 2 * site.storage.round_s
+        unsaved_s = job.done_s(now_s) - (job.cuts.stored_s if site.storage.writable else job.cuts.saved_s)
+        left_s = job.left_s(now_s)
+        if not (job.user.is_ensemble and round_s and left_s < math.inf):
+            return unsaved_s
+        return unsaved_s * math.exp(min(max((left_s - job.user.behind_s) / round_s, -1.0), 2.0))
+
+    def can_cut(self, job: Job) -> bool:
+        """A parked cut may replace a periodic one."""
+        assert job.gang
+        cut = job.cuts.writing
+        if (cut and (cut.parked or not job.departure)) or job.progress.stalled:
+            return False
+        return self._state.now_s >= job.cuts.no_cut_before_s and all(site.reachable for site in job.gang.sites)
+
+    def _has_bandwidth(self, sites: list[Site], urgency: Urgency) -> bool:
+        for site in sites:
+            storage = site.storage
+            taken_bytes_s = sum(bytes_s for cut, bytes_s in storage.writes.items() if cut.urgency <= urgency)
+            is_learning = storage.bandwidth.is_probing and not site.config.storage_bytes_s
+            if taken_bytes_s > storage.bytes_s * (LOAD_WHILE_LEARNING if is_learning else 1.0) * 1.001:
+                return False
+        return True
+
+    def _cut(self, job: Job, copy_to: list[Site], urgency: Urgency, why: str) -> None:
+        state, cuts = self._state, job.cuts
+        assert job.gang
+        if cuts.writing:
+            cuts.replaced = cuts.writing
+            self._copies.end(cuts.writing)
+            self.end(job)
+        cut = Cut(job.done_s(state.now_s), list(job.gang.sites), state.now_s, parked=job.departure is not None)
+        cut.request, cut.urgency = next(self._requests), urgency
+        cut.was_alone = not any(site.storage.writes or site.storage.incoming for site in cut.sites)
+        if job.can_store_here:
+            for site, ranks in job.gang.sites.items():
+                site.storage.writes[cut] = _demand_bytes_s(job, cut, site, ranks)
+                site.storage.incoming[cut] = job.bytes_at(site) * job.write_bytes / (job.state_bytes or 1.0)
+        cuts.writing, cuts.due_s = cut, math.inf
+        self._copies.begin(job, cut, copy_to, urgency)
+        state.set_pace(job)
+        state.refile(job)
+        names = [site.name for site in copy_to]
+        order = CutJob(job=job.id, copy_to=names, stay_parked=cut.parked, why=why, urgency=urgency, request=cut.request)
+        state.instructions.append(order)
+
+    def end(self, job: Job) -> None:
+        if cut := job.cuts.writing:
+            job.cuts.writing = None
+            for site in cut.sites:
+                site.storage.writes.pop(cut, None)
+                site.storage.settle(cut)
+
+
+def _demand_bytes_s(job: Job, cut: Cut, site: Site, ranks: int) -> float:
+    """How much of the storage's bandwidth the cut could take. A small one is bound by its round trips."""
+    if SMALL_CUTS_AT_ONCE * job.write_bytes < site.storage.bytes_s:
+        return site.storage.bytes_s / SMALL_CUTS_AT_ONCE
+    nodes = max(ranks / (job.per_node.get(site) or 1), 1.0)
+    is_slowed = not cut.parked and 0 < site.periodic_node_bytes_s < site.node_bytes_s
+    return min(site.storage.bytes_s, nodes * (site.periodic_node_bytes_s if is_slowed else site.node_bytes_s))

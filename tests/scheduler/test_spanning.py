@@ -1,0 +1,74 @@
+"""What spanning costs is measured, shown, and kept within what the job accepts."""
+
+import pytest
+
+from tests.support.scheduling import Bench, only, site
+from towline.pilot.profile import profile_of
+from towline.protocol.base import Incarnation
+from towline.protocol.gang import Usage
+from towline.protocol.orders import Profile
+from towline.scheduler import events
+from towline.scheduler.instructions import PlaceJob, RefuseJob, StopJob
+
+RUN = Incarnation("1", 1)
+
+
+def spanning(**job):
+    bench = Bench(a=site(), b=site())
+    bench.grant(bench.submit("1", 2, **job))
+    bench.tell(events.JobStarted(job="1"))
+    return bench
+
+
+def profiled(**fields):
+    return events.JobProfiled(job="1", profile=Profile(incarnation=RUN, **fields))
+
+
+def test_an_idle_server_does_not_set_the_pace():
+    def usage(exchanges, waited_s):
+        return Usage(
+            sent_bytes=0, cross_site_bytes=0, exchanges=exchanges, waited_s=waited_s, pairs=[], resident_bytes=0
+        )
+
+    profile = profile_of(RUN, 4, [usage(100, 1.0), usage(300, 10.99)], elapsed_s=11)
+    assert (profile.exchanges_per_s, profile.computing_share) == pytest.approx((10, 10 / 11))
+
+
+def test_the_measured_slowdown_takes_the_place_of_the_estimate():
+    bench = spanning()
+    assert bench.scheduler.slowdown("1") is None
+    bench.tell(profiled(exchanges_per_s=5000, computing_share=1 / 140))
+    assert bench.scheduler.slowdown("1") == pytest.approx(140)
+    assert "takes 140 times as long, as measured" in " ".join(bench.scheduler.why(bench.now_s, "1"))
+
+
+def test_ranks_that_take_turns_anyway_do_not_blame_the_links():
+    bench = spanning()
+    bench.tell(profiled(exchanges_per_s=0.1, computing_share=0.5))
+    assert bench.scheduler.slowdown("1") < 1.05
+
+
+def test_a_job_that_proves_slower_than_it_accepts_gives_up_its_slots_and_says_why():
+    bench = spanning(max_slowdown=2)
+    assert not only(StopJob, bench.tell(profiled(exchanges_per_s=50, computing_share=0.6)))
+    assert only(StopJob, bench.tell(profiled(exchanges_per_s=50, computing_share=0.3)))
+    assert not only(PlaceJob, bench.tell(events.JobVacated(job="1")) + bench.wait(3600))
+    assert "3.33 times as long, and its max_slowdown is 2" in bench.scheduler.reason("1")
+
+
+def test_a_job_that_may_not_span_and_fits_no_site_is_refused():
+    (refusal,) = only(RefuseJob, Bench(a=site(), b=site()).submit("1", 2, max_slowdown=1))
+    assert "forbids it to span" in refusal.reason
+
+
+@pytest.mark.parametrize("max_slowdown", [None, 1])
+def test_why_promises_no_start_in_slots_that_are_at_two_sites(max_slowdown):
+    bench = Bench(a=site(node_limit=2), b=site(node_limit=2))
+    bench.tell(bench.running("a", "x", nodes=2), bench.running("b", "y", nodes=2))
+    for name in "ab":
+        bench.submit(name, 1, sites=[name])
+    bench.wait(1)
+    bench.submit("1", 2, max_slowdown=max_slowdown)
+    said = " ".join(bench.scheduler.why(bench.now_s, "1"))
+    assert ("not known" if max_slowdown else "tried across a and b in about 2 min") in said
+    assert bool(only(PlaceJob, bench.wait(130))) == (max_slowdown is None)

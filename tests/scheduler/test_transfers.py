@@ -1,0 +1,222 @@
+"""The planner of links and stores: order, urgency, kept cuts, and what it learns."""
+
+import itertools
+
+import msgspec
+import pytest
+
+from tests.support import traces
+from tests.support.scheduling import Bench, ended, only, site
+from tests.support.traces import HOUR_S, member, trace
+from towline.protocol.transfers import Urgency
+from towline.scheduler import events
+from towline.scheduler.estimates import Bandwidth
+from towline.scheduler.instructions import CancelCopy, CopyCut, CutJob, PlaceJob, PrepareJob, StopJob
+from towline.sim import simulate as simulator
+from towline.sim.simulate import simulate, site_configs
+
+GB = 10**9
+
+
+def slow_links(jobs="1", sites="abc", **job):
+    """Jobs run at `a`, each on the pilot of its own name. A copy takes 100 s."""
+    bench = Bench(**{name: site(node_limit=8, uplink_bytes_s=1e8, storage_bytes_s=1e10) for name in sites})
+    for name in jobs:
+        bench.tell(bench.running("a", name))
+        bench.submit(name, 1, state_bytes=10 * GB, **job)
+        bench.tell(events.JobStarted(job=name))
+    return bench
+
+
+def store_cuts(bench, seconds):
+    numbers = itertools.count(len(bench.orders))
+
+    def answer(order):
+        if isinstance(order, CutJob):
+            return events.CutStored(job=order.job, cut=next(numbers), sites=["a"], size_bytes=10 * GB, pause_s=0.1)
+
+    return bench.wait(seconds, answer)
+
+
+def lose(bench, job):
+    return bench.tell(ended("a", job, "lost")) + bench.tell(events.JobVacated(job=job))
+
+
+def test_an_uplink_carries_one_restart_at_a_time():
+    bench = slow_links("12")
+    store_cuts(bench, 1000)
+    (first,) = only(CopyCut, lose(bench, "1") + lose(bench, "2"))
+    assert (first.job, first.urgency) == ("1", Urgency.RESTART)
+    assert bench.scheduler.reason("2") == "waiting for its turn on the link out of a"
+    (second,) = only(CopyCut, bench.tell(events.CutCommitted(job="1", cut=first.cut, sites=first.copy_to[:2])))
+    assert second.job == "2"
+
+
+def test_a_restart_pauses_a_periodic_copy_which_goes_on_afterwards():
+    bench = slow_links("12")
+    (periodic,) = only(CopyCut, store_cuts(bench, 1.2 * HOUR_S))
+    assert periodic.urgency == Urgency.PERIODIC
+    other = "2" if periodic.job == "1" else "1"
+    orders = lose(bench, other)
+    assert [order.job for order in only(CancelCopy, orders)] == [periodic.job]
+    (restart,) = only(CopyCut, orders)
+    orders = bench.tell(events.CutCommitted(job=other, cut=restart.cut, sites=restart.copy_to[:2]))
+    assert [(order.job, order.urgency) for order in only(CopyCut, orders)] == [(periodic.job, Urgency.PERIODIC)]
+
+
+@pytest.mark.parametrize("older_is_answered", [False, True])
+def test_a_notice_replaces_a_periodic_cut_and_its_answer_is_not_taken_for_the_parked_one(older_is_answered):
+    bench = slow_links()
+    (periodic,) = only(CutJob, bench.wait(1000))
+    (parked,) = only(CutJob, bench.tell(bench.running("a", "1", ends_in_s=60, warned=True)))
+    assert (parked.stay_parked, parked.urgency) == (True, Urgency.RESCUE) and parked.request != periodic.request
+    if older_is_answered:
+        assert not only(StopJob, bench.tell(events.CutStored(job="1", cut=1, sites=["a"], request=periodic.request)))
+    assert only(StopJob, bench.tell(events.CutStored(job="1", cut=2, sites=["a"], request=parked.request)))
+
+
+def test_a_cut_outlives_its_failed_copy_and_an_outage_of_its_site():
+    bench = slow_links()
+    store_cuts(bench, 2000)
+    bench.tell(bench.running("b", "spare"))
+    (copy,) = only(CopyCut, lose(bench, "1"))
+    orders = bench.tell(events.SiteChanged(site="a", reachable=False)) + bench.wait(600)
+    assert only(CancelCopy, orders) and not only(PlaceJob, orders)
+    (again,) = only(CopyCut, bench.tell(events.SiteChanged(site="a", reachable=True)))
+    orders = bench.tell(events.CopyFailed(job="1", cut=copy.cut)) + bench.wait(30)
+    assert [again.cut] == [copy.cut] == [order.cut for order in only(CopyCut, orders)]
+    assert not only(PlaceJob, orders)
+
+
+def test_a_cut_at_a_lost_site_is_waited_for_no_longer_than_it_is_worth():
+    bench = slow_links()
+    store_cuts(bench, 2000)
+    bench.tell(bench.running("b", "spare"))
+    lose(bench, "1")
+    orders = bench.tell(events.SiteChanged(site="a", reachable=False))
+    for _ in range(25):
+        orders = bench.grant(orders) + bench.wait(100)
+    assert len(only(PlaceJob, bench.orders)) == 2
+
+
+def test_the_next_slots_are_announced_before_the_cut_counts_and_are_those_placed():
+    bench = slow_links()
+    bench.tell(bench.running("c", "next"), events.SiteChanged(site="a", reachable=True, drained=True))
+    (prepare,), (cut,) = only(PrepareJob, bench.orders), only(CutJob, bench.orders)
+    assert cut.copy_to[:2] == ["a", "c"]
+    bench.tell(events.CutStored(job="1", cut=1, sites=["a"]), events.JobVacated(job="1"))
+    (place,) = only(PlaceJob, bench.tell(events.CutCommitted(job="1", cut=1, sites=["a", "c"])))
+    assert place.shares == prepare.shares
+
+
+def test_a_new_leader_copies_the_cut_that_the_last_one_kept():
+    bench = Bench(a=site(), b=site())
+    bench.scheduler.tell(bench.now_s, events.JobSubmitted(job="1", user="ada", ranks=1))
+    orders = bench.tell(events.CutFound(job="1", cut=7, sites=["a"], size_bytes=GB, progress_s=5000))
+    assert [order.cut for order in only(CopyCut, orders)] == [7]
+    bench.tell(events.CutCommitted(job="1", cut=7, sites=["a", "b"]))
+    assert bench.scheduler.progress_s("1") == 5000
+
+
+@pytest.mark.parametrize(("most_s", "expected_s"), [(None, 0.05 * 20 * HOUR_S), (1200, 1200)])
+def test_no_more_work_stays_at_one_site_than_the_user_allows(most_s, expected_s, monkeypatch):
+    class Limited(simulator.POLICIES["towline"]):
+        def tell(self, now_s, event):
+            if isinstance(event, events.JobSubmitted):
+                event.max_uncopied_s = most_s
+            super().tell(now_s, event)
+
+    monkeypatch.setitem(simulator.POLICIES, "towline", Limited)
+    sites = [traces.site("a", 1), traces.site("b", 1, slots=1)]
+    (job,) = simulate(trace(sites, [member(1, 4, 20 * HOUR_S, state_bytes_per_rank=2e9)])).members
+    gaps_s = [after - before for before, after in itertools.pairwise(job.spans[0].checkpoints_s)]
+    assert expected_s / 4 < max(gaps_s) < (expected_s if most_s else 1.3 * expected_s)
+
+
+def test_bandwidth_is_what_overlapping_transfers_prove_together():
+    bandwidth = Bandwidth(samples_kept=4)
+    for _ in range(3):
+        bandwidth.note(0, 30, 10 * GB)
+    assert bandwidth.bytes_s == GB
+    bandwidth.note(100, 200, GB, is_full=False)
+    bandwidth.note(300, 400, 1000)
+    assert bandwidth.bytes_s == GB, "neither light load nor a tiny transfer lowers it"
+    for start_s in range(1000, 5000, 1000):
+        bandwidth.note(start_s, start_s + 100, 10 * GB)
+    assert bandwidth.bytes_s == GB / 10
+
+
+def busy_ensemble(uplink_bytes_s=2e8, storage_bytes_s=2e9):
+    preemption = {"per_pilot_hour": 0.15, "notice_s": 60, "no_notice_probability": 0.1}
+    hardware = {"uplink_bytes_s": uplink_bytes_s, "storage_bytes_s": storage_bytes_s, "max_nodes_per_pilot": 2}
+    sites = [
+        traces.site(name, 8, wall_s=hours * HOUR_S, wait_s=(600, 1800), preemption=preemption, **hardware)
+        for name, hours in (("a", 6), ("b", 4), ("c", 5))
+    ]
+    return trace(sites, [member(index, 4, 12 * HOUR_S, state_bytes_per_rank=4e9) for index in range(22)])
+
+
+@pytest.mark.parametrize("factor", [None, 0.01, 100])
+def test_no_link_or_store_idles_while_a_job_waits_whatever_is_believed_of_it(factor):
+    whole = busy_ensemble()
+    sites = site_configs(whole)
+    if factor:
+        wrong = {"uplink_bytes_s": 2e8 * factor, "storage_bytes_s": 2e9 * factor}
+        sites = {name: msgspec.structs.replace(config, **wrong) for name, config in sites.items()}
+    outcome = simulate(whole, sites=sites)
+    waits_s = outcome.summary.needless_waits_s
+    assert outcome.ended_wrongly == [] and waits_s["link"] == waits_s["store"] == 0
+
+
+def test_a_scheduler_that_is_told_no_bandwidth_does_as_well_as_one_that_is():
+    blind, told = busy_ensemble(), msgspec.structs.replace(busy_ensemble(), tell_bandwidths=True)
+    means_s = [sum(simulate(each, seed).summary.mean_completion_s for seed in (1, 2)) for each in (blind, told)]
+    assert means_s[0] < 1.01 * means_s[1]
+
+
+def test_the_small_ensemble_moves_no_more_than_it_must_and_never_queues_for_a_link():
+    hardware = {"slots": 2, "wait_s": (0.2, 1), "max_nodes_per_pilot": 2, "uplink_bytes_s": 6e7}
+    sites = [traces.site(name, 4, wall_s=wall_s, **hardware) for name, wall_s in (("a", 60), ("b", 50), ("c", 55))]
+    outcome = simulate(trace(sites, [member(index, 4, 152, state_bytes_per_rank=2**26) for index in range(5)]))
+    assert max(len(job.interruptions) for job in outcome.members) <= 3
+    assert max(job.lost_s["link queue"] + job.lost_s["redone"] for job in outcome.members) < 1
+
+
+def test_while_no_cut_can_count_paid_slots_are_not_spent_on_work_that_will_be_lost():
+    lossy = {"preemption": {"per_pilot_hour": 0.5, "notice_s": 120}}
+    sites = [traces.site("a", 4, wall_s=12 * HOUR_S, wait_s=(600, 900)), traces.site("pool", 4, **lossy)]
+    fault = {"kind": "storage_full", "site": "a", "at_s": 2 * HOUR_S, "duration_s": 60 * HOUR_S}
+    outcome = simulate(trace(sites, [member(i, 4, 30 * HOUR_S) for i in range(8)], faults=[fault]))
+    assert outcome.ended_wrongly == [] and outcome.summary.pool_slot_hours < 0.7 * 16 * 80
+
+
+def silent(bench, seconds):
+    news = bench.running("a", "1")
+    news.news.silent_for_s = seconds
+    return bench.tell(news)
+
+
+@pytest.mark.parametrize(("unsaved_s", "waits_s"), [(1, 20), (50, 50)])
+def test_a_silent_pilot_is_waited_for_a_lease_or_as_long_as_the_unsaved_work(unsaved_s, waits_s):
+    bench = slow_links()
+    bench.wait(unsaved_s + 10)
+    assert not only(StopJob, silent(bench, 10) + bench.wait(waits_s - 10.1))
+    assert only(StopJob, bench.wait(0.2))
+
+
+def test_a_pilot_that_is_heard_again_keeps_its_job():
+    bench = slow_links()
+    silent(bench, 10)
+    assert not only(StopJob, silent(bench, None) + bench.wait(60))
+
+
+def test_why_and_sites_name_a_slow_link_and_a_full_quota():
+    bench = slow_links("12")
+    store_cuts(bench, 1000)
+    assert bench.scheduler.bottleneck(bench.now_s, "a") is None
+    lose(bench, "1")
+    bench.wait(90)
+    bench.tell(events.StorageChanged(site="a", used_bytes=95 * GB, quota_bytes=100 * GB))
+    said = bench.scheduler.bottleneck(bench.now_s, "a")
+    assert "100 MB/s; a faster link" in said and "quota is 95% taken" in said
+    assert "At a, its jobs stand still" in " ".join(bench.scheduler.why(bench.now_s, "1"))
