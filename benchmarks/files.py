@@ -82,9 +82,11 @@ async def memory(scratch, inputs, counts):
         (node,) = await rig.add_nodes("a")
         for count in (4, *counts):
             await run_towline(rig, [node], inputs, ["small", str(count)])
-            at_end_mb = resident_mb(node.process)
-            await asyncio.sleep(15)
-            print(f"proxy after {count:,} files: {at_end_mb:.0f} MB, and {resident_mb(node.process):.0f} MB 15 s later")
+            sizes_mb = []
+            for _ in range(4):  # the proxy first removes the job's directory
+                sizes_mb.append(f"{resident_mb(node.process):.0f}")
+                await asyncio.sleep(count / 15_000 + 1)
+            print(f"proxy after {count:,} files, MB: {', then '.join(sizes_mb)}", flush=True)
 
 
 async def pauses(scratch, inputs, repeats, gigabytes):

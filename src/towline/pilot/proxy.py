@@ -1,11 +1,11 @@
 """The daemon on one node of a pilot: it takes its agent's orders, and keeps the reports that answer them."""
 
 import asyncio
-import gc
 import logging
 import secrets
 
 from towline.host.clock import now_s
+from towline.host.heap import release_unused_memory
 from towline.host.tasks import Tasks
 from towline.net import lifeline
 from towline.net.channel import Channel
@@ -163,7 +163,7 @@ class Proxy:
     def _evicted(self, stopping: asyncio.Task[None]) -> None:
         self._stops.discard(stopping)
         # The parts refer to each other, so their mappings would stay until a full collection, which may be hours off.
-        asyncio.get_running_loop().call_later(_COLLECT_AFTER_S, gc.collect)
+        asyncio.get_running_loop().call_later(_COLLECT_AFTER_S, release_unused_memory)
 
     def _forget(self, incarnation: Incarnation) -> None:
         self._reports.pop(incarnation, None)

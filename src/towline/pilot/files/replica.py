@@ -60,6 +60,8 @@ class Replica:
     def close(self) -> None:
         os.close(self.root_fd)
         self.root_fd = -1
+        for table in (self.model.inodes, self.slots, self.missing):  # removing the directory may take minutes
+            table.clear()
 
     def entry(self, file_id: int) -> Entry:
         return self.board.entry(self.slots[file_id])
