@@ -173,6 +173,7 @@ def ensemble_variants():
 
     changes = (lost_storage, no_limit_enforced, fewer_nodes, more_nodes, riskier, slow_links, long_tails, few_requests)
     cases = {change.__name__.replace("_", " "): (variant(change), {}) for change in changes}
+    cases["no limit enforced, overlap allowed"] = (variant(no_limit_enforced), {"overlap_nodes": 96})
     cases["no first guesses"] = (base, {"queue_wait_s": None, "preemptions_per_pilot_hour": None})
     return cases
 

@@ -166,3 +166,18 @@ def test_a_job_that_ends_last_makes_a_costly_move_off_a_steady_pool_only_to_spar
 def test_no_more_wall_time_is_asked_for_than_the_work_could_want(time_s, wall_s):
     bench = Bench(a=site(node_limit=4, wall_limit_s=86400))
     assert [each.wall_s for each in bench.submit("1", 1, time_s=time_s)] == [wall_s]
+
+
+@pytest.mark.parametrize(("overlap_nodes", "most_nodes", "most_hours"), [(0, 8, 40), (2, 12, 23)])
+def test_a_site_is_kept_to_the_overlap_that_its_user_allows(overlap_nodes, most_nodes, most_hours):
+    """With an overlap, a pilot beyond it may still start, and is released at once."""
+    roomy = traces.site(
+        "a", 8, wall_s=6 * HOUR_S, wait_s=(HOUR_S, 3 * HOUR_S), max_nodes_per_pilot=2, granted_node_limit=99
+    )
+    whole = trace([roomy], [member(i, 8, 20 * HOUR_S) for i in range(4)])
+    told = {"a": msgspec.structs.replace(site_configs(whole)["a"], overlap_nodes=overlap_nodes)}
+    outcome = simulate(whole, sites=told, timeline=True)
+    pilots = outcome.timeline.pilots
+    changes = sorted(each for p in pilots for each in ((p.start_s, p.nodes), (p.end_s or 1e9, -p.nodes)))
+    assert max(itertools.accumulate(nodes for _, nodes in changes)) <= most_nodes
+    assert outcome.summary.makespan_s < most_hours * HOUR_S

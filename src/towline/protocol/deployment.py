@@ -80,6 +80,7 @@ class SiteConfig(Config):
     memory_per_node_bytes: int | None = None
     cpu_flags: list[str] = []  # of its compute nodes; learned from the first pilot if left out
     node_limit: Count = 1
+    overlap_nodes: Annotated[int, msgspec.Meta(ge=0)] | None = None  # beyond that limit, while jobs change pilots
     max_nodes_per_pilot: Count = 1
     max_pilots: Count = 100  # queued or running
     max_queued_pilots: Count | None = None  # of those, how many may wait in the queue at once

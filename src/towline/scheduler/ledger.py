@@ -272,10 +272,29 @@ class Ledger:
         if site.running_nodes <= site.node_limit:
             return
         staying = [each for each in site.running.values() if not each.retiring and each.deadline_s > now_s]
-        if sum(each.node_count for each in staying) <= site.node_limit:
+        if (excess_nodes := sum(each.node_count for each in staying) - site.node_limit) <= 0:
             return
-        site.overshot_at_s = now_s
+        if not site.config.overlap_nodes:
+            site.overshot_at_s = now_s
+        elif site.running_nodes <= site.node_limit + site.config.overlap_nodes and self._succeed(staying, excess_nodes):
+            return
         pilot.is_excess = pilot.retiring = True
+
+    def _succeed(self, staying: list[Pilot], nodes: int) -> bool:
+        """Empties the pilots that end first, if a new request could not be counted on to start before they do."""
+        state, site = self._state, staying[0].site
+        due_s = state.now_s + min(site.waits.typical_s, site.life_s / 2)
+        ending = []
+        for pilot in sorted(staying, key=lambda pilot: pilot.deadline_s):
+            if nodes > 0 and pilot.deadline_s < due_s and all(job.cuts.are_possible for job in pilot.gangs.values()):
+                ending.append(pilot)
+                nodes -= pilot.node_count
+        for pilot in ending if nodes <= 0 else ():
+            pilot.retiring = True
+            for gang, job in list(pilot.gangs.items()):
+                if gang is job.gang:
+                    state.depart(job, f"the successor of pilot {pilot.id} at {site.name} had started")
+        return nodes <= 0
 
     def _learn_processors(self, site: Site, flags: frozenset[str]) -> None:
         processors = site.processors.with_node(flags, keeps_flags=bool(site.config.cpu_flags))

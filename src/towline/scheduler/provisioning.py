@@ -157,7 +157,7 @@ class Provisioning:
         hedge = REQUESTS_PER_GANG if sizing.is_slow(self._state, site) else 1
         unasked = math.inf
         has_overshot = self._state.now_s - site.overshot_at_s < DAY_S  # not for ever: late news of an end looks alike
-        if has_overshot:
+        if has_overshot or config.overlap_nodes == 0:
             hedge, ahead, unasked = 1, min(ahead, room - short), self._cancel_beyond(site, room)
         gang_nodes = min(sizing.usual_gang_nodes(need), config.max_nodes_per_pilot)
         size = sizing.usual_size(self._state, site, gang_nodes, max(wanted, short), ahead)
