@@ -78,14 +78,14 @@ async def test_what_was_given_up_is_killed_and_never_built_again_under_its_name(
     assert broken.cause == "pilot" and "given up" in broken.reason
 
 
-async def test_an_early_launch_fetches_nothing_of_the_cut_from_another_site_by_itself(two_sites):
+async def test_an_early_launch_leaves_the_link_to_the_copy_that_is_coming(two_sites):
     rig = two_sites
     old, new = await rig.add_nodes("a", "b")
     run = rig.launch(spec := await rig.spec(2, "sh", "-c", COUNT), [old])
     await run.report(Started)
     launch = replace(rig.plan(spec, [new], await run.cut(stay_parked=True)), early="1.1")
     before = await site_usage(rig.store._fleet, "b")
-    new.order(EarlyLaunch(launch=launch))
+    new.order(EarlyLaunch(launch=launch, copy_to=["a", "b"]))
     await asyncio.sleep(1)
     assert (await site_usage(rig.store._fleet, "b")).stored_bytes == before.stored_bytes
     await run.stop()

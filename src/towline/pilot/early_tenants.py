@@ -80,7 +80,8 @@ class EarlyTenants:
                 else:
                     log.info("preparing as node %d of %d", early.node, len(launch.nodes), extra={"job": job})
             if early.tenant and launch.resume:
-                early.tenant.member.resume_as(launch, is_early=True)
+                site = launch.nodes[early.node].endpoint.site
+                early.tenant.member.resume_as(launch, awaits_copy=site in early.order.copy_to)
 
     def hand_over(self, launch: Launch, node: int) -> Tenant | None:
         """Returns the tenant that was built for the launch. If there is none, it makes room for one."""

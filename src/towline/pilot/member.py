@@ -97,9 +97,9 @@ class Member:
         self._cleanup.push_async_callback(asyncio.to_thread, remove_tree, path)
         return path
 
-    def resume_as(self, launch: Launch, *, is_early: bool) -> None:
-        """Gives the checkpoint to start from, or none. Until the launch, only what has reached this site is read."""
-        if not is_early:
+    def resume_as(self, launch: Launch, *, awaits_copy: bool) -> None:
+        """Gives the checkpoint to start from, or none. With `awaits_copy`, it reads only what has reached this site."""
+        if not awaits_copy:
             self._arrivals.stop_waiting()
         self._launch.resume = launch.resume
         if not self._knows_its_start:

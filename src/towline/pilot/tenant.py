@@ -23,7 +23,7 @@ class Tenant:
         self.stopping: asyncio.Task[None] | None = None
 
     def launch(self, launch: Launch) -> None:
-        self.member.resume_as(launch, is_early=False)
+        self.member.resume_as(launch, awaits_copy=False)
         if self.lead:
             self.lead.note_launch()
 

@@ -47,6 +47,7 @@ class EarlyLaunch(Message):
     """
 
     launch: Launch
+    copy_to: list[str] = []  # the sites that the checkpoint is on its way to. Nodes there wait for each chunk
     called_off: bool = False
 
 

@@ -87,7 +87,7 @@ class EarlyLaunches:
             return None
         if not job.candidates:
             return self._custody.stored(job.kept[-1].root) if job.kept else None
-        newest = job.candidates[-1]  # before its copy's turn, a site with no store would use the link for it
+        newest = job.candidates[-1]  # before its copy's turn, nothing may use the link for it
         return Stored(root=newest.root, sites=newest.sources) if newest.copy_to else None
 
     def call_off(self, job: Job) -> None:
@@ -98,5 +98,7 @@ class EarlyLaunches:
         launch = launch_of(self._context.ledger, self._custody, job, Incarnation(job.id, early.epoch), early.nodes)
         launch.resume, launch.early = resume, early.name
         order = EarlyLaunch(launch=launch, called_off=called_off)
+        if job.candidates:
+            order.copy_to = job.candidates[-1].copy_to[: self._context.deployment.copies]
         for site in dict.fromkeys(node.endpoint.site for node in early.nodes):
             self._context.order(site, order)
