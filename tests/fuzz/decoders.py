@@ -337,7 +337,7 @@ def packed_pages():
     def read(data):
         assert len(packing.unpack(data, 4096)) == 4096
 
-    return Decoder(read, images.CannotRestore, [bytes(packing.pack(b"x" * 16 + bytes(4080)))])
+    return Decoder(read, images.CannotRestore, [b"\xc0" + bytes(63) + b"x" * 16])
 
 
 @decoder

@@ -11,7 +11,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from towline.pilot.image import buffers
-from towline.pilot.image.packing import pack, unpack
+from towline.pilot.image.packing import unpack
+from towline.pilot.image.page_table import RUN
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, RankImage, decode
 from towline.pilot.parts import CannotCut
 
@@ -59,12 +60,12 @@ async def test_zero_unchanged_and_library_pages_are_not_stored_again(job, stay_p
     first = await job.cut(stay_parked)
     node = decode(await job.store.get_manifest(first.manifest), NodeImages)
     image = decode(await job.store.get_manifest(node.ranks[0]), RankImage)
-    assert 24 * MB < sum(length for pages in image.processes[0].state.pages for _, length in pages.runs) < 44 * MB
+    runs = np.frombuffer(b"".join(use.runs for use in image.processes[0].state.memory.chunks), RUN)
+    assert 24 * MB < int(runs["count"].sum()) * 4096 < 44 * MB
     assert stored_bytes(job.store) < 2 * 44 * MB + sum(copy.size_bytes for copy in image.copies)
     before, put_before = stored_bytes(job.store), job.store.put_bytes
     second = await job.cut(stay_parked)
-    assert stored_bytes(job.store) - before < 2 * 16 * MB
-    assert job.store.put_bytes - put_before < 2 * 44 * MB
+    assert stored_bytes(job.store) - before <= job.store.put_bytes - put_before < 2 * 4 * MB
     job.store.keep_only(second.manifest)
     await job.restore(second)
     job.go_on()
@@ -129,12 +130,11 @@ async def test_a_rank_that_is_killed_while_parked_fails_the_cut(job):
 
 @settings(derandomize=True)
 @given(st.integers(0, 2**32), st.integers(1, 20), st.floats(0, 1))
-def test_packing_loses_nothing(seed, pages, zero_share):
+def test_a_packed_chunk_of_version_4_is_read(seed, pages, zero_share):
     random = np.random.default_rng(seed)
-    memory = (random.integers(1, 2**63, pages * 512) * (random.random(pages * 512) >= zero_share)).tobytes()
-    packed = pack(memory)
-    assert len(packed) <= len(memory) * (0.2 if zero_share > 0.95 and pages > 8 else 1)
-    assert bytes(unpack(packed, len(memory))) == memory
+    words = random.integers(1, 2**63, pages * 512) * (random.random(pages * 512) >= zero_share)
+    packed = np.packbits(words != 0).tobytes() + words[words != 0].tobytes()
+    assert bytes(unpack(min(words.tobytes(), packed, key=len), words.nbytes)) == words.tobytes()
 
 
 @settings(derandomize=True)

@@ -2,20 +2,19 @@
 
 import mmap
 import os
-import re
 import stat
 from collections.abc import Sequence
-from dataclasses import dataclass, field
 from functools import lru_cache
+from typing import NamedTuple
 
 from towline.pilot.image import procfs
 from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.node_objects import is_shared_memory
+from towline.pilot.image.pagemap import Run, own_and_guard_pages
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.procfs import Region
 from towline.pilot.image.records import Mapping, Place
 from towline.pilot.image.refusals import Unsupported
-from towline.store.api import MAX_CHUNK_BYTES
 
 _MAP_GROWSDOWN, _MAP_NORESERVE, _MADV_WIPEONFORK = 0x100, 0x4000, 18
 _FLAGS = {b"gd": _MAP_GROWSDOWN, b"nr": _MAP_NORESERVE}
@@ -39,31 +38,12 @@ _REFUSED_FLAGS = {b"pk": "a protection key", b"ss": "a shadow stack"} | dict.fro
     (b"um", b"uw", b"ui"), "userfaultfd"
 )
 _FROM_KERNEL = (b"[vvar", b"[vdso", b"[vsyscall", b"[uprobes")
-_PAGEMAP_STEP_BYTES = 1 << 30
-# By the top byte of a page's entry in pagemap. An own page is in memory or swapped out, and is neither a file's nor a
-# guard.
-_IS_OWN_PAGE = bytes(top >= 0x40 and not top & 0x24 for top in range(256))
-_IS_GUARD_PAGE = bytes(bool(top & 0x04) for top in range(256))
-_MARKED = re.compile(b"\x01+")
-# From this size a mapping has chunks to itself, cut at fixed offsets, so that unchanged parts keep their digests.
-_OWN_CHUNKS_BYTES = 1 << 20
-
-Run = tuple[int, int]  # address and length
 
 
-@dataclass
-class Batch:
-    """The memory that makes one chunk."""
-
-    keep_zeros: bool  # a page of zeros that hides a page of a file must be kept
-    runs: list[Run] = field(default_factory=list)
-    size_bytes: int = 0
-
-
-def marked_runs(address: int, marks: bytes) -> list[Run]:
-    """`marks` has a byte for each page from `address` on: 1 or 0."""
-    spans = (stretch.span() for stretch in _MARKED.finditer(marks))
-    return [(address + first * PAGE_BYTES, (end - first) * PAGE_BYTES) for first, end in spans]
+class SavedRun(NamedTuple):
+    address: int
+    length: int
+    keeps_zeros: bool  # a page of zeros that hides a page of a file must be kept
 
 
 @lru_cache(maxsize=256)
@@ -106,12 +86,11 @@ class MappedFiles:
 class AddressSpace:
     def __init__(self, pid: int, vdso: int, excluded: Sequence[Run], files: MappedFiles) -> None:
         self.mappings: list[Mapping] = []
-        self.batches: list[Batch] = []
+        self.runs: list[SavedRun] = []  # by rising address
         self.unreadable: list[Mapping] = []  # with pages to save, so they must be opened up for the copy
         self.shared: list[tuple[Region, Mapping]] = []  # views of files that have no name
         self.outside_files: dict[bytes, os.stat_result] = {}
         self._files = files
-        self._filling: dict[bool, Batch] = {}
         excluded = [(start, start + length + PAGE_BYTES - 1) for start, length in excluded]
         with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
             self._pagemap = pagemap.fileno()
@@ -130,7 +109,7 @@ class AddressSpace:
 
     @property
     def size_bytes(self) -> int:
-        return sum(batch.size_bytes for batch in self.batches)
+        return sum(run.length for run in self.runs)
 
     def _choose_pages(self, region: Region, mapping: Mapping) -> list[Run]:
         everything = [(region.start, region.size_bytes)]
@@ -156,13 +135,9 @@ class AddressSpace:
                 )
         if region.own_bytes == region.size_bytes:
             return everything
-        own: list[Run] = []
-        if region.own_bytes or b"gu" in region.flags:
-            for start in range(region.start, region.end, _PAGEMAP_STEP_BYTES):
-                count = min(region.end - start, _PAGEMAP_STEP_BYTES) // PAGE_BYTES
-                tops = os.pread(self._pagemap, count * 8, start // PAGE_BYTES * 8)[7::8]
-                own += marked_runs(start, tops.translate(_IS_OWN_PAGE))
-                mapping.guards += marked_runs(start, tops.translate(_IS_GUARD_PAGE))
+        if not region.own_bytes and b"gu" not in region.flags:
+            return []
+        own, mapping.guards = own_and_guard_pages(self._pagemap, region)
         return own
 
     def _add_pages(self, mapping: Mapping, runs: list[Run]) -> None:
@@ -171,21 +146,7 @@ class AddressSpace:
         mapping.filled = True
         if not mapping.protection & mmap.PROT_READ:
             self.unreadable.append(mapping)
-        keep_zeros = mapping.source is not None
-        own_chunks = mapping.size_bytes >= _OWN_CHUNKS_BYTES and not keep_zeros
-        batch, slice_number = None if own_chunks else self._filling.get(keep_zeros), 0
-        for address, length in runs:
-            while length:
-                number, within = divmod(address - mapping.start, MAX_CHUNK_BYTES)
-                size = min(length, MAX_CHUNK_BYTES - within)
-                if not batch or batch.size_bytes + size > MAX_CHUNK_BYTES or (own_chunks and number != slice_number):
-                    batch, slice_number = Batch(keep_zeros), number
-                    self.batches.append(batch)
-                batch.runs.append((address, size))
-                batch.size_bytes += size
-                address, length = address + size, length - size
-        if batch and not own_chunks:
-            self._filling[keep_zeros] = batch
+        self.runs += (SavedRun(*run, mapping.source is not None) for run in runs)
 
 
 def _is_covered(region: Region, ranges: Sequence[tuple[int, int]]) -> bool:

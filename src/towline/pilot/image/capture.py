@@ -9,10 +9,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from towline.pilot.image import event_files, layout, procfs
-from towline.pilot.image.address_space import AddressSpace, MappedFiles, Run
+from towline.pilot.image.address_space import AddressSpace, MappedFiles
 from towline.pilot.image.isolation import Isolation
 from towline.pilot.image.limits import read_limits
 from towline.pilot.image.open_files import OpenFiles
+from towline.pilot.image.pagemap import Run
 from towline.pilot.image.parking import Parked
 from towline.pilot.image.pending import read_pending
 from towline.pilot.image.pids import MAX_PROCESSES, PidTable

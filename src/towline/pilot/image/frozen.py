@@ -1,24 +1,36 @@
 """A node's images between `freeze` and `store`."""
 
 import asyncio
+import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
+from dataclasses import dataclass, field
+from typing import TypeVar, TypeVarTuple
 
 import msgspec
 
 from towline.host.tasks import together
-from towline.pilot.image import pages
-from towline.pilot.image.address_space import Run
+from towline.pilot.image import codec, pages
 from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.capture import CapturedProcess, CapturedRank
 from towline.pilot.image.copies import Copies, put_file
-from towline.pilot.image.records import IMAGE_VERSION, FileCopy, NodeImages, Pages
-from towline.pilot.parts import CannotCut
+from towline.pilot.image.page_table import PageTable
+from towline.pilot.image.records import IMAGE_VERSION, FileCopy, NodeImages
 from towline.protocol.base import Digest
-from towline.store.api import Data, Writer
+from towline.store.api import Writer
 
-_BATCHES_A_STEP = 2
-_PROCESSES_AT_ONCE = 8
+_SEGMENT_PAGES = 64 * codec.RAW_PAGES_A_CHUNK  # a larger process is encoded by several threads
+_MOST_AT_ONCE, _MOST_WINDOWS = 64, 16
+_Result = TypeVar("_Result")
+_Arguments = TypeVarTuple("_Arguments")
+
+
+@dataclass
+class StoredPages:
+    """What the last cut that was stored holds, by pid. It lives in the proxy: a rank's image would bring it back."""
+
+    key: codec.Key = field(default_factory=codec.Key)
+    tables: dict[int, PageTable] = field(default_factory=dict)
 
 
 class FrozenImages:
@@ -27,66 +39,93 @@ class FrozenImages:
     def __init__(
         self,
         ranks: Sequence[CapturedRank],
-        buffers: dict[int, Buffer],
         copies: Copies,
+        stored: StoredPages,
         threads: Executor,
         on_done: Callable[["FrozenImages"], None],
     ) -> None:
-        self.buffers = buffers
+        self.buffers: dict[int, Buffer] = {}
         self._ranks = ranks
         self._copies = copies
+        self._stored = stored
         self._threads = threads
         self._on_done = on_done
-        self._windows: asyncio.Queue[Buffer] = asyncio.Queue(_PROCESSES_AT_ONCE)
+        self._turns: asyncio.LifoQueue[Buffer | None] = (
+            asyncio.LifoQueue()
+        )  # each with its window, if it has needed one
+
+    async def _run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
+        return await asyncio.get_running_loop().run_in_executor(self._threads, function, *arguments)
 
     async def store(self, writer: Writer) -> Digest:
-        while not self._windows.full():
-            self._windows.put_nowait(Buffer())
+        # Ranks wait for each other, so work on some of their cores would hold up all of them, and for longer.
+        for _ in range(min(len(os.sched_getaffinity(0)), _MOST_AT_ONCE if self.buffers else _MOST_WINDOWS)):
+            self._turns.put_nowait(None)
         outside = {path: found for captured in self._ranks for path, found in captured.outside_files.items()}
         copies: dict[bytes, FileCopy] = {}
+        earlier, self._stored.tables = self._stored.tables, {}  # after a failure, nothing is known to be kept
+        tables: dict[int, PageTable] = {}
 
         async def store_copies() -> None:
             copies.update(await self._copies.store(writer, outside))
 
+        async def store_memory(process: CapturedProcess) -> None:
+            pid = process.puppet.pid
+            tables[pid] = await self._store_memory(writer, process, earlier.pop(pid, PageTable()))
+
         try:
-            await together([store_copies(), *(self._store_memory(writer, p) for r in self._ranks for p in r.processes)])
+            await together([store_copies(), *(store_memory(p) for rank in self._ranks for p in rank.processes)])
             manifests = {captured.rank: await self._store_rank(writer, captured, copies) for captured in self._ranks}
         finally:
             self.discard()
         payload = msgspec.msgpack.encode(NodeImages(version=IMAGE_VERSION, ranks=manifests))
-        return await writer.put_manifest(payload, manifests=manifests.values())
+        manifest = await writer.put_manifest(payload, manifests=manifests.values())
+        await writer.sync()
+        self._stored.tables = tables
+        return manifest
 
-    async def _store_memory(self, writer: Writer, process: CapturedProcess) -> None:
-        window = await self._windows.get()
-        whole, offset = self.buffers.get(process.puppet.pid), 0
+    async def _store_memory(self, writer: Writer, process: CapturedProcess, earlier: PageTable) -> PageTable:
+        async def store(some: codec.Table) -> None:
+            segments = (some[first : first + _SEGMENT_PAGES] for first in range(0, len(some), _SEGMENT_PAGES))
+            await together(self._store_segment(writer, process, table, segment) for segment in segments)
 
-        def prepare(first: int, offset: int) -> list[tuple[Data, list[Run]]]:
-            batches = process.space.batches[first : first + _BATCHES_A_STEP]
-            if whole:
-                return pages.read_chunks(batches, whole, offset)
-            try:
-                pages.copy_out(process.puppet, process.space, batches, window)
-            except OSError as error:
-                raise CannotCut(f"a process could not be read: {error}") from error
-            return pages.read_chunks(batches, window, 0)
+        earlier_chunks = len(earlier.chunks)
+        table = await self._run(earlier.carried_to, process.space.runs)
+        del earlier
+        await store(table.pages)
+        # These go into chunks of their own, so pages that seldom change end up apart from those that always do.
+        if earlier_chunks and len(again := await self._run(table.to_store_again, earlier_chunks)):
+            leftovers = table.pages.take(again)
+            leftovers["chunk"] = codec.NOT_STORED
+            await store(leftovers)
+            table.pages.put(again, leftovers)
+        process.state.memory = await self._run(table.finish, self._stored.key)
+        return table
 
-        for first in range(0, len(process.space.batches), _BATCHES_A_STEP):
-            for data, runs in await asyncio.get_running_loop().run_in_executor(self._threads, prepare, first, offset):
-                process.state.pages.append(Pages(await writer.put(data), runs))
-            offset += sum(batch.size_bytes for batch in process.space.batches[first : first + _BATCHES_A_STEP])
-        self._windows.put_nowait(window)
+    async def _store_segment(
+        self, writer: Writer, process: CapturedProcess, table: PageTable, some: codec.Table
+    ) -> None:
+        window = await self._turns.get()
+        if whole := self.buffers.get(process.puppet.pid):
+            parts = pages.from_buffer(whole, some)
+        else:
+            parts = pages.through_window(process.puppet, process.space, window := window or Buffer(), some)
+        chunks = pages.changed_chunks(self._stored.key, table, parts, len(some))
+        while made := await self._run(lambda: next(chunks, None)):
+            made[0].digest = await writer.put(made[1])
+        self._turns.put_nowait(window)
 
     async def _store_rank(self, writer: Writer, captured: CapturedRank, copies: dict[bytes, FileCopy]) -> Digest:
         image = captured.image
         image.copies = [copies[path] for path in captured.outside_files]
         image.unnamed = [await put_file(writer, file) if file else None for file in captured.files.unnamed]
-        chunks = {stored.chunk for process in captured.processes for stored in process.state.pages}
+        chunks = {use.chunk for p in captured.processes if p.state.memory for use in p.state.memory.chunks}
         chunks.update(*filter(None, image.unnamed), *(copy.chunks or () for copy in image.copies))
         return await writer.put_manifest(msgspec.msgpack.encode(image), chunks=sorted(chunks))
 
     def discard(self) -> None:
         for captured in self._ranks:
             captured.files.close()
-        while not self._windows.empty():
-            self._windows.get_nowait()
+        while not self._turns.empty():
+            self._turns.get_nowait()
         self._on_done(self)

@@ -1,25 +1,30 @@
-"""Moves a process's pages: out into a buffer, and from there into chunks. Blocking, so for threads."""
+"""Moves a parked process's pages out into a buffer, and from there into chunks. Blocking, so for threads."""
 
-import errno
 import mmap
 import os
 import resource
-from collections.abc import Sequence
+import threading
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from towline.pilot.image.address_space import AddressSpace, Batch, Run, marked_runs
+from towline.pilot.image import codec
+from towline.pilot.image.address_space import AddressSpace
 from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.layout import PAGE_BYTES
-from towline.pilot.image.packing import pack
+from towline.pilot.image.page_table import Chunk, PageTable, run_starts
 from towline.pilot.image.puppet import Call, Puppet
+from towline.pilot.parts import CannotCut
 from towline.store.api import Data
-from towline.store.pool import borrow, finish
+
+_WINDOW_PAGES = 2 * codec.RAW_PAGES_A_CHUNK
+_SENT_AT_ONCE_BYTES = 4 << 20
+_numbering = threading.Lock()
 
 
-def copy_out(puppet: Puppet, space: AddressSpace, batches: Sequence[Batch], buffer: Buffer) -> None:
-    """The process does the copying, on its own core and with no right to trace. The batches land end to end."""
-    size_bytes = sum(batch.size_bytes for batch in batches)
+def copy_out(puppet: Puppet, space: AddressSpace, runs: Sequence[tuple[int, ...]], buffer: Buffer) -> None:
+    """The process does the copying, on its own core and with no right to trace. The runs land end to end."""
+    size_bytes = sum(run[1] for run in runs)
     os.ftruncate(buffer.fd, max(os.fstat(buffer.fd).st_size, size_bytes))
     # The buffer is a file, and writing past `ulimit -f` would kill the process.
     is_limited = 0 <= resource.prlimit(puppet.pid, resource.RLIMIT_FSIZE)[0] < size_bytes
@@ -27,38 +32,58 @@ def copy_out(puppet: Puppet, space: AddressSpace, batches: Sequence[Batch], buff
         fd, offset = puppet.give(buffer.fd), 0
         for mapping in space.unreadable:
             puppet.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection | mmap.PROT_READ)
-        for batch in batches:
-            for address, length in batch.runs:
-                if is_limited:
-                    os.pwrite(buffer.fd, puppet.read(address, length), offset)
-                else:
-                    puppet.post(Call.COPY, fd, address, length, offset)
-                offset += length
+        for address, length, *_ in runs:
+            if is_limited:
+                for at in range(0, length, _SENT_AT_ONCE_BYTES):
+                    os.pwrite(buffer.fd, puppet.read(address + at, min(_SENT_AT_ONCE_BYTES, length - at)), offset + at)
+            else:
+                puppet.post(Call.COPY, fd, address, length, offset)
+            offset += length
         for mapping in space.unreadable:
             puppet.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection)
         puppet.call(Call.CLOSE, fd)
 
 
-def read_chunks(batches: Sequence[Batch], buffer: Buffer, offset: int) -> list[tuple[Data, list[Run]]]:
-    """The chunk for each batch, without its pages of zeros, and where its bytes belong."""
-    chunks = []
-    for batch in batches:
-        if os.preadv(buffer.fd, [chunk := borrow(batch.size_bytes)], offset) != batch.size_bytes:
-            raise OSError(errno.EIO, "an image's buffer is cut short")
-        offset += batch.size_bytes
-        pages = np.frombuffer(chunk, np.uint64).reshape(-1, PAGE_BYTES // 8)
-        # One word of each page settles it for nearly all dense data.
-        if batch.keep_zeros or pages[:, 99].all() or (kept := pages.max(axis=1) > 0).all():
-            chunks.append((finish(chunk) if (packed := pack(chunk)) is chunk else packed, batch.runs))
-        elif kept.any():
-            chunks.append((pack(pages[kept].tobytes()), _kept_runs(batch.runs, kept.tobytes())))
-    return chunks
+def from_buffer(buffer: Buffer, pages: codec.Table) -> Iterator[tuple[Buffer, codec.Table]]:
+    """For a process that has copied all of its pages."""
+    yield buffer, pages
 
 
-def _kept_runs(runs: Sequence[Run], kept: bytes) -> list[Run]:
-    result, page = [], 0
-    for address, length in runs:
-        count = length // PAGE_BYTES
-        result += marked_runs(address, kept[page : page + count])
-        page += count
-    return result
+def through_window(
+    puppet: Puppet, space: AddressSpace, window: Buffer, pages: codec.Table
+) -> Iterator[tuple[Buffer, codec.Table]]:
+    """For a process that is still parked, and copies a few pages at a time."""
+    for first in range(0, len(pages), _WINDOW_PAGES):
+        part = pages[first : first + _WINDOW_PAGES]
+        starts = run_starts(np.diff(part["address"]) == PAGE_BYTES)
+        lengths = np.diff(starts, append=len(part)) * PAGE_BYTES
+        try:
+            copy_out(puppet, space, list(zip(part["address"][starts].tolist(), lengths.tolist(), strict=True)), window)
+        except OSError as error:
+            raise CannotCut(f"a process could not be read: {error}") from error
+        part["source"] = np.arange(len(part))
+        yield window, part
+
+
+def changed_chunks(
+    key: codec.Key, table: PageTable, parts: Iterator[tuple[Buffer, codec.Table]], count: int
+) -> Iterator[tuple[Chunk, Data]]:
+    """Encodes those of `count` pages that have changed, and notes their places. The caller adds each digest."""
+
+    def open_chunk() -> codec.OpenChunk:
+        with _numbering:
+            table.chunks.append(Chunk())
+            number = len(table.chunks) - 1
+        return codec.OpenChunk(number, count)
+
+    def close(chunk: codec.OpenChunk) -> Iterator[tuple[Chunk, Data]]:
+        table.chunks[chunk.number].record_bytes = chunk.record_bytes
+        if data := chunk.close():
+            yield table.chunks[chunk.number], data
+
+    chunk = open_chunk()
+    for buffer, pages in parts:
+        while (done := chunk.add(key, buffer.fd, pages)) < len(pages):
+            yield from close(chunk)
+            chunk, pages = open_chunk(), pages[done:]
+    yield from close(chunk)

@@ -23,7 +23,7 @@ from towline.pilot.image.capture import (
     check_nothing_is_shared,
 )
 from towline.pilot.image.copies import Copies
-from towline.pilot.image.frozen import FrozenImages
+from towline.pilot.image.frozen import FrozenImages, StoredPages
 from towline.pilot.image.isolation import Isolation
 from towline.pilot.image.keeper import Keeper
 from towline.pilot.image.node_objects import NodeObjects
@@ -98,6 +98,7 @@ class Processes:
         self._describing = ThreadPoolExecutor(_DESCRIBING_THREADS, "image")
         self._keeper = Keeper(context.run_dir, lambda: context.break_off("the ranks' parent process was killed"))
         self._patience = Patience(context.launch.repeats)
+        self._stored_pages = StoredPages()
         self._objects = NodeObjects(context.run_dir)
         self._isolation = Isolation()
         self._ranks: dict[int, _Rank] = {}
@@ -212,7 +213,7 @@ class Processes:
     async def freeze(self, *, stay_parked: bool) -> Frozen:
         now = clocks.read_host()
         ranks = [self._empty_capture(rank, entry, now) for rank, entry in self._ranks.items()]
-        frozen = FrozenImages(ranks, {}, self._copies, self._threads, self._on_stored)
+        frozen = FrozenImages(ranks, self._copies, self._stored_pages, self._threads, self._on_stored)
         try:
             await (self._capture(ranks) if stay_parked else self._capture_to_buffers(ranks, frozen.buffers))
         except BaseException as error:
@@ -228,6 +229,7 @@ class Processes:
 
     def forget_stored(self) -> None:
         self._copies.forget_stored()
+        self._stored_pages = StoredPages()
 
     def _empty_capture(self, rank: int, entry: _Rank, now: clocks.Readings) -> CapturedRank:
         image = RankImage(
@@ -271,7 +273,7 @@ class Processes:
 
         async def fill(process: CapturedProcess, buffer: Buffer | None) -> None:
             if buffer and buffer is not filled.get(process.puppet.pid):
-                await self._run(pages.copy_out, process.puppet, process.space, process.space.batches, buffer)
+                await self._run(pages.copy_out, process.puppet, process.space, process.space.runs, buffer)
                 filled[process.puppet.pid] = buffer
 
         async def fill_early(rank: CapturedRank) -> None:

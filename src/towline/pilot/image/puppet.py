@@ -17,6 +17,7 @@ _RESULT = struct.Struct("q")
 class Call(IntEnum):
     """x86-64 system calls, and below zero the puppet's own operations."""
 
+    FILL = -9  # only in a restorer, since a parked process may have the first release's C
     SHOW_FD = -8
     COPY = -7
     FORK = -6

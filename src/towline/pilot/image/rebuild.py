@@ -8,18 +8,18 @@ import resource
 import signal
 import socket
 import struct
-from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from functools import cache
 
+import numpy as np
+
 from towline.pilot.image import layout, limits, procfs
+from towline.pilot.image.filling import Filling
 from towline.pilot.image.layout import SCRATCH_START
-from towline.pilot.image.packing import unpack
 from towline.pilot.image.pending import queue_pending
 from towline.pilot.image.puppet import Call, Puppet
 from towline.pilot.image.records import CannotRestore, Mapping, Place, ProcessImage, ProcessState, RankImage, Timer
 from towline.pilot.image.reopen import open_despite_modes
-from towline.store.api import Data
 
 _MAP_FIXED_NOREPLACE, _MREMAP_TO = 0x100000, 3
 _MADV_GUARD_INSTALL = 102
@@ -93,12 +93,12 @@ def _give_as_first(puppet: Puppet, fd: int) -> None:
         os.close(fd)
 
 
-def map_memory(puppet: Puppet, state: ProcessState, locate: Callable[[Place], bytes], unnamed: Sequence[int]) -> None:
+def map_memory(
+    puppet: Puppet, state: ProcessState, filling: Filling, locate: Callable[[Place], bytes], unnamed: Sequence[int]
+) -> None:
     held: tuple[Place, bool] | None = None  # what the puppet has open as number 0
-    starts = [mapping.start for mapping in state.mappings]
-    stored_bytes = [0] * len(starts)
-    for address, length in (run for pages in state.pages for run in pages.runs):
-        stored_bytes[bisect_right(starts, address) - 1] += length
+    bounds = [(mapping.start, mapping.start + mapping.size_bytes) for mapping in state.mappings]
+    stored_bytes = (np.diff(np.searchsorted(filling.addresses(), bounds))[:, 0] * layout.PAGE_BYTES).tolist()
     for mapping, filled_bytes in zip(state.mappings, stored_bytes, strict=True):
         place = (mapping.start, mapping.size_bytes, _READ_WRITE if mapping.filled else mapping.protection)
         flags = mapping.flags | _MAP_FIXED_NOREPLACE
@@ -127,15 +127,6 @@ def map_memory(puppet: Puppet, state: ProcessState, locate: Callable[[Place], by
 @cache
 def _has_huge_pages() -> bool:
     return os.path.exists("/sys/kernel/mm/transparent_hugepage")
-
-
-def fill(puppet: Puppet, runs: Sequence[tuple[int, int]], chunk: Data) -> None:
-    view, offset = memoryview(unpack(chunk, sum(length for _, length in runs))), 0
-    with puppet.session():
-        for address, length in runs:
-            puppet.write(address, view[offset : offset + length])
-            offset += length
-        puppet.flush()
 
 
 def change_directory(puppet: Puppet, path: bytes) -> None:

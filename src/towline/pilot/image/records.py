@@ -50,10 +50,25 @@ class Mapping(msgspec.Struct, array_like=True):
 
 
 class Pages(msgspec.Struct, array_like=True):
-    """The chunk holds these (address, length) runs, end to end. If it is shorter than they are, it is packed."""
+    """Version 4 only. The chunk holds these (address, length) runs, end to end. If it is shorter, it is packed."""
 
     chunk: Digest
     runs: list[tuple[int, int]]
+
+
+class ChunkUse(msgspec.Struct, array_like=True):
+    """codec.py describes the chunk. A run is 12 bytes: an address, its first page's slot, and a count of pages."""
+
+    chunk: Digest
+    runs: bytes
+
+
+class Memory(Record):
+    """Every stored page of a process. Any other is zero, or its file's."""
+
+    key: bytes  # of the fingerprints
+    checksum: bytes  # of the pages' addresses and fingerprints
+    chunks: list[ChunkUse]
 
 
 class OpenFile(Record):
@@ -120,7 +135,8 @@ class ProcessState(Record):
     timers: list[Timer]
     descriptors: list[Descriptor]
     mappings: list[Mapping]
-    pages: list[Pages] = []
+    memory: Memory | None = None
+    pages: list[Pages] = []  # in its place in version 4
     hard_limits: dict[int, int] = {}
     pending_signals: list[int] = []  # version 4 has only their numbers
     pending_infos: list[bytes] = []  # a siginfo_t for each, in order

@@ -18,11 +18,12 @@ from towline.host.descriptors import memfd_create
 from towline.host.tasks import together
 from towline.pilot.image import clocks, layout, limits, rebuild
 from towline.pilot.image.copies import Copies, get_file
+from towline.pilot.image.filling import WINDOWS_FD, Filling, Windows, filling_for
 from towline.pilot.image.keeper import Keeper
 from towline.pilot.image.node_objects import NodeObjects
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.pids import PidTable
-from towline.pilot.image.puppet import Puppet
+from towline.pilot.image.puppet import Call, Puppet
 from towline.pilot.image.records import CannotRestore, NodeImages, Place, ProcessState, RankImage, decode
 from towline.pilot.image.reopen import reopen_all
 from towline.pilot.parts import NodeContext
@@ -30,6 +31,7 @@ from towline.protocol.base import Digest
 from towline.store.api import Reader
 
 _CHUNKS_AT_ONCE, _CHUNKS_AT_ONCE_A_PROCESS = 32, 12
+_FILLS_A_PROCESS = 2  # one chunk is decoded while the process reads the one before
 _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
 
@@ -69,6 +71,7 @@ class Restoration:
     threads: Executor
     puppets: list[dict[int, Puppet]] = field(default_factory=list)
     _resumed_at: clocks.Readings | None = None  # the same for all ranks, so that those who shared a clock still do
+    _windows: Windows = field(default_factory=Windows)
     _fetching: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_CHUNKS_AT_ONCE))
 
     async def _run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
@@ -140,15 +143,24 @@ class Restoration:
         for place in {mapping.source for mapping in state.mappings if mapping.source and mapping.source.root}:
             await self.roots.materialize(place)
         limits.lift_for_restore(puppet.pid)
-        await self._run(rebuild.map_memory, puppet, state, locate, [file.fileno() for file in unnamed])
+        filling = await self._run(filling_for, puppet, state, self._windows)
+        await self._run(rebuild.map_memory, puppet, state, filling, locate, [file.fileno() for file in unnamed])
         if state.cwd_may_be_absent:
             await self._run(functools.partial(os.makedirs, state.cwd.path, exist_ok=True))
         await self._run(rebuild.change_directory, puppet, self.roots.path(state.cwd))
-        remaining = iter(state.pages)
+        await self._run(puppet.give, self._windows.buffer.fd, WINDOWS_FD)
+        await self._fill(filling)
+        puppet.post(Call.CLOSE, WINDOWS_FD)
+
+    async def _fill(self, filling: Filling) -> None:
+        remaining, turns = enumerate(filling.chunks), asyncio.Semaphore(_FILLS_A_PROCESS)
 
         async def fill() -> None:
-            for pages in remaining:
+            for index, digest in remaining:
                 async with self._fetching:
-                    await self._run(rebuild.fill, puppet, pages.runs, await self.context.reader.get(pages.chunk))
+                    chunk = await self.context.reader.get(digest)
+                    async with turns:
+                        await self._run(filling.fill, index, chunk)
 
         await together(fill() for _ in range(_CHUNKS_AT_ONCE_A_PROCESS))
+        await self._run(filling.check)

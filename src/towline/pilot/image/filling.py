@@ -1,0 +1,120 @@
+"""Fills a restored process's memory from chunks, in whatever order they arrive, and checks the result as a whole."""
+
+import mmap
+import os
+import queue
+from collections.abc import Sequence
+from typing import Protocol
+
+import numpy as np
+import numpy.typing as npt
+
+from towline.pilot.image import codec
+from towline.pilot.image.buffers import Buffer
+from towline.pilot.image.layout import PAGE_BYTES
+from towline.pilot.image.packing import unpack
+from towline.pilot.image.page_table import RUN, counting_up, run_starts
+from towline.pilot.image.puppet import Call, Puppet
+from towline.pilot.image.records import CannotRestore, Memory, Pages, ProcessState
+from towline.protocol.base import Digest
+from towline.store.api import Data
+
+WINDOWS_FD = 0  # in the process, which has no descriptors of its own yet
+_WINDOWS, _WINDOW_PAGES = 32, 1024
+_WINDOW_BYTES = _WINDOW_PAGES * PAGE_BYTES
+
+
+class Windows:
+    """A node's memory through which decoded pages pass: the proxy maps it, and the processes read it as a file."""
+
+    def __init__(self) -> None:
+        self.buffer = Buffer()
+        os.ftruncate(self.buffer.fd, _WINDOWS * _WINDOW_BYTES)
+        self.view = memoryview(mmap.mmap(self.buffer.fd, 0))
+        self.free: queue.LifoQueue[int] = queue.LifoQueue()  # offsets; a window costs memory only once it is used
+        for number in range(_WINDOWS):
+            self.free.put(number * _WINDOW_BYTES)
+
+
+class Filling(Protocol):
+    """One process's. The methods block, so they are for threads."""
+
+    chunks: list[Digest]
+
+    def addresses(self) -> npt.NDArray[np.int64]:
+        """Of all stored pages, rising."""
+
+    def fill(self, index: int, chunk: Data) -> None: ...
+
+    def check(self) -> None:
+        """Once every chunk is in."""
+
+
+def filling_for(puppet: Puppet, state: ProcessState, windows: Windows) -> Filling:
+    return _Encoded(puppet, state.memory, windows) if state.memory else _OfVersion4(puppet, state.pages)
+
+
+class _Encoded:
+    def __init__(self, puppet: Puppet, memory: Memory, windows: Windows) -> None:
+        if any(not use.runs or len(use.runs) % RUN.itemsize for use in memory.chunks):
+            raise CannotRestore("the checkpoint's map of pages is malformed")
+        self.chunks = [use.chunk for use in memory.chunks]
+        self._puppet, self._windows, self._checksum = puppet, windows, memory.checksum
+        self._key = codec.Key(memory.key)
+        runs = np.frombuffer(b"".join(use.runs for use in memory.chunks), RUN)
+        self._addresses = counting_up(runs["address"], runs["count"], PAGE_BYTES)
+        self._slots = counting_up(runs["slot"], runs["count"], 1).astype(np.uint16)
+        self._prints = np.zeros(len(self._slots), codec.FINGERPRINT)
+        self._order = np.argsort(self._addresses, kind="stable")
+        pages_before = np.concatenate(([0], np.cumsum(runs["count"], dtype=np.int64)))
+        self._firsts = pages_before[np.cumsum([0, *(len(use.runs) // RUN.itemsize for use in memory.chunks)])].tolist()
+
+    def addresses(self) -> npt.NDArray[np.int64]:
+        return self._addresses[self._order]
+
+    def fill(self, index: int, chunk: Data) -> None:
+        end = self._firsts[index + 1]
+        offset = self._windows.free.get()
+        try:
+            for first in range(self._firsts[index], end, _WINDOW_PAGES):
+                self._fill_part(chunk, slice(first, min(first + _WINDOW_PAGES, end)), offset)
+        finally:
+            self._windows.free.put(offset)
+
+    def _fill_part(self, chunk: Data, part: slice, offset: int) -> None:
+        window, addresses = self._windows.view[offset : offset + _WINDOW_BYTES], self._addresses[part]
+        self._prints[part] = codec.decode(self._key, chunk, self._slots[part], window)
+        starts = run_starts(np.diff(addresses) == PAGE_BYTES).tolist()
+        with self._puppet.session():
+            for start, end in zip(starts, [*starts[1:], len(addresses)], strict=True):
+                place = (int(addresses[start]), (end - start) * PAGE_BYTES, offset + start * PAGE_BYTES)
+                self._puppet.post(Call.FILL, WINDOWS_FD, *place)
+            self._puppet.check()
+
+    def check(self) -> None:
+        if codec.checksum(self.addresses().view(np.uint64), self._prints.take(self._order)) != self._checksum:
+            raise CannotRestore("the memory that was restored is not that which the checkpoint saved")
+
+
+class _OfVersion4:
+    """Such an image has no checksum."""
+
+    def __init__(self, puppet: Puppet, pages: Sequence[Pages]) -> None:
+        self.chunks = [each.chunk for each in pages]
+        self._puppet, self._pages = puppet, pages
+
+    def addresses(self) -> npt.NDArray[np.int64]:
+        starts, lengths = np.array([run for each in self._pages for run in each.runs], np.int64).reshape(-1, 2).T
+        return np.sort(counting_up(starts, lengths // PAGE_BYTES, PAGE_BYTES))
+
+    def fill(self, index: int, chunk: Data) -> None:
+        runs = self._pages[index].runs
+        view, offset = memoryview(unpack(chunk, sum(length for _, length in runs))), 0
+        with self._puppet.session():
+            for address, length in runs:
+                self._puppet.write(address, view[offset : offset + length])
+                offset += length
+            self._puppet.flush()
+
+    def check(self) -> None:
+        self._puppet.check()
