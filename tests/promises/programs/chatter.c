@@ -1,5 +1,23 @@
-/* Uneven traffic, reductions, files that are overwritten and passed on, and a SIGTERM catcher. */
+/* Uneven traffic, reductions, files that are overwritten and passed on, pages that seldom change, and a SIGTERM
+ * catcher. */
 #include "chatter.h"
+#include <sys/mman.h>
+
+/* Few of these pages change between two cuts, so a checkpoint has most of them in chunks of earlier ones. Each step
+ * rewrites, zeroes or discards a few, and then reads a word of every page into the state. */
+static void change_some_pages(int step) {
+    enum { PAGES = 320, PAGE_WORDS = 512 };
+    static word (*pages)[PAGE_WORDS];
+    if (!pages) pages = mmap(0, PAGES * sizeof *pages, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    word luck = draw(step, rank, 0, -5);
+    int count = step ? 1 + luck % 3 : PAGES, first = step ? (luck >> 8) % (PAGES - count) : 0;
+    int kind = step ? (luck >> 32) % 4 : 2;
+    if (kind == 0) madvise(pages[first], count * sizeof *pages, MADV_DONTNEED);
+    if (kind == 1) memset(pages[first], 0, count * sizeof *pages);
+    for (int page = first; kind > 1 && page < first + count; page++)
+        for (int at = 0; at < PAGE_WORDS; at++) pages[page][at] = mix(state + page * PAGE_WORDS + at) >> page % 64;
+    for (int page = 0; page < PAGES; page++) state = mix(state + pages[page][(step * 37 + page) % PAGE_WORDS]);
+}
 
 /* Terms of very different sizes, so that another order of addition gives other bits. */
 static void reduce(int round) {
@@ -52,6 +70,7 @@ int main(int argc, char **argv) {
         if (step == fail_at && rank == ranks - 1) note('f', 0, 0, 0, 0, 0), exit(3);
         exchange(step, order, pause_ms);
         for (int at = step % 61; at < ballast_words; at += 61) state += ballast[at], ballast[at] = mix(state + at);
+        change_some_pages(step);
         say("state", step, state);
         if (step % ROUND == ROUND - 1) reduce(step / ROUND), pass_files(step / ROUND, records);
     }

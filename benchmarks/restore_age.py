@@ -1,0 +1,63 @@
+"""How long a restore takes after one checkpoint and after many: a real proxy, store and ranks.
+
+.venv/bin/python -m benchmarks.restore_age [--cuts 1000] [--ranks 4] [--megabytes 64]
+
+Between two cuts each rank changes a few scattered pages, prints a line, appends to a log and patches a large file.
+After the last restore it checks all of its memory.
+"""
+
+import argparse
+import asyncio
+import statistics
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from tests.support.rig import Rig
+from towline.protocol.deployment import Timing
+from towline.protocol.orders import Exited, Started
+
+RESTORES = 5
+
+
+async def measure(directory, args, cuts):
+    (inputs := directory / "inputs").mkdir()
+    source = Path(__file__).with_name("programs") / "ageing.c"
+    subprocess.run(["mpicc.mpich", "-O2", "-o", inputs / "ageing", source], check=True)
+    async with Rig(directory, timing=Timing()) as rig:
+        stop, ready = directory / "stop", directory / "ready"
+        words = ("./ageing", str(args.megabytes), str(ready), str(stop))
+        spec = await rig.spec(args.ranks, *words, inputs=inputs, env={"TOWLINE_WRITABLE": str(directory)})
+        run = rig.launch(spec, nodes := await rig.add_nodes("a"))
+        while not ready.exists():
+            await asyncio.sleep(0.05)
+        for _ in range(cuts):
+            stored = await run.cut()
+        restores_s = []
+        for _ in range(RESTORES):
+            await run.stop()
+            start_s, run = time.perf_counter(), rig.launch(spec, nodes, resume=stored)
+            await run.report(Started)
+            restores_s.append(time.perf_counter() - start_s)
+        stop.touch()
+        if failure := (await run.report(Exited)).failure:
+            raise SystemExit(f"the program failed, so this run does not count: {failure}")
+    print(f"after {cuts} checkpoints: " + ", ".join(f"{each:.3f}" for each in restores_s) + " s")
+    return statistics.median(restores_s)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cuts", type=int, default=1000)
+    parser.add_argument("--ranks", type=int, default=4)
+    parser.add_argument("--megabytes", type=int, default=64, help="of each rank")
+    args, medians_s = parser.parse_args(), []
+    for cuts in (1, args.cuts):
+        with tempfile.TemporaryDirectory() as directory:
+            medians_s.append(asyncio.run(measure(Path(directory), args, cuts)))
+    print(f"{medians_s[1] / medians_s[0]:.2f} times as long")
+
+
+if __name__ == "__main__":
+    main()
