@@ -46,7 +46,7 @@ async def test_cuts_with_messages_in_direct_sockets(tmp_path, programs, stop):
         await mesh.rounds(1)
         while len(caught) < 3:  # the early cuts fall while streams are moving to their sockets
             saved = await mesh.cut()
-            if len(mesh.dialled["fabric-pair"]) == 6 and bytes_in_flight(store, saved) > 100_000:
+            if len(mesh.pair_sockets()) == 6 and bytes_in_flight(store, saved) > 100_000:
                 caught.append(saved)
             await mesh.rounds(1)
         await mesh.finish()

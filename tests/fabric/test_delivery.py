@@ -21,7 +21,7 @@ async def test_programs_run_over_all_paths(tmp_path, programs, stop, program, ow
     spec = spec_of(4, programs / program[0], *program[1:], env=stop)
     async with Mesh(tmp_path, spec, ALL_PATHS, own_cores=own_cores) as mesh:
         await mesh.rounds(20)
-        await until(lambda: mesh.dialled["fabric-pair"])
+        await until(lambda: mesh.pair_sockets())
         await mesh.rounds(10)
         await mesh.finish()
 
@@ -75,9 +75,9 @@ async def test_nothing_readable_crosses_between_sites(tmp_path):
 
 async def test_a_broken_socket_between_ranks_ends_the_incarnation(tmp_path, programs, stop):
     async with Mesh(tmp_path, spec_of(4, programs / "chatter", env=stop), ONE_SITE) as mesh:
-        await until(lambda: len(mesh.dialled["fabric-pair"]) == 4)
+        await until(lambda: len(mesh.pair_sockets()) == 4)
         await mesh.rounds(5)
-        mesh.dialled["fabric-pair"][0].shutdown(2)
+        mesh.pair_sockets()[0].shutdown(2)
         await until(lambda: mesh.troubles)
         assert "connection between ranks" in mesh.troubles[0]
         assert all(len(crew.pids()) == 2 for crew in mesh.crews), "losing a peer is not the program's failure"

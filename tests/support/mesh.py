@@ -131,7 +131,10 @@ class Mesh:
         self._output = self.path / f"epoch-{epoch}"
         self._output.mkdir()
         (work := self.path / "work").mkdir(exist_ok=True)
-        nodes = [Assignment(pilot="p", node=0, endpoint=Endpoint(site, ""), ranks=ranks) for site, ranks in self.layout]
+        nodes = [
+            Assignment(pilot="p", node=0, endpoint=Endpoint(site, "127.0.0.1:1"), ranks=ranks)
+            for site, ranks in self.layout
+        ]
         launch = Launch(incarnation=Incarnation("1", epoch), user="ada", spec=self.spec, nodes=nodes, input_sites=[])
         launch.level = LEVEL
         for index, node in enumerate(nodes):
@@ -194,6 +197,11 @@ class Mesh:
 
     def printed(self, rank, stream="out"):
         return (self._output / f"{rank}.{stream}").read_text()
+
+    def pair_sockets(self):
+        """The calling end of each socket between two ranks."""
+        held = (fabric._direct._sockets for fabric in self.fabrics if fabric._direct)
+        return [sock for sockets in held for (rank, peer), sock in sockets.items() if rank < peer]
 
     def node_of(self, rank):
         return next(index for index, (_, ranks) in enumerate(self.layout) if rank in ranks)

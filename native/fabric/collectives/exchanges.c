@@ -107,7 +107,7 @@ void plan_allgather(struct planner *p) {
     size_t total = 0;
     EACH(rank) total += bytes_from(p, rank);
     p->plan.is_large = total >= (size_t)p->tuning->large_allgather_bytes;
-    make_levels(p);
+    make_levels(p, total);
     if (p->plan.is_large) plan_large_allgather(p);
     else plan_small_allgather(p, total);
 }

@@ -36,11 +36,12 @@ static void add_levels(struct planner *p, const int *wanted, long fan) {
     }
 }
 
-void make_levels(struct planner *p) {
+void make_levels(struct planner *p, size_t bytes) {
     int *alone = temporary(p, p->ranks, sizeof *alone), *all = temporary(p, p->ranks, sizeof *all);
     EACH(rank) alone[rank] = rank;
     p->levels[0].group = alone;
-    add_levels(p, p->node, p->plan.is_large ? p->tuning->large_node_fan : p->tuning->node_fan);
+    long small_fan = bytes < (size_t)p->tuning->medium_bytes ? p->tuning->node_fan : p->tuning->medium_node_fan;
+    add_levels(p, p->node, p->plan.is_large ? p->tuning->large_node_fan : small_fan);
     add_levels(p, p->site, p->plan.is_large ? p->ranks : p->tuning->site_fan);
     add_levels(p, all, p->ranks);
 }
@@ -196,7 +197,7 @@ void come_down(struct planner *p) {
 
 void plan_broadcast(struct planner *p) {
     p->plan.is_large = p->call->count >= 2 * p->tuning->slice_bytes;
-    make_levels(p);
+    make_levels(p, p->call->count);
     choose_owners(p);
     for (int level = 1; level <= p->top; level++) spread(p, level, true);
     come_down(p);

@@ -48,7 +48,8 @@ void copy(struct planner *p, struct spot from, struct spot to, size_t bytes);
 void wait_for_all(struct planner *p);
 
 /* levels.c */
-void make_levels(struct planner *p);
+/* `bytes` is the size of the output. */
+void make_levels(struct planner *p, size_t bytes);
 void choose_owners(struct planner *p);
 /* Writes the ranks of `rank`'s group in order, and returns how many there are. */
 int members_of(const struct planner *p, const int *group, int rank, int *members);

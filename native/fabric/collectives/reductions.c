@@ -157,7 +157,7 @@ static struct pieces fold_up(struct planner *p, int level, struct pieces held) {
 void plan_reduction(struct planner *p) {
     size_t bytes = bytes_of(p, p->call->count);
     p->plan.is_large = bytes >= 2 * (size_t)p->tuning->slice_bytes;
-    make_levels(p);
+    make_levels(p, bytes);
     choose_owners(p);
     if (p->call->collective == REDUCE && p->me != p->call->root) p->output = scratch(p, bytes);
     struct pieces held = {&(struct piece){.row = {INPUT}, .mode_at = OWN_MODE_AT}, 1};

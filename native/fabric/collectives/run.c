@@ -86,7 +86,7 @@ static bool all_have_ended(struct run *run) {
     bool all = true;
     run->awaited = NO_PEER;
     for (int at = run->first_awaited; at < run->next_step; at++)
-        if (steps[at].verb == RECEIVE && run->receipts[at].state == NOT_POSTED) parcel_prefetch(peers[steps[at].rank]);
+        if (steps[at].verb == RECEIVE && run->receipts[at].state == NOT_POSTED) parcel_prefetch(peers[steps[at].rank], steps[at].bytes);
     for (int at = run->first_awaited; at < run->next_step; at++) {
         struct receipt *receipt = &run->receipts[at];
         if (steps[at].verb == RECEIVE && receipt->state < ENDED_UNSEEN) {

@@ -16,6 +16,8 @@
 /* Of a frame, and of the op that it belongs to. A job of level 0 knows only those up to STAMP. */
 enum kind { EAGER, UNTAGGED, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP, WRITE, READ, /* never sent: */ REGION, WHOLE };
 enum { OVERHEAD_BYTES = 256 }; /* charged for each message, so that empty ones are bounded too */
+enum { LENT_TICKET_BITS = 17 };
+#define NOTHING_TO_SEND UINT64_MAX /* as the `data` of a TAKE */
 #define IS_PARCEL (1ULL << 62) /* among an op's flags */
 #define MAX_MESSAGE_BYTES (1UL << 47) /* a whole address space */
 
@@ -25,7 +27,8 @@ struct frame {
     uint64_t tag, data, size, ticket;
     uint32_t length; /* of the bytes that follow */
     uint16_t kind;
-    uint8_t has_data, is_parcel;
+    uint8_t has_data;
+    uint8_t is_parcel : 1, is_lent : 1; /* the ticket of a lent OFFER has the address above its own bits */
 };
 _Static_assert(sizeof(struct frame) == 40, "checkpoints hold frames");
 
@@ -91,6 +94,8 @@ void messages_relieve(void);
 void whole_parcel_arrives(int peer, uint64_t tag, uint64_t note, const void *bytes, size_t size);
 
 /* parcels.c */
+/* Copies a lent parcel into its buffer. False if its sender must send it. */
+bool parcel_borrow(struct op *offer);
 void parcel_ends(struct op *op);
 
 /* accesses.c */

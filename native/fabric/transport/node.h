@@ -54,6 +54,7 @@ struct mailbox {
     OWN_LINE uint64_t phase;
     uint64_t exchanges, waited_ns;
     uint64_t plane; /* the one that reads TO_ROUTER */
+    int64_t pid;    /* the kernel's, in a job of level 1 or more. It lies in what was padding */
     struct ring {
         OWN_LINE _Atomic uint64_t reserved;
         OWN_LINE _Atomic uint64_t consumed;

@@ -2,14 +2,20 @@
  *
  * A small parcel takes that ring if there is room, and needs no op, no credit and no locked instruction. Any other is a
  * message in the pair's stream. Its tag is unique, so it does not matter which of two arrives first. At a cut the proxy
- * saves what is in these rings with the streams' bytes. Mirrored in pilot/fabric/parcel_rings.py. */
+ * saves what is in these rings with the streams' bytes.
+ *
+ * A large parcel within a node is lent: its OFFER has its address, and the receiver copies it from there in one go. Where
+ * the kernel refuses that, it is asked for as usual. Mirrored in pilot/fabric/parcel_rings.py. */
 #include "messages.h"
+#include <errno.h>
+#include <sys/prctl.h>
 
-enum { PARCEL_RING_BYTES = 4096, COUNTER_BYTES = 128, FILLER = UINT32_MAX /* the peer of a record that only ends a lap */ };
+enum { PARCEL_RING_BYTES = 4096, COUNTER_BYTES = 128, LINE_BYTES = 64, FILLER = UINT32_MAX /* the peer of a record that only ends a lap */ };
 
 /* The file has the rings, by receiver and then by sender, and after them a counter of consumed bytes for each. */
 static char *parcel_file;
 static size_t parcel_file_bytes;
+static bool may_borrow;
 
 struct parcel_header { uint64_t tag, note; };
 _Static_assert(sizeof(struct record) + sizeof(struct parcel_header) + SMALL_PARCEL_BYTES <= PARCEL_RING_BYTES / 2, "one always fits");
@@ -21,6 +27,11 @@ void parcels_reset(void) {
     }
     bool is_rank = self_id < FIRST_SPAWNED_ID && shim_level() >= 1;
     parcel_file = is_rank ? map_run_file(run_path("fabric.parcels", -1, -1), &parcel_file_bytes) : NULL;
+    if (is_rank) {
+        own->pid = SYS(getpid);
+        SYS(prctl, PR_SET_PTRACER, PR_SET_PTRACER_ANY); /* as MPI libraries do. Other accounts gain nothing */
+    }
+    may_borrow = true;
     if (!parcel_file) return;
     size_t pairs = (size_t)ranks_on_node * ranks_on_node;
     if (parcel_file_bytes != pairs * (PARCEL_RING_BYTES + COUNTER_BYTES)) die("the file fabric.parcels is damaged");
@@ -76,6 +87,7 @@ void parcel_send(const struct parcel *parcel, uint64_t note) {
     }
     struct op op = op_for(parcel, FI_SEND);
     op.data = note;
+    if (route->mailbox && parcel->size >= (size_t)placement_of(newest_generation())->tuning.lent_bytes) op.lent_at = op.buffer;
     message_send(&op);
 }
 
@@ -115,7 +127,15 @@ bool parcels_read_all(void) {
     return any;
 }
 
-void parcel_prefetch(int peer) { __builtin_prefetch(parcel_record(&routes[peer].parcels_in)); }
+void parcel_prefetch(int peer, size_t size) {
+    const struct parcel_ring *ring = &routes[peer].parcels_in;
+    if (!ring->bytes) return;
+    const struct record *record = parcel_record(ring);
+    size_t span = record_span(sizeof(struct parcel_header) + size);
+    __builtin_prefetch(record);
+    if (span == LINE_BYTES || record->stamp != (ring->position ^ node->salt)) return; /* or its writer would lose the lines */
+    for (size_t at = LINE_BYTES; at < span; at += LINE_BYTES) __builtin_prefetch((char *)record + at);
+}
 
 void parcel_receive(const struct parcel *parcel) {
     struct op op = op_for(parcel, FI_RECV);
@@ -128,6 +148,15 @@ void parcel_look(const struct parcel *parcel) {
     if (parcel->receipt->state != NOT_POSTED) return;
     for (struct op *message = peers[parcel->peer].unexpected_parcels.head; message; message = message->next)
         if (message->tag == parcel->tag) return parcel_receive(parcel);
+}
+
+bool parcel_borrow(struct op *offer) {
+    struct mailbox *lender = routes[offer->peer].mailbox; /* null if a move has come between */
+    if (!offer->lent_at || !lender || !lender->pid || !may_borrow) return false;
+    size_t size = MIN(offer->size, offer->room);
+    long length = SYS(process_vm_readv, lender->pid, &((struct iovec){offer->buffer, size}), 1, &((struct iovec){offer->lent_at, size}), 1, 0);
+    if (length == -EPERM || length == -ENOSYS) may_borrow = false;
+    return length == (long)size;
 }
 
 void parcel_ends(struct op *op) {

@@ -34,7 +34,8 @@ static void count_offer(const struct op *message, int change) {
 
 static void ask_for(struct op *message) {
     count_offer(message, -1);
-    uint64_t ticket = message->size ? ticket_for(message) : UINT64_MAX;
+    if (parcel_borrow(message)) message->moved = message->size;
+    uint64_t ticket = message->moved < message->size ? ticket_for(message) : NOTHING_TO_SEND;
     send_later(op_copy(&(struct op){.kind = TAKE, .peer = message->peer, .ticket = message->ticket, .data = ticket}));
     message->kind = DATA;
 }
@@ -134,9 +135,13 @@ static struct op *message_begins(int index, const struct frame *frame) {
     uint64_t flags = (frame->has_data ? FI_REMOTE_CQ_DATA : 0) | (frame->is_parcel ? IS_PARCEL : 0) | (frame->kind == UNTAGGED ? 0 : FI_TAGGED);
     struct op *message = op_copy(&(struct op){.flags = flags, .tag = frame->tag, .data = frame->data, .size = frame->size,
                                               .ticket = frame->ticket, .peer = index, .kind = frame->kind});
+    if (frame->is_lent) {
+        message->lent_at = (char *)(frame->ticket >> LENT_TICKET_BITS);
+        message->ticket %= 1 << LENT_TICKET_BITS;
+    }
     peers[index].unmatched++;
     count_offer(message, 1);
-    bool widened = frame->kind == OFFER && widen_window(index, frame->size);
+    bool widened = frame->kind == OFFER && !frame->is_lent && widen_window(index, frame->size);
     struct queue *receives = posted_like(message);
     for (struct op **at = &receives->head; *at; at = &(*at)->next) {
         if (!matches(*at, message)) continue;
@@ -199,7 +204,7 @@ static void frame_begins(int index) {
         ticket_end(frame->ticket);
         op->kind = DATA;
         op->ticket = frame->data;
-        if (op->size) send_later(op);
+        if (op->size && frame->data != NOTHING_TO_SEND) send_later(op);
         else op_complete(op);
         break;
     case DATA:

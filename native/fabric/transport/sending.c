@@ -59,11 +59,13 @@ static bool start_frame(int index) {
                           .is_parcel = !!(op->flags & IS_PARCEL)};
     switch (op->kind) {
     case EAGER:
-        if (spend(&peer->credit, op->size)) {
+        if (!op->lent_at && spend(&peer->credit, op->size)) {
             frame.length = op->size;
         } else if (op->flags & FI_COMPLETION) {
             op->kind = OFFER;
             frame.ticket = ticket_for(op);
+            frame.is_lent = op->lent_at && (uintptr_t)op->lent_at < MAX_MESSAGE_BYTES && frame.ticket < 1 << LENT_TICKET_BITS;
+            if (frame.is_lent) frame.ticket |= (uintptr_t)op->lent_at << LENT_TICKET_BITS;
         } else { /* the MPI library's acknowledgements, whose receives are posted */
             peer->credit -= op->size + OVERHEAD_BYTES;
             frame.length = op->size;

@@ -18,6 +18,7 @@ struct op {
     bool owns_buffer, matched;
     size_t moved;
     uint64_t ticket; /* the op at the other end */
+    char *lent_at;   /* where its sender keeps the bytes, if they may be read from there */
     struct op *next;
 };
 
@@ -79,7 +80,7 @@ void parcel_send(const struct parcel *parcel, uint64_t note);
 void parcel_receive(const struct parcel *parcel);
 void parcel_look(const struct parcel *parcel);
 /* Call it for all awaited peers before looking for any, so that the cache misses overlap. */
-void parcel_prefetch(int peer);
+void parcel_prefetch(int peer, size_t size);
 
 /* waiting.c */
 /* One round of reading and writing. If rounds keep finding nothing, it yields the core or sleeps. */

@@ -115,10 +115,11 @@ static void deliver(int carrier, const char *bytes, size_t length) {
 
 /* False if no such frame can come now. */
 static bool repair(struct frame *frame) {
-    frame->is_parcel = false; /* `post` makes no receives for those */
+    frame->is_parcel = frame->is_lent = false; /* `post` makes no receives for those */
     frame->kind %= READ + 1, frame->size &= MAX_BODY;
     size_t length = frame->length & MAX_BODY;
     frame->length = frame->kind <= UNTAGGED ? frame->size : 0;
+    if (frame->kind == TAKE) frame->data &= UINT32_MAX;
     if (frame->kind == CREDIT) frame->tag &= UINT32_MAX, frame->data &= UINT32_MAX, frame->size = !!peers[1].unconfirmed_writes.head;
     if (frame->kind == WRITE || frame->kind == READ) {
         frame->size = frame->size ?: 1, frame->data = 0, frame->tag = REGION_AT + frame->tag % (REGION_BYTES - frame->size + 1);

@@ -15,24 +15,18 @@ import termios
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
-from towline.net.link import Link
+from towline.pilot.fabric.pair_dialler import Pair, PairDialler
 from towline.pilot.fabric.placement import EARLY_RECORDS
 from towline.pilot.parts import CannotCut, NodeContext
 from towline.pilot.router.node_file import Mailbox, pack_record
 
-_PURPOSE = "fabric-pair"
-_PAIR = struct.Struct("<II")
-_YES = b"\1"
 _MAX_SOCKETS_PER_RANK = 24  # transport/carriers.h has room for 32
-# A socket costs a handshake, and time in each of the rank's polls. A rank's first few are given early, and the rest
+# A socket costs a descriptor, and time in each of the rank's polls. A rank's first few are given early, and the rest
 # are kept for the pairs that prove busy.
 _EARLY_SOCKETS_PER_RANK, _BUSY_RECORDS = 12, 64
 _FIRST_LOOK_S, _LAST_LOOK_S = 0.01, 0.25
 _DRAIN_EVERY_S = 0.001
-_HELLO_LIMIT_S = 10.0
 _READ_BYTES = 1 << 20
-
-Pair = tuple[int, int]  # this node's rank, and the other
 
 
 class DirectSockets:
@@ -53,7 +47,7 @@ class DirectSockets:
         self._courier = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._run_dir_fd = os.open(context.run_dir, os.O_PATH)
         self._watching = asyncio.create_task(self._watch())
-        context.peers.listen(_PURPOSE, self._accept)
+        self._dialler = PairDialler(context, near, self._claim_for, self._adopt)
 
     def look_now(self) -> None:
         """A rank has begun to talk to another at this site."""
@@ -90,27 +84,14 @@ class DirectSockets:
 
     async def _dial(self, pair: Pair) -> None:
         """On any failure the pair simply stays with the routers."""
-        loop = asyncio.get_running_loop()
-        with contextlib.suppress(OSError), contextlib.ExitStack() as unless_agreed:
-            link = await self._context.peers.dial(self._node_of[pair[1]], _PURPOSE)
-            unless_agreed.callback(link.close)
-            await loop.sock_sendall(link.sock, _PAIR.pack(*pair))
-            if await loop.sock_recv(link.sock, 1) == _YES:
-                unless_agreed.pop_all()
-                return self._adopt(pair, link.sock)
-        self._counts[pair[0]] -= 1
+        try:
+            self._adopt(pair, await self._dialler.dial(self._node_of[pair[1]], pair))
+        except OSError:
+            self._counts[pair[0]] -= 1
 
-    async def _accept(self, node: int, link: Link) -> None:
-        loop = asyncio.get_running_loop()
-        with contextlib.suppress(OSError, struct.error), contextlib.ExitStack() as unless_agreed:
-            unless_agreed.callback(link.close)
-            async with asyncio.timeout(_HELLO_LIMIT_S):
-                peer, rank = _PAIR.unpack(await loop.sock_recv(link.sock, _PAIR.size))
-            fits = node in self._near and rank in self._mailboxes and node in self._node_of[peer : peer + 1]
-            if fits and self._claim((rank, peer)):
-                link.sock.send(_YES)
-                unless_agreed.pop_all()
-                self._adopt((rank, peer), link.sock)
+    def _claim_for(self, caller: int, pair: Pair) -> bool:
+        rank, peer = pair
+        return rank in self._mailboxes and caller in self._node_of[peer : peer + 1] and self._claim(pair)
 
     def _adopt(self, pair: Pair, sock: socket.socket) -> None:
         self._sockets[pair] = sock
@@ -177,7 +158,7 @@ class DirectSockets:
         for task in (self._watching, *self._dials):
             task.cancel()
         await asyncio.gather(self._watching, *self._dials, return_exceptions=True)
-        self._near = set()  # refuses dials that are still on their way
+        await self._dialler.close()
         for sock in (self._courier, *self._sockets.values()):
             sock.close()
         os.close(self._run_dir_fd)

@@ -8,7 +8,7 @@ import shutil
 import socket
 from collections.abc import Sequence
 
-from towline.net.sockets import short_path
+from towline.net.sockets import UNIX, short_path, split_address
 from towline.pilot.fabric import environment, in_flight, parcel_rings, placement
 from towline.pilot.fabric.direct import DirectSockets
 from towline.pilot.fabric.routing import Routing
@@ -165,8 +165,8 @@ class Fabric:
 
     def _hosts_by_rank(self) -> list[str]:
         addresses = [node.endpoint.address for node in self._context.launch.nodes]
-        hosts = ["localhost" if each.startswith("unix:") else each.rpartition(":")[0].strip("[]") for each in addresses]
-        return [hosts[node] or "localhost" for node in self._node_of]
+        hosts = ["localhost" if each.startswith(UNIX) else split_address(each)[0] for each in addresses]
+        return [hosts[node] for node in self._node_of]
 
     def _no_room(self) -> str:
         return (

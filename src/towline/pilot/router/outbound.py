@@ -40,8 +40,12 @@ class Outbound(Loop[control.ToOutbound]):
 
     def run(self) -> None:
         tick_at_s = 0.0
+        events: list[tuple[int, int]] = []
         while True:
-            self._collect()
+            self._collect()  # before the events, since a rank waits for this and for none of those
+            self._handle(events)
+            if self._settling is not None:
+                self._collect()  # the ranks may have written between the last look and their parking
             if self._busy and (now_s := monotonic()) >= tick_at_s:
                 tick_at_s = now_s + _TICK_S
                 self._tick(now_s)
@@ -54,7 +58,6 @@ class Outbound(Loop[control.ToOutbound]):
             has_work = any(ring.has_records for _, ring in self._rings())
             events = self._wait(0 if has_work else _TICK_S if self._busy else -1)
             self._file.set_router_sleeps(self._plane, False)
-            self._handle(events)
 
     def _rings(self) -> list[tuple[int, Ring]]:
         if self._file.refresh() or not self._known_rings:
