@@ -1,9 +1,15 @@
-TARGETS += $(OUT)/libtowline-fabric.so $(OUT)/abi/libmpich.so.12
+TARGETS += $(OUT)/libtowline-fabric.so $(OUT)/libtowline-openmpi.so $(OUT)/abi/libmpich.so.12 $(OUT)/abi/libtowline-intel.so
 FABRIC_SOURCES := $(filter-out fabric/abi/%,$(wildcard fabric/*.[ch] fabric/*/*.[ch]))
 
-$(OUT)/libtowline-fabric.so: $(FABRIC_SOURCES) files/stamp.h $(OUT)/libtowline-image.so
+$(OUT)/libtowline-fabric.so: $(filter-out fabric/openmpi/%,$(FABRIC_SOURCES))
+$(OUT)/libtowline-openmpi.so: $(filter-out fabric/mpich/% fabric/collectives/%,$(FABRIC_SOURCES))
+$(OUT)/libtowline-fabric.so $(OUT)/libtowline-openmpi.so: files/stamp.h $(OUT)/libtowline-image.so
 	$(CC) $(CFLAGS) $(SHARED) -flto=auto -fvisibility=hidden -ftls-model=initial-exec -o $@ $(filter %.c,$^) \
 		-L$(OUT) -ltowline-image -Wl,-rpath,'$$ORIGIN' -ldl -lpthread
+
+$(OUT)/abi/libtowline-intel.so: fabric/abi/intel.c
+	mkdir -p $(@D)
+	$(CC) $(CFLAGS) $(SHARED) -o $@ $< -ldl
 
 # It must name libmpi.so.12 as a dependency, which is not installed at build time: an empty library stands in.
 # Having a RUNPATH keeps a program's RPATH from supplying another libmpi.so.12.

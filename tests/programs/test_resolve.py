@@ -81,7 +81,7 @@ def test_the_libraries_of_a_binary_that_a_script_starts_travel(inputs):
 def test_what_cannot_run_is_refused_with_the_remedy(inputs):
     compile_c(inputs, "static", "int main(void) { return 0; }", "-static")
     compile_c(inputs, "libmpi.so.40", "int helper(void) { return 0; }", "-shared", "-Wl,-soname,libmpi.so.40")
-    compile_c(inputs, "openmpi", MAIN, "libmpi.so.40")
+    compile_c(inputs, "openmpi", MAIN, "libmpi.so.40", f"-Wl,-rpath,{inputs}")
     script(inputs / "windows.sh", b"#!/bin/sh\r\n./model\r\n")
     script(inputs / "nested.sh", b"#!/bin/sh\n\n  mpiexec -n 4 ./model\n")
     script(inputs / "cut-short", (inputs / "model").read_bytes()[:100])
@@ -92,7 +92,7 @@ def test_what_cannot_run_is_refused_with_the_remedy(inputs):
     causes = {
         "./absent": "was not found in",
         "./static": "statically linked.*drop -static",
-        "./openmpi": "Open MPI.*mpicc.mpich",
+        "./openmpi": "without libfabric.*--open-mpi",
         "./windows.sh": "Windows line endings",
         "./nested.sh": "line 3, calls mpiexec",
         "./modules.sh": "calls `module load`.*before you submit",

@@ -7,10 +7,7 @@ import sys
 import pytest
 
 from tests.programs.test_resolve import brought, compile_c, member, script
-from towline.client import Refusal
 from towline.programs import glibc
-
-OPEN_MPI = ("int helper(void) { return 0; }", "-shared", "-Wl,-soname,libmpi.so.40")
 
 
 def test_named_commands_travel_but_not_those_that_belong_to_a_site(tmp_path):
@@ -28,18 +25,6 @@ def test_only_the_modules_of_a_directory_on_pythonpath_travel(tmp_path, monkeypa
     monkeypatch.setenv("PYTHONPATH", f"{tmp_path / 'home'}:{tmp_path / 'in'}")
     bundle = member(tmp_path / "in", sys.executable, "model.py", software="mine").bundle
     assert {os.path.basename(name) for name in bundle if str(tmp_path) in name} == {"tides.py", "waves"}
-
-
-def test_an_mpi4py_for_open_mpi_is_refused(tmp_path, monkeypatch):
-    (tmp_path / "in").mkdir()
-    (tmp_path / "mpi4py").mkdir()
-    (tmp_path / "mpi4py" / "__init__.py").touch()
-    compile_c(tmp_path, "libmpi.so.40", *OPEN_MPI)
-    compile_c(tmp_path, "mpi4py/MPI.cpython.so", "int unused;", "-shared", "libmpi.so.40")
-    (tmp_path / "in" / "model.py").write_text("from mpi4py import MPI\n")
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
-    with pytest.raises(Refusal, match="Open MPI"):
-        member(tmp_path / "in", sys.executable, "model.py", software="mine")
 
 
 def test_a_locale_that_is_taken_from_the_archive_sorts_as_before(tmp_path):

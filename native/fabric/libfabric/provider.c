@@ -95,20 +95,16 @@ static int open_domain(struct fid_fabric *fabric, struct fi_info *info, struct f
 
 static struct fid_fabric fabric = {FID(FABRIC, succeed), OPS(fi_ops_fabric, .domain = open_domain)};
 
-EXPORT int fi_fabric(struct fi_fabric_attr *attributes, struct fid_fabric **out, void *context) {
-    *out = &fabric;
-    return 0;
-}
+struct fid_fabric *provider_fabric(void) { return &fabric; }
 
 /* Padded with zeros, because the MPI library was built with newer headers and so with longer structs. */
 #define PADDED(type, ...) memcpy(calloc(1, 1024), &(struct type){__VA_ARGS__}, sizeof(struct type))
 
-EXPORT int fi_getinfo(uint32_t version, const char *host, const char *service, uint64_t flags, const struct fi_info *hints,
-                      struct fi_info **out) {
+int describe_provider(uint32_t version, uint64_t wanted, struct fi_info **out) {
     uint64_t caps = FI_MSG | FI_TAGGED | FI_SEND | FI_RECV | FI_MULTI_RECV | FI_DIRECTED_RECV | FI_LOCAL_COMM | FI_REMOTE_COMM;
     bool has_rma = shim_level() >= 1;
     if (has_rma) caps |= FI_RMA | FI_READ | FI_WRITE | FI_REMOTE_READ | FI_REMOTE_WRITE;
-    if (hints && hints->caps & ~caps) return -FI_ENODATA;
+    if (wanted & ~caps) return -FI_ENODATA;
     *out = PADDED(fi_info, .caps = caps, .mode = FI_CONTEXT,
         .tx_attr = PADDED(fi_tx_attr, .caps = caps, .msg_order = FI_ORDER_SAS, .inject_size = INJECT_BYTES,
             .size = QUEUE_ENTRIES, .iov_limit = 1, .rma_iov_limit = has_rma),
@@ -121,4 +117,16 @@ EXPORT int fi_getinfo(uint32_t version, const char *host, const char *service, u
             .ep_cnt = 1, .tx_ctx_cnt = 1, .rx_ctx_cnt = 1, .max_ep_tx_ctx = 1, .max_ep_rx_ctx = 1),
         .fabric_attr = PADDED(fi_fabric_attr, .name = strdup("towline"), .prov_name = strdup("towline"), .api_version = version));
     return 0;
+}
+
+/* openmpi/provider.c has its own of these two. */
+
+EXPORT __attribute__((weak)) int fi_fabric(struct fi_fabric_attr *attributes, struct fid_fabric **out, void *context) {
+    *out = provider_fabric();
+    return 0;
+}
+
+EXPORT __attribute__((weak)) int fi_getinfo(uint32_t version, const char *host, const char *service, uint64_t flags,
+                                            const struct fi_info *hints, struct fi_info **out) {
+    return describe_provider(version, hints ? hints->caps : 0, out);
 }

@@ -64,6 +64,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     max_time: str | None = None
     env: dict[str, str | int | float] = {}
     software: Literal["mine", "site"] | None = None
+    open_mpi: str | None = None
     bring: list[str] = []
     checkpoint: Literal["process", "files"] = "process"
     checkpoint_every: str | None = None
@@ -169,5 +170,6 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         job.name = job.name or path.stem
         job.input = os.path.join(path.parent, os.path.expanduser(job.input))
         job.parameters = job.parameters and os.path.join(path.parent, os.path.expanduser(job.parameters))
+        job.open_mpi = job.open_mpi and os.path.join(path.parent, os.path.expanduser(job.open_mpi))
         job.bring = [os.path.join(path.parent, os.path.expanduser(each)) for each in job.bring]
         return job

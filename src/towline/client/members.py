@@ -46,7 +46,11 @@ def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
     sites_add_commands = any(isinstance(each, ScriptSettings) and each.setup for each in providers)
     is_judged_here = job.software != "site" and not sites_add_commands
     elsewhere = job.software == "mine" or bool(deployment and not deployment.is_one_machine)
-    scope = Scope(own_system=elsewhere and job.software != "site", elsewhere=elsewhere)
+    if (open_mpi := job.open_mpi and os.path.abspath(job.open_mpi)) and not any(
+        Path(open_mpi).glob("lib*/**/libmpi.so.40")
+    ):
+        raise Refusal(f"{open_mpi} is no installation of Open MPI: it has no lib/libmpi.so.40")
+    scope = Scope(own_system=elsewhere and job.software != "site", elsewhere=elsewhere, open_mpi=open_mpi)
     planned, total_bytes, templates = list[tuple[Member, Contents]](), 0, Templates(job.templates)
     for number, parameters in _rows(job).items():
         try:
@@ -114,7 +118,7 @@ def _member(
             raise Refusal(f"the file {source}, for standard input, does not exist")
         if not stdin:
             bundle.stdin = source
-    resolver.finish()
+    mpi = resolver.finish()
     _check_step("before", before, directory, machine, is_judged_here)
     _check_step("after", after, directory, machine, is_judged_here)
     texts = [before or "", after or "", *(word for program in programs for word in program.argv)]
@@ -126,6 +130,7 @@ def _member(
         programs=programs,
         inputs=_NOT_STORED,
         bundle=_NOT_STORED,
+        mpi=mpi,
         input_path=str(directory),
         name=fill(job.name, values) or os.path.basename(programs[0].argv[0]),
         member=number,

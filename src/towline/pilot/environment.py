@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from towline.pilot.bundles import read_software
+from towline.pilot.fabric.other_mpis import adapted
 from towline.pilot.parts import RankSetup
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.settings import SETTINGS_FILE, ProcessSettings, decode_settings
@@ -41,6 +42,7 @@ def build_environment(
     spec: JobSpec, cwd: Path, bundle: Path | None, setups: Sequence[RankSetup], inherited: Mapping[str, str]
 ) -> dict[str, str]:
     software, settings = read_software(bundle), read_settings(bundle)
+    setups = [adapted(setup, spec.mpi) for setup in setups]
     own_system = bool(software and software.loaders)
     names = _INHERITED if own_system else _INHERITED + _FOR_SITE_SOFTWARE
     env = {"PATH": os.defpath} | {name: inherited[name] for name in names if name in inherited}

@@ -10,17 +10,20 @@ from blake3 import blake3
 
 from towline.host.elf import Loaded
 from towline.programs import glibc, mentions
-from towline.programs.elf import Binary, library_path
+from towline.programs.elf import OPEN_MPI, OPEN_MPI_LIBRARY, Binary, find_library, follow_needs, library_path
 from towline.programs.environment import Shell
-from towline.programs.installation import Installations
+from towline.programs.installation import NO_BINARY, Installations
+from towline.programs.mpi import Evidence, MpiChoice, open_mpi_parts
 from towline.programs.parts import Part, is_within
 from towline.programs.survey import survey
+from towline.programs.tools import preloaded
 from towline.protocol.base import Refusal
-from towline.protocol.jobs import WRITABLE_VARIABLE
+from towline.protocol.jobs import WRITABLE_VARIABLE, Mpi
 from towline.protocol.settings import SETTINGS_FILE
 from towline.protocol.software import (
     BUNDLE_PATH,
     COPIES,
+    OPEN_MPI_COMPONENTS,
     SOFTWARE_FILE,
     SOFTWARE_VERSION,
     SURVEY_FILE,
@@ -36,6 +39,7 @@ class Scope:
     """How much a job brings."""
 
     own_system: bool  # the C library, commands and Python that it would use on this machine
+    open_mpi: str | None  # an installation to use in the place of the programs' own
     elsewhere: bool  # it may run where this machine's files are not, so it brings plug-ins and data too
 
 
@@ -56,7 +60,8 @@ class Bundle:
         """`directory` is the input directory, and `env` what the job sets itself."""
         self.scope, self._installations, self._directory = scope, installations, directory
         self._env = ChainMap(dict(env), os.environ)
-        self.library_path = library_path(directory, env)
+        self.library_path = library_path(directory, env, scope.open_mpi)
+        self.mpi = MpiChoice()
         named = filter(None, env.get(WRITABLE_VARIABLE, "").split(":"))
         self._left_to_sites = list(map(os.path.realpath, named))
         self._parts: set[Part] = set()
@@ -101,8 +106,12 @@ class Bundle:
         else:
             raise Refusal(f"{path} holds too many files to bring: name the directories in it that the job needs")
 
-    def add_binary(self, binary: Binary, *, is_program: bool) -> None:
-        """What it runs on. It `is_program` if the job is seen to run it, and not only to name it."""
+    def add_binary(self, binary: Binary, evidence: Evidence) -> None:
+        """What it runs on."""
+        self.mpi.note(binary, evidence)
+        is_program = evidence is Evidence.RUN or (evidence is Evidence.NAMED and binary.uses_mpi)
+        if evidence is Evidence.AMONG_INPUTS and not self.scope.elsewhere:
+            return
         self.add_needs(binary.libraries)
         if self.scope.own_system and binary.libc and (loader := binary.own.linkage.loader):
             self._loaders.setdefault(loader, binary.libc)
@@ -110,6 +119,35 @@ class Bundle:
             self._add_installation(binary.own, is_program=is_program)
             for library in binary.libraries.values() if is_program else ():
                 self._add_installation(library, is_program=False)
+
+    def add_mpi(self) -> Mpi:
+        """Once all binaries have been added."""
+        if named := self.scope.open_mpi and find_library(OPEN_MPI_LIBRARY, NO_BINARY, self.library_path):
+            binary = follow_needs(named, self.library_path)
+            binary.libraries[OPEN_MPI_LIBRARY] = named
+            self.mpi.note(binary, Evidence.RUN)
+        if not (use := self.mpi.decide()):
+            return "mpich"
+        if use.mpi.startswith("openmpi"):
+            try:
+                self._add_all(open_mpi_parts(use.binary))
+            except Refusal:
+                if use.evidence >= Evidence.NAMED:
+                    raise
+                return "mpich"  # the job may never use it
+            self.add_needs(use.binary.libraries)
+        return use.mpi
+
+    def add_preloads(self) -> list[str]:
+        """Returns the paths of the libraries in LD_PRELOAD."""
+        found = []
+        for name in preloaded(self._env.get("LD_PRELOAD", "")):
+            library = find_library(name, NO_BINARY, self.library_path) if "/" not in name else None
+            if os.path.isfile(path := library.path if library else os.path.join(self._directory, name)):
+                self.add_needs({name: library} if library else {})
+                self.add_file(Path(path))
+                found.append(path)
+        return found
 
     def _add_installation(self, binary: Loaded, *, is_program: bool) -> None:
         if (binary.path, is_program) not in self._binaries:
@@ -160,7 +198,8 @@ def files_of(contents: Contents, shell: Shell) -> Files:
         files["stdin"] = contents.stdin
     software = _merge(contents.parts)
     software.libraries = dict(contents.libraries)
-    whole = set(software.whole)
+    software.imposed = sorted(filter(OPEN_MPI.fullmatch, software.libraries))
+    whole = set(software.whole) - {OPEN_MPI_COMPONENTS}
     for source in (source for part in contents.parts for source in part.sources):
         if whole.isdisjoint(map(str, Path(source).parents)):
             files[COPIES + source] = Path(source)

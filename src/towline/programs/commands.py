@@ -6,10 +6,11 @@ import stat
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
-from towline.host.elf import is_elf
+from towline.host.elf import Loaded, is_elf
 from towline.programs.bundle import Bundle
+from towline.programs.elf import follow_needs, linkage
 from towline.programs.machine import Machine
-from towline.programs.python import Python
+from towline.programs.mpi import Evidence
 from towline.protocol.base import Refusal
 
 MAX_SCRIPT_BYTES = 1 << 20
@@ -33,12 +34,14 @@ def read_script(path: Path) -> str:
 
 
 class Commands:
-    """Any word of a script may be a command. One that cannot travel is left to the site, unless it is Python."""
+    """Any word of a script may be a command. One that cannot travel is left to the site, unless it is Python.
+
+    If the job is to use a site's commands, only those that use MPI travel.
+    """
 
     def __init__(self, directory: Path, env: Mapping[str, str], machine: Machine, bundle: Bundle) -> None:
         self._directory, self._env, self._machine, self._bundle = directory, env, machine, bundle
         self._carried: dict[str, str | None] = {}
-        self.pythons: list[Python] = []
 
     def add_script(self, text: str, *, is_python: bool) -> None:
         """In Python, only the strings on a line that seems to start a process count."""
@@ -74,24 +77,32 @@ class Commands:
         return self._carried.get(word)
 
     def _carry(self, word: str, path: Path) -> str | None:
-        is_input = path.is_relative_to(self._directory) and "/" in word
         if _PYTHON.fullmatch(path.name):
-            self._add_python(path)
-        elif is_input or _OF_THE_SITE.fullmatch(path.name) or not self._add_needs(path):
-            return None
-        return self._bundle.add_file(path)
+            travels = self._add_python(path)
+        else:
+            is_input = path.is_relative_to(self._directory) and "/" in word
+            travels = not is_input and not _OF_THE_SITE.fullmatch(path.name) and self._add_needs(path)
+        return self._bundle.add_file(path) if travels else None
 
-    def _add_python(self, path: Path) -> None:
-        python = self._machine.python(path, self._env)
-        if python not in self.pythons:
-            self.pythons.append(python)
+    def _add_python(self, path: Path) -> bool:
+        bundle = self._bundle
+        try:
+            python = self._machine.python(path, self._env)
+        except Refusal:
+            if bundle.scope.own_system:
+                raise
+            return False
+        if module := python.mpi_module:
+            bundle.mpi.note(follow_needs(Loaded(str(module), linkage(module)), bundle.library_path), Evidence.PYTHON)
+        if bundle.scope.own_system:
             for part in python.parts:
-                self._bundle.add(part)
-            binary = self._machine.binary(python.base_executable, self._bundle.library_path)
-            self._bundle.add_binary(binary, is_program=False)
+                bundle.add(part)
+            bundle.add_binary(self._machine.binary(python.base_executable, bundle.library_path), Evidence.PYTHON)
+        return bundle.scope.own_system
 
     def _add_needs(self, path: Path) -> bool:
-        """False if the command cannot travel."""
+        """False if the command does not travel."""
+        own_system = self._bundle.scope.own_system
         if path.stat().st_mode & (stat.S_ISUID | stat.S_ISGID):
             return False
         if not is_elf(path):
@@ -101,15 +112,16 @@ class Commands:
                 return False
             self.add_interpreter(text)
             self.add_script(text, is_python=False)
-            self._bundle.add_named_in(text)
-            return True
+            if own_system:
+                self._bundle.add_named_in(text)
+            return own_system
         try:
-            self._bundle.add_binary(self._machine.binary(path, self._bundle.library_path), is_program=False)
-        except Refusal as refusal:
-            if refusal.code == "open_mpi":
-                raise
+            binary = self._machine.binary(path, self._bundle.library_path)
+        except Refusal:
             return False
-        return True
+        if own_system or binary.uses_mpi:
+            self._bundle.add_binary(binary, Evidence.NAMED)
+        return own_system or binary.uses_mpi
 
 
 def _quoted(line: str) -> list[str]:

@@ -15,12 +15,13 @@ from pathlib import Path
 import msgspec
 
 from towline.host.elf import ELF_MAGIC
+from towline.programs.tools import preloaded
 from towline.protocol.base import Refusal
 from towline.protocol.settings import SETTINGS_VERSION, ProcessSettings
 
 # These can change a job's results or speed, so its record and --dry-run show them.
 _TUNING = re.compile(
-    r"(OMP|GOMP|KMP|MKL|OPENBLAS|NPY|GFORTRAN|FORT?|HDF5|NETCDF|NWCHEM|MPI4PY)_\w+|OPENSSL_ia32cap|PYTHONHASHSEED|TZ"
+    r"(OMP|GOMP|KMP|MKL|OPENBLAS|NPY|GFORTRAN|FORT?|HDF5|NETCDF|NWCHEM|MPI4PY)_\w+|OPENSSL_ia32cap|LD_PRELOAD|PYTHONHASHSEED|TZ"
 )
 _OF_THIS_MACHINE = re.compile(
     # The shell and the login
@@ -30,9 +31,9 @@ _OF_THIS_MACHINE = re.compile(
     # A queue's allocation, and the node's devices
     r"|(SLURMD?|SBATCH|SRUN|PBS|LSB|LSF|SGE|FLUX|ALPS|PALS)_\w+|\w+_VISIBLE_DEVICES"
     # The launcher, MPI and the network, for which Towline stands in
-    r"|(PMI|PMIX|HYDRA|HYDI|FI|UCX|PSM[23]?|HWLOC|MPIR|MPICH|I_MPI|OMPI|OPAL|PRTE|TOWLINE)_\w+|MPI_LOCAL\w+"
+    r"|(PMI|PMIX|HYDRA|HYDI|FI|UCX|PSM[23]?|HWLOC|MPIR|MPICH|I_MPI|OMPI|PRTE|TOWLINE)_\w+|MPI_LOCAL\w+"
     # The loader and the C library
-    r"|LD_(?!LIBRARY_PATH$)\w+|GLIBC_\w+|LOCPATH|GCONV_PATH"
+    r"|LD_(?!LIBRARY_PATH$|PRELOAD$)\w+|GLIBC_\w+|LOCPATH|GCONV_PATH"
 )
 # These lead to this machine's commands and Python, so they stay behind if the job is to use a site's.
 _PATHS = re.compile(r"(LD_LIBRARY_)?PATH|HOME|USER|LOGNAME|SHELL|PYTHON(PATH|HOME|USERBASE)|VIRTUAL_ENV|_*CONDA_\w+")
@@ -76,6 +77,8 @@ class Shell:
 
     def __init__(self) -> None:
         portable = {name: value for name, value in os.environ.items() if not _OF_THIS_MACHINE.fullmatch(name)}
+        if tools := preloaded(portable.pop("LD_PRELOAD", "")):
+            portable["LD_PRELOAD"] = ":".join(tools)
         self.secrets = frozenset(name for name, value in portable.items() if looks_secret(name, value))
         self.env = {name: value for name, value in portable.items() if name not in self.secrets}
         self.tuning = {name: v for name, v in sorted(self.env.items()) if _TUNING.fullmatch(name) and v.isprintable()}

@@ -7,12 +7,13 @@ left behind from what did not exist (survey.py).
 import functools
 import os
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from towline.host.elf import GLIBC, SYSTEM_LIBRARY_DIRS, X86_64, Linkage, Loaded, read_linkage
+from towline.host.mpich import MPICH_NAMES
 from towline.programs import mentions, parts
-from towline.programs.elf import LIBRARY_NAME, MPICH, OPEN_MPI, find_library, follow_needs
+from towline.programs.elf import LIBRARY_NAME, LibraryPath, find_library, follow_needs
 from towline.programs.environment import Shell
 from towline.programs.mentions import Mentions
 from towline.programs.parts import Part, is_common, is_private, is_within
@@ -31,7 +32,7 @@ _OF_THE_MACHINE = re.compile(
     r"/(var|run|proc|sys|dev|boot)/.*|/(usr/)?s?bin/.*"
     r"|/etc/(passwd|group|g?shadow|host\w*|resolv.*|nss.*|ld\.so.*|[mf]s?tab|machine-id|.*[-_](release|version)|profile.*"
     r"|(ssl|pki|ssh|selinux|security|pam\.d|slurm|munge|krb5.*|libibverbs\.d|ucx|towline)(/.*)?)"
-    r"|/usr/(share|lib)/(locale|ssl|ca-certificates|terminfo|fonts|zoneinfo|debug)(/.*)?|.*/(gconv|libibverbs|krb5|sasl2)(/.*)?"
+    r"|/usr/(share|lib)/(locale|ssl|ca-certificates|terminfo|fonts|zoneinfo|debug)(/.*)?|.*/(openmpi|pmix2?|ucx|libfabric|gconv|libibverbs|krb5|sasl2)(/.*)?"
 )
 _SECRET_FILE = re.compile(r"secret|token|passw|credential|\.(pem|key|p12|keytab)$", re.IGNORECASE)
 
@@ -82,7 +83,7 @@ class Installations:
         part = parts.directory(directory, LIBRARY_DIRECTORY_BYTES, _is_library)
         return part if part and part.libraries else None
 
-    def _needs_of(self, part: Part, library_path: Sequence[str]) -> dict[str, Loaded]:
+    def _needs_of(self, part: Part, library_path: LibraryPath) -> dict[str, Loaded]:
         """What its libraries need, by name. One whose needs are not met would not load here either."""
         needs: dict[str, Loaded] = {}
         for path in part.libraries:
@@ -96,7 +97,7 @@ class Installations:
         return needs
 
     def named_by(
-        self, named: Mentions, user: Loaded | None, directory: Path, library_path: Sequence[str], env: Mapping[str, str]
+        self, named: Mentions, user: Loaded | None, directory: Path, library_path: LibraryPath, env: Mapping[str, str]
     ) -> Iterator[Part]:
         """`user` is the binary that names them, or None for a script. Relative paths start at `directory`."""
         is_systems = bool(user and SYSTEM_PATH.match(user.path) and not user.path.startswith("/usr/local/"))
@@ -109,7 +110,7 @@ class Installations:
                 if part := self._named(mention, start, is_packed=bool(user) and not is_systems):
                     yield part
         for name in () if is_systems else filter(_travels, named.libraries):
-            if found := find_library(name, user or _NO_BINARY, library_path):
+            if found := find_library(name, user or NO_BINARY, library_path):
                 yield self.file(found.path)
 
     def _find_named(self, mention: str, start: Path, *, is_packed: bool) -> Part | None:
@@ -126,7 +127,7 @@ class Installations:
         return self.file(path) if os.path.isfile(real) and os.path.getsize(real) <= DATA_BYTES else None
 
 
-_NO_BINARY = Loaded("/", Linkage(X86_64))
+NO_BINARY = Loaded("/", Linkage(X86_64))
 
 
 def _is_library(path: str) -> bool:
@@ -134,4 +135,4 @@ def _is_library(path: str) -> bool:
 
 
 def _travels(name: str) -> bool:
-    return "/" not in name and not any(kind.fullmatch(name) for kind in (GLIBC, MPICH, OPEN_MPI))
+    return "/" not in name and not any(kind.fullmatch(name) for kind in (GLIBC, MPICH_NAMES))

@@ -4,27 +4,31 @@ import contextlib
 import functools
 import os
 import shutil
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from towline.host.elf import is_elf
-from towline.programs.elf import LIBRARY_NAME, Binary, examine
+from towline.programs.elf import LIBRARY_NAME, Binary, LibraryPath, examine
 from towline.programs.environment import Shell
 from towline.programs.installation import Installations
 from towline.programs.python import Python, examine_python
+from towline.programs.symbols import check_symbols
+from towline.programs.tools import refuse_tools
 from towline.protocol.base import Refusal
+from towline.protocol.jobs import Mpi
 
 
 class Machine:
     def __init__(self) -> None:
-        self._binaries: dict[tuple[Path, tuple[str, ...]], Binary | Refusal] = {}
+        self._binaries: dict[tuple[Path, LibraryPath], Binary | Refusal] = {}
         self._pythons: dict[tuple[Path, str | None], Python] = {}
         self.which = functools.cache(shutil.which)
         self.binaries_in = functools.cache(_binaries_in)
+        self._checked: set[tuple[object, ...]] = set()
         self.shell = Shell()
         self.installations = Installations(self.shell)
 
-    def binary(self, path: Path, library_path: tuple[str, ...]) -> Binary:
+    def binary(self, path: Path, library_path: LibraryPath) -> Binary:
         key = (Path(os.path.realpath(path)), library_path)
         if key not in self._binaries:
             try:
@@ -34,6 +38,15 @@ class Machine:
         if isinstance(found := self._binaries[key], Refusal):
             raise found
         return found
+
+    def check_start(self, binary: Binary, mpi: Mpi, preloads: Sequence[str]) -> None:
+        """Members' copies of one program are taken to be alike."""
+        path = Path(binary.own.path)
+        key = (path.name, path.stat().st_size, binary.own.linkage, mpi, *preloads)
+        if key not in self._checked:
+            refuse_tools(str(path), [*binary.libraries, *preloads])
+            check_symbols(binary, mpi, preloads)
+            self._checked.add(key)
 
     def python(self, path: Path, env: Mapping[str, str]) -> Python:
         key = (path, env.get("PYTHONPATH"))

@@ -1,5 +1,6 @@
 """A Python that travels: its interpreter and all that it can import. The job finds them where they were."""
 
+import functools
 import os
 import subprocess
 from collections.abc import Iterator, Mapping
@@ -9,7 +10,6 @@ from pathlib import Path
 import msgspec
 
 from towline.programs import parts, python_probe
-from towline.programs.elf import OPEN_MPI, linkage
 from towline.programs.installation import STANDARD_DIRECTORIES, Installations
 from towline.programs.parts import Part
 from towline.protocol.base import Refusal
@@ -34,21 +34,38 @@ class _Found(msgspec.Struct):
     editable: list[str]
 
 
-@dataclass(frozen=True)
+@dataclass(eq=False)
 class Python:
-    base_executable: Path
-    parts: list[Part]
-    open_mpi_module: Path | None  # mpi4py's, if it was built for Open MPI alone
+    found: _Found
+    installations: Installations
+
+    @property
+    def base_executable(self) -> Path:
+        return Path(os.path.realpath(self.found.base_executable))
+
+    @functools.cached_property
+    def parts(self) -> list[Part]:
+        found = self.found
+        files = [found.executable, found.base_executable, f"{found.prefix}/pyvenv.cfg"]
+        brought = [*map(self.installations.file, files), *_directories(found, self.installations)]
+        if not all(brought):
+            raise Refusal(
+                f"{found.executable} cannot travel: it has too many files, or some cannot be listed. {_REMEDY}"
+            )
+        return list(filter(None, brought))
+
+    @functools.cached_property
+    def mpi_module(self) -> Path | None:
+        """The one that decides which MPI it uses. mpi4py's wheel has one for each, and then h5py's or PETSc's does."""
+        for package, pattern in (("mpi4py", "MPI.*.so"), ("h5py", "h5p.*.so"), ("petsc4py", "lib/**/PETSc.*.so")):
+            directory = next((path for entry in self.found.path if (path := Path(entry, package)).is_dir()), None)
+            if directory and len(modules := list(directory.glob(pattern))) == 1:
+                return modules[0]
+        return None
 
 
 def examine_python(path: Path, env: Mapping[str, str], installations: Installations) -> Python:
-    found = _probe(path, env)
-    base_executable = Path(os.path.realpath(found.base_executable))
-    files = [found.executable, found.base_executable, f"{found.prefix}/pyvenv.cfg"]
-    brought = [*map(installations.file, files), *_directories(found, installations)]
-    if not all(brought):
-        raise Refusal(f"{path} cannot travel, because it has too many files or some cannot be listed. {_REMEDY}")
-    return Python(base_executable, list(filter(None, brought)), _open_mpi_module(found))
+    return Python(_probe(path, env), installations)
 
 
 def _directories(found: _Found, installations: Installations) -> Iterator[Part | None]:
@@ -81,12 +98,6 @@ def _is_importable(path: str) -> bool:
     name = os.path.basename(path)
     is_package = name.isidentifier() and os.access(path, os.R_OK) and any(Path(path).glob("*.py"))
     return path.endswith(_IMPORTABLE) or (is_package and not parts.is_common(path))
-
-
-def _open_mpi_module(found: _Found) -> Path | None:
-    package = next((Path(entry, "mpi4py") for entry in found.path if os.path.isdir(f"{entry}/mpi4py")), None)
-    modules = sorted(package.glob("MPI.*.so")) if package else []
-    return modules[0] if modules and all(any(map(OPEN_MPI.fullmatch, linkage(m).needed)) for m in modules) else None
 
 
 def _probe(path: Path, env: Mapping[str, str]) -> _Found:

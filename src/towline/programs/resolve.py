@@ -9,12 +9,13 @@ from pathlib import Path
 from towline.host.elf import is_elf
 from towline.programs.bundle import Bundle
 from towline.programs.commands import Commands, read_script, words_in
-from towline.programs.elf import linkage, open_mpi_refusal
+from towline.programs.elf import Binary, linkage
 from towline.programs.machine import Machine
+from towline.programs.mpi import Evidence
 from towline.programs.python import modules_in
 from towline.programs.vendor import suits_any_vendor
 from towline.protocol.base import Refusal
-from towline.protocol.jobs import Program
+from towline.protocol.jobs import Mpi, Program
 
 # These run what their arguments name, and are taken from where they are installed.
 _INTERPRETER = re.compile(r"(python|pypy|perl|ruby|julia|Rscript|bash|dash|sh|zsh|ksh|t?csh|env)[\d.]*")
@@ -27,7 +28,6 @@ _MODULE_LINE = re.compile(
 _SETS_UP_MODULES = re.compile(
     r"\A#!.* (-l|--login)\b|(\.|\bsource) +\S*(profile|modules\.sh|lmod\S*|/init/\w+)\b|\bmodule *\(\)"
 )
-_IMPORT = re.compile(r"^[ \t]*(?:import|from)[ \t]+(.+)", re.MULTILINE)
 
 
 class Resolver:
@@ -35,8 +35,8 @@ class Resolver:
 
     def __init__(self, directory: Path, env: Mapping[str, str], machine: Machine, bundle: Bundle) -> None:
         self._directory, self._env, self._machine, self._bundle = directory.resolve(), env, machine, bundle
-        self._commands = Commands(self._directory, env, machine, bundle) if bundle.scope.own_system else None
-        self._modules: set[str] = set()  # that its scripts and arguments may import
+        self._commands = Commands(self._directory, env, machine, bundle)
+        self._programs: list[Binary] = []
         self.code: set[Path] = set()  # the binaries and scripts that the job is seen to run
         self._libraries: set[Path] = set()
         self._started: set[Path] = set()  # what the ranks run first
@@ -63,7 +63,7 @@ class Resolver:
             return Program(ranks=ranks, argv=list(argv), executable=os.path.relpath(path, self._directory))
         if not uses_mpi and (_INTERPRETER.fullmatch(path.name) or path.parent in _SYSTEM_DIRS):
             executable = str(path) if "/" in argv[0] else argv[0]
-            if name := self._commands and self._commands.add(executable):
+            if name := self._commands.add(executable):
                 return Program(ranks=ranks, argv=list(argv), executable=name, source="bundle")
             return Program(ranks=ranks, argv=list(argv), executable=executable, source="site")
         return Program(ranks=ranks, argv=list(argv), executable=self._bundle.add_file(path), source="bundle")
@@ -72,9 +72,7 @@ class Resolver:
         """Takes in what these arguments or shell commands name."""
         self._refuse_modules("\n".join(texts), "the job's command")
         self._add_mentioned(texts)
-        self._modules |= _first_names(texts)
-        if self._commands:
-            self._commands.add_script("\n".join(["", *texts]), is_python=is_python)
+        self._commands.add_script("\n".join(["", *texts]), is_python=is_python)
 
     def own_builds(self) -> set[Path]:
         """The job's programs, and those of their libraries that the system did not bring."""
@@ -83,20 +81,23 @@ class Resolver:
     def suits_any_vendor(self) -> bool:
         return suits_any_vendor(self._started, self._libraries)
 
-    def finish(self) -> None:
-        for path in self._machine.binaries_in(self._directory) if self._bundle.scope.elsewhere else ():
+    def finish(self) -> Mpi:
+        bundle = self._bundle
+        may_matter = bundle.scope.elsewhere or not any(binary.uses_mpi for binary in self._programs)
+        for path in self._machine.binaries_in(self._directory) if may_matter else ():
             if path in self._started and path.resolve() in self.code:
                 continue
             with contextlib.suppress(Refusal, OSError):  # a script may build its name, or never use it
-                if linkage(path).is_library:
-                    self._bundle.add_file(path)
-                else:
-                    self._bundle.add_binary(self._machine.binary(path, self._bundle.library_path), is_program=False)
-        if self._commands:
+                if not linkage(path).is_library:
+                    bundle.add_binary(self._machine.binary(path, bundle.library_path), Evidence.AMONG_INPUTS)
+                elif bundle.scope.elsewhere:
+                    bundle.add_file(path)
+        if bundle.scope.own_system:
             self._commands.add("/bin/sh")  # for `system`, `popen` and the steps
-            for python in self._commands.pythons:
-                if "mpi4py" in self._modules and python.open_mpi_module:
-                    raise open_mpi_refusal(python.open_mpi_module)
+        mpi, preloads = bundle.add_mpi(), bundle.add_preloads()
+        for binary in self._programs:
+            self._machine.check_start(binary, mpi, preloads)
+        return mpi
 
     def _add_mentioned(self, texts: Sequence[str]) -> None:
         """Takes in the files that these arguments or script lines name, and what those that can run need."""
@@ -147,7 +148,8 @@ class Resolver:
         if travels or binary.uses_mpi:
             self.code.add(path.resolve())
             self._libraries.update(Path(library.path) for library in binary.libraries.values())
-            self._bundle.add_binary(binary, is_program=True)
+            self._programs.append(binary)
+            self._bundle.add_binary(binary, Evidence.RUN)
         return binary.uses_mpi
 
     def _add_script(self, path: Path, *, must_name_interpreter: bool) -> bool:
@@ -170,13 +172,7 @@ class Resolver:
         elif self._bundle.scope.elsewhere and not path.resolve().is_relative_to(self._directory):
             self._bundle.add(modules_in(str(path.resolve().parent), self._machine.installations))
         self._add_mentioned([line for line in text.splitlines() if not line.lstrip().startswith("#")])
-        self._modules |= _first_names(_IMPORT.findall(text))
-        if self._commands:
-            self._commands.add_script(text, is_python=path.suffix == ".py")
-            if os.access(path, os.X_OK):
-                self._commands.add_interpreter(text)
+        self._commands.add_script(text, is_python=path.suffix == ".py")
+        if os.access(path, os.X_OK):
+            self._commands.add_interpreter(text)
         return False
-
-
-def _first_names(texts: Sequence[str]) -> set[str]:
-    return {word.partition(".")[0] for word in words_in(texts)}

@@ -8,6 +8,7 @@ from towline.protocol.base import Digest, Endpoint, JobId, Record
 PROJECT_NAME = re.compile(r"\w[\w .:/@+-]{0,79}")
 
 JobState = Literal["queued", "starting", "running", "paused", "completed", "failed", "cancelled"]
+Mpi = Literal["mpich", "intel", "openmpi4", "openmpi5"]  # "mpich" also stands for its other relatives, and for none
 ENDED: frozenset[JobState] = frozenset({"completed", "failed", "cancelled"})
 WRITABLE_VARIABLE = "TOWLINE_WRITABLE"  # names the directories outside its own that a job may change
 
@@ -48,6 +49,7 @@ class JobSpec(Record):
     inputs: Digest  # a tree: the working directory at the start
     bundle: Digest | None = None  # a tree: the programs and libraries that travel with the job (software.py)
     software_id: str = ""  # stands for the bundle, less what differs between a submission and its repeat
+    mpi: Mpi = "mpich"
     input_path: str = ""  # where the inputs were on the submitter's machine
     name: str = ""
     member: int | None = None

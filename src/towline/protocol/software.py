@@ -21,6 +21,7 @@ SOFTWARE_VERSION = 2
 SOFTWARE_FILE = "software.json"
 SURVEY_FILE = "survey.msgpack"
 COPIES = "root"
+OPEN_MPI_COMPONENTS = "/towline-open-mpi"  # as if the submitter had had such a directory
 NAME_HASH_BYTES = 8
 
 # As every process of a job sees them, on every node.
@@ -48,6 +49,7 @@ class Software(Record):
     left_behind: list[str] = []  # the tree has an empty file in the place of each
     listable: list[str] = []  # directories that came in part, and whose listing need show no more than that
     libraries: dict[str, str] = {}  # where the job's libraries were found, by name
+    imposed: list[str] = []  # the names of those that are used whatever a search would find
 
 
 class Listing(msgspec.Struct, array_like=True):

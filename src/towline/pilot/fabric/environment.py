@@ -1,15 +1,11 @@
 """What makes a program load the wheel's MPICH, and makes that MPICH use the fabric. The same in every incarnation."""
 
-import functools
-import importlib.metadata
 import itertools
 from collections.abc import Sequence
-from pathlib import Path
 
+from towline.host.mpich import library_dirs
 from towline.host.native import NATIVE_DIR
 from towline.pilot.parts import RankSetup
-
-_LIBMPI = "libmpi.so.12"
 
 _SETTINGS = {
     "PMI_FD": "2000000001",  # no real descriptor: native/fabric/mpich/pmi.c answers
@@ -45,16 +41,6 @@ TOPOLOGY = f"""<?xml version="1.0" encoding="UTF-8"?>
 </object>
 </topology>
 """
-
-
-@functools.cache
-def library_dirs() -> tuple[Path, ...]:
-    """Where a program finds libmpich.so.12, libmpi.so.12, and the libraries that came with that."""
-    for file in importlib.metadata.files("mpich") or ():
-        if file.name == _LIBMPI:
-            wheel = Path(file.locate()).parent.resolve()
-            return NATIVE_DIR / "abi", wheel, wheel / "mpich"
-    raise FileNotFoundError(f"the Python package mpich is installed without {_LIBMPI}")
 
 
 def setup_for(counts: Sequence[int], rank: int, parent_port: str | None = None) -> RankSetup:

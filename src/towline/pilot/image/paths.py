@@ -11,8 +11,8 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Protocol
 
+from towline.host.mpich import library_dirs
 from towline.host.native import NATIVE_DIR
-from towline.pilot.fabric.environment import library_dirs
 from towline.pilot.image.layout import RUN_DIR
 from towline.pilot.image.records import CannotRestore, Place
 from towline.pilot.software.view import JobFiles

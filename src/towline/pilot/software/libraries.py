@@ -6,14 +6,16 @@ where that lies: by a search path, and through a directory of links for whatever
 
 import contextlib
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from towline.host.elf import GLIBC, SYSTEM_LIBRARY_DIRS, X86_64, Linkage, Loaded, read_linkage, system_places
+from towline.host.mpich import supplied
 from towline.host.tasks import together
 from towline.pilot.software.left_behind import Was
 from towline.pilot.software.view import Found, View
+from towline.protocol.software import Software
 
 NO_FILE = Loaded("/", Linkage(X86_64))
 
@@ -32,13 +34,19 @@ class Search:
     """For one exec or dlopen."""
 
     view: View
-    known: Mapping[str, str]  # where libraries were found at submission
-    towlines: Sequence[Path]  # directories that come before all others
+    software: Software
+    uses_mpich: bool  # whose libraries then come before all others
     library_path: list[str]
     cwd: str
     own: bool
     libraries: dict[str, Library] = field(default_factory=dict)
+    replaced: set[str] = field(default_factory=set)  # names for which no run path counts
     looked_in_job: bool = False  # so the result may change
+
+    def must_ignore_rpath(self, user: Loaded) -> bool:
+        """A DT_RPATH comes before any search path. It could lead to a site's version, or to one that is replaced."""
+        linkage = user.linkage
+        return linkage.has_fixed_rpath or bool(linkage.rpath and self.replaced.intersection(linkage.needed))
 
     async def add_needs(self, users: Sequence[Loaded]) -> None:
         """Breadth first, as the loader goes."""
@@ -57,10 +65,17 @@ class Search:
         if "/" in name:
             path = os.path.join(self.cwd, name.replace("$ORIGIN", os.path.dirname(user.path)))
             return await self._try(name, (await self.view.find(path, own=self.own)).shown, user)
-        if GLIBC.fullmatch(name) or any((directory / name).exists() for directory in self.towlines):
+        if GLIBC.fullmatch(name):
             return None
+        if self.uses_mpich and (ours := supplied(name)):
+            self.replaced.add(name)
+            found = Found("site", str(ours), str(ours))
+            return None if ours.name == name else Library(name, NO_FILE, found, str(ours))  # under Cray's name
+        if name in self.software.imposed:
+            self.replaced.add(name)
+            return await self._try(name, self.software.libraries[name], user)
         searched = [os.path.join(self.cwd, directory, name) for directory in user.search_path(self.library_path)]
-        known = [self.known[name]] if name in self.known else []
+        known = [self.software.libraries[name]] if name in self.software.libraries else []
         system = [f"{directory}/{name}" for directory in SYSTEM_LIBRARY_DIRS]
         at_site, missed = [], []
         for path in (*searched, *known, *system):

@@ -72,7 +72,9 @@ class JobSoftware:
         named = filter(None, context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":"))
         sites_own = [*map(os.path.normpath, named), *map(str, (context.run_dir, context.data_dir, context.cache_dir))]
         self._view = View(software, self._files, job, left_behind, roots=roots, sites_own=sites_own, stable=stable)
-        self._starter = Starter(software, self._view, bundle, context.run_dir)
+        self._starter = Starter(
+            software, self._view, bundle, context.run_dir, uses_mpich=not context.launch.spec.mpi.startswith("openmpi")
+        )
         self.library_dirs = [context.run_dir / SHARED_LINKS]
         (context.run_dir / _ANSWERS).mkdir()
         if left_behind.is_surveyed:

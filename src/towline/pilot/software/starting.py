@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from towline.host.elf import ELF_MAGIC, SYSTEM_LIBRARY_DIRS, Loaded, read_linkage
-from towline.pilot.fabric.environment import library_dirs
+from towline.host.mpich import MPICH_NAMES
 from towline.pilot.software.libraries import NO_FILE, Library, Search, link_all
 from towline.pilot.software.view import Found, View
 from towline.protocol.software import RUN_PATH, Software, name_hash
@@ -48,14 +48,15 @@ def _entries(text: str, separators: str = "[:;]") -> list[str]:
 
 
 class Starter:
-    def __init__(self, software: Software, view: View, bundle: Path, run_dir: Path) -> None:
+    def __init__(self, software: Software, view: View, bundle: Path, run_dir: Path, *, uses_mpich: bool) -> None:
+        self._uses_mpich = uses_mpich
         self._software, self._view, self._run_dir = software, view, run_dir
         self._bundle = view.stable(str(bundle))
         (run_dir / SHARED_LINKS).mkdir()
 
     def _search(self, caller: Caller, *, own: bool) -> Search:
         entries = [self._view.shown(each) for each in _entries(caller.library_path) if not each.startswith(_TOWLINES)]
-        return Search(self._view, self._software.libraries, library_dirs(), entries, self._view.shown(caller.cwd), own)
+        return Search(self._view, self._software, self._uses_mpich, entries, self._view.shown(caller.cwd), own)
 
     def _links_of(self, program: str, caller: Caller) -> str:
         return "libraries-" + name_hash(f"{program}\0{caller.library_path}").hex()
@@ -104,7 +105,13 @@ class Starter:
         preloads = _entries(caller.preload, "[: ]")
         added = [each for each in preloads if not each.startswith(_TOWLINES)]
         search = self._search(caller, own=is_own or bool(added))
-        if not (is_own or added or any(view.is_jobs(os.path.join(search.cwd, each)) for each in search.library_path)):
+        is_mpi = any(MPICH_NAMES.fullmatch(name) for name in program.linkage.needed)
+        if not (
+            is_own
+            or added
+            or is_mpi
+            or any(view.is_jobs(os.path.join(search.cwd, each)) for each in search.library_path)
+        ):
             return start
         first = {each: library for each in added if (library := await search.find(each, program))}
         search.libraries |= {name: library for name, library in first.items() if "/" not in name}
@@ -116,7 +123,10 @@ class Starter:
             start.env[PROGRAM_VARIABLE] = found.shown
         own_loader = self._software.loaders.get(program.linkage.loader or "") if is_own else None
         moved = [library for library in search.libraries.values() if library.found.where != "site"]
-        if not own_loader and found.where != "bundle" and all(library.is_beside_its_user for library in moved):
+        users = [program, *(library.loaded for library in search.libraries.values())]
+        is_as_built = all(each.is_beside_its_user for each in moved) and search.replaced.isdisjoint(search.libraries)
+        is_misled = any(each.linkage.rpath and search.replaced.intersection(each.linkage.needed) for each in users)
+        if not own_loader and found.where != "bundle" and is_as_built and not is_misled:
             return start
         loader = f"{self._bundle}/{own_loader}" if own_loader else program.linkage.loader or ""
         options = self._loader_options(program, search, caller, [os.path.dirname(loader)] if own_loader else [])
@@ -136,11 +146,10 @@ class Starter:
         sites = [each for each in entries if not each.startswith(_TOWLINES)]
         path = [f"{RUN_PATH}/{links}", *glibc, *towlines, *directories]
         path += sites if len(":".join(sites)) < _LONGEST_SEARCH_PATH else []
-        # A DT_RPATH would be searched before all these, and a site may have another version there.
-        fixed = [""] * program.linkage.has_fixed_rpath + [
+        fixed = [""] * search.must_ignore_rpath(program) + [
             f"{RUN_PATH}/{links}/{library.name}" if library in linked else library.file
             for library in libraries
-            if library.loaded.linkage.has_fixed_rpath
+            if search.must_ignore_rpath(library.loaded)
         ]
         while len(":".join(fixed)) > _LONGEST_SEARCH_PATH // 2:
             fixed.pop()
@@ -151,7 +160,11 @@ class Starter:
 
         The system's are left out. Other processes fetch libraries into them, which must not hide a plug-in's own.
         """
-        directories = {os.path.dirname(each.file): os.path.dirname(each.loaded.path) for each in libraries}
+        directories = {
+            os.path.dirname(each.file): os.path.dirname(each.loaded.path)
+            for each in libraries
+            if each.loaded is not NO_FILE
+        }
         directories = {file: shown for file, shown in directories.items() if shown not in SYSTEM_LIBRARY_DIRS}
         while len(":".join(directories)) > _LONGEST_SEARCH_PATH:
             directories.popitem()

@@ -1,0 +1,73 @@
+/* Sorts the transport's completions into Open MPI's two queues. Some of its waits poll only one, so each advances both. */
+#include "fabric/transport/messages.h"
+#include "openmpi.h"
+
+static struct queue messages, accesses;
+
+void access_is_done(void *context) { push(&accesses, op_copy(&(struct op){.context = context})); }
+
+/* Returns whether the program's memory has changed. */
+static bool advance(struct queue *wanted) {
+    bool delivers = false;
+    acknowledge_claimed();
+    if (!wanted->head && !completion_peek()) progress();
+    for (struct op *op; (op = completion_peek());) {
+        struct op done = *op;
+        completion_drop();
+        if (done.flags & FI_TAGGED) {
+            push(&messages, op_copy(&done));
+        } else if (done.flags & FI_RMA) {
+            access_is_done(done.context);
+        } else {
+            serve_atomic(done.peer);
+            delivers = true;
+        }
+    }
+    return accesses_have_delivered() || delivers;
+}
+
+/* Reads the completions at the head of the queue that are errors, or those that are not. */
+static ssize_t read_messages(char *out, size_t room, bool errors) {
+    size_t each = errors ? offsetof(struct fi_cq_err_entry, err_data) : sizeof(struct fi_cq_tagged_entry), count = 0;
+    fabric_enter();
+    bool delivers = advance(&messages);
+    while (count < room && messages.head && !!messages.head->error == errors) {
+        struct op *op = pull(&messages, &messages.head);
+        size_t length = MIN(op->size, op->room);
+        struct fi_cq_err_entry entry = {op->context, op->flags & ~(FI_COMPLETION | FI_PEEK | FI_CLAIM), length, op->buffer,
+                                        op->data, op->tag, op->size - length, op->error};
+        memcpy(out + each * count++, &entry, each);
+        bool is_message = op->flags & FI_RECV && op->error != FI_ENOMSG;
+        if (op->error != FI_ENOMSG) note_completion(is_message);
+        delivers |= is_message;
+        note_claimed(op);
+        pool_free(op, sizeof *op);
+    }
+    bool more = messages.head;
+    fabric_leave();
+    if (delivers) shim_await_lease();
+    return count ? (ssize_t)count : more && !errors ? -FI_EAVAIL : -FI_EAGAIN;
+}
+
+static ssize_t read_successes(struct fid_cq *queue, void *out, size_t room) { return read_messages(out, room, false); }
+
+static ssize_t read_error(struct fid_cq *queue, struct fi_cq_err_entry *out, uint64_t flags) {
+    return read_messages((char *)out, 1, true);
+}
+
+static ssize_t read_accesses(struct fid_cq *queue, void *out, size_t room) {
+    size_t count = 0;
+    fabric_enter();
+    bool delivers = advance(&accesses);
+    while (count < room && accesses.head) {
+        struct op *op = pull(&accesses, &accesses.head);
+        ((struct fi_cq_entry *)out)[count++].op_context = op->context;
+        pool_free(op, sizeof *op);
+    }
+    fabric_leave();
+    if (delivers || count) shim_await_lease();
+    return count ? (ssize_t)count : -FI_EAGAIN;
+}
+
+struct fid_cq message_queue = {FID(CQ, succeed), OPS(fi_ops_cq, .read = read_successes, .readerr = read_error)};
+struct fid_cq access_queue = {FID(CQ, succeed), OPS(fi_ops_cq, .read = read_accesses)};

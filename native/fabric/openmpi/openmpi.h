@@ -1,0 +1,28 @@
+/* What only Open MPI needs. Its own library runs over the provider, so nothing here knows its handles or types.
+ * These files take the place of mpich/ in libtowline-openmpi.so. */
+#ifndef TOWLINE_FABRIC_OPENMPI_H
+#define TOWLINE_FABRIC_OPENMPI_H
+#include "fabric/libfabric/provider.h"
+
+/* libfabric/provider.c */
+struct fid_fabric *provider_fabric(void);
+int describe_provider(uint32_t version, uint64_t wanted, struct fi_info **out);
+
+/* completions.c. Open MPI has one queue for messages, and one for accesses to windows. */
+extern struct fid_cq message_queue, access_queue;
+/* Reports an access. Call it between fabric_enter and fabric_leave. */
+void access_is_done(void *context);
+
+/* accesses.c */
+void offer_accesses(struct fid_domain *domain);
+void open_accesses(struct fid_ep *endpoint);
+/* For the completion of an untagged message, which is about an atomic operation. */
+void serve_atomic(int peer);
+
+/* acknowledgements.c. All but the first are called between fabric_enter and fabric_leave. */
+void watch_acknowledgements(struct fid_ep *endpoint);
+void note_claimed(const struct op *message);
+void acknowledge_claimed(void);
+bool owes_acknowledgements(void);
+
+#endif

@@ -1,0 +1,60 @@
+"""What makes Open MPI, or Intel MPI's Fortran library, use the fabric. The same in every incarnation."""
+
+from towline.host.native import NATIVE_DIR
+from towline.pilot.parts import RankSetup
+from towline.protocol.jobs import Mpi
+from towline.protocol.software import BUNDLE_PATH, COPIES, OPEN_MPI_COMPONENTS
+
+_FOR_MPICH = NATIVE_DIR / "libtowline-fabric.so"
+
+_PARAMETERS = {
+    "mca_base_param_files": "none",  # Debian's turn off what is needed here
+    "mca_base_component_path": f"{BUNDLE_PATH}/{COPIES}{OPEN_MPI_COMPONENTS}",
+    "pml": "cm",
+    "mtl": "ofi",
+    "opal_common_ofi_provider_include": "towline",
+    "mtl_ofi_provider_include": "towline",
+    "btl_ofi_provider_include": "towline",
+    "btl_ofi_mode": "0",  # only one-sided calls
+    "coll": "basic,inter,libnbc,self,tuned",  # the others' order of additions follows the placement
+    "op": "^avx",  # it would be chosen by the first node's processor
+    "memory": "^patcher",  # it rewrites the C library's code
+    "mpi_leave_pinned": "0",
+    "topo": "basic",
+    "sharedfp": "lockedfile",
+    "fs": "ufs",
+    "shmem": "mmap",  # the others probe /dev/shm and System V
+}
+_BY_VERSION = {
+    "4": {
+        "btl": "self,ofi",
+        "osc": "pt2pt,rdma,sm",
+        "osc_rdma_btls": "ofi",
+        "ess": "pmi",
+        "pmix": "^flux,isolated,s1,s2,cray",
+        "orte_create_session_dirs": "0",
+        "orte_bound_at_launch": "1",
+        "hwloc_base_binding_policy": "none",
+    },
+    "5": {"btl": "self,ofi", "osc": "rdma,sm", "accelerator": "null", "smsc": "^cma,xpmem,knem"},
+}
+# Libraries for other networks are linked in and unused. They must not take over signals.
+_OTHERS = {"MPI4PY_MPIABI": "openmpi", "IPATH_NO_BACKTRACE": "1", "HFI_NO_BACKTRACE": "1"}
+# Version 4 takes itself for a world of one unless it recognises a launcher.
+_LAUNCHER = {"FLUX_JOB_ID": "1", "PMIX_NAMESPACE": "towline"}
+
+
+def adapted(setup: RankSetup, mpi: Mpi) -> RankSetup:
+    """Turns the fabric's setup for MPICH into the one for `mpi`. Another part's stays as it is."""
+    if mpi == "mpich" or _FOR_MPICH not in setup.preload:
+        return setup
+    if mpi == "intel":
+        return RankSetup(setup.env, [*setup.preload, NATIVE_DIR / "abi" / "libtowline-intel.so"], setup.library_dirs)
+    version = mpi.removeprefix("openmpi")
+    env = {f"OMPI_MCA_{name}": value for name, value in (_PARAMETERS | _BY_VERSION[version]).items()}
+    env |= _OTHERS | (_LAUNCHER if version == "4" else {}) | {"TOWLINE_OPEN_MPI": version}
+    env["OPAL_PKGDATADIR"] = f"{_PARAMETERS['mca_base_component_path']}/texts"
+    # Scripts tell ranks apart by these.
+    env |= {"OMPI_COMM_WORLD_RANK": setup.env["PMI_RANK"], "OMPI_COMM_WORLD_SIZE": setup.env["PMI_SIZE"]}
+    env |= {"OMPI_COMM_WORLD_LOCAL_RANK": "0", "OMPI_COMM_WORLD_LOCAL_SIZE": "1"}
+    return RankSetup(setup.env | env, [NATIVE_DIR / "libtowline-openmpi.so"])

@@ -1,0 +1,104 @@
+"""Which MPI a job uses. MPICH and its relatives run on Towline's MPICH. Open MPI goes with the job."""
+
+import enum
+import functools
+import mmap
+import os
+import re
+from dataclasses import dataclass
+from pathlib import Path
+
+from towline.programs import parts
+from towline.programs.elf import OPEN_MPI_LIBRARY, Binary
+from towline.programs.parts import Part
+from towline.protocol.base import Refusal
+from towline.protocol.jobs import Mpi
+from towline.protocol.software import OPEN_MPI_COMPONENTS
+
+# Those that a rank may load. The rest are for launchers, or for other networks.
+_COMPONENT = re.compile(
+    r"mca_(pml_cm|mtl_ofi|btl_(self|ofi)|bml_r2|osc_(pt2pt|rdma|sm)|coll_(basic|inter|libnbc|self|tuned)|topo_basic"
+    r"|io_\w+|fs_ufs|fbtl_posix|fcoll_\w+|sharedfp_lockedfile|allocator_\w+|rcache_grdma|shmem_mmap|part_persist"
+    r"|reachable_weighted|pmix_(ext|pmix)\dx|ess_pmi|schizo_(flux|ompi|orte)|state_app|errmgr_default_app)\.so"
+)
+_COMPONENT_DIRS = ("openmpi", "openmpi/lib/openmpi3", "openmpi3")  # beside the library: upstream's, and Debian's
+_REMEDY = (
+    "Submit it with --open-mpi DIR, where DIR holds an Open MPI 4.1 or 5 that has libfabric, such as Debian's or that "
+    "of `conda create -p DIR -c conda-forge openmpi=5`. The program need not be rebuilt"
+)
+
+
+class Evidence(enum.IntEnum):
+    """Why a binary counts. The strongest decides."""
+
+    AMONG_INPUTS = 1
+    PYTHON = 2
+    NAMED = 3
+    RUN = 4
+
+
+@dataclass(frozen=True)
+class Use:
+    mpi: Mpi
+    binary: Binary
+    evidence: Evidence
+
+
+class MpiChoice:
+    def __init__(self) -> None:
+        self._uses: list[Use] = []
+
+    def note(self, binary: Binary, evidence: Evidence) -> None:
+        if binary.uses_mpi:
+            self._uses.append(Use(_kind_of(binary), binary, evidence))
+
+    def decide(self) -> Use | None:
+        run = {use.mpi.startswith("openmpi"): use for use in self._uses if use.evidence is Evidence.RUN}
+        libraries = {os.path.realpath(_library_of(u.binary)) for u in self._uses if u.evidence is Evidence.RUN}
+        if len(run) > 1 or (True in run and len(libraries) > 1):
+            names = " and ".join(sorted({use.binary.own.path for use in self._uses if use.evidence is Evidence.RUN}))
+            raise Refusal(
+                f"{names} use different MPI libraries, which cannot share a job. Build them with the same one"
+            )
+        best = max(self._uses, key=lambda use: (use.evidence, use.mpi == "intel", use.mpi == "mpich"), default=None)
+        intel = next((use for use in self._uses if use.mpi == "intel"), None)
+        return intel if intel and best and best.mpi == "mpich" else best
+
+
+def _library_of(binary: Binary) -> str:
+    return binary.libraries[OPEN_MPI_LIBRARY].path if OPEN_MPI_LIBRARY in binary.libraries else "/"
+
+
+def _kind_of(binary: Binary) -> Mpi:
+    if OPEN_MPI_LIBRARY in binary.libraries:
+        return "openmpi4" if "libopen-rte.so.40" in binary.libraries else "openmpi5"
+    fortran = binary.libraries.get("libmpifort.so.12")
+    return "intel" if fortran and _holds(fortran.path, rb"\0impi_malloc\0|I_MPI_") else "mpich"
+
+
+@functools.lru_cache(maxsize=64)
+def _holds(path: str, pattern: bytes) -> bool:
+    with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
+        return bool(re.search(pattern, data))
+
+
+def open_mpi_parts(binary: Binary) -> list[Part]:
+    """What its Open MPI loads and reads as it starts. Raises Refusal if that cannot use the fabric."""
+    library = Path(_library_of(binary)).resolve()
+    found = _open_mpi_parts(library)
+    if f"{OPEN_MPI_COMPONENTS}/mca_mtl_ofi.so" not in found[0].links and not _holds(str(library), b"mca_mtl_ofi_comp"):
+        raise Refusal(f"{binary.own.path} uses {library}, an Open MPI that was built without libfabric. {_REMEDY}")
+    return found
+
+
+@functools.cache
+def _open_mpi_parts(library: Path) -> list[Part]:
+    """The job sees a directory that has only the components that it may use, and the texts of its errors."""
+    files = [file for name in _COMPONENT_DIRS for file in sorted((library.parent / name).glob("mca_*.so"))]
+    components = {file.name: parts.one_file(str(file)) for file in files if _COMPONENT.fullmatch(file.name)}
+    links = {f"{OPEN_MPI_COMPONENTS}/{name}": part.path for name, part in components.items()}
+    texts = [path for prefix in library.parents[1:3] if (path := prefix / "share" / "openmpi").is_dir()][:1]
+    brought = list(filter(None, (parts.directory(str(path), float("inf")) for path in texts)))
+    links |= {f"{OPEN_MPI_COMPONENTS}/texts": part.path for part in brought}
+    chosen = Part(OPEN_MPI_COMPONENTS, links=links, whole=[OPEN_MPI_COMPONENTS], listable=[OPEN_MPI_COMPONENTS])
+    return [chosen, *components.values(), *brought]

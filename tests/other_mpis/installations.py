@@ -1,0 +1,90 @@
+"""The MPIs that programs are built with here. scripts/setup installs them, from Debian and PyPI."""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from tests.support.scenario import files_of
+
+PROGRAMS = Path(__file__).with_name("programs")
+OPEN_MPI_5, INTEL = (Path(sys.prefix, "other-mpis", name) for name in ("openmpi5", "intel"))
+OPEN_MPI_4 = Path("/usr/lib/x86_64-linux-gnu/openmpi")
+_AS_ANY_USER = ["--oversubscribe", "--allow-run-as-root", "--bind-to", "none"]
+
+
+@dataclass
+class Mpi:
+    compilers: dict  # by the source's suffix
+    launcher: list
+    libraries: list = field(default_factory=list)
+    env: dict = field(default_factory=dict)
+
+    def build(self, source, directory, *flags):
+        directory.mkdir(exist_ok=True)
+        command = [
+            *self.compilers[Path(source).suffix.lower()],
+            "-O1",
+            "-w",
+            PROGRAMS / source,
+            *flags,
+            *self.libraries,
+        ]
+        subprocess.run([*command, "-o", "model"], cwd=directory, check=True)
+
+    def run(self, inputs, ranks, *command):
+        """The stdout and the files of a run that Towline has no part in."""
+        with tempfile.TemporaryDirectory() as scratch:
+            work = shutil.copytree(inputs, Path(scratch, "work"))
+            words = [*self.launcher, "-n", str(ranks), *command]
+            done = subprocess.run(
+                words, cwd=work, env=os.environ | self.env, input="", stdout=subprocess.PIPE, text=True, timeout=300
+            )
+            assert done.returncode == 0, done.stdout
+            return done.stdout, files_of(work)
+
+
+def _linked_with(prefix, *names):
+    return [f"-I{prefix}/include", f"-L{prefix}/lib", f"-Wl,-rpath,{prefix}/lib", *names, "-lmpi", "-pthread"]
+
+
+_INTEL_MODULES = f"-I{INTEL}/include/mpi/gfortran/11.1.0"
+MPIS = {
+    "openmpi4": Mpi(
+        {".c": ["mpicc.openmpi"], ".cpp": ["mpicxx.openmpi"], ".f90": ["mpifort.openmpi", "-fallow-argument-mismatch"]},
+        ["mpirun.openmpi", *_AS_ANY_USER, "--mca", "btl", "self,vader", "--mca", "osc", "^ucx"],
+        [f"-L{OPEN_MPI_4}/lib"],  # or -lmpi would be whichever MPI Debian's alternatives name
+    ),
+    "openmpi5": Mpi(
+        {".c": ["cc"], ".cpp": ["c++"]},
+        [
+            OPEN_MPI_5 / "bin/mpirun",
+            *_AS_ANY_USER,
+            "--mca",
+            "btl",
+            "self,sm",
+            "--mca",
+            "pml",
+            "ob1",
+            "--mca",
+            "osc",
+            "^ucx",
+        ],
+        _linked_with(OPEN_MPI_5),
+    ),
+    "intel": Mpi(
+        {".c": ["cc"], ".cpp": ["c++"], ".f90": ["gfortran", "-fallow-argument-mismatch", _INTEL_MODULES]},
+        [INTEL / "bin/mpiexec.hydra", "-bootstrap", "fork", "-hosts", "127.0.0.1"],
+        _linked_with(INTEL, "-lmpicxx", "-lmpifort"),
+        {
+            "I_MPI_FABRICS": "shm",
+            "I_MPI_PIN": "0",
+            "I_MPI_WAIT_MODE": "0",
+            "I_MPI_THREAD_YIELD": "2",
+            "I_MPI_ROOT": str(INTEL),
+        },
+    ),
+}

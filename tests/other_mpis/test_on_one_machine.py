@@ -1,0 +1,81 @@
+"""Programs built with Open MPI and Intel MPI give what their own launchers give."""
+
+import sys
+
+import pytest
+
+from tests.other_mpis.installations import MPIS, OPEN_MPI_5
+from tests.support.scenario import files_of
+
+CXX = """
+#include <iostream>
+#include <mpi.h>
+#include <vector>
+int main(int argc, char **argv) {
+    MPI_Init(&argc, &argv);
+    std::vector<int> ranks(3);
+    int rank;
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Gather(&rank, 1, MPI_INT, ranks.data(), 1, MPI_INT, 0, MPI_COMM_WORLD);
+    if (!rank) std::cout << ranks[1] << ranks[2] << std::endl;
+    return MPI_Finalize();
+}
+"""
+PYTHON = """
+from mpi4py import MPI
+world = MPI.COMM_WORLD
+request = world.issend(world.rank, (world.rank + 1) % world.size)
+got = world.gather(world.recv())
+request.wait()
+if got:
+    print(MPI.get_vendor()[0], MPI.get_vendor()[1][0], got)
+"""
+
+
+def assert_same(towline, mpi, *command, options=()):
+    expected = mpi.run(towline.cwd, 3, *command)
+    assert (towline("run", "-n", 3, *options, "--", *command).stdout, files_of(towline.cwd)) == expected
+
+
+@pytest.mark.parametrize("letters", ["wbi", "tw"])
+@pytest.mark.parametrize("name", MPIS)
+def test_messages_windows_files_and_threads(towline, name, letters):
+    MPIS[name].build("features.c", towline.cwd)
+    assert_same(towline, MPIS[name], "./model", "30", letters)
+
+
+@pytest.mark.parametrize(
+    ("name", "interface"), [("openmpi4", 77), ("openmpi4", 90), ("openmpi4", 8), ("intel", 77), ("intel", 90)]
+)
+def test_fortran(towline, name, interface):
+    """Intel's mpi_f08 is only for its own compiler."""
+    MPIS[name].build("ring.F90", towline.cwd, f"-DAPI={interface}")
+    assert_same(towline, MPIS[name], "./model")
+
+
+@pytest.mark.parametrize("name", MPIS)
+def test_cxx_started_by_a_script(towline, tmp_path, name):
+    (tmp_path / "gather.cpp").write_text(CXX)
+    MPIS[name].build(tmp_path / "gather.cpp", towline.cwd)
+    towline.script("go.sh", "n=mo; exec ./${n}del")
+    assert towline("run", "-n", 3, "--", "./go.sh").stdout == "12\n"
+
+
+@pytest.mark.parametrize("software", [(), ("--software", "mine")])
+def test_debians_mpi4py(towline, software):
+    (towline.cwd / "m.py").write_text(PYTHON)
+    done = towline("run", "-n", 3, *software, "--", "/usr/bin/python3", "m.py")
+    assert done.stdout == "Open MPI 4 [2, 0, 1]\n"
+
+
+def test_mpi4pys_wheel_uses_the_open_mpi_that_is_named(towline):
+    (towline.cwd / "m.py").write_text(PYTHON)
+    done = towline("run", "-n", 3, "--open-mpi", OPEN_MPI_5, "--", sys.executable, "m.py")
+    assert done.stdout == "Open MPI 5 [2, 0, 1]\n"
+
+
+@pytest.mark.parametrize("name", ["openmpi4", "openmpi5"])
+def test_an_abort_fails_the_job_with_its_code(towline, name):
+    MPIS[name].build("features.c", towline.cwd)
+    stderr = towline("run", "-n", 3, "--", "./model", "5", "a", status=1).stderr
+    assert "rank 1 called MPI_Abort with status 7" in stderr and "MPI_ABORT was invoked on rank 1" in stderr
