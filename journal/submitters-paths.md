@@ -42,17 +42,18 @@ always enters the copy: a current directory must exist on the next node too. The
 
 Microseconds of CPU for one call, from `benchmarks/programs/path_calls.c`, one run each on a busy machine:
 
-| Call | Native | First release | Always walking | With the short cut |
-|---|---|---|---|---|
-| `stat data` | 1.1 | 1.5 | 4.9 | 3.9 |
-| `stat history/day1` | 1.2 | 1.7 | 6.5 | 5.0 |
-| `lstat` in an open directory, as `find` and `rm -r` do | 1.1 | 1.6 | 8.4 | 2.4 |
-| `stat $PWD/history/day1` | 1.5 | 6.5 | 12.8 | 12.9 |
-| `stat /usr/bin/env` | 1.3 | 1.7 | 5.3 | 5.6 |
+| Call | Native | First release | Always walking | With the short cut | Trying `stat` first |
+|---|---|---|---|---|---|
+| `stat data` | 1.1 | 1.5 | 4.9 | 3.9 | 1.5 |
+| `stat history/day1` | 1.2 | 1.7 | 6.5 | 5.0 | 1.5 |
+| `lstat` in an open directory, as `find` and `rm -r` do | 1.1 | 1.6 | 8.4 | 2.4 | 1.5 |
+| `stat $PWD/history/day1` | 1.5 | 6.5 | 12.8 | 12.9 | 12.7 |
+| `stat /usr/bin/env` | 1.3 | 1.7 | 5.3 | 5.6 | 5.3 |
 
 I had guessed that the walk would hardly show. Most of it was finding where a relative path starts, through `getcwd` or `/proc`. The
 short cut asks only whether the starting directory's inode is in a mount, and whether each name is a link. What is left is one more
-system call for each name. A model that opens a file each step does not notice, so I stopped there.
+system call for each name. A `stat` can do better, as it has no effects: it is made first, and stands if it arrives at one of the
+job's regular files. An `open` cannot be taken back, so it still pays about 2 microseconds.
 
 Starting a script by a mapped path first held 17 KiB of buffers on the stack. With the 17 KiB that `exec` already used, that overran
 the 32 KiB which glibc gives a child of `posix_spawn`, and `popen` died. No test of paths used `popen`. The promise checker's did.

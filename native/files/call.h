@@ -17,6 +17,7 @@
 /* The job's directory is open as this descriptor in every process, which gives it one path on every node. */
 #define ROOT_FD JOB_DIR_FD
 #define ROOT_PATH "/dev/fd/800"
+enum { DEVICE_MINOR = 0xfffff }; /* that the job's files are shown on: the last of the anonymous devices */
 
 enum {
     PASS = -5000, /* not about the job's files: make the call as it is */

@@ -4,6 +4,7 @@
 #include <stddef.h>
 #include <sys/inotify.h>
 #include <sys/socket.h>
+#include <sys/sysmacros.h>
 #include <sys/un.h>
 #include <unistd.h>
 
@@ -143,10 +144,27 @@ __attribute__((noinline)) static long map_arguments(struct call *call, long (*ma
     return result;
 }
 
+/* Makes a stat of a relative path as it is, and returns whether that has arrived at one of the job's regular files. The
+ * kernel can get there only the way that the walk would. Any other answer may be wrong, and has done no harm. */
+static int stat_needs_no_walk(const struct call *call, long (*make)(struct call *)) {
+    const char *path = (char *)call->arg[1];
+    if (call->number != SYS_newfstatat && call->number != SYS_statx) return 0;
+    if (!path || !*path || *path == '/' || strstr(path, "..")) return 0;
+    struct call first_try = *call;
+    if (make(&first_try)) return 0;
+    if (call->number == SYS_statx) {
+        const struct statx *status = (void *)call->arg[4];
+        return S_ISREG(status->stx_mode) && !status->stx_dev_major && status->stx_dev_minor == DEVICE_MINOR;
+    }
+    const struct stat *status = (void *)call->arg[2];
+    return S_ISREG(status->st_mode) && status->st_dev == makedev(0, DEVICE_MINOR);
+}
+
 static long map_and_make(struct call *call, long (*make)(struct call *)) {
     struct path_argument arguments[2];
     int count = find_path_arguments(call, arguments);
     if (!count) return names_socket_file(call) ? map_socket(call, make) : make(call);
+    if (stat_needs_no_walk(call, make)) return 0;
     long result = map_arguments(call, make, arguments, count, USUAL_PATH_BYTES);
     return result == AGAIN ? map_arguments(call, make, arguments, count, PATH_MAX) : result;
 }

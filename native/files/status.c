@@ -2,7 +2,6 @@
 #include "times.h"
 #include <sys/sysmacros.h>
 
-enum { DEVICE_MINOR = 0xfffff }; /* the last of the anonymous devices */
 enum { SECTOR_BYTES = 512 };
 
 /* Content that is not here yet counts as allocated, or tools would skip it as a hole. */
