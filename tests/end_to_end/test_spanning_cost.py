@@ -1,11 +1,12 @@
 """The slowdown that `status` shows is the one that the program itself measures."""
 
+import itertools
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from tests.support.lab import running_lab, site, trace, wait_until
+from tests.support.lab import running_lab, site, trace
 from towline.client import Client, Job
 
 
@@ -27,13 +28,10 @@ def test_the_slowdown_is_measured_however_the_ranks_wait(two_sites, how, step_ms
     lab, inputs = two_sites
     with Client(lab.home) as client:
         (job,) = client.submit(Job(command=["./waits", how, str(step_ms)], ranks=4, input=str(inputs)))
-
-        def ratio():
-            printed = lab.towline("logs", job).stdout.split()
-            return len(printed) > 5 and (client.status(job).slowdown or 0) / float(printed[-1])
-
         try:
-            wait_until(lambda: 1 / 1.3 < ratio() < 1.3, what="a slowdown near the program's own")
+            # Both are means since the start, but the job reports its own ever more rarely.
+            lines = itertools.islice(client.follow([job]), 4, 40)
+            assert any(1 / 1.3 < (client.status(job).slowdown or 0) / float(line.text) < 1.3 for line in lines)
             assert "times slower" in lab.towline("status", job).stdout
         finally:
             lab.towline("cancel", job)

@@ -10,6 +10,7 @@ EVENTS_REMEMBERED = 200.0
 TELLING_S = 2.0  # a shorter transfer shows latency, not bandwidth
 TELLING_BYTES = 64 << 20  # and a smaller one that took long was held up by something else
 TRANSFERS_KEPT = 48
+LARGEST_GAIN = 1.5  # from one transfer
 SETTLED_AFTER = 12  # transfers
 CONFIRMED_AFTER = 6  # transfers under full load, without a gain
 PROBE_FOR, PROBE_EVERY = 24, 500  # transfers
@@ -58,6 +59,8 @@ class Bandwidth:
         for since_s, each_bytes in sorted(self._transfers, reverse=True):
             total_bytes += each_bytes
             best_bytes_s = max(best_bytes_s, total_bytes / (now_s - since_s))
+        if self.is_settled:  # the other end may have had most of the bytes already
+            best_bytes_s = min(best_bytes_s, LARGEST_GAIN * self.bytes_s)
         self.least_bytes_s = max(self.least_bytes_s, best_bytes_s)
         is_telling = now_s - began_s >= TELLING_S and size_bytes >= TELLING_BYTES
         if not (is_telling or 0 < self.bytes_s < best_bytes_s):

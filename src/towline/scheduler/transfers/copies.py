@@ -14,11 +14,12 @@ from towline.scheduler.sites import SHORT_S, Link, Site
 from towline.scheduler.state import State
 from towline.scheduler.transfers import routes
 
-UNCOPIED_SHARE = 0.05  # of a job's run time, that may be saved at one site only
+UNCOPIED_SHARE = 0.06  # of a job's run time, that may be saved at one site only
 USUAL_UNCOPIED_S = 3600.0  # for a job that gave no estimate
 LONGEST_UNCOPIED_S = 6 * 3600.0
 COPY_TIMES_PER_INTERVAL = 20  # at least, so that no job's periodic copies take much of a link
 ROUNDS_PER_INTERVAL = 8  # at least, of the time in which the site's storage could write all its jobs once
+GRACE = 1.3  # times that interval, for a job whose wall limit will soon have it copied anyway
 COPIES_PER_TRIAL = 20
 TRIAL_BACKLOG = 3  # with so many copies waiting, it costs little to try whether the uplink can carry one more
 OVERDUE = 4  # times its expected length, after which a copy no longer holds others up
@@ -161,9 +162,10 @@ class Copies:
         cut = job.cuts.held
         if not (cut and job.gang and job.phase == "running") or job.departure:
             return False
-        return cut.was_interrupted or cut.progress_s - job.cuts.saved_s >= self._most_uncopied_s(
-            job, job.gang.main_site
-        )
+        most_s = self._most_uncopied_s(job, job.gang.main_site)
+        uncopied_s, ends_in_s = cut.progress_s - job.cuts.saved_s, job.stay.leave_at_s - self._state.now_s
+        is_copied_soon = job.spec.max_uncopied_s is None and uncopied_s + ends_in_s < GRACE * most_s
+        return uncopied_s >= most_s and not is_copied_soon
 
     def _most_uncopied_s(self, job: Job, site: Site) -> float:
         """The interval between its cuts is taken off, since the next chance comes that much later."""

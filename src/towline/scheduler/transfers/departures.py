@@ -15,9 +15,8 @@ from towline.scheduler.transfers import routes
 from towline.scheduler.transfers.copies import Copies
 from towline.scheduler.transfers.rates import PASSES_PER_MOVE
 
-LINK_USE = 0.9  # of an uplink, for planned departures, where no pilot is ever lost
-LEAST_LINK_USE = 0.25
-UNPLANNED_WEIGHT = 2.5  # losses come in bursts, so they are left this many times what they need on average
+LINK_USE = 0.9  # of an uplink, for planned departures, less the share that all moves take of all uplinks
+LEAST_LINK_USE = 0.4
 STORAGE_USE = 0.6  # for the writes of planned departures
 EARLIEST = 0.6  # of a pilot's life before its end, for a job to leave it
 
@@ -42,7 +41,7 @@ class Departures:
         deadlines_s = {job: deadline_s for job, gang in gangs.items() if (deadline_s := gang.deadline_s) < math.inf}
         link_until_s = dict.fromkeys(state.sites.values(), math.inf)
         storage_until_s = link_until_s.copy()
-        spare_bytes_s = {site: _spare_bytes_s(site) for site in link_until_s}
+        spare_bytes_s = _spare_bytes_s(state)
         self._may_leave, state.next_departure_s = {}, math.inf
         for site in link_until_s:
             site.next_leave_s = math.inf
@@ -75,15 +74,20 @@ class Departures:
         state = self._state
         for site, jobs in self._may_leave.items():
             jobs[:] = [job for job in jobs if job.phase == "running" and not job.departure and job in site.jobs]
-            if not jobs or site.link_queue_s or not site.reachable or not routes.has_a_way_out(site, periodic=False):
-                continue
-            if any(other in site.jobs for other in state.departing):
-                continue
             job = next((job for job in jobs if not job.progress.stalled and not job.cuts.failures), None)
-            if job and job.gang and state.can_count(job) and self._has_slots(job, site):
-                sources = list(job.gang.sites)
-                if self._copies.is_free(job, sources, routes.choose_targets(state, job, sources, periodic=False)):
-                    self._leave(job, job.gang, is_last_chance=False)
+            if not (job and job.gang and site.reachable) or site.link_queue_s:
+                continue
+            if any(other in site.jobs for other in state.departing) or not state.can_count(job):
+                continue
+            if self._has_slots(job, site) and self._is_next(job, job.gang):
+                self._leave(job, job.gang, is_last_chance=False)
+
+    def _is_next(self, job: Job, gang: Gang) -> bool:
+        """Where the write takes much of a copy's time, one job is kept ready, or the link would idle meanwhile."""
+        site, sources = gang.main_site, list(gang.sites)
+        if 2 * PASSES_PER_MOVE * job.write_bytes / site.storage.bytes_s > costs.copy_s(job, site):
+            return True
+        return self._copies.is_free(job, sources, routes.choose_targets(self._state, job, sources, periodic=False))
 
     def _has_slots(self, job: Job, home: Site) -> bool:
         """Whether it could run again soon after its copy."""
@@ -109,7 +113,13 @@ class Departures:
             job.departure.is_last_chance = is_last_chance
 
 
-def _spare_bytes_s(site: Site) -> float:
-    """The rate at which planned departures can leave the site."""
-    most_bytes_s = min(costs.outflow_bytes_s(site), site.storage.bytes_s / PASSES_PER_MOVE / STORAGE_USE)
-    return max(LINK_USE * most_bytes_s - UNPLANNED_WEIGHT * site.unplanned_bytes_s, LEAST_LINK_USE * most_bytes_s)
+def _spare_bytes_s(state: State) -> dict[Site, float]:
+    """The rate at which planned departures can leave each site. Its copies also wait for others' at their targets."""
+    sites = state.sites.values()
+    most_bytes_s = {
+        site: min(costs.outflow_bytes_s(site), site.storage.bytes_s / PASSES_PER_MOVE / STORAGE_USE) for site in sites
+    }
+    planned_bytes_s = sum(site.storage.round_s * site.storage.bytes_s / site.life_s for site in sites)
+    load = (planned_bytes_s + sum(site.unplanned_bytes_s for site in sites)) / sum(most_bytes_s.values())
+    use = max(LINK_USE - load, LEAST_LINK_USE)
+    return {site: use * max(most - site.unplanned_bytes_s, most / 2) for site, most in most_bytes_s.items()}

@@ -40,10 +40,11 @@ def copied(state: State, job: Job, cut: Cut, holders: list[Site]) -> None:
         return
     for site in source, target:
         _passed_storage(state, site, cut.copy_began_s, size_bytes)
-    source.links[target].bandwidth.note(cut.copy_began_s, state.now_s, size_bytes)
-    if source.outflow.note(cut.copy_began_s, state.now_s, size_bytes):
+    is_full = not cut.is_periodic  # which gets only what is left over
+    source.links[target].bandwidth.note(cut.copy_began_s, state.now_s, size_bytes, is_full)
+    if source.outflow.note(cut.copy_began_s, state.now_s, size_bytes, is_full):
         source.copies_until_trial = 0
-    target.inflow.note(cut.copy_began_s, state.now_s, size_bytes)
+    target.inflow.note(cut.copy_began_s, state.now_s, size_bytes, is_full)
     believe_links(state)
 
 
