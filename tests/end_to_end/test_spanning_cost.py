@@ -31,7 +31,9 @@ def test_the_slowdown_is_measured_however_the_ranks_wait(two_sites, how, step_ms
         try:
             # Both are means since the start, but the job reports its own ever more rarely.
             lines = itertools.islice(client.follow([job]), 4, 40)
-            assert any(1 / 1.3 < (client.status(job).slowdown or 0) / float(line.text) < 1.3 for line in lines)
+            assert any(
+                1 / 1.3 < (client.status(job).slowdown or 0) / float(line.data.split()[-1]) < 1.3 for line in lines
+            )
             assert "times slower" in lab.towline("status", job).stdout
         finally:
             lab.towline("cancel", job)

@@ -36,6 +36,7 @@ from towline.protocol.base import Refusal
 from towline.protocol.gang import Failure, NodeState
 from towline.protocol.orders import NO_SIGNAL, Broken, Launch, Report
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Follow, Phase, Snapshot
+from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
 
 log = logging.getLogger(__name__)
@@ -67,7 +68,10 @@ class Member:
         self._cuts = NodeCuts(launch.incarnation, station.store, self._open_cut, line.dial_heir)
         self._arrivals = Arrivals(station.store)
         self._killing.callback(self._arrivals.stop_waiting)
-        self._source = station.store.reader([*(launch.resume.sites if launch.resume else ()), *launch.input_sites])
+        # A restore from the site's own storage yields to copies, which keep the scarcer links busy.
+        is_at_hand = launch.resume and launch.nodes[node].endpoint.site in launch.resume.sites
+        sites = [*(launch.resume.sites if launch.resume else ()), *launch.input_sites]
+        self._source = station.store.reader(sites, Urgency.MOVE if is_at_hand else Urgency.RESTART)
         self._reader = PrimedReader(self._source, self._arrivals)
         self._cleanup.callback(self._reader.chunks.clear)
         self._knows_its_start = False

@@ -10,6 +10,7 @@ from towline.scheduler.state import State
 LEAST_GAIN = 0.35  # in jobs' worth of progress, from running one more at a site
 FULLEST = 0.95  # that storage or a link can be kept busy
 CROWDED = 0.75  # of a site's slots: one that can keep fewer saved is left to the members that are ahead
+LAGGARDS = 0.7  # of the other sites' slots: so many of the members furthest behind wait for those
 
 
 def set_limits(state: State) -> None:
@@ -42,10 +43,12 @@ def _progress(job: Job, site: Site, count: int) -> float:
 
 
 def too_slow_for(job: Job, now_s: float) -> list[Site]:
-    """While members queue, the sites whose storage cannot keep up are left to those that are ahead."""
+    """The sites whose storage cannot keep up are left to the members that are ahead."""
     crowded = [site for site in job.per_node if site.most_slots < CROWDED * site.slot_limit]
-    if not crowded or len(crowded) == len(job.per_node) or not job.user.is_ensemble:
+    if not crowded or not job.user.is_ensemble:
         return []
-    lead_s = job.left_s(now_s) - costs.usual_move_s(job)
-    ahead = sum(other.left_s(now_s) < lead_s and not other.gang for other in job.user.seekers)
-    return crowded if ahead > len(job.user.seekers) / 2 else []
+    better = [site for site in job.per_node if site not in crowded and job.can_use(site)]
+    better_slots = sum(min(site.running_slots, site.most_slots) for site in better)
+    left_s = job.left_s(now_s) + costs.usual_move_s(job)
+    behind_slots = sum(other.slots for other in job.user.jobs if other.left_s(now_s) > left_s)
+    return crowded if behind_slots < LAGGARDS * better_slots else []

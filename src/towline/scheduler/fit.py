@@ -22,6 +22,7 @@ class Room:
         self._avoid = set(avoid)
         self._tenants: dict[Node, list[tuple[Job, int]]] = {}
         self._pilots: dict[Site, dict[str, Pilot]] = {}
+        self._displaced: set[Job] = set()
         self._extra_slots: dict[Site, int] = {}
         self._offers: dict[Site, list[tuple[Pilot, int, Parts]]] = {}
         if job.gang:
@@ -29,6 +30,7 @@ class Room:
 
     def displace(self, job: Job) -> None:
         assert job.gang
+        self._displaced.add(job)
         for node, ranks in job.gang.parts:
             site = node.pilot.site
             if node.pilot.id in site.running:
@@ -53,9 +55,14 @@ class Room:
         return list(leaving)[1:]
 
     def might_hold(self, site: Site) -> bool:
-        barred_slots = max(site.running_slots - site.most_slots, 0)
-        slots = site.free_slots - barred_slots + self._extra_slots.get(site, 0)
-        return slots >= self._job.slots and self._job.can_use(site)
+        job = self._job
+        if site.free_slots + self._extra_slots.get(site, 0) < job.slots or not job.can_use(site):
+            return False
+        if site.most_slots == math.inf:
+            return True
+        staying = [each for each in site.jobs if each.counted_slots and not each.claim and each not in self._displaced]
+        coming = [each for each in self._state.claiming if each.claim and site in each.claim.gang.sites]
+        return sum(each.slots for each in (job, *staying, *coming)) <= max(site.most_slots, job.slots)
 
     def ranks_at(self, site: Site) -> int:
         return sum(ranks for _, ranks, _ in self._offers_at(site))

@@ -65,9 +65,10 @@ class Runs:
             source = name if name in holders else max(holders, key=lambda site: world.wan[site, name].bytes_s)
             pipes = [world.storage[source], *(world.route(source, name) if source != name else [])]
             size_bytes = ranks * job.member.state_bytes_per_rank
+            urgency = Urgency.MOVE if source == name else Urgency.RESTART
             read_bytes_s = self._costs.read_bytes_s if source == name else self._costs.far_read_bytes_s
             most_bytes_s = self._node_limit_bytes_s(run, name, read_bytes_s)
-            self._move_bytes(run, pipes, size_bytes, most_bytes_s, Urgency.MOVE, partial(self._restored, job, run))
+            self._move_bytes(run, pipes, size_bytes, most_bytes_s, urgency, partial(self._restored, job, run))
         if not run.flows:
             self._restored(job, run)
 
