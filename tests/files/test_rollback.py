@@ -137,6 +137,22 @@ async def test_an_output_keeps_little_more_than_its_own_bytes_in_the_store(job, 
     assert ((output / "restart").read_bytes(), len((output / "log").read_text().split())) == (data, 12)
 
 
+async def test_a_log_and_a_patched_file_do_not_fall_into_more_pieces_with_every_cut(job):
+    (a,), expected = await job.start(1), bytearray(DATA[: 1 << 20])
+    await a("Path('field').write_bytes(data)", data=bytes(expected))
+    for step in range(120):
+        expected[at := step * 7919] = step
+        patch = "os.pwrite(os.open('field', os.O_WRONLY), bytes([step]), at)"
+        await a(f"{patch}, Path('log').open('a').write('x'), Path(str(step)).write_text('y')", step=step, at=at)
+        saved = await job.cut()
+        job.store.keep_only(saved[0])
+    files = {entry.path: entry for entry in await get_tree(job.store, saved[0]) if isinstance(entry, File)}
+    assert max(len(file.extents) for file in files.values()) < 60
+    assert len({extent.chunk for file in files.values() for extent in file.extents}) < 15
+    output = await job.fetch(saved)
+    assert ((output / "field").read_bytes(), (output / "log").read_text()) == (expected, "x" * 120)
+
+
 async def test_what_is_overwritten_before_it_is_packed_again_stays_as_it_was_at_the_cut(job):
     (a,) = await job.start(1)
     await a("Path('kept').write_text('old'), Path('restart').write_bytes(data)", data=DATA[:100_000])

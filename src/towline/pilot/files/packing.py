@@ -1,10 +1,11 @@
-"""Packs ranges of files into chunks, and packs again what is left of chunks that are mostly out of date.
+"""Packs ranges of files into chunks, and packs again what is left of chunks that are mostly out of date or small.
 
 A chunk is kept whole for as long as any byte of it is needed. So a few lines of a log would otherwise keep each
 checkpoint's restart file that they were packed with.
 """
 
 import asyncio
+import itertools
 import os
 from collections import Counter, defaultdict
 
@@ -23,6 +24,9 @@ _LEAST_INHERITED_USE = (
     0.9  # of what was in use at the restore; with the above, an output keeps under 1.5 times its size
 )
 _PATIENCE_S = 10.0
+# A restore pays for each chunk and each extent, and a log or a patched file would gain some at every checkpoint.
+_SMALL_CHUNK_BYTES, _MOST_SMALL_CHUNKS = 512 << 10, 8
+_FREE_SEAMS, _BYTES_A_SEAM = 16, 32 << 10
 
 
 class Packer:
@@ -39,7 +43,11 @@ class Packer:
         if self._used + length > MAX_CHUNK_BYTES:
             await self.finish_chunk()
         self._buffer = self._buffer or memoryview(bytearray(MAX_CHUNK_BYTES))
-        self._packed.append((file_id, start, length, self._used))
+        last_id, last_start, last_length, last_at = self._packed[-1] if self._packed else (None, 0, 0, 0)
+        if (last_id, last_start + last_length) == (file_id, start):
+            self._packed[-1] = (file_id, last_start, last_length + length, last_at)
+        else:
+            self._packed.append((file_id, start, length, self._used))
         self._used += length
         return self._buffer[self._used - length : self._used]
 
@@ -75,15 +83,26 @@ class Repacking:
         for chunk in self.chunk_bytes.keys() - used.keys():
             del self.chunk_bytes[chunk]
         own = {chunk for chunk, size in self.chunk_bytes.items() if used[chunk] < _LEAST_USE * size}
-        for file_id, of_file in extents.items() if own else ():
-            if sparse := [extent for extent in of_file if extent.chunk in own]:
+        small = {chunk for chunk, size in self.chunk_bytes.items() if size < _SMALL_CHUNK_BYTES}
+        own |= small if len(small - own) > _MOST_SMALL_CHUNKS else set()
+        left: set[Digest] = set()
+        for file_id, of_file in extents.items():
+            chunks = self.chunk_bytes.keys() if len(of_file) > _FREE_SEAMS and self._is_patchwork(of_file) else own
+            if sparse := [extent for extent in of_file if extent.chunk in chunks]:
+                left.update(extent.chunk for extent in sparse)
                 moved = await self._pack_from_disk(file_id, sparse, packer)
                 of_file[:] = [extent for extent in of_file if extent not in moved]
         if final:
             sizes = self._inherited_bytes
             await self._pack_from_store({c for c in used if used[c] < _LEAST_INHERITED_USE * sizes[c]}, extents, packer)
         await packer.finish_chunk()  # what has outlived its neighbours tends to last, so it is kept from new bytes
-        return own
+        return left
+
+    def _is_patchwork(self, of_file: list[Extent]) -> bool:
+        """Whether packing this node's part of the file again would join enough extents to be worth it."""
+        own = [extent for extent in of_file if extent.chunk in self.chunk_bytes]
+        seams = sum(one.offset + one.length == other.offset for one, other in itertools.pairwise(own))
+        return seams > _FREE_SEAMS + sum(extent.length for extent in own) // _BYTES_A_SEAM
 
     async def _pack_from_disk(self, file_id: int, extents: list[Extent], packer: Packer) -> set[Extent]:
         """Returns those that it could: the program may have overwritten some since the cut."""
