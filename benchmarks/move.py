@@ -54,6 +54,7 @@ def measure(kind, args, scratch):
         Client(lab.home) as client,
     ):
         wait_until(lambda: len(client.pilots()) == 2)
+        time.sleep(50 * args.rtt_ms / 1000)  # daemons that have run for a while have their connections
         [job_id] = client.submit(job)
         wait_until(lambda: len(step_times(log)) > 100 and (kind == "planned" or client.status(job_id).checkpoints), 200)
         struck_at = time.time()

@@ -7,6 +7,7 @@ suspect one last.
 
 import asyncio
 import contextlib
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
@@ -40,6 +41,9 @@ T = TypeVar("T")
 def worst(errors: Sequence[StoreError]) -> StoreError:
     """What to report when every server has failed. Being full is what a person must hear of."""
     return next((error for error in errors if error.code == "full"), errors[0])
+
+
+WARM_CONNECTIONS = 4  # to each server of another site, so that a move's copy begins with no dial
 
 
 class Fleet:
@@ -86,12 +90,14 @@ class Fleet:
                 server.close()
 
     def watch(self) -> None:
-        """For a long-lived process: finds silent servers before a request has to, and keeps a connection to each."""
+        """For a long-lived process: finds silent servers before a request has to, and keeps connections to each."""
 
         async def watch(server: Server) -> None:
             while server in self._servers.get(server.site, ()):
                 await asyncio.sleep(self.network.silence_s / 2)
-                await server.probe()
+                await server.probe(oldest=True)
+                if server.site != self.network.identity.site and not server.is_suspect():
+                    server.connections.open(min(server.connections.count_idle() + 1, WARM_CONNECTIONS))
 
         async def begin() -> None:
             # One at a time. If every server dialled every other at once, the gateways' handshakes would time out, and
@@ -99,6 +105,10 @@ class Fleet:
             for server in [server for servers in self._servers.values() for server in servers]:
                 await asyncio.wait([self.background.start(server.probe())], timeout=self.network.silence_s)
                 self.background.start(watch(server))
+            far = [each for site, some in self._servers.items() if site != self.network.identity.site for each in some]
+            for count, server in itertools.product(range(2, WARM_CONNECTIONS + 1), far):
+                if not server.is_suspect():
+                    await asyncio.gather(*server.connections.open(count))
 
         self.background.start(begin())
 

@@ -19,13 +19,12 @@ from towline.protocol.base import Digest, Endpoint, Message
 from towline.protocol.store import Get
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError
+from towline.store.connections import Connections
 from towline.store.wire import MAX_LEADER_HEADER_BYTES, Chunks, Header, Wire, decode
 
-IDLE_S = 60.0  # how long a connection is kept for reuse
 DOUBT_S = 0.5  # without any answer, after which a server is probed
 _ANSWER_S, _DIAL_ROUND_TRIPS = 1.0, 16  # what the second probe gets
 _STEP_S = 0.05
-_MAX_IDLE_CONNECTIONS = 48
 _PROBE_EVERY_S = 1.0
 
 T = TypeVar("T")
@@ -36,13 +35,11 @@ class Quiet(StoreError):
 
 
 class Server:
-    """Keeps the idle connections."""
-
     def __init__(self, network: Network, site: str, index: int, rtt_s: float, background: Tasks) -> None:
         self.site, self.index = site, index
         self._network, self._background = network, background
         self.endpoint = Endpoint(site, network.deployment.sites[site].stores[index].address)
-        self._idle: list[tuple[Wire, float]] = []
+        self.connections = Connections(self._dial, background)
         self._probe_at_s: float | None = None
         self._timed_out = False
         self._answer_s = _ANSWER_S + _DIAL_ROUND_TRIPS * rtt_s
@@ -71,9 +68,9 @@ class Server:
         """Suspect, and slow to fail, so that it is not even worth trying."""
         return self.is_suspect() and self._timed_out
 
-    async def probe(self, *, fresh: bool = False) -> None:
+    async def probe(self, *, fresh: bool = False, oldest: bool = False) -> None:
         with contextlib.suppress(StoreError):
-            await self._ask(Get(digests=[]), fresh=fresh)
+            await self._ask(Get(digests=[]), fresh=fresh, oldest=oldest)
 
     async def hint(self, request: Message) -> None:
         """For a request that only saves time."""
@@ -114,39 +111,32 @@ class Server:
         self._quiet = not all(probe.done() for probe in probes)
 
     def close(self) -> None:
-        while self._idle:
-            self._idle.pop()[0].close()
+        self.connections.close_idle()
+
+    async def _dial(self) -> Wire:
+        # A dial that has timed out may only have been starved, and would fare no better with the same limit.
+        limit_s = max(self._network.silence_s, DIAL_LIMIT_S if self._timed_out else 0.0)
+        return Wire(await self._network.dial(self.endpoint, role="store", timeout_s=limit_s), MAX_LEADER_HEADER_BYTES)
 
     async def _exchange(
-        self, request: Message, chunks: Sequence[Data], *, fresh: bool = False
+        self, request: Message, chunks: Sequence[Data], *, fresh: bool = False, oldest: bool = False
     ) -> tuple[Header, Chunks]:
-        while self._idle and now_s() - self._idle[0][1] > IDLE_S:
-            self._idle.pop(0)[0].close()
-        if self._idle and not fresh:
-            wire = self._idle.pop()[0]
-        else:
-            # A dial that has timed out may only have been starved, and would fare no better with the same limit.
-            limit_s = max(self._network.silence_s, DIAL_LIMIT_S if self._timed_out else 0.0)
-            link = await self._network.dial(self.endpoint, role="store", timeout_s=limit_s)
-            wire = Wire(link, MAX_LEADER_HEADER_BYTES)
+        wire = await (self._dial() if fresh else self.connections.take(oldest=oldest))
         try:
             answer = await wire.call(request, chunks)
         except BaseException:
             wire.close()
             raise
-        if len(self._idle) < _MAX_IDLE_CONNECTIONS:
-            self._idle.append((wire, now_s()))
-        else:
-            wire.close()
+        self.connections.give_back(wire)
         return answer
 
     async def _ask(
-        self, request: Message, chunks: Sequence[Data] = (), *, fresh: bool = False
+        self, request: Message, chunks: Sequence[Data] = (), *, fresh: bool = False, oldest: bool = False
     ) -> tuple[Header, Chunks]:
-        reusing = bool(self._idle) and not fresh
+        reusing = self.connections.count_idle() > 0 and not fresh
         try:
             try:
-                header, found = await self._exchange(request, chunks, fresh=fresh)
+                header, found = await self._exchange(request, chunks, fresh=fresh, oldest=oldest)
             except OSError as error:
                 self.close()
                 if isinstance(error, TimeoutError) and (not reusing or self.site == self._network.identity.site):

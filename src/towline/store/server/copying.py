@@ -19,8 +19,9 @@ from towline.protocol.base import Digest
 from towline.protocol.store import BULK_BYTES, Get, Hold, Offer, Pull
 from towline.protocol.transfers import Urgency
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
+from towline.store.connections import IDLE_S
 from towline.store.fleet import Fleet, not_found
-from towline.store.remote import IDLE_S, Server
+from towline.store.remote import Server
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.pacing import Pacer
 from towline.store.server.precedence import FirstSeen, Rank, Window
@@ -122,13 +123,12 @@ class Puller:
             await self._write(chunks, None)
 
     def warm_up(self, site: str) -> None:
-        """A connection through two gateways takes eight round trips. Probes that overlap each leave one behind."""
+        """A connection through two gateways takes eight round trips."""
         inflow = self._inflows[site]
         if now_s() > inflow.warm_until_s:
             inflow.warm_until_s = now_s() + IDLE_S / 2
             for source in self._fleet.responsive(site):
-                for _ in range(inflow.large.most):  # all of a node's packs come from one server
-                    self._fleet.background.start(source.probe())
+                source.connections.open(inflow.large.most)  # all of a node's packs come from one server
 
     async def take_offer(self, source: Server, offer: Offer) -> None:
         """Returns once the fetches are in line. One that fails, or finds no place, is dropped: it only saves time."""

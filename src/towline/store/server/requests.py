@@ -45,8 +45,9 @@ from towline.protocol.store import (
 )
 from towline.protocol.transfers import Urgency
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
+from towline.store.connections import IDLE_S
 from towline.store.fleet import Fleet
-from towline.store.remote import IDLE_S, Server
+from towline.store.remote import Server
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.copying import Puller
 from towline.store.server.fence import Fence
