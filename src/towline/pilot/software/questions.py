@@ -47,7 +47,7 @@ class JobSoftware:
         bundle = roots.get("bundle", context.data_dir / "no-bundle")
         software = read_software(bundle)
         self._first = FirstStarter(software, roots, stable) if isinstance(software, FirstSoftware) else None
-        self._files = BundleFiles(bundle, context.reader)
+        self._files = BundleFiles(bundle, context.software_reader or context.reader)
         self._tasks = Tasks(lambda error: context.break_off(f"the job's software could not be fetched: {error}"))
         self._kept = dict.fromkeys(_MOST_KEPT, 0)
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
