@@ -35,11 +35,11 @@ from towline.store.server.blobs import Blobs, Row, digest_in_name
 from towline.store.server.collection import Collector
 from towline.store.server.index import Change, Index
 from towline.store.server.packs import Packs
+from towline.store.server.verifier import Verifier
 from towline.store.wire import fit_messages
 
 _DISK_THREADS = 24
 _ROWS_AT_ONCE = 256
-_VERIFIERS, _VERIFIED_ROWS_AT_ONCE = 6, 4
 _INSERT_ATTEMPTS = 5
 _TRUSTED_S, _MOST_TRUSTED = 6 * 3600.0, 1 << 20  # a hash check is relied on for one to two such periods
 _HOLD = "INSERT OR IGNORE INTO held VALUES (?, ?, ?, ?)"
@@ -85,7 +85,7 @@ class ChunkStore:
         self._threads = ThreadPoolExecutor(_DISK_THREADS, "disk")
         self.packs = Packs(self, blobs.pack_files) if blobs.pack_files else None
         self.collector = Collector(self.index, self._delete_garbage, self._sweep_packs)
-        self._verifying = asyncio.Semaphore(2 * _VERIFIERS)  # which leaves threads for other work
+        self._verifier = Verifier()
         self.is_sure = False
         self.has_seen_damage = suspect
         self._hashed = set[int](), set[int]()  # the copies that were hashed lately, and a while before that
@@ -244,6 +244,8 @@ class ChunkStore:
 
         findings = await self.off_loop(self._examine, digests, look)
         await self._act_on(findings)
+        if unchecked:
+            self._verifier.note_hashed([finding.row.digest for finding in findings if finding.hashed_at])
         return {finding.row.digest: finding.data for finding in findings if finding.data is not None}
 
     async def sizes(self, digests: Sequence[Digest], *, rely: bool = False) -> dict[Digest, int]:
@@ -265,16 +267,14 @@ class ChunkStore:
             await self._act_on(findings)
             sizes.update((finding.row.digest, finding.row.size) for finding in findings if finding.is_whole)
 
-        async def verify(batch: Sequence[Digest]) -> None:
-            async with self._verifying:
-                await check(batch, lambda row: self._check_copy(row, rely))
+        def verify(batch: Sequence[Digest]) -> Awaitable[None]:
+            return check(batch, lambda row: self._check_copy(row, rely))
 
         living = [digest for digest in digests if digest not in self._dying]
         await for_each(batches(living, _ROWS_AT_ONCE), lambda batch: check(batch, look), 4)
-        if unhashed:  # from the end, since a copy that is under way hashes them from the start
-            position = {digest: at for at, digest in enumerate(living)}
-            unhashed.sort(key=position.__getitem__, reverse=True)
-            await for_each(batches(unhashed, _VERIFIED_ROWS_AT_ONCE), verify, _VERIFIERS)
+        if unhashed:
+            left = await self._verifier.run(list(filter(set(unhashed).__contains__, living)), verify)
+            await for_each(batches(left, _ROWS_AT_ONCE), verify, 4)
         return sizes
 
     async def blobs_of(self, digests: Sequence[Digest]) -> dict[Digest, tuple[str, int]]:

@@ -90,7 +90,7 @@ class Roots:
             await self._bring_here(level, request)
             if len(level) > _MANIFESTS_AT_ONCE:  # as for the inputs of a large array
                 return await self._read_here(level, sites)
-            return lambda digest: self._fleet.get(digest, sites)
+            return await self._read_here(level, sites)
 
         digests, gaps = _reach(root, await _walk([root], bring))
         if gaps:

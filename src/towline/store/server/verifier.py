@@ -1,0 +1,63 @@
+"""Hashes the chunks that a site is asked to confirm, but leaves to a copy those that it is about to read anyway.
+
+A cut's two sites are asked at the same moment. If the first went ahead by itself, its disk would be read twice.
+"""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+
+from towline.host.clock import now_s
+from towline.host.tasks import Signal, together
+from towline.protocol.base import Digest
+
+_READERS = 6  # for one request; twice as many in all, which leaves threads for other work
+_CHUNKS_AT_ONCE = 4
+_COPY_PAUSE_S = 0.2  # a copy that has read none of them for this long is not waited for
+
+
+@dataclass(eq=False)
+class _Work:
+    pending: dict[Digest, None]
+    left_to_copies: list[Digest]
+    helped_at_s: float = -math.inf
+
+
+class Verifier:
+    def __init__(self) -> None:
+        self._readers = asyncio.Semaphore(2 * _READERS)
+        self._under_way: list[_Work] = []
+        self._finished = Signal()
+
+    def note_hashed(self, digests: Sequence[Digest]) -> None:
+        """A copy has read them."""
+        for work in self._under_way:
+            for digest in filter(work.pending.__contains__, digests):
+                del work.pending[digest]
+                work.left_to_copies.append(digest)
+                work.helped_at_s = now_s()
+                if not work.pending:
+                    self._finished.notify()
+
+    async def run(self, digests: list[Digest], verify: Callable[[Sequence[Digest]], Awaitable[None]]) -> list[Digest]:
+        """Returns those that a copy has hashed, and that `verify` has therefore not been given."""
+        work = _Work(dict.fromkeys(digests), [])
+
+        async def read() -> None:
+            while work.pending:
+                if (wait_s := work.helped_at_s + _COPY_PAUSE_S - now_s()) > 0:
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(wait_s):
+                            await self._finished.wait()
+                    continue
+                async with self._readers:  # from the end, since a copy begins at the start
+                    await verify([work.pending.popitem()[0] for _ in range(min(_CHUNKS_AT_ONCE, len(work.pending)))])
+
+        self._under_way.append(work)
+        try:
+            await together(read() for _ in range(min(_READERS, math.ceil(len(digests) / _CHUNKS_AT_ONCE))))
+        finally:
+            self._under_way.remove(work)
+        return work.left_to_copies
