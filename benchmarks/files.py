@@ -85,7 +85,7 @@ async def memory(scratch, inputs, counts):
             sizes_mb = []
             for _ in range(4):  # the proxy first removes the job's directory
                 sizes_mb.append(f"{resident_mb(node.process):.0f}")
-                await asyncio.sleep(count / 15_000 + 1)
+                await asyncio.sleep(count / 40_000 + 1)
             print(f"proxy after {count:,} files, MB: {', then '.join(sizes_mb)}", flush=True)
 
 

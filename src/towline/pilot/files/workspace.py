@@ -7,6 +7,7 @@ import os
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
+from towline.host.heap import release_unused_memory
 from towline.host.native import NATIVE_DIR
 from towline.host.tasks import Tasks
 from towline.pilot.directories import remove_tree
@@ -49,6 +50,7 @@ from towline.protocol.base import Digest
 
 log = logging.getLogger(__name__)
 
+_MANY_FILES = 10_000
 _BRING_ALL_BELOW_BYTES = 16 << 20
 _SMALL_BYTES, _SMALL_BYTES_ACROSS_SITES = 16 << 10, 1 << 10  # a file up to this size is sent to every node unasked
 
@@ -229,7 +231,10 @@ class Workspace:
         self._content.close()
         if self._laying_out:
             await asyncio.wait([self._laying_out])
+        had_many_files = len(self._replica.slots) > _MANY_FILES
         self._replica.close()
+        if had_many_files:
+            release_unused_memory()
         (self._context.run_dir / "files.board").unlink(missing_ok=True)
         await asyncio.to_thread(remove_tree, self._replica.root)
 
