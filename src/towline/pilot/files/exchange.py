@@ -207,7 +207,7 @@ class Exchange:
                     await replica.apply_names(change)
             elif change is staged.writes.get(change.id):
                 continue
-            elif isinstance(change, Wrote | Resized):
+            elif isinstance(change, (Wrote, Resized)):
                 await replica.apply_content([change, *self._take_further_writes(change, todo)], origin)
                 self._content.note_written(change.id, origin)
                 self.kept_current.on_applied(change)

@@ -139,7 +139,7 @@ class Model:
             self.set_mode(inode, change.mode)
             for view in self.views:
                 view.earlier[change.id] = None
-        if isinstance(change, Created | Linked):
+        if isinstance(change, (Created, Linked)):
             self._link(change.id, change.parent, change.name, time_ns)
         elif isinstance(change, Removed):
             self._displace(change.parent, change.name, time_ns)

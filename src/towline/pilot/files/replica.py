@@ -120,7 +120,7 @@ class Replica:
     def confirm(self, changes: Iterable[Change]) -> None:
         """The hub has given these changes of this node their place."""
         for change in changes:
-            if isinstance(change, Wrote | Resized):
+            if isinstance(change, (Wrote, Resized)):
                 (waiting := self._unconfirmed[change.id]).confirm_oldest()
                 if not waiting:
                     del self._unconfirmed[change.id]
@@ -128,14 +128,14 @@ class Replica:
     def _displaced(self, change: NameChange) -> Inode | None:
         if isinstance(change, Renamed):
             return self.model.inodes.get(self.model.inodes[change.new_parent].children.get(change.new_name, 0))
-        return None if isinstance(change, Created | Linked) else self.model.inodes[change.id]
+        return None if isinstance(change, (Created, Linked)) else self.model.inodes[change.id]
 
     def _change_names(self, change: NameChange, *, show: bool) -> None:
         if (displaced := self._displaced(change)) and stat.S_ISDIR(displaced.mode):
             del self.slots[displaced.id]
         self.model.change_names(change)
         if show:
-            for file_id in (change.id, displaced.id if displaced else 0):
+            for file_id in {change.id, displaced.id if displaced else 0}:
                 if file_id in self.slots:
                     self._show_naming(self.model.inodes[file_id])
             for parent in _parents(change):
