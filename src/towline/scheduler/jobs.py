@@ -71,6 +71,7 @@ class Cut:
     link_bytes: dict[Link, float] = field(default_factory=dict)
     copy_began_s: float = 0.0
     counts_at_s: float = 0.0  # expected
+    is_worth_waiting: bool = True  # for its turn on a link, once its job has slots again
     was_interrupted: bool = False  # its copy, so that an unknown part of it has been sent
 
     @property

@@ -1,6 +1,6 @@
 """Turns each claim whose slots are clear and whose checkpoint counts into an incarnation."""
 
-from towline.scheduler import costs, neighbours, uncounted
+from towline.scheduler import neighbours, uncounted
 from towline.scheduler.events import Share
 from towline.scheduler.instructions import PlaceJob, PrepareJob
 from towline.scheduler.jobs import Claim, Job
@@ -43,10 +43,10 @@ def _awaits(state: State, job: Job) -> bool:
         return cut.parked or cut.is_guessed or not is_at_hand or worth_s >= cut.counts_at_s - state.now_s
     if not state.can_count(job):
         return not uncounted.is_worth_rerunning(state, job, job.claim.gang if job.claim else None)
-    is_stuck = cut.was_interrupted and state.now_s - job.wait.since_s > worth_s + 4 * costs.usual_move_s(job)
-    return (all(site.reachable for site in cut.sites) and not (is_stuck and state.now_s < cuts.no_copy_before_s)) or (
-        state.now_s - job.wait.since_s < worth_s
-    )
+    is_failing = state.now_s < cuts.no_copy_before_s or not all(site.reachable for site in cut.sites)
+    if is_failing:
+        return state.now_s - job.wait.since_s < worth_s
+    return cut.is_worth_waiting
 
 
 def _shares(job: Job, claim: Claim) -> list[Share]:

@@ -109,12 +109,11 @@ class Placement:
         now_s, held = self._state.now_s, job.cuts.held
         if held and job.phase != "running" and not self._state.can_count(job):
             return job in job.user.seekers and uncounted.is_worth_rerunning(self._state, job, None)
-        if job.cuts.held and job.phase != "running" and not (self._can_claim_ahead and job.cuts.held.sites[0].open):
-            outage_s = max(
-                (now_s - site.silent_since_s for site in job.cuts.held.sites if not site.reachable), default=0.0
-            )
+        is_queueing = held and held.is_worth_waiting and job.phase != "running"
+        if held and is_queueing and not (self._can_claim_ahead and held.sites[0].open):
+            outage_s = max((now_s - site.silent_since_s for site in held.sites if not site.reachable), default=0.0)
             waited_s = max(outage_s, now_s - job.wait.since_s - 4 * queue.turn_s(job))
-            if waited_s < max(job.cuts.held.progress_s - job.cuts.saved_s, self._state.timing.patience_s):
+            if waited_s < max(held.progress_s - job.cuts.saved_s, self._state.timing.patience_s):
                 return False
         return now_s >= job.wait.retry_at_s and job in job.user.seekers
 

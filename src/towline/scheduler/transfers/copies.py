@@ -48,7 +48,7 @@ class Copies:
                 self._unload(cut)
 
     def for_restarts(self) -> None:
-        """The job with most left to run goes first. One that would wait longer than its cut is worth does without."""
+        """The job with most left to run goes first. One whose cut is worth less than the wait may do without."""
         state = self._state
         if self._salvaged_s < state.uncounted_since_s < math.inf:
             self._salvage()
@@ -77,12 +77,12 @@ class Copies:
                 if not routes.has_a_way_out(source, periodic=False):
                     jammed.add(source)
             wait_s = queued_s.get(source, 0.0) + job.state_bytes / costs.outflow_bytes_s(source)
-            if job.cuts.checkpoint_sites and not cut.is_guessed and cut.progress_s - job.cuts.saved_s < wait_s:
-                job.cuts.held = None
-                job.progress.base_s, state.changed = job.cuts.stored_s, True
-                state.refile(job)
-            else:
-                queued_s[source] = wait_s
+            was_worth_waiting = cut.is_worth_waiting
+            cut.is_worth_waiting = (
+                not job.cuts.checkpoint_sites or cut.is_guessed or cut.progress_s - job.cuts.saved_s >= wait_s
+            )
+            state.changed |= was_worth_waiting and not cut.is_worth_waiting
+            queued_s[source] = wait_s if cut.is_worth_waiting else queued_s.get(source, 0.0)
         for site in state.sites.values():
             site.needs_uplink_at_s = state.now_s if site in queued_s else site.next_leave_s
             site.link_queue_s = queued_s.get(site, 0.0)

@@ -37,18 +37,27 @@ def has_a_way_out(site: Site, periodic: bool) -> bool:
 
 
 def choose_targets(state: State, job: Job, sources: list[Site], periodic: bool) -> list[Site]:
-    """Where a cut should be held: where it is, where the job runs next, and then where the copy does least harm."""
+    """Where a cut should be held: where it is, where the job runs next, and then where the copy does least harm.
+
+    A link is waited for only if the job has slots at its end. A mere guess at its next site yields to a free link.
+    """
     next_sites = () if periodic else aiming.next_sites(job)
     here = job.gang.sites if job.gang else {}
 
     def preference(site: Site) -> tuple[float, ...]:
         storage = site.storage
         fullness = 2 - storage.spare_bytes / storage.quota_bytes if storage.is_tight(QUOTA_KEPT_FREE) else 0.0
-        first = (site not in sources, fullness, site not in next_sites, -here.get(site, 0))
+        first = (site not in sources, fullness, bool(job.claim) and site not in next_sites, -here.get(site, 0))
         links = [source.links[site] for source in sources if source is not site]
         copy_s = max((link.copy_s(job.state_bytes) for link in links), default=0.0)
         if all(link.is_short(job.state_bytes) for link in links):
-            return (*first, 0, max((link.copy_s(link.urgent_bytes + job.state_bytes) for link in links), default=0.0))
+            return (
+                *first,
+                False,
+                site not in next_sites,
+                False,
+                max((link.copy_s(link.urgent_bytes + job.state_bytes) for link in links), default=0.0),
+            )
         is_busy = not all(is_clear(link, periodic) for link in links)
         others = (other for other in state.sites.values() if other not in sources and other is not site)
         blocks = any(
@@ -56,7 +65,13 @@ def choose_targets(state: State, job: Job, sources: list[Site], periodic: bool) 
             for other in others
         )
         # The copy also takes the target's storage from the jobs that run there.
-        return (*first, 2 * is_busy + blocks, copy_s * (1 + storage.busy_share * (len(site.jobs) + 1)))
+        return (
+            *first,
+            is_busy,
+            site not in next_sites,
+            blocks,
+            copy_s * (1 + storage.busy_share * (len(site.jobs) + 1)),
+        )
 
     stored_at = job.cuts.held.sites if job.cuts.held and job.cuts.held.sites is sources else ()
     usable = [site for site in state.sites.values() if site.takes_cuts or (site in stored_at and site.is_heard)]
