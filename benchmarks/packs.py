@@ -153,6 +153,8 @@ async def measure(args, stores, pool):
         ("read", read_s, read_limit_s, read_cpu),
     ):
         print(f"{what} {took_s:.2f} s, {took_s / limit_s:.2f} x direct I/O ({limit_s:.2f} s), {cpu:.3f} core-s")
+    floors_s = read_limit_s + write_limit_s, read_limit_s + 2 * write_limit_s  # both sites share one disk
+    print(f"the disk alone needs {floors_s[0]:.2f} s to copy later, and {floors_s[1]:.2f} s to cut and copy")
     for what, took_s, (near, far) in (("copied later", later_s, later_cpu), ("cut and copy", copy_s, copy_cpu)):
         print(
             f"{what} {took_s:.2f} s, {8 * gigabytes / took_s:.1f} Gbit/s, {near:.2f} core-s to send, {far:.2f} to take"

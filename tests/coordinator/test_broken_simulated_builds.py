@@ -27,11 +27,13 @@ from towline.pilot.uplink import Uplink
 from towline.protocol.api import GetJobs
 from towline.protocol.jobs import Stored
 from towline.protocol.store import Keep
+from towline.sim.deterministic import shared_files
 from towline.sim.deterministic.breach import Breach
 from towline.sim.deterministic.world import World
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.collection import Collector
 from towline.store.server.fence import Fence
+from towline.store.server.packs import Packs
 from towline.store.server.roots import Roots
 
 
@@ -308,9 +310,19 @@ BROKEN_BUILDS = {
         "collected",
     ),
     "copies only manifests": (
-        edited(Roots, "make_durable", "await self._bring_here(list(digests), sources)", "0"),
+        edited(Roots, "make_durable", "await self._bring_here(list(digests), request)", "0"),
         random_faults,
         "whole only at",
+    ),
+    "hands over a pack that it has not synced": (
+        replaced(shared_files.PackFile, "finish", lambda self, offset, ending: self.write(offset, [ending])),
+        random_faults,
+        "collected",
+    ),
+    "removes a pack that is in use": (
+        edited(Packs, "sweep", "freed_bytes -= await self._store.unpack(rows)", "self._files.delete(pack)"),
+        random_faults,
+        "collected",
     ),
     "syncs no blobs": (replaced(ChunkStore, "_settle", lambda self: None), a_store_loses_power, "collected"),
 }

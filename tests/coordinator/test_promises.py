@@ -420,11 +420,11 @@ def test_a_job_restarts_if_even_a_cut_that_wrote_everything_again_is_stranded(mo
     scene = Scene()
     job = scene.submit(steps=400)
 
-    async def make_durable(roots, root, sources, real=Roots.make_durable):
-        state = scene.stores.contents[root].state
+    async def make_durable(roots, request, real=Roots.make_durable):
+        state = scene.stores.contents[request.root].state
         if state.instants and state.instants[0][0] == 1:
             raise StoreError("no copy of a chunk is in reach: its server has just gone down")
-        return await real(roots, root, sources)
+        return await real(roots, request)
 
     monkeypatch.setattr(Roots, "make_durable", make_durable)
     scene.until(lambda: scene.record(job).checkpoints, limit_s=120)
@@ -486,11 +486,11 @@ def test_a_job_restarts_if_the_cuts_that_it_takes_after_a_loss_are_lost_too(monk
     scene = Scene()
     job = scene.submit(steps=400, checkpoint_every_s=3)
 
-    async def make_durable(roots, root, sources, real=Roots.make_durable):
-        state = scene.stores.contents[root].state
+    async def make_durable(roots, request, real=Roots.make_durable):
+        state = scene.stores.contents[request.root].state
         if state.instants and state.instants[0][0] == 1:
             raise StoreError("it names a chunk that is nowhere", "lost")
-        return await real(roots, root, sources)
+        return await real(roots, request)
 
     monkeypatch.setattr(Roots, "make_durable", make_durable)
     scene.until(lambda: scene.record(job).checkpoints, limit_s=120)

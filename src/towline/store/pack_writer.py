@@ -206,7 +206,12 @@ class PackWriter:
             if pack.timer:
                 pack.timer.cancel()
             self._sealing.add(task := self._fleet.background.start(self._hand_over(pack)))
-            task.add_done_callback(self._sealing.discard)
+            task.add_done_callback(self._sealed)
+
+    def _sealed(self, task: asyncio.Task[None]) -> None:
+        self._sealing.discard(task)
+        if task.cancelled() or task.exception():
+            self._failure = self._failure or StoreError("the write was broken off")
 
     async def _hand_over(self, pack: _Pack) -> None:
         assert self._server

@@ -271,9 +271,11 @@ class Room:
         (_, epoch, number), _ = self._tried.get(job.id, (("", 0, 0), 0.0))
         if epoch == job.epoch and job.run.stored_cut >= number and job.id not in self._refused:
             return None
-        for site, size_bytes in needs.items():
-            usage = self._custody.storage[site].usage
-            if self._sites[site].is_exhausted and size_bytes > usage.free_bytes:
+        storages = self._custody.storage
+        roomy = sum(each.usage.free_bytes >= self._size_bytes(job) for each in storages.values())
+        for site, size_bytes in needs.items() if roomy < self._context.deployment.copies else ():
+            usage = storages[site].usage  # a store that is full says so in its own words
+            if self._sites[site].is_exhausted and size_bytes > usage.free_bytes and not usage.full:
                 return (
                     f"a cut needs about {_shown(size_bytes)} at {site}, which has {_shown(usage.free_bytes)} free and "
                     "nothing more to delete: raise its `quota_bytes`, add a server, or `towline remove` ended jobs"
