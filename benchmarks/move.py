@@ -57,6 +57,8 @@ def measure(kind, args, scratch):
         time.sleep(50 * args.rtt_ms / 1000)  # daemons that have run for a while have their connections
         [job_id] = client.submit(job)
         wait_until(lambda: len(step_times(log)) > 100 and (kind == "planned" or client.status(job_id).checkpoints), 200)
+        if args.saved_before:
+            client.checkpoint([job_id])
         struck_at = time.time()
         lab.fault(FAULTS[kind], pilot=lab.wait_for_pilot().id)
         wait_until(lambda: len((status := client.status(job_id)).incarnations) > 1 and status.state == "running", 300)
@@ -66,7 +68,7 @@ def measure(kind, args, scratch):
         [status] = client.wait([job_id], 120)
         assert status.state == "completed" and status.incarnations[-1].resumed_from, status
         story = [line for line in client.story(job_id) if line.at >= struck_at]
-        sizes = [line.figures["size_bytes"] for line in story if getattr(line, "figures", None)]
+        sizes = [line.figures["written_bytes"] for line in story if getattr(line, "figures", None)]
         story = sorted([*((line.at, line.text) for line in story), *proxies_steps(lab.home, struck_at)])
     gaps = [(end - start, start) for start, end in itertools.pairwise(step_times(log)) if end > struck_at - 2]
     if args.verbose:
@@ -82,6 +84,7 @@ def main():
     parser.add_argument("--megabytes", type=int, default=128, help="of each rank")
     parser.add_argument("--link-mb-s", type=float, default=500)
     parser.add_argument("--rtt-ms", type=float, default=20)
+    parser.add_argument("--saved-before", action="store_true", help="so that the libraries have been copied already")
     parser.add_argument("--verbose", action="store_true", help="show the job's history")
     parser.add_argument("kinds", nargs="*", default=["planned", "kill"], metavar="|".join(FAULTS))
     args = parser.parse_args()

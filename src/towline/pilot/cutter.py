@@ -170,7 +170,12 @@ class Cutter:
         root = await writer.put_manifest(msgspec.msgpack.encode(snapshot), manifests=manifests)
         await writer.sync()
         capture.steps.note("root")
-        log.info("stored cut %d", cut, extra=self._gang.own.facts | {"steps_s": capture.steps.ends_s})
+        log.info(
+            "stored cut %d, for %s",
+            cut,
+            " and ".join(copy_to[:2]) or "this site",
+            extra=self._gang.own.facts | {"steps_s": capture.steps.ends_s},
+        )
         if len(self._written_at) > len(sites):  # so that later cuts do not depend on a site that they no longer use
             self.start_afresh()
         stored = Stored(root=root, sites=sorted(self._written_at))
