@@ -2,6 +2,7 @@
 #include "mapping.h"
 #include "times.h"
 #include <dirent.h>
+#include <elf.h>
 #include <stdio.h>
 #include <unistd.h>
 
@@ -246,6 +247,16 @@ long on_rename(struct call *call) {
     return AGAIN;
 }
 
+/* Whether it is a binary from outside the job's directory that will load this library. */
+__attribute__((noinline)) static int needs_nothing(int at, const char *path, const struct stat *status) {
+    char magic[SELFMAG];
+    long fd = entry_of(status) || !S_ISREG(status->st_mode) ? -1 : SYS(openat, at, path, O_RDONLY | O_CLOEXEC);
+    if (fd < 0) return 0;
+    int result = SYS(read, fd, magic, SELFMAG) == SELFMAG && !memcmp(magic, ELFMAG, SELFMAG) && !makes_own_calls(fd);
+    SYS(close, fd);
+    return result;
+}
+
 /* The kernel reads a program by itself, and one that will not load this library reads everything by itself. */
 long on_execute(struct call *call) {
     int relative = call->number == SYS_execveat, at = relative ? call->arg[0] : AT_FDCWD, preloaded = 0;
@@ -254,5 +265,6 @@ long on_execute(struct call *call) {
     if (SYS(newfstatat, at, path, &status, AT_EMPTY_PATH)) return PASS;
     for (char **env = (char **)call->arg[relative + 2]; env && *env; env++)
         preloaded |= !strncmp(*env, "LD_PRELOAD=", 11) && strstr(*env, "libtowline-files.so");
+    if (preloaded && shim_level() >= 1 && needs_nothing(at, path, &status)) return PASS;
     return consent_for_path(call, (struct request){EXECUTE, .detail = preloaded}, at, path) ?: PASS;
 }

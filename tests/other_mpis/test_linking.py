@@ -87,7 +87,7 @@ def test_a_preloaded_profiler_sees_the_programs_calls(towline, tmp_path, compile
     compile_c(towline.cwd, "model", SUM, compiler=compiler)
     towline.script("go.sh", "./model | cat")
     options = [*software, "--env", f"LD_PRELOAD={tmp_path}/libcount.so"]
-    assert towline("run", "-n", 2, *options, "--", "./go.sh").stdout == "counted\n2\n" * 2
+    assert sorted(towline("run", "-n", 2, *options, "--", "./go.sh").stdout.split()) == ["2", "2", "counted", "counted"]
 
 
 def test_the_submitters_preloads_go_but_not_a_centres(towline, tmp_path):

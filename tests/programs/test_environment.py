@@ -87,6 +87,13 @@ def test_every_kind_of_exec_keeps_towlines_libraries(towline):
     assert towline("run", "-n", "6", "--", "./launcher").stdout == "6\n" * 6
 
 
+@pytest.mark.parametrize("software", ["mine", "site"])
+def test_plain_commands_load_no_mpi_but_what_they_start_has_it(towline, software):
+    compile_c(towline.cwd, "model", SUM, compiler="mpicc.mpich")
+    towline.script("go.sh", "grep -c libmpi /proc/self/maps; env nice sh -c 'timeout 100 ./model'")
+    assert sorted(towline("run", "-n", "2", "--software", software, "--", "./go.sh").stdout.split()) == list("0022")
+
+
 def test_secrets_and_this_machines_variables_stay_behind(tmp_path, monkeypatch):
     staying = {"API_TOKEN": "t0p", "DATABASE": "pg://me:pw@db", "SSH_AUTH_SOCK": "/s", "SLURM_JOB_ID": "7"}
     going = {"TIDE_GAUGE": "7", "OMP_STACKSIZE": "1G", "_LMFILES_": "/m"}

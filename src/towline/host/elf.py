@@ -23,6 +23,7 @@ _HEADER, _SEGMENT, _TAG = struct.Struct("<4xB11xHH12xQ14xHH"), struct.Struct("<I
 _CLASS_64, _ET_DYN = 2, 3
 _PT_LOAD, _PT_DYNAMIC, _PT_INTERP = 1, 2, 3
 _DT_NEEDED, _DT_STRTAB, _DT_RPATH, _DT_RUNPATH, _DT_FLAGS_1, _DF_1_PIE = 1, 5, 15, 29, 0x6FFFFFFB, 0x8000000
+_DT_STRSZ = 10
 _ORIGIN = re.compile(r"\$(ORIGIN\b|\{ORIGIN\})")
 _CACHE_LINE = re.compile(r"^\s+(\S+) \(libc6,x86-64(?:, OS ABI[^)]*)?\) => (/.*)$", re.MULTILINE)
 
@@ -35,6 +36,7 @@ class Linkage:
     needed: tuple[str, ...] = ()
     rpath: tuple[str, ...] = ()  # DT_RPATH, which is searched before the library path, also for its libraries' needs
     runpath: tuple[str, ...] = ()  # DT_RUNPATH, which is searched after it
+    opens_libraries: bool = False  # it calls dlopen
 
     @property
     def has_fixed_rpath(self) -> bool:
@@ -134,4 +136,6 @@ def parse_linkage(data: mmap.mmap | bytes) -> Linkage:
         tuple(entry for text in texts(tag) for entry in text.split(":")) for tag in (_DT_RPATH, _DT_RUNPATH)
     )
     is_library = kind == _ET_DYN and not loader and not tags.get(_DT_FLAGS_1, [0])[0] & _DF_1_PIE
-    return Linkage(machine, loader, is_library, tuple(texts(_DT_NEEDED)), () if runpath else rpath, runpath)
+    end = places[0] + tags.get(_DT_STRSZ, [0])[0]
+    opens = any(data.find(name, places[0], end) >= 0 for name in (b"dlopen\0", b"dlmopen\0"))
+    return Linkage(machine, loader, is_library, tuple(texts(_DT_NEEDED)), () if runpath else rpath, runpath, opens)

@@ -4,6 +4,7 @@ A program is the job's own if it lies in the bundle or the job's directory. It r
 the job brought, if any. A site's program runs on the site's.
 """
 
+import contextlib
 import os
 import re
 from collections.abc import Sequence
@@ -13,6 +14,7 @@ from pathlib import Path
 from towline.host.elf import ELF_MAGIC, SYSTEM_LIBRARY_DIRS, Loaded, read_linkage
 from towline.host.mpich import MPICH_NAMES
 from towline.pilot.software.libraries import NO_FILE, Library, Search, link_all
+from towline.pilot.software.plain_commands import is_plain_command, without_mpi
 from towline.pilot.software.view import Found, View
 from towline.protocol.software import RUN_PATH, Software, name_hash
 
@@ -42,6 +44,11 @@ class Caller:
     library_path: str
     preload: str = ""
 
+    @property
+    def own_library_path(self) -> list[str]:
+        """Without Towline's directories."""
+        return [each for each in _entries(self.library_path) if not each.startswith(_TOWLINES)]
+
 
 def _entries(text: str, separators: str = "[:;]") -> list[str]:
     return [entry for entry in re.split(separators, text) if entry]
@@ -55,11 +62,11 @@ class Starter:
         (run_dir / SHARED_LINKS).mkdir()
 
     def _search(self, caller: Caller, *, own: bool) -> Search:
-        entries = [self._view.shown(each) for each in _entries(caller.library_path) if not each.startswith(_TOWLINES)]
+        entries = list(map(self._view.shown, caller.own_library_path))
         return Search(self._view, self._software, self._uses_mpich, entries, self._view.shown(caller.cwd), own)
 
     def _links_of(self, program: str, caller: Caller) -> str:
-        return "libraries-" + name_hash(f"{program}\0{caller.library_path}").hex()
+        return "libraries-" + name_hash("\0".join([program, *caller.own_library_path])).hex()
 
     async def start(self, real: str, path: str, name: str, argv0: str, caller: Caller) -> Start:
         """`name` is the path as the process gave it, `path` what that was mapped to, and `real` where this leads."""
@@ -104,6 +111,9 @@ class Starter:
         view, is_own = self._view, found.where != "site"
         preloads = _entries(caller.preload, "[: ]")
         added = [each for each in preloads if not each.startswith(_TOWLINES)]
+        if not added and is_plain_command(program):
+            caller = Caller(caller.cwd, ":".join(caller.own_library_path), ":".join(without_mpi(preloads)))
+            start.env |= {"LD_LIBRARY_PATH": caller.library_path, "LD_PRELOAD": caller.preload}
         search = self._search(caller, own=is_own or bool(added))
         is_mpi = any(MPICH_NAMES.fullmatch(name) for name in program.linkage.needed)
         if not (
@@ -141,9 +151,12 @@ class Starter:
         linked = [library for library in libraries if not self._is_first_in(directories, library)]
         links = self._links_of(program.path, caller)
         link_all(self._run_dir / links, linked)
+        for directory in glibc:  # each further directory that the loader tries costs it 20 system calls
+            with contextlib.suppress(FileExistsError):
+                (self._run_dir / links / "libc.so.6").symlink_to(f"{directory}/libc.so.6")
         entries = _entries(caller.library_path)
         towlines = [each for each in entries if each.startswith(_TOWLINES) and each != f"{RUN_PATH}/{SHARED_LINKS}"]
-        sites = [each for each in entries if not each.startswith(_TOWLINES)]
+        sites = caller.own_library_path
         path = [f"{RUN_PATH}/{links}", *glibc, *towlines, *directories]
         path += sites if len(":".join(sites)) < _LONGEST_SEARCH_PATH else []
         fixed = [""] * search.must_ignore_rpath(program) + [
