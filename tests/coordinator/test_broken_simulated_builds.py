@@ -305,7 +305,9 @@ BROKEN_BUILDS = {
         "collected",
     ),
     "sweeps while a manifest is out of reach": (
-        edited(Roots, "mark", "[] if blind else ", ""),
+        edited(
+            Roots, "mark", "{root: _reach(root, manifests)", "blind.clear() or {root: (_reach(root, manifests)[0], [])"
+        ),
         the_servers_with_a_root_are_down,
         "collected",
     ),

@@ -215,7 +215,7 @@ class Checkpoints:
                 self._drop(job, candidate)
                 context.narrate(job, "lost", f"a cut was destroyed before it could count: {copying.lost}")
                 self._judge_loss(job, candidate)
-            elif not progress.overdue and self._is_overdue(job, progress, copying):
+            elif not progress.overdue and self._is_overdue(job, candidate, copying):
                 progress.overdue = True
                 if progress.announced and job.run and job.run.is_live:
                     context.tell(events.CopyFailed(job=job.id, cut=candidate.cut))
@@ -227,12 +227,14 @@ class Checkpoints:
                 self._give_up_on_later(job, candidate)
                 return
 
-    def _is_overdue(self, job: Job, progress: _Progress, copying: Copying) -> bool:
+    def _is_overdue(self, job: Job, candidate: Candidate, copying: Copying) -> bool:
         """Asking again gives a copy its time anew, unless a restart waits for it."""
         now_s = self._context.now_s
         stuck_s = copying.stuck_for_s(now_s)
         if job.run and job.run.is_live:
-            stuck_s = min(stuck_s, now_s - progress.asked_s)
+            stuck_s = min(stuck_s, now_s - self._progress_of(job, candidate).asked_s)
+            if candidate.whole and copying.inexplicable_since_s is not None and not self._custody.is_stranded(copying):
+                stuck_s /= 2  # an overdue copy is called off, and this one must first show whether it is stranded
         return stuck_s > self._context.timing.patience_s
 
     def _judge_loss(self, job: Job, lost: Candidate) -> None:

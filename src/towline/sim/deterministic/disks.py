@@ -40,8 +40,7 @@ class Disk:
             if self._kernel.chance(0.5):
                 self.delete(name)
         for name in [name for name in self._unsynced_packs if name in self._blobs]:
-            self._blobs[name] = bytes(len(self._blobs[name]))
-        self._seen_changes = -1
+            self._blobs[name], self._seen_changes = bytes(len(self._blobs[name])), -1
         self.audit()
 
     @property
