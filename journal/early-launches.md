@@ -1,0 +1,60 @@
+# A move as one stream
+
+## The problem
+
+A planned move did its steps one after another: park, write, copy, count, place, lease, start, read, fill. With 1 MB a rank it stood
+still for 0.5 s and 21 round trips, and with 256 MB a rank for 2 to 9 times what the link needs. A prototype with no coordinator showed
+what overlap can gain (1 GiB at 10 Gbit/s, medians of five):
+
+| Idea, alone | Without | With |
+|---|---|---|
+| Restore while the bytes arrive | 1.51 s | 1.13 s |
+| Start the new ranks before the cut | 1.67 s | 1.72 s |
+| Fault their pages in ahead (time to fill) | 0.14 to 0.21 s | 0.04 to 0.08 s |
+
+So the restore has to overlap the copy, but ranks may run only from a cut that counts.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Read chunks into the next proxy's memory (the design before; see [proxy-moves.md](proxy-moves.md)) | Kept for the time in which the cut has no root yet. Alone it leaves the start, the fill and the launch after the count, and is limited to an eighth of the memory. |
+| Store the next epoch at once, and withhold its lease until the cut counts | A cut may count only until the next epoch is stored, and a move could no longer be called off. Both rules would have had to go. |
+| Send chunks from proxy to proxy as well | Twice the bytes on the link. |
+| **A launch that is sent early, and is in no record** | Chosen. With no epoch there is no lease, so the rule that stops a zombie also stops these ranks. The code that counts cuts and stores epochs did not change. |
+
+The early launch uses the epoch that the job will probably get, because routers and file replicas are built around one. If the placement
+changes, two sets of nodes have the same epoch for a while, and a node of the stale set could dial into the real one. So each early
+launch has a name, which is part of the greeting between proxies. For the same reason a node that has given one up does not build it
+again: its peers hold connections to the first. The launch then breaks, at the cost of one more epoch. A job of one node just starts afresh.
+
+## Reading a cut that is still on its way
+
+The first version read through the site's store, which fetches what it lacks. That was correct, but each such read went past the copy's
+window, ahead of the copies that the scheduler had put first. Now the proxy asks its own site which of the chunks that it wants have
+arrived, all in one question, every 4 to 100 ms. A long poll at the server would save the questions, but 24 waiting reads from each node
+would take all of a server's places for transfers.
+
+That version in turn left nodes idle when the second copy went to a third site, which the simulation showed at once. They now wait only
+where a copy is coming.
+
+## Round trips
+
+A busy machine hides milliseconds, but at 300 or 400 ms a round trip they can be counted. Two ranks of 1 MB, one run each:
+
+| | Round trips |
+|---|---|
+| Early launch, and stores that warm their connections up at each move | 44 |
+| A caller takes the first connection that is free, and servers keep four warm | 14 |
+| The same after an earlier checkpoint, so that the 19 MB of libraries are there already | 6.4, 11.1, 11.7 |
+
+The first row was a wrong guess. Warming up looked free, but it was 24 probes, each with a dial of eight round trips, four dials at a
+time, and the real fetches queued behind them while open connections stood idle.
+
+In the best run, 0.5 went to the offer, 3.4 to the largest fetch, 0.5 to the answer, 1 to the commit's mirror and 0.5 to the launch. The
+spread is in that fetch. It is probably TCP's slow start on a connection that has been idle; leaving BBR on between the gateways made no
+difference (12.5).
+
+A launch used to wait one more round trip for a lease that names it. The agent now extends the lease that it holds to a launch that was
+decided after that lease was granted. The coordinator waits out every lease granted before a stop anyway, so nothing runs for longer.
+The order of the two matters: a launch that is older than the lease may have been stopped since. Both therefore carry a revision.
