@@ -93,6 +93,46 @@ async def test_a_communicator_that_only_broadcasts_learns_of_a_move(tmp_path, st
         assert 200 <= mesh.fabrics[0].profile().cross_site_bytes / 10000 < 240  # and 1,000 in the old layout
 
 
+@pytest.mark.parametrize("layout", [[("a", [0, 1])], [("a", [0]), ("b", [1])]], ids=["together", "apart"])
+async def test_a_cut_keeps_what_waits_in_shared_rings_or_is_lent(tmp_path, stop, layout):
+    script = """if 1:
+        import os, time
+        from mpi4py import MPI
+        world = MPI.COMM_WORLD
+        def pause():
+            print("paused", flush=True)
+            while not os.path.exists(os.environ["STOP"]): time.sleep(0.01)
+        sizes = [8, 1500, 1500, 1500, 8, 300_000]
+        data = [bytearray([0 if world.rank else index + 1]) * size for index, size in enumerate(sizes)]
+        world.rank and pause()
+        requests = [world.Ibcast(each) for each in data]
+        world.rank or pause()
+        MPI.Request.Waitall(requests)
+        print(*map(set, data))
+    """
+    store, spec = MemoryStore(), spec_of(2, sys.executable, "-c", script, env=stop)
+    async with Mesh(tmp_path, spec, [("a", [0, 1])], store) as mesh:
+        await until(lambda: all(map(mesh.printed, range(2))))
+        saved = await mesh.cut()
+    async with Mesh(tmp_path, spec, layout, store, saved) as mesh:  # and again, before anything has been read
+        saved = await mesh.cut()
+    async with Mesh(tmp_path, spec, layout, store, saved) as mesh:
+        assert await mesh.finish() == ["{1} {2} {3} {4} {5} {6}\n"] * 2
+
+
+async def test_a_root_may_run_far_ahead_of_a_rank_that_waits_for_something_else(tmp_path):
+    script = """if 1:
+        from mpi4py import MPI
+        world, data = MPI.COMM_WORLD, bytearray(4096)
+        world.rank and world.recv()
+        for _ in range(20000): world.Bcast(data)
+        world.rank or world.send(None, 1)
+        print("done")
+    """
+    async with Mesh(tmp_path, spec_of(2, sys.executable, "-c", script), [("a", [0, 1])]) as mesh:
+        assert await mesh.finish() == ["done\n"] * 2
+
+
 ERRORS = """if 1:
     import numpy
     from mpi4py import MPI
