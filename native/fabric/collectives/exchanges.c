@@ -17,15 +17,20 @@ static int *counterparts(struct planner *p, const int *group, int host) {
     return result;
 }
 
-/* Each block straight to its receiver. Other nodes' go first, since they take longest. */
+/* Other nodes' blocks take longest, so they go first. But a lent block costs its sender nothing. */
+static bool goes_late(const struct planner *p, int to, size_t bytes) {
+    return p->node[to] == p->node[p->me] && bytes < (size_t)p->tuning->lent_bytes;
+}
+
+/* Each block straight to its receiver. */
 void plan_pairwise(struct planner *p) {
     p->plan.is_large = true;
     EACH(from) if (from != p->me && bytes_from(p, from)) receive_from(p, from, output_of(p, from), bytes_from(p, from));
-    for (int is_local = 0; is_local <= 1; is_local++)
+    for (int is_late = 0; is_late <= 1; is_late++)
         for (int turn = 1; turn < p->ranks; turn++) {
             int to = (p->me + turn) % p->ranks;
             size_t bytes = block_of(p, p->call->sends, to).bytes;
-            if (bytes && (p->node[to] == p->node[p->me]) == is_local) send_to(p, to, input_for(p, to), bytes);
+            if (bytes && goes_late(p, to, bytes) == is_late) send_to(p, to, input_for(p, to), bytes);
         }
     copy(p, input_for(p, p->me), output_of(p, p->me), MIN(bytes_from(p, p->me), (size_t)block_of(p, p->call->sends, p->me).bytes));
 }
@@ -164,10 +169,25 @@ static void plan_alltoall_by_nodes(struct planner *p) {
     }
 }
 
+/* Large blocks sent all at once would wait in the kernel's buffers, and be out of the cache when they are read. */
+static void plan_alltoall_in_rounds(struct planner *p) {
+    size_t each = p->call->count;
+    long peers_per_round = MAX(p->tuning->round_bytes / p->call->count, 1);
+    p->plan.is_large = true;
+    for (int turn = 1; turn < p->ranks; turn++) {
+        int from = (p->me + p->ranks - turn) % p->ranks, to = (p->me + turn) % p->ranks;
+        receive_from(p, from, output_of(p, from), each);
+        send_to(p, to, input_for(p, to), each);
+        if (turn % peers_per_round == 0) wait_for_all(p);
+    }
+    copy(p, input_for(p, p->me), output_of(p, p->me), each);
+}
+
 static bool bundles_blocks(const struct planner *p) { return p->spans_nodes && p->call->count <= p->tuning->bundled_block_bytes; }
 
 void plan_alltoall(struct planner *p) {
     if (bundles_blocks(p)) plan_alltoall_by_nodes(p);
+    else if (p->spans_nodes && !p->spans_sites) plan_alltoall_in_rounds(p);
     else plan_pairwise(p);
 }
 
@@ -229,8 +249,8 @@ void plan_scatter(struct planner *p) {
     if (p->me == root) {
         struct spot *spots = bundled_spots(p, INPUT, sizes);
         EACH(rank) copy(p, input_for(p, rank), spots[rank], each);
-        for (int is_local = 0; is_local <= 1; is_local++) {
-            EACH(to) if (to != root && sizes[to] && (p->node[to] == p->node[root]) == is_local) send_to(p, to, spots[to], sizes[to]);
+        for (int is_late = 0; is_late <= 1; is_late++) {
+            EACH(to) if (to != root && sizes[to] && goes_late(p, to, sizes[to]) == is_late) send_to(p, to, spots[to], sizes[to]);
         }
         copy(p, spots[root], p->output, each);
     } else if (sizes[p->me] > each) {

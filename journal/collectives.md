@@ -1,0 +1,92 @@
+# Collectives that know the machine, and results that do not
+
+MPICH is told that each rank is its own node, because a sum must not depend on the placement. On 8 ranks that cost nothing. On 24 to
+28, collectives took 1.8 times as long as under stock MPICH over TCP: every rank used TCP in every round that left its node, the kernel
+had 72% of a barrier, and across sites a call crossed the link 2 to 6.6 times.
+
+All figures are microseconds, from real processes in the lab on 32 virtual cores. Runs differ by 20% and more.
+
+## What was ruled out
+
+| Option | Why not |
+|---|---|
+| A truthful node map for MPICH | Stock gave three different sums on 6, 3 + 3 and 4 + 2 ranks |
+| libfabric's collective offload | Offered `FI_COLLECTIVE`, MPICH did not use it |
+| Our own plans over `PMPI_Isend` | 8 B allreduce on 1 x 24, 4 x 6 and 2 x 14: 11, 54 and 36, against 5.8, 41 and 23 over the transport |
+
+So the fabric makes plans itself. It folds MPICH's own trees: a group adds its whole subtrees, and the top groups swap theirs once.
+Every placement then does the same additions, and they are the ones that the first release did.
+
+## The prototype
+
+| Each change alone (8 B allreduce unless named) | Off | On |
+|---|---|---|
+| Know the layout: 4 x 6; 2 x 14 | 125; 43 | 41; 23 |
+| A different rank talks to each other node: 4 x 6 | 52 | 41 |
+| Poll, not sleep, in a small collective across sites | 14,500 | 11,600 |
+| Ask for sockets at once: 4 x 6, just after the start | 214 (64 to 762) | 43 |
+| Post large receives first: 1 MB, 4 x 6 | 3,520 | 2,960 |
+| Reserve all ring records, then write them: 1 x 24 | 5.5 | 4.7 |
+
+It found no clear gain in reading only the awaited socket, in `pause` while polling, in rings of 128 KB, in polling during large
+calls, or in ranks at batch or idle priority. In bare C, one shared slot for the result was no faster than a line for each rank.
+
+## Agreeing on a layout
+
+A communicator's ranks must all use the same layout in a call, and a move can fall in the middle of one.
+
+| Option | Verdict |
+|---|---|
+| Exchange places with an allgather, in the next call where all hear from all | The prototype's. It costs a collective for each communicator and move. One that only broadcasts never learns, since waiting for all there could deadlock a program, and only after a move |
+| The proxies take the highest call count of each communicator at a cut | Needs a name for each communicator that outlives its `MPI_Comm_free` on some ranks, and a table without a bound |
+| Rank 0 proposes a layout every so many calls | Messages for ever, and slow to follow a move |
+| **Each rank keeps every placement that it has had, and each message names the newest heard of** | Chosen. No message is added, a broadcast carries the root's choice, and a new communicator needs no set-up. It costs 8 bytes a rank for each move |
+
+What a call that does not block has heard is not known when the next one begins. So it counts eight calls later.
+
+Tags need a number that a communicator's ranks share. MPICH has one, the context id, and no call that gives it. The provider sees it
+in the tag of an `MPI_Iprobe`.
+
+## Rounding modes
+
+If ranks round differently, who adds matters. Falling back to MPICH when that shows works for a blocking allreduce only: in a reduce
+the senders never hear of it, and a call that does not block cannot start MPICH's late. So each partial sum carries a mode, the lower of
+its two operands', and is added under that. Once a blocking call has shown all ranks that they differ, reductions go back to MPICH.
+
+## Small messages within a node
+
+The streams' rings cost a locked instruction, an op, a credit and a match for each message: 4.7 for an allreduce on 24 ranks, against
+2.8 for stock and 1.1 for bare C. Shared slots that hold a sum would be lost at a cut. A small ring for each pair is as cheap, and the
+proxy saves it like any other: 2.3.
+
+| Fan-in, 1 x 24 | 8 B | 1 KB |
+|---|---|---|
+| All 24 at one leader | 2.8 | 12.9 |
+| 8, and the three leaders swap | 2.3 | 6.2 |
+| 8, and no swap | 2.6 | 5.7 |
+
+## Large messages within a node
+
+Through a ring each byte is copied twice, and all cores together copy only 40 GB/s. A large block is now lent: the receiver reads it with
+`process_vm_readv`. The program's own sends are not, since they would stop being buffered.
+
+| 4 x 6 | 64 KB allreduce | 1 MB | 4 MB | Allgather of 160 KB |
+|---|---|---|---|---|
+| Stock | 313 | 3,809 | 16,966 | 4,200 |
+| Rings; groups of 4 share out a vector | 315 | 3,009 | 19,027 | 4,242 |
+| Rings; the whole node does | 321 | 2,193 | 11,981 | 3,408 |
+| Lent from 32 KB; groups of 4 | 333 | 2,061 | 10,684 | 3,346 |
+| Lent from 8 KB; groups of 4 | 476 | 2,397 | 11,323 | 3,662 |
+| **Lent from 100 KB; groups of 8; slices of 16 KB** | 233 | 1,560 | 9,271 | 2,801 |
+
+## Calls that do not block
+
+Each is a generalized request, advanced by an `MPIX_Async` task. My first two ways to keep a freed communicator's context alive failed.
+Waiting inside its attribute's delete function ran under MPICH's lock. Holding a persistent request on it meant that the task could drop
+the last reference; MPICH then probed for leftover messages, ran the task again from within itself, and freed everything twice.
+`MPI_Comm_free` now waits for the calls.
+
+## Not done
+
+`MPI_Gatherv`, `MPI_Scatterv` and `MPI_Alltoallv` are not bundled by node. Only the two ends know a block's size, and programs commonly
+give a receiver more room than is sent, so they could not agree on which blocks are small. It would need plans that branch on what arrives.
