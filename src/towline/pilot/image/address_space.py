@@ -10,7 +10,7 @@ from typing import NamedTuple
 from towline.pilot.image import procfs
 from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.node_objects import is_shared_memory
-from towline.pilot.image.pagemap import Run, own_and_guard_pages
+from towline.pilot.image.pagemap import Run, is_nearly_full, own_and_guard_pages
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.procfs import Region
 from towline.pilot.image.records import Mapping, Place
@@ -84,7 +84,7 @@ class MappedFiles:
 
 
 class AddressSpace:
-    def __init__(self, pid: int, vdso: int, excluded: Sequence[Run], files: MappedFiles) -> None:
+    def __init__(self, pid: int, smaps: bytes, vdso: int, excluded: Sequence[Run], files: MappedFiles) -> None:
         self.mappings: list[Mapping] = []
         self.runs: list[SavedRun] = []  # by rising address
         self.unreadable: list[Mapping] = []  # with pages to save, so they must be opened up for the copy
@@ -94,7 +94,7 @@ class AddressSpace:
         excluded = [(start, start + length + PAGE_BYTES - 1) for start, length in excluded]
         with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
             self._pagemap = pagemap.fileno()
-            for region in procfs.regions(pid):
+            for region in procfs.regions(smaps):
                 if region.path.startswith(_FROM_KERNEL) and region.start != vdso:
                     continue
                 mapping = Mapping(region.start, region.size_bytes, *_attributes(region.permissions, region.flags))
@@ -134,6 +134,8 @@ class AddressSpace:
                     f"shares memory through {os.fsdecode(region.path)}. Use private memory or MPI's windows"
                 )
         if region.own_bytes == region.size_bytes:
+            return everything
+        if not mapping.source and is_nearly_full(self._pagemap, region):
             return everything
         if not region.own_bytes and b"gu" not in region.flags:
             return []

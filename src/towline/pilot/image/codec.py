@@ -42,8 +42,7 @@ use_at_most = _native.use_at_most  # for tests and benchmarks: one of the three 
 def _address(data: Data | npt.NDArray[np.generic]) -> int:
     array = data if isinstance(data, np.ndarray) else np.frombuffer(data, np.uint8)
     assert array.flags.c_contiguous
-    address: int = array.__array_interface__["data"][0]
-    return address
+    return array.ctypes.data
 
 
 class Key:

@@ -14,6 +14,7 @@ from towline.pilot.image.procfs import Region
 Run = tuple[int, int]  # address and length
 
 _STEP_BYTES = 256 << 20
+_NEGLIGIBLE_PART = 100
 # By the top byte of a page's entry. An own page is in memory or swapped out, and is neither a file's nor a guard.
 _IS_OWN_PAGE = bytes(top >= 0x40 and not top & 0x24 for top in range(256))
 _IS_GUARD_PAGE = bytes(bool(top & 0x04) for top in range(256))
@@ -23,6 +24,16 @@ _PAGEMAP_SCAN, _SCAN = 0xC0606610, struct.Struct("12Q")
 _IS_FILE, _IS_PRESENT, _IS_SWAPPED = 4, 8, 16
 _STRETCHES_A_SCAN = 4096
 _NEGLIGIBLE_GAP_BYTES = 4 << 20  # reading its entries takes no longer than one more call
+
+
+def is_nearly_full(pagemap: int, region: Region) -> bool:
+    """Then copying its few untouched pages, which read as zeros, is quicker than finding them.
+
+    Before Linux 6.18 no flag shows guard pages, so the place where a stack has one is looked at.
+    """
+    if b"gu" in region.flags or region.size_bytes - region.own_bytes > region.size_bytes // _NEGLIGIBLE_PART:
+        return False
+    return not _IS_GUARD_PAGE[os.pread(pagemap, 8, region.start // PAGE_BYTES * 8)[7]]
 
 
 def own_and_guard_pages(pagemap: int, region: Region) -> tuple[list[Run], list[Run]]:

@@ -9,7 +9,7 @@ import contextlib
 import os
 import socket
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -27,6 +27,13 @@ _LIMIT_WITHOUT_SHIM_S = 2.0
 class Parked:
     puppets: dict[int, Puppet] = field(default_factory=dict)
     children: dict[int, list[int]] = field(default_factory=dict)  # of the keeper and of each puppet; some have ended
+
+    def family(self, tops: Iterable[int]) -> list[int]:
+        """Those of them and of their descendants that are alive."""
+        tree = list(tops)
+        for pid in tree:
+            tree += self.children.get(pid, ())
+        return [pid for pid in tree if pid in self.puppets]
 
     def release(self) -> None:
         for puppet in self.puppets.values():

@@ -255,9 +255,12 @@ class Processes:
             if report.rank not in tops:
                 raise CannotCut(f"{procfs.name(orphan)} belongs to no rank. Leave TOWLINE_RANK as it is")
             tops[report.rank].append(orphan)
-        node = NodeAtCut(parked, reports, MappedFiles(self._roots), self._isolation, self._objects.check())
+        node = NodeAtCut(parked, reports, {}, MappedFiles(self._roots), self._isolation, self._objects.check())
 
         async def describe(rank: CapturedRank) -> None:
+            # The kernel visits every page for this, which takes longer than the rest and needs no interpreter.
+            for pid in parked.family(tops[rank.rank]):
+                node.smaps[pid] = await self._run(procfs.read_smaps, pid)
             arguments = (rank, tops[rank.rank], self._ranks[rank.rank].pids, node)
             await asyncio.wrap_future(self._describing.submit(capture_rank, *arguments))
             if then:

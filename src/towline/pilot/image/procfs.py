@@ -68,10 +68,10 @@ def as_seen_by(pid: int, path: bytes) -> bytes:
     return os.path.join(b"/proc/%d/cwd" % pid, re.sub(rb"^/(dev|proc/self)/fd/", b"/proc/%d/fd/" % pid, path))
 
 
-def regions(pid: int) -> list[Region]:
+def regions(smaps: bytes) -> list[Region]:
     """This is on the path of every pause, for every rank, which is why it uses no regular expression."""
     found = []
-    parts = _read_smaps(pid).split(b"\nVmFlags:")
+    parts = smaps.split(b"\nVmFlags:")
     counts = parts[0]
     for part in parts[1:]:
         flags, _, following = part.partition(b"\n")
@@ -91,10 +91,10 @@ def regions(pid: int) -> list[Region]:
 
 def vdso_parts(pid: int) -> list[Region]:
     """The kernel's data and then its code, which lie side by side."""
-    return [region for region in regions(pid) if region.path.startswith((b"[vvar", b"[vdso"))]
+    return [region for region in regions(read_smaps(pid)) if region.path.startswith((b"[vvar", b"[vdso"))]
 
 
-def _read_smaps(pid: int) -> bytes:
+def read_smaps(pid: int) -> bytes:
     """The kernel gives a page for each read, and threads would queue for the interpreter after each. One readv with
     many small pieces makes it give all."""
     space = memoryview(bytearray(_SMAPS_STEP_BYTES * _SMAPS_STEPS))

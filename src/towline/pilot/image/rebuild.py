@@ -33,7 +33,7 @@ _READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
 @cache
 def _vdso_offsets() -> list[int | None]:
     vdso = ctypes.CDLL("linux-vdso.so.1")
-    start = next(region.start for region in procfs.regions(os.getpid()) if region.path == b"[vdso]")
+    start = next(region.start for region in procfs.vdso_parts(os.getpid()) if region.path == b"[vdso]")
     entries = (ctypes.cast(getattr(vdso, f"__vdso_{name}", 0), ctypes.c_void_p).value for name in layout.VDSO_CALLS)
     return [entry and entry - start for entry in entries]
 
