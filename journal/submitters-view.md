@@ -59,4 +59,6 @@ become files in memory, so a program that keeps one open and reads it again sees
 
 - The first `exec` path stacked 34 KB of buffers, and `posix_spawn` gives its child 32 KB: every `popen` died.
 - `TOWLINE_WRITABLE=$HOME` at first hid a program that lay there. It now only exempts data from being judged.
+- With the submitter's `HOME`, the site's `git` looked for their `.gitconfig` and `bash -l` for their `.profile`, and both failed the
+  job. We found that only by running everyday commands, and a real 1.5 GB conda environment, in a lab that hides the home.
 - `~/share` looked like an installation's directory, and would have gone whole because a program lay in `~/bin`.

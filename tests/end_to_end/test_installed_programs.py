@@ -197,6 +197,12 @@ def test_what_did_not_exist_is_absent_and_secrets_are_unreadable(run, top):
     ]
 
 
+def test_a_sites_programs_and_login_shells_do_not_need_the_submitters_settings(run, top):
+    write(top, {"home/.gitconfig": "[user]\nname = the submitter\n", "home/.profile": "echo the submitter\n"})
+    printed = run("--", "sh", "-c", "git config user.name; bash -lc 'echo logged in'")
+    assert "logged in" in printed and "the submitter" not in printed
+
+
 def test_a_file_that_was_brought_cannot_be_changed_nor_one_made_beside_it(run, top):
     write(top, {"common/table": "old\n"})
     for name in ("table", "new"):

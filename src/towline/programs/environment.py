@@ -49,6 +49,7 @@ _SECRET_VALUE = re.compile(
     r"|\b(gh[pousr]_|github_pat_|glpat-|xox[a-z]-|[sr]k[-_]|hf_|pypi-|AIza)[\w-]{20}|\bA[KS]IA[A-Z0-9]{16}\b"
     r"|\beyJ[\w-]{8,}\.[\w-]{8,}\."  # a JSON web token
 )
+_ASSIGNMENT = re.compile(r"""\b(\w{1,80}) ?[=:] ?["']?([^\s"'$`]{8,})""")
 _ONE_WORD = re.compile(r"[A-Za-z0-9+_-][A-Za-z0-9+/_-]{23,}=*")
 _HEXADECIMAL = re.compile(r"(?=.*[a-f])[0-9a-f]{32,}", re.IGNORECASE)
 _CHANGE_OF_KIND = re.compile(r"(?=[a-z][A-Z0-9]|[A-Z][0-9]|[0-9][A-Za-z]|[A-Z]{2}[a-z])")
@@ -61,6 +62,11 @@ _LIMITS = (
 
 def looks_secret(name: str, value: str) -> bool:
     return bool(_SECRET_NAME.search(name) or _SECRET_VALUE.search(value)) or _looks_random(value)
+
+
+def holds_secret(text: str) -> bool:
+    """For a file of settings, or a shell's."""
+    return any(looks_secret(*pair) for pair in _ASSIGNMENT.findall(text)) or bool(_SECRET_VALUE.search(text))
 
 
 def _looks_random(value: str) -> bool:

@@ -14,7 +14,7 @@ from towline.host.elf import GLIBC, SYSTEM_LIBRARY_DIRS, X86_64, Linkage, Loaded
 from towline.host.mpich import MPICH_NAMES
 from towline.programs import mentions, parts
 from towline.programs.elf import LIBRARY_NAME, LibraryPath, find_library, follow_needs
-from towline.programs.environment import Shell
+from towline.programs.environment import Shell, holds_secret
 from towline.programs.mentions import Mentions
 from towline.programs.parts import Part, is_common, is_private, is_within
 from towline.protocol.software import SECRET_PATH, SYSTEM_PATH
@@ -23,6 +23,7 @@ from towline.protocol.software import SECRET_PATH, SYSTEM_PATH
 PROGRAM_DIRECTORY_BYTES = 4 << 30  # in each directory of the installation of a job's own program
 LIBRARY_DIRECTORY_BYTES = 1 << 30  # in the libraries beside one that it needs
 DATA_BYTES = 256 << 20  # in any other directory or file
+_SETTINGS_BYTES = 1 << 20
 
 STANDARD_DIRECTORIES = ("bin", "lib", "lib64", "libexec", "share", "etc", "plugins")
 _BELOW_A_PREFIX = re.compile(r"(.*)/(?:s?bin|lib|lib64|libexec)(?:/[^/]+){0,2}")
@@ -124,7 +125,10 @@ class Installations:
             return self.directory(path, DATA_BYTES) if is_installed else None
         if _SECRET_FILE.search(os.path.basename(real)) or is_private(real, self._shell.umask):
             return None
-        return self.file(path) if os.path.isfile(real) and os.path.getsize(real) <= DATA_BYTES else None
+        if not os.path.isfile(real) or (size_bytes := os.path.getsize(real)) > DATA_BYTES:
+            return None
+        is_setting = "/." in real and size_bytes < _SETTINGS_BYTES  # as ~/.bashrc, where people export their keys
+        return None if is_setting and holds_secret(os.fsdecode(Path(real).read_bytes())) else self.file(path)
 
 
 NO_BINARY = Loaded("/", Linkage(X86_64))

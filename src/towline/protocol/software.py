@@ -34,7 +34,8 @@ SYSTEM_PATH = re.compile(r"/(usr|s?bin|lib\w*|etc|var|run)(/|$)")
 # Never brought unasked.
 SECRET_PATH = re.compile(
     r"/\.(ssh|aws|azure|gnupg|kube|docker|globus|towline|netrc|pgpass|git-credentials|env|cdsapirc|s3cfg|\w*_history)(/|$)"
-    r"|/\.config/(gcloud|gh|rclone)(/|$)|/keyrings(/|$)|/id_(rsa|dsa|ecdsa|ed25519)$|/(krb5cc|x509up)_[^/]*$"
+    r"|/\.(pip|pypirc|condarc|npmrc|ncrc|daprc|dodsrc|urs_cookies|wgetrc|curlrc)(/|$)"  # how to reach servers
+    r"|/\.config/(gcloud|gh|rclone|pip)(/|$)|/keyrings(/|$)|/id_(rsa|dsa|ecdsa|ed25519)$|/(krb5cc|x509up)_[^/]*$"
 )
 
 

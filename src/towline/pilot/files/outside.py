@@ -48,7 +48,7 @@ class Outside:
         elif self._allows(real_path):
             return 0
         real_path = self._copies.sub(b"", real_path)
-        is_cache = real_path.startswith(b"/var/cache/") or _CACHES.intersection(real_path.split(b"/"))
+        is_cache = b"/var/cache/" in real_path or _CACHES.intersection(real_path.split(b"/"))
         if certain and not is_cache:  # a cache's owner does without it
             self._fail(
                 f"the program tried to change {readable(real_path)}, which is outside its working directory and would"

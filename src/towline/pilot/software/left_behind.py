@@ -24,6 +24,10 @@ _OPTIONAL = re.compile(
     r"|/(usr/)?s?bin/((\w+-linux-gnu-)?(cc|c\+\+|gcc|g\+\+|gfortran|clang|ld|as|objdump)(-\d+)?|nvidia-smi|lsb_release"
     r"|s(run|batch|queue|control|info|acct|cancel)|q(sub|stat|del)|mpi(run|exec)[\w.]*)"
 )
+# A login shell prepares for the machine that it runs on.
+_LOGIN_FILE = re.compile(
+    r"\.((bash_|z)?(profile|login|logout)|(bash|zsh|t?csh|ksh|input|module)rc|zshenv|lmod\.d(/.*)?)"
+)
 _COMMAND = re.compile(r".*/s?bin/([^/]+)")
 
 
@@ -54,7 +58,9 @@ def _hashes(packed: bytes) -> list[bytes]:
 
 
 class LeftBehind:
-    def __init__(self, bundle: Path, site: str) -> None:
+    def __init__(self, bundle: Path, site: str, home: str) -> None:
+        """`home` is the job's $HOME."""
+        self._home = home.rstrip("/") + "/"
         self._file, self._site = bundle / SURVEY_FILE, site
         self.is_surveyed = self._file.exists()  # if not, the job runs where it was submitted
         self._listing = functools.lru_cache(maxsize=4096)(self._read_listing)
@@ -86,6 +92,13 @@ class LeftBehind:
         if child == path:
             return Was.DIRECTORY if inode else Was.FILE
         return Was.NOTHING if _site_speaks_for(child, inode or None) else Was.UNKNOWN
+
+    def sites_setting(self, path: str, *, own: bool) -> str | None:
+        """A site's program, such as git, and a login shell read their settings from the site's account."""
+        name = path.removeprefix(self._home)
+        if self.is_surveyed and name.startswith(".") and (not own or _LOGIN_FILE.fullmatch(name)):
+            return os.path.join(os.path.expanduser("~"), name)
+        return None
 
     def judge_missing(self, path: str, was: Was) -> str | None:
         """For a path that the site lacks. Returns one to use in its place, or raises."""

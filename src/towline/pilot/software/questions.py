@@ -21,6 +21,7 @@ from pathlib import Path
 from towline.host.tasks import Tasks, for_each
 from towline.net.sockets import short_path
 from towline.pilot.bundles import BundleFiles, read_software
+from towline.pilot.environment import read_settings
 from towline.pilot.parts import NodeContext
 from towline.pilot.software.first_release import FirstStarter
 from towline.pilot.software.left_behind import LeftBehind, NotBrought
@@ -68,7 +69,9 @@ class JobSoftware:
     ) -> None:
         context, bundle = self._context, self._files.path
         nodes = context.launch.nodes
-        left_behind = LeftBehind(bundle, nodes[context.node].endpoint.site if nodes else "this site")
+        settings = read_settings(bundle)
+        home = os.fsdecode(settings.env.get(b"HOME", b"")) if settings else ""
+        left_behind = LeftBehind(bundle, nodes[context.node].endpoint.site if nodes else "this site", home)
         named = filter(None, context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":"))
         sites_own = [*map(os.path.normpath, named), *map(str, (context.run_dir, context.data_dir, context.cache_dir))]
         self._view = View(software, self._files, job, left_behind, roots=roots, sites_own=sites_own, stable=stable)

@@ -207,6 +207,8 @@ class View:
         path, is_here = found.shown, os.path.lexists(found.real)
         if is_here and not (Use.READ in use and os.path.isdir(found.real)):
             return found
+        if not is_here and (setting := self.left_behind.sites_setting(path, own=own)):
+            return Found("site", setting, setting)
         if (was := self.was(path, own=own)) is Was.DIRECTORY:
             if Use.READ in use:
                 self.left_behind.check_listing(path, found.real if is_here else None)
