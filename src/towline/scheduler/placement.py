@@ -175,10 +175,15 @@ class Placement:
         ahead = turns.well_ahead(state, job) if self._may_displace(job) else []
         if holders := aiming.holders(job):
             ahead = [other for other in ahead if other.stay.site in holders]
-        free = Room(state, job).best() if ahead else None
-        if free is None:
+        if not ahead:
             return False
-        least_worth = costs.worth(job, free, now_s) * (1 + costs.usual_move_s(job) / max(job.left_s(now_s), 1.0))
+        if free := Room(state, job).best():
+            usual_worth = costs.worth(job, free, now_s)
+        elif (home := job.stay.site) and home.waits.typical_s < costs.usual_move_s(job) and job.can_use(home):
+            usual_worth = 1 / (1 + costs.site_overhead(job, home))  # slots will come there, for the other member
+        else:
+            return False
+        least_worth = usual_worth * (1 + costs.usual_move_s(job) / max(job.left_s(now_s), 1.0))
         safer = (other for other in ahead if other.gang and costs.worth(job, other.gang, now_s) > least_worth)
         return self._displace(job, safer, "it had time in hand, and gave its safer slots to job", MOVES_AT_ONCE)
 

@@ -11,6 +11,7 @@ from towline.scheduler.state import State
 
 TAIL = 0.3  # of the time that all the work would take
 WIDER = 8  # a job gives no turn to one that is smaller by more than this factor
+LIFE_BEFORE_TRADE = 0.25
 MOVES_PER_LEAD = 4  # a member trades places only with one that is behind it by this many times the cost of a move
 
 
@@ -49,7 +50,12 @@ def well_ahead(state: State, job: Job) -> list[Job]:
         if each.progress.speed and (each.slots, each.spec.time_s, each.spec.priority) == kind
     )
     ahead = _ahead(state, alike, left_s - MOVES_PER_LEAD * costs.usual_move_s(job))
-    return [other for other in ahead if now_s - other.stay.placed_s > turn_s(other)]
+    return [other for other in ahead if now_s - other.stay.placed_s > _least_stay_s(other)]
+
+
+def _least_stay_s(job: Job) -> float:
+    """Before a trade. A turn may be longer than a pilot's whole life."""
+    return min(turn_s(job), LIFE_BEFORE_TRADE * job.stay.site.life_s if job.stay.site else math.inf)
 
 
 def _ahead(state: State, jobs: Iterable[Job], most_left_s: float) -> Iterator[Job]:

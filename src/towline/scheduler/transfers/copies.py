@@ -14,7 +14,8 @@ from towline.scheduler.sites import SHORT_S, Link, Site
 from towline.scheduler.state import State
 from towline.scheduler.transfers import routes
 
-UNCOPIED_SHARE = 0.06  # of a job's run time, that may be saved at one site only
+UNCOPIED_SHARE = 0.1  # of a job's run time, at most, that may be saved at one site only
+LOSSES_PER_COPY = 0.3  # of its pilots. Work at one site is lost only if a pilot and the storage both are.
 USUAL_UNCOPIED_S = 3600.0  # for a job that gave no estimate
 LONGEST_UNCOPIED_S = 6 * 3600.0
 COPY_TIMES_PER_INTERVAL = 20  # at least, so that no job's periodic copies take much of a link
@@ -177,6 +178,8 @@ class Copies:
         if is_unknown or copy_s < SHORT_S or site.storage.is_tight(routes.QUOTA_KEPT_FREE / 2):
             return 0.0
         wanted_s = UNCOPIED_SHARE * job.spec.time_s if job.spec.time_s else USUAL_UNCOPIED_S
+        assert job.gang
+        wanted_s = min(wanted_s, LOSSES_PER_COPY / sum(pilot.site.losses.per_s for pilot in job.gang.pilots))
         affordable_s = max(COPY_TIMES_PER_INTERVAL * copy_s, ROUNDS_PER_INTERVAL * site.storage.round_s)
         return min(max(wanted_s, affordable_s), LONGEST_UNCOPIED_S) - min(job.cuts.interval_s, wanted_s) / 2
 

@@ -6,11 +6,14 @@ from towline.scheduler.events import StorageChanged
 from towline.sim.model.members import Cut, Job
 from towline.sim.model.world import World
 
+RECOUNT_S = 15.0  # room comes free only with the store's next collection
+
 
 class Quotas:
     def __init__(self, world: World, jobs: dict[str, Job]) -> None:
         self._world, self._jobs = world, jobs
         self._bytes = {name: site.storage_quota_bytes for name, site in world.sites.items() if site.storage_quota_bytes}
+        self._counted: dict[str, tuple[float, float]] = {}  # when, and the bytes in use
         if self._bytes:
             self._report_regularly()
 
@@ -22,8 +25,11 @@ class Quotas:
             older = self._older(site) if short_bytes > 0 else []
             if sum(each.checkpoints[0].room_bytes[site] for each in older) < short_bytes:
                 return False
-            while short_bytes > 0:
-                short_bytes -= older.pop().checkpoints.pop(0).room_bytes[site]
+            freed_bytes = 0.0
+            while freed_bytes < short_bytes:
+                freed_bytes += older.pop().checkpoints.pop(0).room_bytes[site]
+            at_s, used_bytes = self._counted[site]
+            self._counted[site] = (at_s, used_bytes + size_bytes - freed_bytes)
             cut.room_bytes[site] = size_bytes
         return True
 
@@ -36,13 +42,16 @@ class Quotas:
 
     def _used_bytes(self, site: str) -> float:
         """A cut that builds on earlier ones is charged the whole state once they are gone."""
-        used_bytes = 0.0
-        for job in self._jobs.values():
-            if job.ended_s is None:
+        if self._counted.get(site, (-math.inf,))[0] < self._world.clock.now_s - RECOUNT_S:
+            used_bytes = 0.0
+            for job in self._jobs.values():
                 cuts = [*job.checkpoints, *job.copying, job.held, job.run and job.run.cutting, job.unheard]
-                if sizes := [cut.room_bytes[site] for cut in cuts if cut and site in cut.room_bytes]:
+                if job.ended_s is None and (
+                    sizes := [cut.room_bytes[site] for cut in cuts if cut and site in cut.room_bytes]
+                ):
                     used_bytes += sum(sizes) + job.state_bytes - max(sizes)
-        return used_bytes
+            self._counted[site] = (self._world.clock.now_s, used_bytes)
+        return self._counted[site][1]
 
     def _older(self, site: str) -> list[Job]:
         """The jobs whose older checkpoint may go, since the newest is whole at enough sites."""
