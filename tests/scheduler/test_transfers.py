@@ -220,3 +220,11 @@ def test_why_and_sites_name_a_slow_link_and_a_full_quota():
     said = bench.scheduler.bottleneck(bench.now_s, "a")
     assert "100 MB/s; a faster link" in said and "quota is 95% taken" in said
     assert "At a, its jobs stand still" in " ".join(bench.scheduler.why(bench.now_s, "1"))
+
+
+def test_a_job_that_loses_one_worker_does_not_keep_the_aged_rest_where_fresh_ones_are_quick():
+    preemption = {"notice_s": 5, "bursts": [{"at_s": 300, "pilots": 1}]}
+    pool = traces.site("pool", 2, wall_s=500, wait_s=(1, 1), max_nodes_per_pilot=1, preemption=preemption)
+    sites = [pool | {"uplink_bytes_s": 1e8}, traces.site("far", 1, slots=1)]
+    (job,) = simulate(trace(sites, [member(1, 8, 700, state_bytes_per_rank=1e8)])).members
+    assert len(job.interruptions) == 1

@@ -6,7 +6,7 @@ import math
 import msgspec
 
 from towline.protocol.site import UNMASKED, PilotNews
-from towline.scheduler import costs, events
+from towline.scheduler import costs, events, moves
 from towline.scheduler.admission import ranks_per_node, refusal
 from towline.scheduler.estimates import blend
 from towline.scheduler.instructions import RefuseJob
@@ -327,6 +327,7 @@ class Ledger:
                 state.drop_claim(job)
             elif job.cuts.are_possible:
                 state.depart(job, f"pilot {pilot.id} at {pilot.site.name} was given notice")
+                moves.retire_aged_pilots(state, job)
 
     def _refused(self, site: Site, reason: str) -> None:
         state = self._state
@@ -352,3 +353,4 @@ class Ledger:
                 site.surprises.count()
             if job.phase != "stopping":
                 state.stop(job, f"pilot {pilot.id} at {site.name} ended ({news.end or 'lost'})")
+            moves.retire_aged_pilots(state, job)

@@ -11,6 +11,7 @@ from towline.scheduler.spanning import is_regretted, limits, must_span
 from towline.scheduler.state import State
 
 SPARSE = 0.5  # a pilot with no more than this share in use is worth emptying
+FRESH = 0.8  # of its life, that a pilot has left
 PAYBACK = 3  # a move by choice must win back this many times its cost
 LEAST_GAIN = 0.05  # in a gang's worth, for a move by choice
 
@@ -32,6 +33,15 @@ def leave_closed_sites(state: State) -> None:
                 state.depart(job, f"{site.name} {'is being drained' if site.drained else 'has spent its budget'}")
             elif site.over_budget and job.phase != "stopping":
                 state.stop(job, f"{site.name} has spent its budget")
+
+
+def retire_aged_pilots(state: State, job: Job) -> None:
+    """A gang lives as long as its oldest pilot. So a job that lost one gives up the rest, if fresh ones are quick."""
+    for pilot in job.gang.pilots if job.gang else ():
+        site, life_s = pilot.site, pilot.deadline_s - state.now_s
+        is_quick = site.waits.long_s < costs.usual_move_s(job) and not site.refusals and not site.problem
+        if is_quick and life_s < min(FRESH * site.life_s, job.left_s(state.now_s)) and len(pilot.gangs) == 1:
+            pilot.retiring = True
 
 
 def leave_silent_pilots(state: State) -> None:

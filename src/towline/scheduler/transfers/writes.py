@@ -107,6 +107,9 @@ class Writes:
             assert job.gang
             if job.departure or not self.can_cut(job):
                 continue
+            is_leaving = 0 < job.stay.leave_at_s - now_s < job.cuts.interval_s / 2 < job.left_s(now_s)
+            if is_leaving and site.storage.writable and job.spec.checkpoint_every_s is None:
+                continue  # its move will cut it
             if not self._has_bandwidth(list(job.gang.sites), Urgency.PERIODIC):
                 if len(job.gang.sites) == 1:
                     return
