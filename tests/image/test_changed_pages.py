@@ -1,5 +1,6 @@
 """A cut stores only the pages that have changed, and is still whole by itself."""
 
+import os
 import re
 import shutil
 import sys
@@ -9,7 +10,7 @@ import numpy as np
 import pytest
 
 from tests.image.node import PROGRAMS
-from towline.pilot.image import page_table
+from towline.pilot.image import page_table, pagemap
 from towline.pilot.image.records import CannotRestore, NodeImages, RankImage, decode
 from towline.store.api import StoreError
 
@@ -134,17 +135,26 @@ async def test_a_restore_checks_the_decoded_pages(job, damage):
 SPARSE = """
 import mmap, os, time
 memory = mmap.mmap(-1, 1 << 40, mmap.MAP_PRIVATE | 0x4000)  # MAP_NORESERVE
-places = [0, (1 << 40) - 1, *range(5 << 30, 5 << 30 | 1 << 26, 8192), *range(7 << 30, 1 << 40, 200 << 20)]
+places = [0, (1 << 40) - 1, *range(5 << 30, 5 << 30 | 1 << 26, 8192), *range(7 << 30, 1 << 40, 50 << 30)]
 for at in places: memory[at] = at % 251 + 1
 print("ready", flush=True)
 while not os.path.exists("go"): time.sleep(0.005)
-print(all(memory[at] == at % 251 + 1 for at in places), memory[1 << 39])
+spans = (line.split()[0].split('-') for line in open('/proc/self/maps'))
+large = [start for start, end in spans if int(end, 16) - int(start, 16) >= 1 << 29]
+print(all(memory[at] == at % 251 + 1 for at in places), memory[1 << 39], len(large))
 """
 
 
-async def test_a_sparse_mapping_of_a_tebibyte_moves(job):
+@pytest.mark.parametrize("kernel", ["with PAGEMAP_SCAN", "without"])
+async def test_a_sparse_mapping_of_a_tebibyte_moves(job, monkeypatch, kernel):
+    if kernel == "without":
+        monkeypatch.setattr(pagemap, "_PAGEMAP_SCAN", pagemap._PAGEMAP_SCAN + 1)
+    read, read_bytes = os.pread, []
+    monkeypatch.setattr(os, "pread", lambda fd, size, offset: read_bytes.append(size) or read(fd, size, offset))
     await job.start(sys.executable, "-c", SPARSE)
     await job.until_printed("ready")
+    await job.cut()
+    assert sum(read_bytes) < (1 << 40) // 4096 * 8 / 20
     await job.move()
     job.go_on()
-    assert await job.output() == "ready\nTrue 0\n"
+    assert await job.output() == "ready\nTrue 0 1\n"

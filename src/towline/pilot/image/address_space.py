@@ -13,6 +13,7 @@ from towline.pilot.image.node_objects import is_shared_memory
 from towline.pilot.image.pagemap import Run, is_nearly_full, own_and_guard_pages
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.procfs import Region
+from towline.pilot.image.puppet import Puppet
 from towline.pilot.image.records import Mapping, Place
 from towline.pilot.image.refusals import Unsupported
 
@@ -84,15 +85,15 @@ class MappedFiles:
 
 
 class AddressSpace:
-    def __init__(self, pid: int, smaps: bytes, vdso: int, excluded: Sequence[Run], files: MappedFiles) -> None:
+    def __init__(self, puppet: Puppet, smaps: bytes, vdso: int, excluded: Sequence[Run], files: MappedFiles) -> None:
         self.mappings: list[Mapping] = []
         self.runs: list[SavedRun] = []  # by rising address
         self.unreadable: list[Mapping] = []  # with pages to save, so they must be opened up for the copy
         self.shared: list[tuple[Region, Mapping]] = []  # views of files that have no name
         self.outside_files: dict[bytes, os.stat_result] = {}
-        self._files = files
+        self._puppet, self._files = puppet, files
         excluded = [(start, start + length + PAGE_BYTES - 1) for start, length in excluded]
-        with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
+        with open(f"/proc/{puppet.pid}/pagemap", "rb", buffering=0) as pagemap:
             self._pagemap = pagemap.fileno()
             for region in procfs.regions(smaps):
                 if region.path.startswith(_FROM_KERNEL) and region.start != vdso:
@@ -139,7 +140,7 @@ class AddressSpace:
             return everything
         if not region.own_bytes and b"gu" not in region.flags:
             return []
-        own, mapping.guards = own_and_guard_pages(self._pagemap, region)
+        own, mapping.guards = own_and_guard_pages(self._puppet, self._pagemap, region)
         return own
 
     def _add_pages(self, mapping: Mapping, runs: list[Run]) -> None:

@@ -101,7 +101,7 @@ def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, no
             report = node.reports.get(pid) or Report(puppet)
             status = procfs.table(pid, "status")
             node.isolation.check(pid, status, parked.puppets)
-            space = AddressSpace(pid, node.smaps.pop(pid), report.vdso, report.excluded, node.mapped)
+            space = AddressSpace(puppet, node.smaps.pop(pid), report.vdso, report.excluded, node.mapped)
             process.state = _capture_process(puppet, report, found, status, space, captured.files)
             process.state.pending_infos = read_pending(puppet, _pending_signals(pid, report, found, status), pids)
         except Unsupported as error:

@@ -1,17 +1,21 @@
 """Which pages of a mapping hold something of the process's own, from /proc/PID/pagemap."""
 
-import errno
+import contextlib
 import fcntl
+import mmap
 import os
 import re
 import struct
 
 import numpy as np
 
+from towline.pilot.image import procfs
 from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.procfs import Region
+from towline.pilot.image.puppet import Call, Puppet
 
 Run = tuple[int, int]  # address and length
+Stretch = tuple[int, int]  # start and end
 
 _STEP_BYTES = 256 << 20
 _NEGLIGIBLE_PART = 100
@@ -23,6 +27,7 @@ _MARKED = re.compile(b"\x01+")
 _PAGEMAP_SCAN, _SCAN = 0xC0606610, struct.Struct("12Q")
 _IS_FILE, _IS_PRESENT, _IS_SWAPPED = 4, 8, 16
 _STRETCHES_A_SCAN = 4096
+_WORTH_SPLITTING_BYTES, _MOST_SLICES = 8 << 30, 1024
 _NEGLIGIBLE_GAP_BYTES = 4 << 20  # reading its entries takes no longer than one more call
 
 
@@ -36,10 +41,10 @@ def is_nearly_full(pagemap: int, region: Region) -> bool:
     return not _IS_GUARD_PAGE[os.pread(pagemap, 8, region.start // PAGE_BYTES * 8)[7]]
 
 
-def own_and_guard_pages(pagemap: int, region: Region) -> tuple[list[Run], list[Run]]:
+def own_and_guard_pages(puppet: Puppet, pagemap: int, region: Region) -> tuple[list[Run], list[Run]]:
     own: list[Run] = []
     guards: list[Run] = []
-    for start, end in _stretches_in_use(pagemap, region):
+    for start, end in _stretches_in_use(puppet, pagemap, region):
         for at in range(start, end, _STEP_BYTES):
             tops = os.pread(pagemap, min(end - at, _STEP_BYTES) // PAGE_BYTES * 8, at // PAGE_BYTES * 8)[7::8]
             own += _marked_runs(at, tops.translate(_IS_OWN_PAGE))
@@ -53,22 +58,45 @@ def _marked_runs(address: int, marks: bytes) -> list[Run]:
     return [(address + first * PAGE_BYTES, (end - first) * PAGE_BYTES) for first, end in spans]
 
 
-def _stretches_in_use(pagemap: int, region: Region) -> list[tuple[int, int]]:
-    """Reading an entry for every page takes 6 s for 1 TiB. From Linux 6.7 the kernel can step over what is empty."""
-    if region.size_bytes - region.own_bytes < _STEP_BYTES:
-        return [(region.start, region.end)]
+def _stretches_in_use(puppet: Puppet, pagemap: int, region: Region) -> list[Stretch]:
+    """Reading an entry for every page takes 6 s for 1 TiB."""
+    unused_bytes = region.size_bytes - region.own_bytes
+    if unused_bytes >= _STEP_BYTES:
+        with contextlib.suppress(OSError):  # a kernel before 6.7
+            return _scan(pagemap, region)
+    if unused_bytes >= _WORTH_SPLITTING_BYTES:
+        with contextlib.suppress(OSError):  # the process has too many mappings already
+            return _split(puppet, region)
+    return [(region.start, region.end)]
+
+
+def _split(puppet: Puppet, region: Region) -> list[Stretch]:
+    """smaps counts each mapping's pages and steps over what is empty. So a flag splits the mapping for a moment."""
+    as_it_is, other = mmap.MADV_DODUMP, mmap.MADV_DONTDUMP
+    if b"dd" in region.flags:
+        as_it_is, other = other, as_it_is
+    slice_bytes = -(-region.size_bytes // (_MOST_SLICES * _STEP_BYTES)) * _STEP_BYTES
+    with puppet.session():
+        try:
+            # At round addresses, so that no huge page is split.
+            for start in range(-(-region.start // slice_bytes) * slice_bytes, region.end, 2 * slice_bytes):
+                puppet.post(Call.MADVISE, start, min(slice_bytes, region.end - start), other)
+            puppet.check()
+            slices = procfs.regions(procfs.read_smaps(puppet.pid))
+        finally:
+            puppet.call(Call.MADVISE, region.start, region.size_bytes, as_it_is)
+    stretches = ((max(each.start, region.start), min(each.end, region.end)) for each in slices if each.own_bytes)
+    return [(start, end) for start, end in stretches if start < end]
+
+
+def _scan(pagemap: int, region: Region) -> list[Stretch]:
     found = np.empty((_STRETCHES_A_SCAN, 3), np.uint64)
-    stretches: list[tuple[int, int]] = []
+    stretches: list[Stretch] = []
     at = region.start
     while at < region.end:
         wanted = (_IS_FILE, _IS_FILE, _IS_PRESENT | _IS_SWAPPED, 0)  # to invert, to have, to have any of, to report
         request = bytearray(_SCAN.pack(_SCAN.size, 0, at, region.end, 0, found.ctypes.data, len(found), 0, *wanted))
-        try:
-            count = fcntl.ioctl(pagemap, _PAGEMAP_SCAN, request)
-        except OSError as error:
-            if error.errno != errno.ENOTTY:
-                raise
-            return [(region.start, region.end)]
+        count = fcntl.ioctl(pagemap, _PAGEMAP_SCAN, request)
         for start, end, _ in found[:count].tolist():
             if stretches and start - stretches[-1][1] < _NEGLIGIBLE_GAP_BYTES:
                 start = stretches.pop()[0]
