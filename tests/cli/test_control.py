@@ -50,6 +50,8 @@ def test_a_throttled_array_runs_so_many_members_at_once(towline):
 
     wait_until(lambda: states() == ["running"] * 2 + ["queued"] * 4)
     assert "2 at a time" in status(towline, 3)["reason"]
+    towline("priority", 6, "--to", -2)
+    assert "priority to -2" in towline("history", 6).stdout
     towline("cancel", 1, 3)
     towline("hold", 2)
     expected = ["cancelled", "queued", "cancelled", "running", "running", "queued"]

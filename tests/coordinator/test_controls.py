@@ -4,6 +4,7 @@ import pytest
 
 from tests.support.scene import Scene
 from towline.protocol import api
+from towline.sim.deterministic.users import User, Wish
 
 
 def running(scene, **wish):
@@ -82,3 +83,14 @@ def test_the_time_limit_counts_over_incarnations_but_not_waits_or_a_step_of_the_
     assert (status.state, status.reason) == ("failed", "it has run for its --max-time of 90 s")
     assert len(status.incarnations) > 2
     assert 45 < scene.stores.contents[status.snapshot.root].state.files[0][0] < 130  # a step takes about a second
+
+
+@pytest.mark.parametrize("failover", [False, True])
+def test_a_job_whose_priority_is_raised_goes_first(failover):
+    scene = Scene(compute="b", replicas=3, queue_wait_s=20.0)
+    scene.users.append(user := User(scene, "ada", [Wish(ranks=4, steps=10)] * 3))
+    scene.until(lambda: user.jobs)
+    scene.ask(api.SetPriority(ids=[user.jobs[2]], priority=5))
+    scene.elect(force=failover)
+    scene.settle()
+    assert sorted(user.jobs, key=lambda job: scene.record(job).ended_at) == [user.jobs[index] for index in (2, 0, 1)]

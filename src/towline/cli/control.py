@@ -41,6 +41,15 @@ def release(ids: list[JobId]) -> None:
         _exit_if_ended(client.release(ids))
 
 
+@click.command()
+@_ids
+@click.option("--to", type=click.IntRange(-(10**6), 10**6), required=True, metavar="N", help="Higher goes first.")
+def priority(ids: list[JobId], to: int) -> None:
+    """Change jobs' priority, within your fair share."""
+    with connect() as client:
+        _exit_if_ended(client.set_priority(ids, to))
+
+
 def _note_trouble(job: JobStatus) -> None:
     note(f"job {job.id} is {job.state}: {job.reason}")
 

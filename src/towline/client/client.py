@@ -200,6 +200,10 @@ class Client:
     def release(self, ids: Sequence[JobId]) -> list[JobStatus]:
         return self._steer("release", ids)
 
+    def set_priority(self, ids: Sequence[JobId], priority: int) -> list[JobStatus]:
+        requests = (api.SetPriority(ids=batch, priority=priority) for batch in _batches(ids))
+        return [job for request in requests for job in self._call(request, list[JobStatus])]
+
     def _steer(self, action: Literal["checkpoint", "hold", "release"], ids: Sequence[JobId]) -> list[JobStatus]:
         requests = (api.Steer(action=action, ids=batch) for batch in _batches(ids))
         return [job for request in requests for job in self._call(request, list[JobStatus])]

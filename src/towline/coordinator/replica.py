@@ -188,7 +188,7 @@ def _tells_of_a_promise(leader: Leader, who: Identity, request: api.Request, ans
     match request:
         case api.Submit() | api.Rerun():
             names = answer
-        case api.Cancel() | api.Steer():
+        case api.Cancel() | api.Steer() | api.SetPriority():
             names = [job.id for job in answer]
         case api.Remove():
             return bulletin.withholds_any

@@ -82,6 +82,13 @@ class Steer(Message):
     ids: list[JobId]
 
 
+class SetPriority(Message):
+    """-> list[JobStatus]"""
+
+    ids: list[JobId]
+    priority: int
+
+
 class SendSignal(Message):
     """-> list[JobId]: those whose ranks will get it. The others have no processes, not even in a checkpoint."""
 
@@ -156,6 +163,7 @@ Request = (
     | Explain
     | Cancel
     | Steer
+    | SetPriority
     | SendSignal
     | Rerun
     | Remove

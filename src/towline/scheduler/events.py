@@ -95,6 +95,11 @@ class JobBlocked(Record):
     reason: str | None
 
 
+class PriorityChanged(Record):
+    job: JobId
+    priority: int
+
+
 class JobEnded(Record):
     """Completed, failed or cancelled. Any slots stay held until JobVacated."""
 
@@ -187,6 +192,7 @@ Event = (
     | JobStopping
     | JobVacated
     | JobBlocked
+    | PriorityChanged
     | JobEnded
     | CutStored
     | CutFound

@@ -103,6 +103,8 @@ class Ledger:
                 job.blocked = event.reason
                 state.drop_claim(job)
                 state.changed = True
+            case events.PriorityChanged():
+                job.spec.priority, job.user.queue, state.changed = event.priority, None, True
             case events.JobEnded():
                 job.ended = True
                 state.drop_claim(job)

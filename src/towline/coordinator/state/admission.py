@@ -68,7 +68,11 @@ def _check_spec(spec: JobSpec) -> None:
     _require(spec.cores_per_rank > 0, "a rank needs at least one core")
     _require(spec.memory_per_rank_bytes is None or spec.memory_per_rank_bytes > 0, "a rank needs some memory")
     _require(0 <= spec.retries <= MAX_RETRIES, f"retries must be 0 to {MAX_RETRIES}")
-    _require(abs(spec.priority) <= MAX_PRIORITY, f"the priority must be within {MAX_PRIORITY:,} of zero")
+    check_priority(spec.priority)
+
+
+def check_priority(priority: int) -> None:
+    _require(abs(priority) <= MAX_PRIORITY, f"the priority must be within {MAX_PRIORITY:,} of zero")
 
 
 def _require(holds: bool, otherwise: str) -> None:

@@ -1,4 +1,4 @@
-"""What users ask of a job that has not ended: a checkpoint now, a hold, and a limit on its run time.
+"""What users ask of a job that has not ended: a checkpoint now, a hold, a priority, and a limit on its run time.
 
 A checkpoint is asked for by noting the number of the next cut. Any cut from that one on will do, whoever orders it.
 A hold is such a checkpoint with the ranks left parked. They are stopped only once it counts, so a hold loses no work.
@@ -10,6 +10,7 @@ from towline.coordinator.state.halts import Halts
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.runs import Active, Runs
 from towline.protocol.transfers import Urgency
+from towline.scheduler import events
 
 _RUN_TIME_SAVED_EVERY_S = 60.0  # a failover forgets what is not saved, which errs in the job's favour
 
@@ -40,6 +41,12 @@ class Controls:
             self._context.promise(job.id)
             self._context.narrate(job, "released", f"released by {user}")
             self._runs.unpark(job)
+
+    def set_priority(self, job: Job, priority: int, user: str) -> None:
+        if job.outcome is None and job.priority != priority:
+            job.priority = priority
+            self._context.narrate(job, "priority", f"{user} set its priority to {priority}")
+            self._context.tell(events.PriorityChanged(job=job.id, priority=priority))
 
     def advance(self, job: Job) -> None:
         if job.outcome or job.halting:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from towline.coordinator.state.accounts import slot_hours
-from towline.coordinator.state.admission import check_key, check_sites
+from towline.coordinator.state.admission import check_key, check_priority, check_sites
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.bulletin import Bulletin
 from towline.coordinator.state.context import Context
@@ -77,6 +77,12 @@ class Desk:
                 jobs = self._named(who, request.ids)
                 for job in jobs:
                     self.lifecycle.halts.begin(job, "cancelled", f"cancelled by {who.name}")
+                return [self.views.status(job) for job in jobs]
+            case api.SetPriority():
+                check_priority(request.priority)
+                jobs = self._named(who, request.ids)
+                for job in jobs:
+                    self.lifecycle.controls.set_priority(job, request.priority, who.name)
                 return [self.views.status(job) for job in jobs]
             case api.SendSignal():
                 return self.lifecycle.signals.send(self._named(who, request.ids), request)

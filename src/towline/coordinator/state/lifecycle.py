@@ -39,7 +39,7 @@ JobPlan = (
 def introduce(context: Context, custody: Custody, job: Job, age_s: float = 0.0) -> None:
     """Tells the scheduler of a job, with whatever it has done so far."""
     event = describe(job.id, job.user, context.ledger.specs[job.id])
-    event.age_s = age_s
+    event.age_s, event.priority = age_s, event.priority if job.priority is None else job.priority
     event.cpu_flags, event.progress_s, event.state_bytes = job.cpu_flags, job.progress_s, job.state_bytes
     event.checkpoint_sites = custody.holders(job.kept[-1].root) if job.kept else []
     context.tell(event)

@@ -151,6 +151,7 @@ class Job(Record, omit_defaults=True):
     progress_s: float = 0.0
     state_bytes: int = 0
     story_lines: int = 0
+    priority: int | None = None  # in place of its spec's, which stays as it was submitted
     held_by: str | None = None
     wanted_cut: int = 0  # a user waits for this cut of its newest incarnation, or a later one, to count
     run_s: float = 0.0  # over all its incarnations; counted only if it has a limit
