@@ -222,6 +222,17 @@ def test_a_package_reads_its_environment_by_absolute_path(run, top, monkeypatch)
     assert run("--", "python", "m.py") == expected
 
 
+def test_a_wrapper_that_chooses_a_python_stands_for_the_one_that_it_chose(run, top, monkeypatch):
+    subprocess.run([sys.executable, "-m", "venv", "--without-pip", top / "env"], check=True)
+    write(
+        top, {"manager/version": "env", "shims/python": f'#!/bin/sh\nexec {top}/$(cat {top}/manager/*)/bin/python "$@"'}
+    )
+    (top / "shims/python").chmod(0o755)
+    monkeypatch.setenv("PATH", f"{top}/shims:{os.environ['PATH']}")
+    script(top / "in/m.py", b"#!/usr/bin/env python\nimport sys; print(sys.prefix)")
+    assert run("--", "python", "m.py") == run("--", "./m.py") == f"{top}/env\n"
+
+
 def test_the_time_zone_is_the_submitters(run, monkeypatch):
     monkeypatch.delenv("TZ", raising=False)
     tokyo = [

@@ -225,6 +225,7 @@ def _merge(parts: Iterable[Part]) -> Software:
         links={path: text for part in parts for path, text in part.links.items()},
         whole=sorted(path for path in whole if whole.isdisjoint(map(str, Path(path).parents))),
         left_behind=sorted({path for part in parts for path in part.left_behind} - sources),
+        wrappers={path: chosen for part in parts for path, chosen in part.wrappers.items()},
         listable=sorted({path for part in parts for path in part.listable}),
     )
 

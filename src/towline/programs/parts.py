@@ -37,6 +37,7 @@ class Part:
     whole: list[str] = field(default_factory=list)
     left_behind: list[str] = field(default_factory=list)
     listable: list[str] = field(default_factory=list)
+    wrappers: dict[str, str] = field(default_factory=dict)
     libraries: list[str] = field(default_factory=list)  # among its files: the job may load any of them
     size_bytes: int = 0
 

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from towline.host.elf import is_elf
 from towline.programs import parts, python_probe
 from towline.programs.installation import STANDARD_DIRECTORIES, Installations
 from towline.programs.parts import Part
@@ -36,6 +37,7 @@ class _Found(msgspec.Struct):
 
 @dataclass(eq=False)
 class Python:
+    path: Path  # by which it was found
     found: _Found
     installations: Installations
 
@@ -52,6 +54,9 @@ class Python:
             raise Refusal(
                 f"{found.executable} cannot travel: it has too many files, or some cannot be listed. {_REMEDY}"
             )
+        if not is_elf(self.path):
+            wrapper = os.path.realpath(self.path)
+            brought.append(Part(wrapper, wrappers={wrapper: found.executable}))
         return list(filter(None, brought))
 
     @functools.cached_property
@@ -65,7 +70,7 @@ class Python:
 
 
 def examine_python(path: Path, env: Mapping[str, str], installations: Installations) -> Python:
-    return Python(_probe(path, env), installations)
+    return Python(path, _probe(path, env), installations)
 
 
 def _directories(found: _Found, installations: Installations) -> Iterator[Part | None]:

@@ -50,6 +50,7 @@ class Software(Record):
     left_behind: list[str] = []  # the tree has an empty file in the place of each
     listable: list[str] = []  # directories that came in part, and whose listing need show no more than that
     libraries: dict[str, str] = {}  # where the job's libraries were found, by name
+    wrappers: dict[str, str] = {}  # scripts such as pyenv's that choose a Python, and the one that each chose
     imposed: list[str] = []  # the names of those that are used whatever a search would find
 
 

@@ -82,6 +82,9 @@ class Starter:
     async def _start(self, found: Found, file: str, name: str, argv0: str, caller: Caller, depth: int = 0) -> Start:
         """`file` leads the kernel to it."""
         view = self._view
+        if chosen := self._software.wrappers.get(found.shown):
+            found, argv0 = await view.find(chosen), chosen
+            file = view.stable(found.real)
         start = Start(file, [argv0], is_lasting=found.where != "job")
         await view.bring_for_loader(found, [])
         if not os.path.isfile(found.real) or not os.access(found.real, os.R_OK | os.X_OK):
