@@ -43,4 +43,5 @@ Raising `KeyboardInterrupt` from the handler was the first design. `timeout` and
 one then broke off the fetch. Handlers now only queue the signal. Output is shown by another thread, so that a reader that has stalled
 cannot hold up the cancel.
 
-Not solved: when a batch system signals every process of the session, the temporary deployment ends with `run`, and so do the files.
+A batch system sends SIGTERM to every process, which also ended the temporary deployment that held the files. Its supervisor now passes
+over that signal and starts the daemons again, and the cancel goes through two seconds later.

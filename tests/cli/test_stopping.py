@@ -36,7 +36,7 @@ def running(towline, ranks=1):
             run.kill()
 
 
-@pytest.mark.parametrize("blow", ["SIGINT", "SIGTERM", "SIGHUP", "a closed pipe"])
+@pytest.mark.parametrize("blow", ["SIGINT", "SIGTERM", "SIGHUP", "a closed pipe", "SIGTERM to all"])
 def test_an_interrupted_run_brings_its_files_back(towline, blow):
     towline.script("job.sh", f"{FIVE_FILES}; until [ -e out.1.5 -a -e out.0.5 ]; do sleep 0.1; done; sleep 1\n"
                    "while :; do echo more; sleep 0.1; done")  # fmt: skip
@@ -44,6 +44,10 @@ def test_an_interrupted_run_brings_its_files_back(towline, blow):
         if blow == "a closed pipe":
             run.stdout.close()
             run.stderr.close()
+        elif blow == "SIGTERM to all":  # as when a batch job that holds the run reaches its limit
+            for process in [*psutil.Process(run.pid).children(recursive=True), psutil.Process(run.pid)]:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.terminate()
         else:
             run.send_signal(signal.Signals[blow])
             run.send_signal(signal.SIGTERM)  # as `timeout` and a closing terminal do, it comes twice

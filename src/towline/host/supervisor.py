@@ -83,7 +83,7 @@ def stop(home: Home) -> bool:
     """Returns whether one was running."""
     if (pid := running_pid(home)) is None:
         return False
-    os.kill(pid, signal.SIGTERM)
+    os.kill(pid, signal.SIGINT)
     deadline_s = now_s() + 4 * _GRACE_S
     while running_pid(home) == pid:
         if now_s() > deadline_s:
@@ -99,6 +99,8 @@ def _supervise(home: Home, chosen: Sequence[Service], temporary: bool) -> None:
     signal.set_wakeup_fd(bell)
     for signum in (signal.SIGTERM, signal.SIGINT, signal.SIGCHLD):
         signal.signal(signum, lambda *_: None)
+    # A batch system sends SIGTERM to every process. `run` then needs its deployment, to bring the job's files back.
+    passing = {signal.SIGCHLD, signal.SIGTERM} if temporary else {signal.SIGCHLD}
     handles = {}  # kept so that Popen does not reap what `_reap` must see
     while True:
         for service in [service for service, at_s in due_s.items() if at_s <= now_s()]:
@@ -106,7 +108,7 @@ def _supervise(home: Home, chosen: Sequence[Service], temporary: bool) -> None:
             handles[service] = service.start(home, prepare=_end_with_parent)
             running[handles[service].pid] = service
         ready = select.select([heard, 0] if temporary else [heard], [], [], _RESTART_AFTER_S / 4 if due_s else None)[0]
-        if 0 in ready or (ready and set(os.read(heard, 4096)) - {signal.SIGCHLD}):
+        if 0 in ready or (ready and set(os.read(heard, 4096)) - passing):
             break
         for pid, status in _reap():
             if service_ended := running.pop(pid, None):
