@@ -1,0 +1,71 @@
+# One planner for links and stores
+
+## The problem
+
+With real processes, five members that need 152 s lost 55 to 102 s, where the limit is 10. Two thirds to three quarters of it was
+standing still for copies. Jobs were stopped 10 to 20 s before a wall limit of 50, so they moved 5 or 6 times. Each copy took 7 to 10 s
+where its bytes need 4.5, behind periodic copies and beside other moves.
+
+At full scale the same sharing made cuts miss their notice. The simulator had hidden this by telling the scheduler every bandwidth:
+`ensemble` took 32.1 h told and 45.1 h blind, and the last members redid 10 hours.
+
+## The prototype
+
+A patch of switches, for the simulator only and with perfect priorities, came first. Hours on `modest_io`, told, three seeds:
+
+| Switch | Alone (none: 46.8) | All but this (all: 35.4) |
+|---|---|---|
+| Stores and links serve by urgency | 44.7 | 40.6 |
+| A cut outlives a failed copy | 40.3 | 35.3 |
+| A job runs on until a link is free, and may leave hours early | 41.0 | 35.8 |
+| Find the next slots first, and copy once | 44.2 | 35.9 |
+| No pilot larger than its notice can save | 48.1 | 36.0 |
+| One copy at a time on an uplink | 47.7 | 36.0 |
+| Spare storage time goes to the neediest | 46.7 | 35.9 |
+| A laggard may trade while it queues | 46.9 | 35.8 |
+
+On other traces, learning took blind `ensemble` from 45.1 to 32.1, capping a site's jobs took `login_node` from 178 to 90, and later
+spare requests took `busy_centre` from 39.8 to 37.7. What failed there: copying only for restarts (46.2 alone), staying at one site
+(46.5), staggering wall times by a third (45.2), shorter turns on `login_node` (73 against 65). Its worst fault was a rule that waited
+for a link which was believed busy and was idle: over 60 h on some hardware. Hence the check that every simulation now makes.
+
+## What was built differently, and why
+
+- **Rates come from the planner's own timings,** not from counters in the stores. Both were agreed at first. Its own timings include the
+  latencies that it must plan with, need no new report, and work alike in the simulator. Their weakness showed at once: see below.
+- **Urgency has four plain classes.** The prototype gave a rescue only the rate that it needed, which no real store can be asked for.
+- **The planner pauses periodic copies itself.** A store cannot see that another site's copy shares its target's uplink.
+- **The simulator's priorities leak:** a tenth of each pipe goes to the last in line.
+- **No switch remains,** and no trace's value. The margin before a wall limit was a tenth of a short pilot's life, and is now a fiftieth.
+
+## Faults found on the way
+
+One seed each, so differences under about 0.5 h on `modest_io` and 4 h on `login_node` mean little.
+
+| Seen | Cause | After |
+|---|---|---|
+| `modest_io` 40.7 h, with 4 h a member in link queues | A copy that was nearly done before a failover was timed as a whole one: 287 GB/s, which stayed for 500 samples. Such copies are no longer timed, and one sample raises a settled estimate by half at most. | |
+| Then still 66 jobs queued at Kestrel while its link was half idle | A job left only once the link was free, and its write then queued behind restores. One job is now kept written ahead where storage is slow, local restores yield to copies, and the plan allows for other sites' copies. | 36.3 h |
+| One member restored for 1.8 h | Yielding applied to restores over a link too, which starved. Only local ones yield. | |
+| `login_node` 75 to 80 h, with a mean member of 55 | A job that left a capped site counted its own slots as room, and took the spare pilot ahead of the queue. | 65 to 69 h |
+| A link idle for 40 minutes while a job waited, with bandwidths stated 100 times too low | Its cut was given up on the estimate, although it had no slots anyway. The cut is now dropped only at the launch. | None |
+| In the lab, a first round of five copies at once, and margins of 7 s learned from it | 268 MB looked short at the guessed 1 GB/s. A large copy over an untried link is now never short. | One copy a site |
+| One member of a draw redid 2.2 h | The same interval between copies everywhere. Work at one site is lost only if a pilot and the storage both are, so the interval now follows the rate of losses. | |
+
+The first model of leaking priorities was itself wrong. It held every copy to 90% of its link whenever the *storage* had a periodic writer.
+
+## What did not help
+
+- The threshold for capping a site (0.05, 0.2 or 0.35 of a member's progress): no difference beyond the noise.
+- Trading places on the small ensemble with preemptions: 70.6 s lost without, 67.6 with, 64.6 at a quarter of the lead (40 seeds,
+  simulated). The lead was kept, since trades cost link time at full scale. Cutting twice as often gained nothing.
+- **Two moves on the small ensemble were not reached, and look out of reach.** Three stays on each of the five best gangs give about
+  773 s of running if every successor starts just in time, against 760 needed, and only if members rotate through the sites in one exact
+  order. With three moves the floor is 14.5 s, not 10.
+
+## Spanning
+
+The old estimate took the rank with most exchanges, which is an idle output server, and did not see polling or one-sided waits. It was
+4 times too high or 140 times too low. A virtual clock in every message would be exact, but changes the frames of running jobs. Instead
+the slowdown is the elapsed time over the computing time of the rank that waits least. Ranks that take turns anyway would look slowed
+by that, so the ratio at one site is divided out where it is known, and otherwise it is capped by what the links could have caused.
