@@ -11,7 +11,8 @@ Most models are built with one of these. Open MPI was refused, and Intel's Fortr
 
 The price is that its collectives do not know the placement, and that it needs a build with libfabric. For builds without, we
 first meant to say "put another on `LD_LIBRARY_PATH`", but conda's and Spack's binaries have a `DT_RPATH`, which wins. Hence
-`--open-mpi`. A binary built on Debian's 4.1.4, with `mpi_f08`, ran on conda-forge's 5.
+`--open-mpi`. A binary built on Debian's 4.1.4, with `mpi_f08`, ran on conda-forge's 5. So did conda-forge's parallel h5py, across two sites and
+through two moves.
 
 The prototype had one library that tested a variable in each wrapper. It is now a second library from the same transport, so
 MPICH's path pays nothing, and nothing passes a pointer as an `int` handle.

@@ -61,6 +61,12 @@ def test_cxx_started_by_a_script(towline, tmp_path, name):
     assert towline("run", "-n", 3, "--", "./go.sh").stdout == "12\n"
 
 
+def test_parallel_netcdf(towline):
+    netcdf = "/usr/lib/x86_64-linux-gnu/netcdf/mpi"
+    MPIS["openmpi4"].build("parallel_netcdf.c", towline.cwd, f"-I{netcdf}/include", "-lnetcdf_mpi")
+    assert towline("run", "-n", 3, "--", "./model").stdout == f"{sum(range(50)) * 3}\n"
+
+
 @pytest.mark.parametrize("software", [(), ("--software", "mine")])
 def test_debians_mpi4py(towline, software):
     (towline.cwd / "m.py").write_text(PYTHON)
