@@ -33,6 +33,7 @@ from towline.sim.deterministic.world import World
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.collection import Collector
 from towline.store.server.fence import Fence
+from towline.store.server.inspection import Inspector
 from towline.store.server.packs import Packs
 from towline.store.server.roots import Roots
 
@@ -300,7 +301,7 @@ BROKEN_BUILDS = {
         "collected|whole",
     ),
     "takes a failed read for damage": (
-        edited(ChunkStore, "_read_copy", "error=error", "damaged=True"),
+        edited(Inspector, "read", "error=error", "damaged=True"),
         reads_fail_for_a_while,
         "collected",
     ),

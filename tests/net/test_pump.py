@@ -3,6 +3,8 @@
 import contextlib
 import random
 import socket
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from towline.site.gateway.pump import Pump
@@ -27,6 +29,18 @@ def _send(sock, data):
 
 def _receive(sock):
     return b"".join(iter(lambda: sock.recv(1 << 16), b""))
+
+
+def test_a_pump_that_fails_ends_its_process():
+    script = """
+import socket, time
+from towline.site.gateway.pump import Pump
+Pump._watch = None
+Pump().join(*socket.socketpair())
+time.sleep(60)
+"""
+    done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert done.returncode == 1 and "a pump has failed" in done.stderr
 
 
 def test_pairs_that_share_the_pipe_neither_mix_nor_wait_for_a_blocked_or_broken_one():

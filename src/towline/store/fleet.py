@@ -51,6 +51,7 @@ class Fleet:
         self.network = network
         self.background = Tasks()
         self.disk_threads = ThreadPoolExecutor(_DISK_THREADS, "packs")  # made on demand
+        self._last_with_pack: dict[str, Server] = {}  # by site
         self._known: dict[str, list[Server]] = {}
         self._lay_out()
 
@@ -202,18 +203,44 @@ class Fleet:
         await for_each(shares, place_share, len(shares))
 
     async def get(self, digest: Digest, sites: Sequence[str], urgency: Urgency | None = None) -> Data:
-        errors = []
-        servers = sorted((s for site in sites for s in self.ranked(site, digest)), key=Server.is_suspect)
-        tries = [(server, len(servers) == 1) for server in servers]
-        for server, patient in tries:
+        """A chunk in a pack is wherever its node's directory was, and probably with the last one of its kind."""
+        errors: list[StoreError] = []
+        rounds: list[tuple[list[Server], bool]] = []  # those that are asked together, and whether patiently
+        ranked = {site: self.ranked(site, digest) for site in sites}
+        is_only_one = sum(map(len, ranked.values())) == 1
+        for site, servers in ranked.items():
+            well = [server for server in servers if not server.is_suspect()]
+            well.sort(key=lambda server: server is not self._last_with_pack.get(site))
+            rounds += [(well[:1], is_only_one), (well[1:], False)]
+        asked = {server for servers, _ in rounds for server in servers}
+        rounds += [([each], is_only_one) for servers in ranked.values() for each in servers if each not in asked]
+
+        async def ask(server: Server, patient: bool) -> Data | None:
             try:
                 getting = server.get([digest], urgency)
-                if digest in (found := await (getting if patient else server.promptly(getting))):
-                    return found[digest]
+                data = (await (getting if patient else server.promptly(getting))).get(digest)
             except Quiet:
-                tries.append((server, True))
+                rounds.append(([server], True))
             except StoreError as error:
                 errors.append(error)
+            else:
+                if data is not None and server is not ranked[server.site][0]:
+                    self._last_with_pack[server.site] = server
+                elif data is not None and server is not self._last_with_pack.get(server.site):
+                    self._last_with_pack.pop(server.site, None)
+                return data
+            return None
+
+        for servers, patient in rounds:
+            if len(servers) == 1:
+                data = await ask(servers[0], patient)
+            else:  # the others are left to finish, which keeps their connections
+                data, asking = None, {self.background.start(ask(server, patient)) for server in servers}
+                while asking and data is None:
+                    answered, asking = await asyncio.wait(asking, return_when=asyncio.FIRST_COMPLETED)
+                    data = next((each for task in answered if (each := task.result()) is not None), None)
+            if data is not None:
+                return data
         raise not_found(digest, errors)
 
     async def get_many(self, digests: Sequence[Digest], site: str) -> tuple[Chunks, list[StoreError]]:

@@ -6,6 +6,7 @@ have an allowance, commonly 64 MB, past which each new one, a rank's stdout incl
 
 import contextlib
 import fcntl
+import logging
 import os
 import queue
 import select
@@ -17,6 +18,8 @@ from towline.net.sockets import favour_bursts
 _PIPE_BYTES = 512 << 10
 _FLAGS = os.SPLICE_F_MOVE | os.SPLICE_F_NONBLOCK
 _NOTHING = memoryview(b"")
+
+log = logging.getLogger(__name__)
 
 
 class _End:
@@ -40,7 +43,7 @@ class Pump:
         self._arrivals: queue.SimpleQueue[tuple[socket.socket, socket.socket]] = queue.SimpleQueue()
         self._bell = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_SEMAPHORE)
         self._epoll.register(self._bell, select.EPOLLIN)
-        threading.Thread(target=self._run, name="pump", daemon=True).start()
+        threading.Thread(target=self._run_or_exit, name="pump", daemon=True).start()
 
     def join(self, first: socket.socket, second: socket.socket) -> None:
         """Takes both sockets over, and closes them when they are done."""
@@ -50,6 +53,14 @@ class Pump:
             fcntl.fcntl(self._inlet, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
         self._arrivals.put((first, second))
         os.eventfd_write(self._bell, 1)
+
+    def _run_or_exit(self) -> None:
+        """A gateway whose pump has died would accept pairs and move nothing. One that has exited is restarted."""
+        try:
+            self._run()
+        except BaseException:
+            log.exception("a pump has failed")
+            os._exit(1)
 
     def _run(self) -> None:
         while True:

@@ -19,21 +19,21 @@ import itertools
 import logging
 import sqlite3
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 from msgspec.structs import astuple
 
-from towline.host.clock import now_s
 from towline.host.tasks import batches, for_each, uninterrupted
 from towline.protocol.base import Digest
 from towline.protocol.store import Hold
-from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
+from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 from towline.store.server.blobs import Blobs, Row, digest_in_name
 from towline.store.server.collection import Collector
 from towline.store.server.index import Change, Index
+from towline.store.server.inspection import Finding, Inspector
 from towline.store.server.packs import Packs
 from towline.store.server.verifier import Verifier
 from towline.store.wire import fit_messages
@@ -41,28 +41,12 @@ from towline.store.wire import fit_messages
 _DISK_THREADS = 24
 _ROWS_AT_ONCE = 256
 _INSERT_ATTEMPTS = 5
-_TRUSTED_S, _MOST_TRUSTED = 6 * 3600.0, 1 << 20  # a hash check is relied on for one to two such periods
 _HOLD = "INSERT OR IGNORE INTO held VALUES (?, ?, ?, ?)"
 _INSERT = "INSERT OR IGNORE INTO chunks VALUES (?, ?, ?, ?, ?)"
 _REPLACE = "UPDATE chunks SET blob = ?, stamp = ?, data = ? WHERE digest = ? AND blob IS ?"
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
-
-
-class _Finding(NamedTuple):
-    """What a look at one copy showed. With none of the fields set, it is whole."""
-
-    row: Row
-    data: Data | None = None
-    hashed_at: str | None = None  # the file's stamp, if its bytes have just been hashed
-    absent: bool = False
-    damaged: bool = False
-    error: OSError | None = None
-
-    @property
-    def is_whole(self) -> bool:
-        return not (self.absent or self.damaged or self.error)
 
 
 @contextlib.contextmanager
@@ -88,9 +72,8 @@ class ChunkStore:
         self._verifier = Verifier()
         self.is_sure = False
         self.has_seen_damage = suspect
-        self._hashed = set[int](), set[int]()  # the copies that were hashed lately, and a while before that
-        self._hashed_since_s = now_s()
-        self.unreadable: dict[Digest, _Finding] = {}
+        self._inspector = Inspector(blobs)
+        self.unreadable: dict[Digest, Finding] = {}
         self._dying: Counter[Digest] = Counter()
         self._changing: Counter[Digest] = Counter()  # their files are being written or deleted
         self._changed_meanwhile: list[set[Digest]] = []  # for each `reconcile` under way
@@ -143,53 +126,11 @@ class ChunkStore:
 
     # Reading and checking
 
-    def _read_copy(self, row: Row, *, cached: bool = True) -> _Finding:
-        """Only the second try is believed: a cache may hold a wrong page, or a stale "no such file"."""
-        if row.blob is None:
-            is_whole = isinstance(row.data, bytes) and (digest_of(row.data), len(row.data)) == (row.digest, row.size)
-            return _Finding(row, row.data) if is_whole else _Finding(row, damaged=True)
-        finding = _Finding(row, absent=True)
-        for use_cache in (cached, False) if row.owns_blob else ():
-            try:
-                stamp = None if self._blobs.checks_itself else self._blobs.stamp(row.blob)
-                data = self._blobs.read(row.blob, cached=use_cache)
-            except OSError as error:
-                finding = _Finding(row, absent=True) if error.errno == errno.ENOENT else _Finding(row, error=error)
-                continue
-            if digest_of(data) == row.digest:
-                return _Finding(row, data, stamp) if len(data) == row.size else _Finding(row, absent=True)
-            finding = _Finding(row, damaged=True)
-        return finding
+    def _check_copy(self, row: Row, rely: bool) -> Finding:
+        must_read = row.digest in self.unreadable or (rely and not self._inspector.is_trusted(row))
+        return self._inspector.check(row, must_read=must_read)
 
-    def _read_unchecked(self, row: Row) -> _Finding:
-        """For a reader that hashes it anyway. The first read does hash it, which spares `sizes` a read of its own."""
-        if row.blob and row.digest not in self.unreadable and self._is_hashed(row):
-            with contextlib.suppress(OSError):
-                return _Finding(row, self._blobs.read(row.blob))
-        return self._read_copy(row)
-
-    def _is_hashed(self, row: Row) -> bool:
-        return any(hash((row.blob, row.stamp)) in each for each in self._hashed)
-
-    def _note_hashed(self, rows: Iterable[Row]) -> None:
-        if len(self._hashed[0]) > _MOST_TRUSTED or now_s() > self._hashed_since_s + _TRUSTED_S:
-            self._hashed, self._hashed_since_s = (set(), self._hashed[0]), now_s()
-        self._hashed[0].update(hash((row.blob, row.stamp)) for row in rows if row.blob)
-
-    def _check_copy(self, row: Row, rely: bool) -> _Finding:
-        """A blob is read again if it was rewritten or unreadable, or is to be relied on and was not hashed lately."""
-        stamp = None
-        if row.blob and row.owns_blob:
-            with contextlib.suppress(OSError):
-                stamp = self._blobs.stamp(row.blob)
-            is_plausible = isinstance(row.size, int) and 0 <= row.size <= MAX_CHUNK_BYTES
-            is_trusted = not rely or self._blobs.checks_itself or self._is_hashed(row)
-            if stamp and stamp == row.stamp and is_plausible and is_trusted and row.digest not in self.unreadable:
-                return _Finding(row)
-        finding = self._read_copy(row, cached=False)
-        return finding._replace(data=None, hashed_at=finding.hashed_at or stamp)
-
-    def _examine(self, digests: Sequence[Digest], look: Callable[[Row], _Finding | None]) -> list[_Finding]:
+    def _examine(self, digests: Sequence[Digest], look: Callable[[Row], Finding | None]) -> list[Finding]:
         """A file that is absent may only just have been replaced, so its row is read again."""
         findings = []
         for row in self._rows(digests):
@@ -199,7 +140,7 @@ class ChunkStore:
             findings += [finding] if finding else []
         return findings
 
-    async def _act_on(self, findings: Sequence[_Finding]) -> None:
+    async def _act_on(self, findings: Sequence[Finding]) -> None:
         for finding in findings:
             if finding.error:
                 if not self.unreadable:
@@ -208,7 +149,7 @@ class ChunkStore:
             else:
                 self.unreadable.pop(finding.row.digest, None)
         hashed = [each for each in findings if each.is_whole and each.hashed_at]
-        self._note_hashed(each.row._replace(stamp=each.hashed_at) for each in hashed)
+        self._inspector.note_hashed(each.row._replace(stamp=each.hashed_at) for each in hashed)
         stamps = [
             (each.hashed_at, each.row.digest, each.row.blob) for each in hashed if each.hashed_at != each.row.stamp
         ]
@@ -234,11 +175,11 @@ class ChunkStore:
         """Those that are here and whole, up to MAX_CHUNK_BYTES in all. Ask `doubt` about the others."""
         room_bytes = MAX_CHUNK_BYTES
 
-        def look(row: Row) -> _Finding | None:
+        def look(row: Row) -> Finding | None:
             nonlocal room_bytes
             if room_bytes < MAX_CHUNK_BYTES and not (isinstance(row.size, int) and row.size <= room_bytes):
                 return None
-            finding = self._read_unchecked(row) if unchecked else self._read_copy(row, cached=cached)
+            finding = self._inspector.read_unchecked(row) if unchecked else self._inspector.read(row, cached=cached)
             room_bytes -= len(finding.data or b"")
             return finding
 
@@ -256,13 +197,13 @@ class ChunkStore:
         sizes: dict[Digest, int] = {}
         unhashed: list[Digest] = []
 
-        def look(row: Row) -> _Finding | None:
-            if rely and row.blob and not self._blobs.checks_itself and not self._is_hashed(row):
+        def look(row: Row) -> Finding | None:
+            if rely and not self._inspector.is_trusted(row):
                 unhashed.append(row.digest)
                 return None
             return self._check_copy(row, rely)
 
-        async def check(batch: Sequence[Digest], look: Callable[[Row], _Finding | None]) -> None:
+        async def check(batch: Sequence[Digest], look: Callable[[Row], Finding | None]) -> None:
             findings = await self.off_loop(self._examine, batch, look)
             await self._act_on(findings)
             sizes.update((finding.row.digest, finding.row.size) for finding in findings if finding.is_whole)
@@ -393,7 +334,7 @@ class ChunkStore:
 
         async def switch(new: list[Row]) -> None:
             nonlocal moved_bytes
-            findings = await self.off_loop(lambda: [self._read_copy(row, cached=False) for row in new if row.blob])
+            findings = await self.off_loop(lambda: [self._inspector.read(row, cached=False) for row in new if row.blob])
             if not all(finding.is_whole for finding in findings):
                 raise StoreError("a chunk did not read back as it was written")
             left = await self._replace(new, old)
@@ -419,7 +360,7 @@ class ChunkStore:
                 for outcome in await asyncio.gather(*map(write_blob, large), return_exceptions=True):
                     if outcome:
                         raise outcome
-                self._note_hashed(rows)
+                self._inspector.note_hashed(rows)
                 await index(rows)
             except StoreError as error:
                 if error.code == "full":  # after any other error, the index may name them

@@ -256,7 +256,7 @@ class Puller:
                 stack.callback(inflow.writes.release)
                 took_s = now_s() - began_s if sum(map(len, chunks.values())) > MAX_CHUNK_BYTES // 4 else None
             finally:
-                window.leave(took_s)
+                window.leave(urgency, took_s)
             # A source that sends too few has found its copies damaged, and will not offer them again.
             await self._write(chunks, hold)
         return None

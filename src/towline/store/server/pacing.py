@@ -93,7 +93,7 @@ class Pacer:
         return min(max(share, _LEAST_STREAMS), _MOST_STREAMS)
 
     def delay_s(self, other: str) -> float | None:
-        """How long a periodic fetch should take. None where pacing already keeps the queues short."""
+        """How long a fetch should take. None where pacing already keeps the queues short."""
         return None if self.bytes_s(other) else _QUEUED_S + _QUEUED_ROUND_TRIPS * self._rtt_s(other)
 
     async def _ask_for_turn(self, other: str, size_bytes: int) -> float:

@@ -1,7 +1,7 @@
 """Serves transfers by their urgency, with no knowledge of any bandwidth.
 
-Bytes that are in a socket or a disk's queue cannot be overtaken. So a `Window` lets periodic work have only as much
-under way as takes a set time, gives more urgent work further places at once, and hands out places in order.
+Bytes that are in a socket or a disk's queue cannot be overtaken. So a `Window` lets only as much be under way as
+takes a set time, and hands out its places in order. More urgent work does not wait for less urgent work to end.
 `RightOfWay` is for what no single window covers: a site's uplink, and the file system that its nodes write to.
 """
 
@@ -43,20 +43,22 @@ class FirstSeen:
 
 class Window:
     def __init__(self, most: int, delay_s: float | None = None) -> None:
-        """`delay_s`: how long a periodic message should take. With None, every urgency may fill all the places."""
+        """`delay_s`: how long a message should take. With None, there are always `most` places."""
         self.most, self._delay_s = most, delay_s
-        self._periodic_places = float(most if delay_s is None else min(most, _FIRST_PLACES))
-        self._taken = 0
+        self._places = float(most if delay_s is None else min(most, _FIRST_PLACES))
+        self._taken: Counter[Urgency] = Counter()
         self._waiting: list[tuple[Rank, int, asyncio.Future[None]]] = []  # a heap, bounded by the requests in progress
         self._arrivals = itertools.count()
 
-    def _places(self, urgency: Urgency) -> int:
-        return min(self.most, round(self._periodic_places * (1 + max(0, Urgency.PERIODIC - urgency))))
+    def _has_room(self, urgency: Urgency) -> bool:
+        """Less urgent work that is under way takes no room from it."""
+        rivals = sum(count for other, count in self._taken.items() if other <= urgency)
+        return rivals < round(self._places) and self._taken.total() < self.most
 
     def try_enter(self, rank: Rank) -> bool:
-        if self._taken >= self._places(rank[0]) or (self._waiting and self._waiting[0][0] <= rank):
+        if not self._has_room(rank[0]) or (self._waiting and self._waiting[0][0] <= rank):
             return False
-        self._taken += 1
+        self._taken[rank[0]] += 1
         return True
 
     async def enter(self, rank: Rank) -> None:
@@ -69,26 +71,26 @@ class Window:
             await place
         except asyncio.CancelledError:
             if not place.cancelled():
-                self.leave()
+                self.leave(rank[0])
             raise
 
-    def leave(self, took_s: float | None = None) -> None:
+    def leave(self, urgency: Urgency, took_s: float | None = None) -> None:
         """`took_s`, for a full message, adjusts the window: this many under way took that long."""
         if took_s and self._delay_s:
-            fitting = self._taken * self._delay_s / took_s
-            if fitting > self._periodic_places or took_s > self._delay_s:  # an idle window says nothing of its limit
-                step = _SMOOTHING * (min(fitting, 2 * self._periodic_places) - self._periodic_places)
-                self._periodic_places = min(max(self._periodic_places + step, _LEAST_PLACES), self.most)
-        self._taken -= 1
+            fitting = self._taken.total() * self._delay_s / took_s
+            if fitting > self._places or took_s > self._delay_s:  # an idle window says nothing of its limit
+                step = _SMOOTHING * (min(fitting, 2 * self._places) - self._places)
+                self._places = min(max(self._places + step, _LEAST_PLACES), self.most)
+        self._taken[urgency] -= 1
         self._admit()
 
     def _admit(self) -> None:
         while self._waiting:
             (urgency, _), _, place = self._waiting[0]
             if not place.cancelled():
-                if self._taken >= self._places(urgency):
+                if not self._has_room(urgency):
                     return
-                self._taken += 1
+                self._taken[urgency] += 1
                 place.set_result(None)
             heapq.heappop(self._waiting)
 

@@ -60,7 +60,7 @@ from towline.store.server.roots import Roots
 from towline.store.wire import MAX_CHUNKS, MAX_HEADER_BYTES, MAX_LEADER_HEADER_BYTES, Chunks, Header, Wire, decode
 
 _TRANSFERS_AT_ONCE = 32  # of each kind and for each site, so that one cannot starve or deadlock another
-_PERIODIC_PUT_S = 0.1
+_PUT_DELAY_S = 0.1
 _READERS: set[Role] = set(get_args(Role)) - {"gateway"}
 _WRITERS: set[Role] = {"user", "admin", "proxy", "coordinator"}
 _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
@@ -106,7 +106,7 @@ class Requests:
         self._new_disk_identity = secrets.token_hex(8)
         self._retrying: asyncio.Task[None] | None = None
         self._windows: dict[object, Window] = defaultdict(lambda: Window(_TRANSFERS_AT_ONCE))
-        self._windows[Put, self._site] = Window(_TRANSFERS_AT_ONCE, _PERIODIC_PUT_S)
+        self._windows[Put, self._site] = Window(_TRANSFERS_AT_ONCE, _PUT_DELAY_S)
         self._first_seen = FirstSeen()
         self._uplink, self._file_system = RightOfWay(), RightOfWay()
         self.sent_bytes = store.index.facts.get("sent_bytes", 0)
@@ -157,13 +157,13 @@ class Requests:
                 await wire.while_working(entering)
             except BaseException:
                 if entering.done() and not entering.cancelled():
-                    window.leave()
+                    window.leave(rank[0])
                 raise
         began_s = now_s()
         try:
             yield
         finally:
-            window.leave(now_s() - began_s if size_bytes > MAX_CHUNK_BYTES // 4 else None)
+            window.leave(rank[0], now_s() - began_s if size_bytes > MAX_CHUNK_BYTES // 4 else None)
 
     async def _answer(self, peer: Identity, request: Request, chunks: Chunks) -> object:
         if isinstance(request, MakeDurable | CheckRoot | BeginCollection | MarkRoots | Sweep | SweepRecent):

@@ -1,0 +1,82 @@
+"""Looks at one copy of a chunk on a server's disk, and remembers which copies it has hashed. Its calls block."""
+
+import contextlib
+import errno
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from towline.host.clock import now_s
+from towline.store.api import MAX_CHUNK_BYTES, Data, digest_of
+from towline.store.server.blobs import Blobs, Row
+
+_TRUSTED_S, _MOST_TRUSTED = 6 * 3600.0, 1 << 20  # a hash check is relied on for one to two such periods
+
+
+class Finding(NamedTuple):
+    row: Row
+    data: Data | None = None
+    hashed_at: str | None = None  # the file's stamp, if its bytes have just been hashed
+    absent: bool = False
+    damaged: bool = False
+    error: OSError | None = None
+
+    @property
+    def is_whole(self) -> bool:
+        return not (self.absent or self.damaged or self.error)
+
+
+class Inspector:
+    def __init__(self, blobs: Blobs) -> None:
+        self._blobs = blobs
+        self._hashed = set[int](), set[int]()  # lately, and a while before that
+        self._hashed_since_s = now_s()
+
+    def is_trusted(self, row: Row) -> bool:
+        """Whether the copy may be relied on without being read, so long as its stamp has not changed."""
+        return not row.blob or self._blobs.checks_itself or self._is_hashed(row)
+
+    def _is_hashed(self, row: Row) -> bool:
+        return any(hash((row.blob, row.stamp)) in each for each in self._hashed)
+
+    def note_hashed(self, rows: Iterable[Row]) -> None:
+        if len(self._hashed[0]) > _MOST_TRUSTED or now_s() > self._hashed_since_s + _TRUSTED_S:
+            self._hashed, self._hashed_since_s = (set(), self._hashed[0]), now_s()
+        self._hashed[0].update(hash((row.blob, row.stamp)) for row in rows if row.blob)
+
+    def read(self, row: Row, *, cached: bool = True) -> Finding:
+        """Only the second try is believed: a cache may hold a wrong page, or a stale "no such file"."""
+        if row.blob is None:
+            is_whole = isinstance(row.data, bytes) and (digest_of(row.data), len(row.data)) == (row.digest, row.size)
+            return Finding(row, row.data) if is_whole else Finding(row, damaged=True)
+        finding = Finding(row, absent=True)
+        for use_cache in (cached, False) if row.owns_blob else ():
+            try:
+                stamp = None if self._blobs.checks_itself else self._blobs.stamp(row.blob)
+                data = self._blobs.read(row.blob, cached=use_cache)
+            except OSError as error:
+                finding = Finding(row, absent=True) if error.errno == errno.ENOENT else Finding(row, error=error)
+                continue
+            if digest_of(data) == row.digest:
+                return Finding(row, data, stamp) if len(data) == row.size else Finding(row, absent=True)
+            finding = Finding(row, damaged=True)
+        return finding
+
+    def read_unchecked(self, row: Row) -> Finding:
+        """For a reader that hashes it anyway. The first read does hash it, which spares `check` a read of its own."""
+        if row.blob and self._is_hashed(row):
+            with contextlib.suppress(OSError):
+                if len(data := self._blobs.read(row.blob)) == row.size:
+                    return Finding(row, data)
+        return self.read(row)
+
+    def check(self, row: Row, *, must_read: bool) -> Finding:
+        """Otherwise a blob is read only if it has been rewritten."""
+        stamp = None
+        if row.blob and row.owns_blob:
+            with contextlib.suppress(OSError):
+                stamp = self._blobs.stamp(row.blob)
+            is_plausible = isinstance(row.size, int) and 0 <= row.size <= MAX_CHUNK_BYTES
+            if stamp and stamp == row.stamp and is_plausible and not must_read:
+                return Finding(row)
+        finding = self.read(row, cached=False)
+        return finding._replace(data=None, hashed_at=finding.hashed_at or stamp)
