@@ -5,11 +5,13 @@ import json
 import os
 import re
 import shutil
+import subprocess
 import sys
 
 import psutil
 import pytest
 
+from tests.image.node import build
 from tests.support.lab import wait_until
 from tests.support.scenario import PROGRAMS
 
@@ -27,6 +29,15 @@ def test_pools_children_and_an_unreadable_mapping_move(lab, submit, tmp_path, py
     assert stdout == "child 3\n[0, 1, 4, 9, 16] 81\nTrue\nb'a'\n"
     assert sorted(files) == ["closed/table", "holds_state.py"]
     assert sum(each["resumed_from"] is not None for each in status["incarnations"]) >= 2
+
+
+def test_blocking_calls_give_their_full_results_through_all_of_towlines_libraries(lab, submit, tmp_path):
+    (tmp_path / "in").mkdir()
+    expected = subprocess.check_output(build("blocking_calls.c", tmp_path / "in", "-fexceptions"), text=True)
+    script = 'touch log; tail -f log & until [ -e "$HURRY" ]; do ./blocking_calls; done; kill $!'
+    job = submit(1, ["sh", "-c", script])
+    job.suffer(lab.kill, lab.preempt)
+    assert set(job.finish(tmp_path / "out")[1].splitlines()) == set(expected.splitlines())
 
 
 def test_a_system_v_queue_fails_the_first_cut_and_no_other_machine_sees_it(lab, submit, tmp_path):

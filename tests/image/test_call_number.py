@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 from tests.image.node import build
+from towline.host.native import NATIVE_DIR
 
 REGISTERS = ["ax", "cx", "dx", "bx", "sp", "bp", "si", "di", *map(str, range(8, 16))]
 
@@ -39,17 +40,26 @@ def expected_number(before):
     return None
 
 
-def test_every_system_call_of_libc_is_recognised(tmp_path, pytestconfig):
+def expected_and_found(library, tmp_path, pytestconfig):
     program = build("call_numbers.c", tmp_path, "-D_GNU_SOURCE", f"-I{pytestconfig.rootpath}/native")
-    libc = re.search(r"/\S*/libc\.so\.6", Path("/proc/self/maps").read_text())[0]
-    listing = subprocess.check_output(["objdump", "-d", "--no-show-raw-insn", libc], text=True)
+    listing = subprocess.check_output(["objdump", "-d", "--no-show-raw-insn", library], text=True)
     code = re.findall(r"^ +(\w+):\t(\S+) *(.*)$", listing, re.MULTILINE)
     sites = {
         address: expected_number([step[1:] for step in code[index - 12 : index]])
         for index, (address, mnemonic, _) in enumerate(code)
         if mnemonic == "syscall"
     }
-    found = dict(zip(sites, map(int, subprocess.check_output([program, *sites]).split()), strict=True))
+    return sites, dict(zip(sites, map(int, subprocess.check_output([program, library, *sites]).split()), strict=True))
+
+
+def test_every_system_call_of_libc_is_recognised(tmp_path, pytestconfig):
+    libc = re.search(r"/\S*/libc\.so\.6", Path("/proc/self/maps").read_text())[0]
+    sites, found = expected_and_found(libc, tmp_path, pytestconfig)
     settled = {address: number for address, number in sites.items() if number is not None}
     assert {address: found[address] for address in settled} == settled
     assert len(settled) > 0.97 * len(sites) > 200  # the rest are syscall() itself, and calls that cannot block
+
+
+def test_so_is_every_one_of_the_library_that_makes_the_programs_file_calls(tmp_path, pytestconfig):
+    sites, found = expected_and_found(NATIVE_DIR / "libtowline-files.so", tmp_path, pytestconfig)
+    assert found == sites and len(sites) > 20

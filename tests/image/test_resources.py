@@ -191,6 +191,14 @@ SURVIVORS = {
         signal.pidfd_send_signal(fds[0], signal.SIGUSR1); info = os.waitid(os.P_PIDFD, fds[0], os.WEXITED)
         assert (info.si_pid, info.si_status, later.wait()) == (live.pid, signal.SIGUSR1, -signal.SIGTERM)""",
     ),
+    "tail, which follows a file by inotify": (
+        """
+        log = open('log', 'w', buffering=1); tail = subprocess.Popen(['tail', '-F', 'log'], stdout=-1, stderr=-3)
+        for _ in range(3): log.write('a\\n'); assert tail.stdout.readline() == b'a\\n'""",
+        """
+        log.write('b\\n'); assert tail.stdout.readline() == b'b\\n'
+        os.remove('log'); open('log', 'w').write('c\\n'); assert tail.stdout.readline() == b'c\\n'; tail.kill()""",
+    ),
     "timerfds": (
         """
         libc = ctypes.CDLL(None); far, due = libc.timerfd_create(1, 0), libc.timerfd_create(1, 0)
@@ -281,7 +289,7 @@ async def test_survives(job, case):
 
 REFUSED = {
     "holds a socket": "s = socket.socket(socket.AF_UNIX)",
-    "inotify": "ctypes.CDLL(None).inotify_init()",
+    "inotify": "libc = ctypes.CDLL(None); libc.inotify_add_watch(libc.inotify_init(), b'/usr', 0x100)",
     "named pipe": "os.mkfifo('../p'); os.open('../p', os.O_RDWR)",
     "open for writing, outside": "f = open('../outside', 'w')",
     "other end no checkpoint": """

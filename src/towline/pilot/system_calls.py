@@ -39,6 +39,8 @@ CALLS = {
         "epoll_create1:291 dup3:292 pipe2:293 preadv:295 pwritev:296 recvmmsg:299 sendmmsg:307 copy_file_range:326 "
         "preadv2:327 pwritev2:328 pidfd_open:434 close_range:436 pidfd_getfd:438 epoll_pwait2:441",
     ),
+    # Watches on the job's own files: event_files.py. Any others are refused.
+    **_calls(Fate.CARRIED, "inotify_init:253 inotify_add_watch:254 inotify_rm_watch:255 inotify_init1:294"),
     # Files: pilot/files/ rolls the job's directories back, and refuses changes outside them.
     **_calls(
         Fate.CARRIED,
@@ -124,8 +126,7 @@ CALLS = {
     # Descriptors of other kinds: open_files.py.
     **_calls(
         Fate.REFUSED,
-        "inotify_init:253 inotify_add_watch:254 inotify_rm_watch:255 inotify_init1:294 perf_event_open:298 "
-        "fanotify_init:300 fanotify_mark:301 bpf:321 userfaultfd:323",
+        "perf_event_open:298 fanotify_init:300 fanotify_mark:301 bpf:321 userfaultfd:323",
     ),
     # Namespaces, sandboxes and debuggers: isolation.py.
     **_calls(

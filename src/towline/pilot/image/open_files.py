@@ -138,6 +138,9 @@ class OpenFiles:
         elif path == b"anon_inode:[timerfd]":
             with puppet.session():
                 event_files.note_timer(file, puppet.borrow(fd))
+        elif path == b"anon_inode:inotify":
+            with puppet.session():
+                event_files.note_watches(file, puppet.borrow(fd), pid, self.roots)
         elif path.startswith((b"anon_inode:[pidfd]", b"pidfd:")):
             file.kind, file.number = "pidfd", int(procfs.table(pid, f"fdinfo/{fd}")[b"Pid"])  # capture.py translates it
         elif stat.S_ISSOCK(found.st_mode):

@@ -75,7 +75,18 @@ class OpenFile(Record):
     """An open file description, which several descriptors and processes may share."""
 
     kind: Literal[
-        "stdio", "path", "copy", "kernel", "unnamed", "pipe", "socket", "eventfd", "epoll", "timerfd", "pidfd"
+        "stdio",
+        "path",
+        "copy",
+        "kernel",
+        "unnamed",
+        "pipe",
+        "socket",
+        "eventfd",
+        "epoll",
+        "timerfd",
+        "pidfd",
+        "inotify",
     ]
     flags: int
     offset: int = 0  # for a directory, -1 stands for its end; a timerfd's count of expiries
@@ -85,6 +96,7 @@ class OpenFile(Record):
     number: int = 0
     watches: list[tuple[int, int, int]] = []  # epoll: descriptor, events, data
     setting: bytes = b""  # timerfd: struct itimerspec
+    watched: list[tuple[int, Place, int]] = []  # inotify: each watch's number, file and mask
     may_be_absent: bool = False  # it lies in a directory of TOWLINE_WRITABLE, which may be a node's own
     spare: int | None = None  # which of the rank's unnamed files holds its content for that case
 

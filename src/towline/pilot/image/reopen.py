@@ -58,6 +58,8 @@ def reopen_all(
             if file.kind == "socket":
                 fd = sockets[file.number].detach()
                 os.set_blocking(fd, not file.flags & os.O_NONBLOCK)
+            elif file.kind == "inotify":
+                fd = event_files.open_watches(file, roots)
             elif file.kind == "pidfd":
                 fd = event_files.open_process(file, host_pids.get(file.number))
             else:
