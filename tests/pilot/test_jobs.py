@@ -78,6 +78,8 @@ async def test_only_what_the_job_wrote_to_a_file_shows_success(rig, tmp_path):
     succeeds = {
         "cat model.log": False,
         "mv model.log model.log.old; echo step 1 > model.log": False,
+        "touch model.log": False,
+        "mv model.log model.log.old; touch model.log.old": False,
         "echo step 1 >> model.log": False,
         "echo ABNORMAL END > model.log": False,
         "echo NORMAL END >> model.log": True,

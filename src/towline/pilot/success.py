@@ -7,8 +7,11 @@ the log of an earlier run is often among the inputs.
 import asyncio
 import glob
 import os
+from collections.abc import Iterable
 from pathlib import Path
 
+from towline.pilot.files.model import Inode
+from towline.pilot.files.snapshot import is_input
 from towline.pilot.gang import Gang
 from towline.pilot.words import WordSearch
 from towline.protocol.gang import Failure, Search
@@ -41,8 +44,8 @@ async def _search_files(text: str, pattern: str, nodes: Gang) -> str | None:
     written = [path for path in paths if (path.stat().st_size, path.stat().st_mtime_ns) not in as_sent]
     for path in written:
         await files.materialize(path)
-        sent = inputs.get(files.shown_path(bytes(path)))
-        start = sent.size_bytes if sent and await _was_appended_to(path, sent, reader) else 0
+        origins = _origins(path, files.inode_at(path), inputs.get(files.shown_path(bytes(path))), inputs.values())
+        start = max([sent.size_bytes for sent in origins if await _begins_with(path, sent, reader)], default=0)
         if await asyncio.to_thread(_holds, path, start, text):
             return None
     if not written:
@@ -58,9 +61,17 @@ async def _input_files(reader: Reader, tree: str, directory: bytes) -> dict[byte
     return {os.path.join(directory, path): file for path, file in files.items()}
 
 
-async def _was_appended_to(path: Path, sent: File, reader: Reader) -> bool:
-    if path.stat().st_size <= sent.size_bytes:
-        return False
+def _origins(path: Path, inode: Inode | None, namesake: File | None, inputs: Iterable[File]) -> list[File]:
+    """The inputs whose bytes the file may have kept. A model that writes the same log again has kept none."""
+    size_bytes = path.stat().st_size
+    is_old = inode is not None and is_input(inode.id)
+    if namesake is None:
+        return [sent for sent in inputs if is_old and sent.size_bytes == size_bytes]  # renamed
+    is_kept = is_old and inode is not None and not inode.is_rewritten
+    return [namesake] if is_kept or size_bytes > namesake.size_bytes else []
+
+
+async def _begins_with(path: Path, sent: File, reader: Reader) -> bool:
     with path.open("rb") as file:
         for extent in sent.extents:
             original = cut_extent(memoryview(await reader.get(extent.chunk)), extent)

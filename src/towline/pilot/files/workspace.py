@@ -35,7 +35,7 @@ from towline.pilot.files.layout import lay_out
 from towline.pilot.files.locks import Locks
 from towline.pilot.files.looking import Looking
 from towline.pilot.files.markers import Markers
-from towline.pilot.files.model import is_library
+from towline.pilot.files.model import Inode, is_library
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.outside_inputs import NOT_DATA, OutsideInputs
 from towline.pilot.files.packing import Repacking
@@ -183,6 +183,13 @@ class Workspace:
             return None
         self._exchange.flush()
         return self._replica.root / os.fsdecode(self._replica.model.path(entry.id))
+
+    def inode_at(self, path: Path) -> Inode | None:
+        """None if the file is not the job's."""
+        status = path.stat()
+        entry = self._replica.board.find(status.st_dev, status.st_ino)
+        self._exchange.flush()
+        return None if entry is None or entry.flags & OUTSIDE else self._replica.model.inodes.get(entry.id)
 
     async def whole_set(self) -> None:
         """Waits until a process on this node completes a restart set. That process is held until the next `settle`."""
