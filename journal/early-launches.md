@@ -55,6 +55,8 @@ In the best run, 0.5 went to the offer, 3.4 to the largest fetch, 0.5 to the ans
 spread is in that fetch. It is probably TCP's slow start on a connection that has been idle; leaving BBR on between the gateways made no
 difference (12.5).
 
+The figures in seconds are in [moves.md](../docs/performance/moves.md). A move that its link limits meets the target; a small one does not.
+
 A launch used to wait one more round trip for a lease that names it. The agent now extends the lease that it holds to a launch that was
 decided after that lease was granted. The coordinator waits out every lease granted before a stop anyway, so nothing runs for longer.
 The order of the two matters: a launch that is older than the lease may have been stopped since. Both therefore carry a revision.
