@@ -47,11 +47,13 @@ so does the agent's file, for the same reason.
 Every collection walked every root, with a request for each root to each server and a `stat` or a HEAD for each chunk. Now roots are walked 128 at a
 time, only an audit looks at the disk, through one listing, and what lasting roots reach is marked once.
 
-Remembering marks is where this could lose data, and the first version did, twice:
+Remembering marks is where this could lose data, and the first version did, in three ways:
 
 - A lasting chunk that was damaged, read through from the other site and cached again looked recent, and nothing marked it. The simulation found
   that within 40 seeds, once its checker no longer excused any deletion of a held root. A server that drops a copy now asks for a whole sweep.
 - Writing a duplicate of a lasting chunk made it look recent too. That was found by reading the fix for the first.
+- A whole sweep took every chunk for recent as it went, and took the lasting ones out at its end. When a broken connection made the coordinator send it
+  again, the second put them back after the first had ended. One simulated seed in several thousand deleted two jobs' inputs that way.
 
 ## Quotas
 

@@ -157,6 +157,18 @@ async def test_a_chunk_can_be_written_again_while_its_old_file_is_slow_to_go(tmp
     await store.close()
 
 
+async def test_a_sweep_that_is_sent_twice_does_not_expose_a_lasting_chunk_to_the_next(tmp_path):
+    store, chunk = ChunkStore(tmp_path, DiskBlobs(tmp_path / "chunks"), None), {digest_of(b"input"): b"input"}
+    await store.write(chunk, None)
+    collection = store.collector.begin()
+    collection.keep.update(chunk), collection.lasting.update(chunk)
+    await store.collector.sweep(collection, [])
+    await store.collector.sweep(collection, [])  # which had passed the check of its ticket before the first ended
+    await store.collector.sweep(store.collector.begin(), [], only_recent=True)
+    assert await store.read(list(chunk)) == chunk
+    await store.close()
+
+
 async def spanning_cut(stores, cut, chunks):
     """Its root is at `a` alone, and the chunks that it names are at `b`."""
     writer = stores.client("a").writer("a", Hold("1", 1, cut))

@@ -98,6 +98,8 @@ class Collector:
         async for rows in self._recent_pages() if only_recent else self._all_pages():
             if self._current is not collection:
                 return freed_bytes
+            # Never a lasting one, not even for a moment: a request that was sent again makes two sweeps overlap.
+            self._recent.update(row[1] for row in rows if row[1] not in collection.lasting)
             garbage = [
                 row[1:] for row in rows if row[0] > spared_to and row[1] not in held and row[1] not in collection.keep
             ]
@@ -128,7 +130,6 @@ class Collector:
         after, sql = 0, f"{_ROWS} WHERE rowid > ? ORDER BY rowid LIMIT {_PAGE_ROWS}"
         while rows := await asyncio.to_thread(self._index.query, sql, (after,)):
             after = max(after + 1, rows[-1][0])
-            self._recent.update(row[1] for row in rows)
             yield rows
 
     async def _recent_pages(self) -> AsyncIterator[list[Any]]:
