@@ -115,5 +115,5 @@ def test_operations_lists_every_format_at_its_version():
     assert set(listed) == {
         (version, ".".join([*file.relative_to(source).with_suffix("").parts, name]))
         for file in source.rglob("*.py")
-        for name, version in re.findall(r"(?m)^(\w*VERSION) = (\d+)", file.read_text())
+        for name, version in re.findall(r"(?m)^(\w*VERSION|LEVEL) = (\d+)", file.read_text())
     }
