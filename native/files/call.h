@@ -23,6 +23,7 @@ enum {
     PASS = -5000, /* not about the job's files: make the call as it is */
     ASK,          /* put `request` to the proxy, then try again */
     AGAIN,
+    NEEDS_MAPPING, /* a call that `is_unmapped` has done nothing, since its path may lead elsewhere once mapped */
     WAIT /* sleep a little, then try again */
 };
 
@@ -51,6 +52,8 @@ struct call {
     uint64_t signal_mask, closed_id; /* closed_id: the call has finished this file, and only the proxy is waited for */
     long result;                     /* of a call that has been made; or the number of a wait for a lock */
     int may_die; /* it only extends a file, which the proxy can make sense of if the process dies half way */
+    int is_unmapped;   /* its relative paths are tried as they are, which is right if they end in a mount */
+    int opens_job_file; /* this has just been seen, so the file need not be looked at again */
     int cancels; /* it is a point at which a thread can be cancelled */
     int ring, raced, thread, waits, appended;
 };

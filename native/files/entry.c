@@ -129,7 +129,8 @@ __attribute__((always_inline)) static inline long make_mapped_call(struct call *
         return shim_execute((char *)call->arg[0], (char *)call->arg[3], (char **)call->arg[1], (char **)call->arg[2]);
     if (result == PASS) {
         call->result = result = call->cancels && !__libc_single_threaded ? perform_cancellable(call) : perform(call);
-        if (number == SYS_openat && result >= 0 && !(call->arg[2] & (O_PATH | O_DIRECTORY))) run(call, on_opened);
+        int may_be_outside = number == SYS_openat && !call->opens_job_file && !(call->arg[2] & (O_PATH | O_DIRECTORY));
+        if (may_be_outside && result >= 0) run(call, on_opened);
     }
     if (changes_descriptors) forget_descriptors(); /* again, for a thread that looked meanwhile */
     return result;

@@ -1,5 +1,6 @@
 /* Calls that add, move or remove names. Each arrives here in its *at form. */
 #include "mapping.h"
+#include "mounts.h"
 #include "times.h"
 #include <dirent.h>
 #include <elf.h>
@@ -34,14 +35,17 @@ __attribute__((noinline)) static long locate(struct call *call, int at, const ch
     hold(call, &board->names);
     *place = (struct place){at, path};
     error = SYS(newfstatat, at, path, &place->status, AT_SYMLINK_NOFOLLOW);
-    if (error && (error != -ENOENT || !*path)) return error;
+    if (error && (error != -ENOENT || !*path)) return call->is_unmapped ? NEEDS_MAPPING : error;
+    if (call->is_unmapped && call->number == SYS_openat && S_ISLNK(place->status.st_mode)) return NEEDS_MAPPING;
     if (!error) place->entry = entry_of(&place->status);
     const char *name = path + strlen(path);
     while (name > path + 1 && name[-1] == '/') name--;
     while (name > path && name[-1] != '/') name--;
     strcpy(mempcpy(parent, path, name - path), ".");
     struct stat status;
-    if ((error = SYS(newfstatat, at, parent, &status, 0))) return error;
+    error = SYS(newfstatat, at, parent, &status, 0);
+    if (call->is_unmapped && (error || !entry_of(&status) || !lies_in_mount(status.st_ino))) return NEEDS_MAPPING;
+    if (error) return error;
     place->name = name;
     place->parent = parent_for(&status, name);
     /* In a directory that has been removed, or may not be changed, the call fails by itself. */

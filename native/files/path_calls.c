@@ -144,14 +144,11 @@ __attribute__((noinline)) static long map_arguments(struct call *call, long (*ma
     return result;
 }
 
-/* Makes a stat of a relative path as it is, and returns whether that has arrived at one of the job's regular files. The
- * kernel can get there only the way that the walk would. Any other answer may be wrong, and has done no harm. */
-static int stat_needs_no_walk(const struct call *call, long (*make)(struct call *)) {
-    const char *path = (char *)call->arg[1];
-    if (call->number != SYS_newfstatat && call->number != SYS_statx) return 0;
-    if (!path || !*path || *path == '/' || strstr(path, "..")) return 0;
-    struct call first_try = *call;
-    if (make(&first_try)) return 0;
+static int is_plain_and_relative(const char *path) {
+    return path && *path && *path != '/' && !strstr(path, "..") && path[strlen(path) - 1] != '/';
+}
+
+static int has_found_job_file(const struct call *call) {
     if (call->number == SYS_statx) {
         const struct statx *status = (void *)call->arg[4];
         return S_ISREG(status->stx_mode) && !status->stx_dev_major && status->stx_dev_minor == DEVICE_MINOR;
@@ -160,12 +157,35 @@ static int stat_needs_no_walk(const struct call *call, long (*make)(struct call 
     return S_ISREG(status->st_mode) && status->st_dev == makedev(0, DEVICE_MINOR);
 }
 
+/* Where the kernel takes a relative path to a file or directory in a mount, the walk would arrive at the same. Most
+ * calls look at their path anyway, so they are tried without one. Returns NEEDS_MAPPING if that has had no effect. */
+static long try_unmapped(const struct call *call, long (*make)(struct call *), const struct path_argument *arguments,
+                         int count) {
+    for (int i = 0; i < count; i++)
+        if (!is_plain_and_relative((char *)call->arg[arguments[i].path])) return NEEDS_MAPPING;
+    struct call attempt = *call;
+    struct stat status;
+    attempt.is_unmapped = 1;
+    switch (call->number) {
+    case SYS_newfstatat: case SYS_statx: return !make(&attempt) && has_found_job_file(call) ? 0 : NEEDS_MAPPING;
+    case SYS_mkdirat: case SYS_mknodat: case SYS_symlinkat: case SYS_unlinkat: case SYS_renameat2: return make(&attempt);
+    case SYS_openat:
+        if (call->arg[2] & (O_PATH | O_DIRECTORY)) return NEEDS_MAPPING;
+        if (call->arg[2] & (O_ACCMODE | O_CREAT | O_TRUNC)) return make(&attempt);
+        if (SYS(newfstatat, call->arg[0], call->arg[1], &status, 0)) return NEEDS_MAPPING;
+        attempt.opens_job_file = S_ISREG(status.st_mode) && entry_of(&status);
+        return attempt.opens_job_file ? make(&attempt) : NEEDS_MAPPING;
+    default: return NEEDS_MAPPING;
+    }
+}
+
 static long map_and_make(struct call *call, long (*make)(struct call *)) {
     struct path_argument arguments[2];
     int count = find_path_arguments(call, arguments);
     if (!count) return names_socket_file(call) ? map_socket(call, make) : make(call);
-    if (stat_needs_no_walk(call, make)) return 0;
-    long result = map_arguments(call, make, arguments, count, USUAL_PATH_BYTES);
+    long result = try_unmapped(call, make, arguments, count);
+    if (result != NEEDS_MAPPING) return result;
+    result = map_arguments(call, make, arguments, count, USUAL_PATH_BYTES);
     return result == AGAIN ? map_arguments(call, make, arguments, count, PATH_MAX) : result;
 }
 
