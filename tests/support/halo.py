@@ -27,5 +27,6 @@ def halo_job(directory, ranks, run_s, hold=None, **fields):
         hold.touch()
         (directory / "held.py").write_text(HELD)
         command = [sys.executable, "-BS", "held.py", json.dumps(shape), str(hold)]
+        fields["env"] = {"TOWLINE_WRITABLE": str(hold.parent)}  # or the file would go with the job, and never vanish
     job = Job(command=command, ranks=ranks, input=str(directory), **{"checkpoint_every": "1s", **fields})
     return job, f"halo: {steps} steps and {steps} exchanges on {ranks} ranks\n".encode()
