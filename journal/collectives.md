@@ -79,6 +79,43 @@ Through a ring each byte is copied twice, and all cores together copy only 40 GB
 | Lent from 8 KB; groups of 4 | 476 | 2,397 | 11,323 | 3,662 |
 | **Lent from 100 KB; groups of 8; slices of 16 KB** | 233 | 1,560 | 9,271 | 2,801 |
 
+Lending made a gather of 160 KB blocks on one node take 1.7 to 2.5 times as long as stock: the root then does all the copying, through the
+kernel. So nothing is lent to a rank that many send to.
+
+A large alltoall between nodes is the worst case that remains, at about 1.5 times stock. I guessed that 69 MB in the kernel's buffers had
+left the cache, and sent it in rounds of 256 KB. That gave 1.45 times stock with BBR and 4.7 with Reno, against 1.48 and 1.58 without, so it
+was taken out.
+
+## The cold start
+
+| A solver's iteration on 4 x 6 | First 0.25 s | Warm |
+|---|---|---|
+| A rank tells its proxy at the third message; each socket has a TLS handshake | 810 | 165 |
+| One handshake for each pair of nodes; each socket proves a key from that | 174 | 163 |
+
+I had put the slow start down to the proxy's polling. The trace showed 3 to 4 ms of each proxy's time for each handshake, and a node needs
+dozens. Dialling spare sockets while the ranks start would have moved that cost into every start and move.
+
+The proxy now makes these sockets itself, so it can leave BBR before they connect. That is what the earlier trial of Reno within a site
+lacked (see [fabric-paths.md](fabric-paths.md)): its sockets stayed paced.
+
+| | BBR | Reno |
+|---|---|---|
+| Exchange of 130 KB halos on two nodes, ms; longest step of 40 (one run; stock 0.4) | 6.5; 284 | 0.29; 40.4 |
+| Allreduce of 1 KB on 2 x 14; on 4 x 6 (medians of three) | 30; 43 | 21; 44 |
+| Halo of 1 KB on 2 x 14; on 4 x 6 | 51; 54 | 47; 56 |
+
+I had hoped that BBR explained why a small halo takes 1.5 to 2 times its limit. It does not, and stock is no nearer. The cause is not known.
+
+## Between sites
+
+A rank that slept in a small call woke late, and then woke others down the tree. It now polls for as long as within a site, unless it has
+been passing the routers more than 64 KB an exchange: an allreduce over 20 ms went from 13,070 to 10,520, where the limit is 10,150.
+
+A message still pays 0.45 to 0.5 ms more than the wire. With routers that never sleep it paid 0.33 (on 4 ranks), which is not worth a core
+each on a full node. With gateways that never sleep as well it paid 1.3, probably because their threads share an interpreter lock. The
+rest is two more TCP hops and four processes that have been idle for 10 ms. Reaching 0.2 ms would mean taking a process out of the path.
+
 ## Calls that do not block
 
 Each is a generalized request, advanced by an `MPIX_Async` task. My first two ways to keep a freed communicator's context alive failed.

@@ -47,6 +47,6 @@ ten seconds. One run each, 20 ms round trip, quiet machine:
 
 I first had every socket changed, which was a mistake. Inside a site Reno added 2 ms to each halo step (41.7 to 42.8 ms against
 40.4), for a reason that I did not find. Switching a rank's socket back to BBR gave a stall of 240 ms in 3 runs of 10. Only
-sockets that lead to another site are changed now.
+sockets that lead to another site were changed then. [collectives.md](collectives.md#the-cold-start) has the likely reason, and the later change.
 
 Large halos, throughput and halos beside a checkpoint's copy are in [fabric-bandwidth.md](fabric-bandwidth.md).

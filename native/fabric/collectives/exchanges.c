@@ -24,7 +24,10 @@ static bool goes_late(const struct planner *p, int to, size_t bytes) {
 
 /* Each block straight to its receiver. */
 void plan_pairwise(struct planner *p) {
+    int receivers = 0;
+    EACH(to) receivers += block_of(p, p->call->sends, to).bytes > 0;
     p->plan.is_large = true;
+    p->plan.spares_receiver = receivers == 1;
     EACH(from) if (from != p->me && bytes_from(p, from)) receive_from(p, from, output_of(p, from), bytes_from(p, from));
     for (int is_late = 0; is_late <= 1; is_late++)
         for (int turn = 1; turn < p->ranks; turn++) {
@@ -169,25 +172,10 @@ static void plan_alltoall_by_nodes(struct planner *p) {
     }
 }
 
-/* Large blocks sent all at once would wait in the kernel's buffers, and be out of the cache when they are read. */
-static void plan_alltoall_in_rounds(struct planner *p) {
-    size_t each = p->call->count;
-    long peers_per_round = MAX(p->tuning->round_bytes / p->call->count, 1);
-    p->plan.is_large = true;
-    for (int turn = 1; turn < p->ranks; turn++) {
-        int from = (p->me + p->ranks - turn) % p->ranks, to = (p->me + turn) % p->ranks;
-        receive_from(p, from, output_of(p, from), each);
-        send_to(p, to, input_for(p, to), each);
-        if (turn % peers_per_round == 0) wait_for_all(p);
-    }
-    copy(p, input_for(p, p->me), output_of(p, p->me), each);
-}
-
 static bool bundles_blocks(const struct planner *p) { return p->spans_nodes && p->call->count <= p->tuning->bundled_block_bytes; }
 
 void plan_alltoall(struct planner *p) {
     if (bundles_blocks(p)) plan_alltoall_by_nodes(p);
-    else if (p->spans_nodes && !p->spans_sites) plan_alltoall_in_rounds(p);
     else plan_pairwise(p);
 }
 
@@ -223,7 +211,7 @@ void plan_gather(struct planner *p) {
     size_t each = p->call->count, *sizes = bundle_sizes(p);
     int root = p->call->root;
     struct spot own = {INPUT};
-    p->plan.is_large = true;
+    p->plan.is_large = p->plan.spares_receiver = true;
     if (p->me == root) {
         struct spot *spots = bundled_spots(p, OUTPUT, sizes);
         EACH(from) if (from != root && sizes[from]) receive_from(p, from, spots[from], sizes[from]);

@@ -59,6 +59,7 @@ struct plan {
     int count, room;
     size_t scratch_bytes;
     bool is_large; /* no message can come before its room is free, so all receives may be posted at the start */
+    bool spares_receiver; /* many send to one, so they lend it nothing: it copies faster out of a ring */
 };
 
 /* Both use the pool. */

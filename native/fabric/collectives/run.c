@@ -57,7 +57,7 @@ static void send_step(struct run *run, const struct step *step) {
     note.modes_differ = run->modes_differ;
     note.generation = run->heard_generation;
     struct parcel parcel = parcel_of(run, run->next_step);
-    parcel_send(&parcel, note.word);
+    parcel_send(&parcel, note.word, !run->plan->plan.spares_receiver);
 }
 
 static void take_note(struct run *run, const struct step *step, const struct receipt *receipt) {

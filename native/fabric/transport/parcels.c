@@ -77,7 +77,7 @@ static struct op op_for(const struct parcel *parcel, uint64_t flags) {
                        .buffer = parcel->buffer, .room = parcel->size, .size = parcel->size, .peer = parcel->peer};
 }
 
-void parcel_send(const struct parcel *parcel, uint64_t note) {
+void parcel_send(const struct parcel *parcel, uint64_t note, bool may_lend) {
     struct route *route = &routes[parcel->peer];
     if (route->parcels_out.bytes && parcel->size <= SMALL_PARCEL_BYTES && put_in_ring(&route->parcels_out, parcel, note)) {
         parcel->receipt->state = ENDED_UNSEEN;
@@ -87,7 +87,8 @@ void parcel_send(const struct parcel *parcel, uint64_t note) {
     }
     struct op op = op_for(parcel, FI_SEND);
     op.data = note;
-    if (route->mailbox && parcel->size >= (size_t)placement_of(newest_generation())->tuning.lent_bytes) op.lent_at = op.buffer;
+    if (may_lend && route->mailbox && parcel->size >= (size_t)placement_of(newest_generation())->tuning.lent_bytes)
+        op.lent_at = op.buffer;
     message_send(&op);
 }
 

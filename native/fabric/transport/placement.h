@@ -15,7 +15,6 @@ struct tuning {
     int64_t large_allgather_bytes;   /* in all */
     int64_t bundled_block_bytes;     /* blocks up to this size travel between nodes in bundles */
     int64_t lent_bytes;              /* a parcel of this size in a node is read straight from its sender's memory */
-    int64_t round_bytes;             /* that a rank sends in an alltoall within a site before it waits */
     int64_t light_spin_ns;           /* how long a rank with a core of its own polls while the routers have little to do, */
     int64_t light_bytes;             /* which is while it has passed them fewer bytes than this in each recent exchange */
     int64_t records_before_socket;   /* through the routers, after which a rank asks for a socket to that peer */
@@ -29,7 +28,7 @@ struct placement {
     struct tuning tuning;
     struct place places[]; /* by rank */
 };
-_Static_assert(offsetof(struct placement, places) == 16 * 8, "see placement.py");
+_Static_assert(offsetof(struct placement, places) == 15 * 8, "see placement.py");
 
 /* A process keeps each placement that it has had. They are numbered from 0, and null is returned if there is none. */
 const struct placement *placement_of(int generation);

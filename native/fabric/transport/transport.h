@@ -75,7 +75,8 @@ struct parcel {
     struct receipt *receipt; /* zeros at first. It must stay in place until the parcel has ended */
 };
 
-void parcel_send(const struct parcel *parcel, uint64_t note);
+/* With `may_lend`, a large one within a node waits where it is until its receiver copies it from there. */
+void parcel_send(const struct parcel *parcel, uint64_t note, bool may_lend);
 /* Posts a receive, which is optional. Whoever awaits a parcel must call `parcel_look` until it has ended. */
 void parcel_receive(const struct parcel *parcel);
 void parcel_look(const struct parcel *parcel);

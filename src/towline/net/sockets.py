@@ -85,7 +85,7 @@ def tune(sock: socket.socket) -> None:
 
 
 def favour_bursts(sock: socket.socket) -> None:
-    """For links between sites. BBR paces each burst of halos at its old estimate, and all but stops every 10 s.
+    """For links that carry halos. BBR paces each burst of them at its old estimate, and all but stops every 10 s.
 
     Call it before connecting if you can: a socket that has once run BBR stays paced, which spreads any burst over a
     quarter of a round trip.

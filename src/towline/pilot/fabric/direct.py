@@ -22,7 +22,7 @@ from towline.pilot.router.node_file import Mailbox, pack_record
 
 _MAX_SOCKETS_PER_RANK = 24  # transport/carriers.h has room for 32
 # A socket costs a descriptor, and time in each of the rank's polls. A rank's first few are given early, and the rest
-# are kept for the pairs that prove busy.
+# are kept for the pairs that prove busy, unless there are enough for all.
 _EARLY_SOCKETS_PER_RANK, _BUSY_RECORDS = 12, 64
 _FIRST_LOOK_S, _LAST_LOOK_S = 0.01, 0.25
 _DRAIN_EVERY_S = 0.001
@@ -55,6 +55,7 @@ class DirectSockets:
 
     async def _watch(self) -> None:
         near_ranks = [rank for rank, node in enumerate(self._node_of) if node in self._near]
+        early_sockets = _MAX_SOCKETS_PER_RANK if len(near_ranks) <= _MAX_SOCKETS_PER_RANK else _EARLY_SOCKETS_PER_RANK
         pause_s = _FIRST_LOOK_S
         while True:
             with contextlib.suppress(TimeoutError):
@@ -66,7 +67,7 @@ class DirectSockets:
             for rank, mailbox in self._mailboxes.items() if not self._draining else ():
                 records = mailbox.routed_records()
                 for peer in [peer for peer in near_ranks if records[peer] >= EARLY_RECORDS and peer > rank]:
-                    if records[peer] >= _BUSY_RECORDS or self._counts[rank] < _EARLY_SOCKETS_PER_RANK:
+                    if records[peer] >= _BUSY_RECORDS or self._counts[rank] < early_sockets:
                         self._start_dial((rank, peer))
 
     def _claim(self, pair: Pair) -> bool:

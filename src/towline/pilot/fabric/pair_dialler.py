@@ -63,6 +63,7 @@ class PairDialler:
         else:
             address = sockets.join_address(sockets.split_address(own)[0], 0)
         self._listener = sockets.bind(address, context.run_dir)
+        sockets.favour_bursts(self._listener)  # which its sockets inherit
         self._address = sockets.bound_address(self._listener, address)
         self._spawn(self._listen())
         context.peers.listen(_PURPOSE, self._make_offer)
@@ -80,7 +81,7 @@ class PairDialler:
         """Raises OSError."""
         async with asyncio.timeout(_LIMIT_S):
             key, address = await asyncio.shield(self._offer_of(node))
-            sock = await sockets.connect(address, self._context.run_dir)
+            sock = await sockets.connect(address, self._context.run_dir, bursts=True)
         # No limit from here on: the other end may have given its rank the socket, and then this one must have it too.
         with sockets.closed_on_error(sock):
             sock.send(_CALL.pack(self._context.node, *pair, _proof(key, b"call", pair)))

@@ -26,7 +26,6 @@ class Tuning(NamedTuple):
     large_allgather_bytes: int = 64 << 10
     bundled_block_bytes: int = 8 << 10
     lent_bytes: int = 96 << 10
-    round_bytes: int = 256 << 10
     light_spin_ns: int = 100_000_000
     light_bytes: int = 64 << 10
     records_before_socket: int = EARLY_RECORDS
@@ -38,5 +37,5 @@ TUNING = Tuning()
 def write(run_dir: Path, epoch: int, node_of: Sequence[int], sites: Sequence[str], tuning: Tuning) -> None:
     """`sites` is by node."""
     site_of = [sites.index(site) for site in sites]
-    header = struct.pack("<16Q", epoch, len(sites), *tuning)
+    header = struct.pack("<15Q", epoch, len(sites), *tuning)
     (run_dir / NAME).write_bytes(header + b"".join(struct.pack("<ii", node, site_of[node]) for node in node_of))
