@@ -41,3 +41,12 @@ those of an uninterrupted run under `mpiexec`.
 With one marker, the other ranks must not begin the next set before they hear from its writer. Comparing their changes with the
 marker's place in the hub's order was worked out and dropped: such a program can also overwrite its set before the marker is
 written, which nothing can see, so the check would only narrow a race that `mpiexec` has too. Markers for each rank close it.
+
+## Which files are rewritten as a matter of course
+
+Copies from before a restart were first left out only for a file that was seen written anew between two checkpoints of one
+incarnation, and only if the first node had written it. A campaign of faults found whole restart sets copied once for each restart.
+The first node hears of every truncation and removal, so it now counts those: a file that is emptied twice in one incarnation, and
+has not grown, is no history. Once is not enough, since a model may create its history file twice at the start. That the restarted
+program has read the file is no proof either: it may only check the header. With one set in each incarnation, copies are still kept,
+and `--restart-files` avoids them.

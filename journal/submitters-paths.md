@@ -53,7 +53,11 @@ Microseconds of CPU for one call, from `benchmarks/programs/path_calls.c`, one r
 I had guessed that the walk would hardly show. Most of it was finding where a relative path starts, through `getcwd` or `/proc`. The
 short cut asks only whether the starting directory's inode is in a mount, and whether each name is a link. What is left is one more
 system call for each name. A `stat` can do better, as it has no effects: it is made first, and stands if it arrives at one of the
-job's regular files. An `open` cannot be taken back, so it still pays about 2 microseconds.
+job's regular files. I thought that an `open` could not do the same, as it cannot be taken back, and left it. Then four ranks
+writing small files turned out twice as slow as in the first release. But every call that writes or changes a name already looks at
+the name and its directory, before it has any effect. So it now starts unmapped, and turns back there if the directory is in no
+mount. An `open` for reading takes its `stat` before, in the place of the one after. Creating a file costs 25 to 27 microseconds
+again, against 25, and opening and reading one 9.3 to 9.9, against 6.3 to 8.9. Absolute paths still pay for the whole walk.
 
 Starting a script by a mapped path first held 17 KiB of buffers on the stack. With the 17 KiB that `exec` already used, that overran
 the 32 KiB which glibc gives a child of `posix_spawn`, and `popen` died. No test of paths used `popen`. The promise checker's did.

@@ -210,6 +210,20 @@ async def test_records_from_before_a_restart_are_kept_if_the_program_starts_thei
     assert await rank.shell("ls out") == "history\n"
 
 
+@pytest.mark.parametrize("rewrite", ["echo {} > state", "echo {} > new; mv new state", "rm -f state; echo {} > state"])
+@pytest.mark.parametrize("node", [0, 1])
+async def test_no_copy_is_kept_of_a_file_that_is_rewritten_between_two_restarts_checkpoints(job, rewrite, node):
+    saved = None
+    for start in range(3):
+        rank = (await job.start(2, saved, checkpoint="files", restart_marker="done"))[node]
+        await rank.shell("echo header > history; echo header > history")
+        for step in range(3):
+            await rank.shell(f"{rewrite.format(start * 40 + step * 7)}; echo {step} >> history; echo > done")
+        saved = await job.cut()
+    copies = sorted(path.name for path in (await job.fetch(saved)).glob("*.before-restart*"))
+    assert copies == ["history.before-restart-1", "history.before-restart-2"]
+
+
 def test_a_job_whose_pilots_all_end_before_its_marker_is_closed_says_so():
     scene = Scene()
     job = scene.submit(steps=5000, own_restarts=True)

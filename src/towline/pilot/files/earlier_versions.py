@@ -9,18 +9,19 @@ import asyncio
 import stat
 from collections.abc import Callable
 
-from towline.pilot.files.model import OUTPUT_TOPS, InChunk, Inode, Source, View
+from towline.pilot.files.model import OUTPUT_TOPS, InChunk, Inode, Model, Source, View
 from towline.pilot.files.snapshot import Earlier, SavedFiles, is_input
 from towline.store.tree import File
 
 _HARMLESS_SHARE = 0.1  # of a file's bytes: an appending program may rewrite its header, or cut off a torn last record
 _FILES_PER_TURN = 256
+_MOST_DISCARDED = 100_000
 
 
 class EarlierVersions:
     """On the first node. Restart files and status files are left out, as an uninterrupted run replaces them too."""
 
-    def __init__(self, saved: SavedFiles, is_restart_file: Callable[[bytes], bool]) -> None:
+    def __init__(self, saved: SavedFiles, model: Model, is_restart_file: Callable[[bytes], bool]) -> None:
         self._earlier = saved.earlier
         self._found = {  # by this incarnation, and not yet wiped out
             entry.path: (file_id, entry)
@@ -30,6 +31,19 @@ class EarlierVersions:
         }
         self._last_cut = -1
         self._own_bytes: dict[bytes, tuple[int, int]] = {}  # at that cut: written in this incarnation, and the size
+        self._discarded: dict[bytes, tuple[int, int]] = {}  # the last version's size, and the last cut before it went
+        self._model, model.on_discarding = model, self._on_discarding
+
+    def _on_discarding(self, inode: Inode) -> None:
+        """Once proves nothing, as a program may create its history file twice at the start."""
+        if not stat.S_ISREG(inode.mode) or _bytes_where(inode, _is_inherited) or not inode.size:
+            return
+        if (path := self._model.path(inode.id)).startswith(OUTPUT_TOPS):
+            if inode.size <= self._discarded.get(path, (0, 0))[0]:
+                self._earlier.replaced_routinely[path] = inode.size
+            if len(self._discarded) >= _MOST_DISCARDED:
+                self._discarded.clear()
+            self._discarded[path] = inode.size, self._last_cut
 
     @property
     def needed(self) -> list[File]:
@@ -58,6 +72,8 @@ class EarlierVersions:
         """Whether it has been written all over again since the last cut, with no restart between, and has not grown."""
         own_bytes, size = self._own_bytes.get(path, (0, 0))
         new_bytes = _bytes_where(inode, lambda source: getattr(source, "cuts", -1) > self._last_cut)
+        if self._discarded.get(path, (0, -2))[1] == self._last_cut:  # also if the lead's node has only heard of it
+            new_bytes = inode.size
         return inode.size <= size and min(own_bytes, new_bytes) > (1 - _HARMLESS_SHARE) * inode.size
 
 

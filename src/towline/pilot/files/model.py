@@ -1,7 +1,7 @@
 """The job's files as every node knows them: names, sizes, and who holds each byte. Nothing here touches a disk."""
 
 import stat
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
@@ -108,6 +108,7 @@ class Model:
         self.restricted: set[int] = set()  # those whose mode keeps their owner from reading, writing or searching
         self.latest_ns = 0  # of all changes
         self.views: list[View] = []
+        self.on_discarding: Callable[[Inode], None] | None = None  # before a file is emptied, or loses its last name
 
     def view(self) -> View:
         """Kept up until it is removed from `views`."""
@@ -169,6 +170,8 @@ class Model:
             inode.size = max(inode.size, change.end)
             inode.is_rewritten |= not change.appended
         else:
+            if self.on_discarding and not change.size:
+                self.on_discarding(inode)
             for start, end in [(change.size, END)] if parts is None else parts:
                 inode.sources.clear(start, end)
             inode.size, inode.is_rewritten = change.size, True
@@ -222,6 +225,8 @@ class Model:
 
     def _displace(self, parent: int, name: bytes, time_ns: int) -> None:
         """A file that loses its last name lives on in UNLINKED, until no node has it open."""
+        if self.on_discarding and len((displaced := self.inodes[self.inodes[parent].children[name]]).links) == 1:
+            self.on_discarding(displaced)
         inode = self._unlink(parent, name, time_ns)
         if stat.S_ISDIR(inode.mode):
             self._forget(inode)

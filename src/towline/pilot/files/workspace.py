@@ -131,7 +131,7 @@ class Workspace:
         if saved and context.node == 0:
             self._cuts.repacking.inherit(files.listing)
         if self._own_restarts and context.node == 0:
-            self._cuts.earlier = EarlierVersions(files, self._markers.is_named_restart_file)
+            self._cuts.earlier = EarlierVersions(files, replica.model, self._markers.is_named_restart_file)
             replica.dates_foreign_writes = True
         self._content.start()
         self._exchange.start()
