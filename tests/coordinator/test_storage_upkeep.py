@@ -1,5 +1,7 @@
 """What the coordinator makes of a disk that is wiped or out of reach."""
 
+import pytest
+
 from tests.support.scene import Scene
 from towline.protocol import api
 from towline.sim.deterministic.world import TIMING
@@ -49,3 +51,20 @@ def test_an_output_that_no_site_can_find_keeps_what_it_may_name_and_says_so():
     scene.submit(steps=30)
     scene.settle()
     assert scene.stores.missing(output) == [output]
+
+
+@pytest.mark.parametrize("obstacle", [None, "the other copy is out of reach", "somebody fetches it"])
+def test_the_older_checkpoint_makes_room_only_while_the_newest_is_safe_and_nobody_reads_it(obstacle):
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=400, checkpoint_every_s=30)
+    scene.until_checkpoints(job, 2)
+    older, newest = scene.record(job).kept
+    if obstacle == "somebody fetches it":
+        scene.ask(api.Pin(id=job, root=older.root, for_s=100))
+    elif obstacle:
+        scene.stores.servers["a"][0].stop(60)
+        scene.wait(TIMING.lease_s)
+    scene.faults.strike("storage_full", "b", 60)
+    scene.wait(40)
+    assert scene.record(job).kept == ([older, newest] if obstacle else [newest])
+    scene.settle()

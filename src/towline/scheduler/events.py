@@ -14,7 +14,6 @@ import msgspec
 from towline.protocol.base import JobId, PilotId, Record
 from towline.protocol.orders import Profile
 from towline.protocol.site import PilotNews
-from towline.protocol.transfers import Transfer
 
 
 class Share(msgspec.Struct, frozen=True):
@@ -179,7 +178,6 @@ class StorageChanged(Record):
     writable: bool = True
     used_bytes: int = 0
     quota_bytes: int | None = None
-    transfers: list[Transfer] = []  # since the last of these events
     freeable_bytes: int = 0  # of `used_bytes`, what would be deleted to make room for a cut
 
 

@@ -145,8 +145,9 @@ class Checker:
                 return f"data of job {job} has {whole} whole copies"
         roots = (root for _, root in self._commits.history.needed())
         may_name_anything = any(stores.vanished.intersection(stores.contents[root].manifests) for root in roots)
-        for site in () if may_name_anything else stores.servers:
-            if garbage := stores.chunks_at(site) - needed:
+        for site, servers in stores.servers.items():
+            spared = {chunk for server in servers if may_name_anything for chunk in server.disk.spared()}
+            if garbage := stores.chunks_at(site) - needed - spared:
                 return f"{site} keeps {len(garbage)} chunks that nothing needs"
             if packs := [name for server in stores.servers[site] for name in server.disk.leftovers()]:
                 return f"{site} keeps the packs {packs}, which nothing needs"

@@ -79,6 +79,13 @@ class Disk:
             return bytes(self._blobs.get(place.pack, b"")[place.offset : place.offset + place.size])
         return bytes(self._blobs.get(name, b""))
 
+    def spared(self) -> set[Digest]:
+        """The chunks that were here when the server first heard of a manifest that no site has."""
+        if not self.chunks:
+            return set()
+        highest = "SELECT max(value) FROM checked_facts WHERE key LIKE 'missed/%'"
+        return {row[0] for row in self.database.execute(f"SELECT digest FROM chunks WHERE rowid <= ({highest})")}
+
     def leftovers(self) -> list[str]:
         """Packs in which the index has no chunk."""
         used = {

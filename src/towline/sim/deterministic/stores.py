@@ -111,8 +111,7 @@ class Stores:
 
     def was_full(self) -> bool:
         """Only then may a job's older checkpoint be given up."""
-        has_quota = any(each.quota_bytes for site in self._world.deployment.sites.values() for each in site.stores)
-        return has_quota or any(server.disk.full_until_s for each in self.servers.values() for server in each)
+        return any(server.disk.full_until_s for each in self.servers.values() for server in each)
 
     def was_damaged(self, root: Digest) -> bool:
         return not self.destroyed.keys().isdisjoint(self.contents[root].chunks)
