@@ -45,7 +45,7 @@ def report(counts):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("what", choices=["random", "disks", "lasting", "storm", "failover", "judge"])
+    parser.add_argument("what", choices=["random", "disks", "lasting", "steered", "storm", "failover", "judge"])
     parser.add_argument("directory", type=Path, help="for the records and logs")
     parser.add_argument("--seed", type=int, default=1, help="the first lab's")
     parser.add_argument("--labs", type=int, default=10)
@@ -65,7 +65,7 @@ def main():
         counts = [verdict(record)]
     else:
         plays = {"random": campaign.random_faults, "disks": campaign.disk_faults, "lasting": campaign.lasting_faults}
-        play = plays[options.what]
+        play = (plays | {"steered": campaign.steered_faults})[options.what]
         with concurrent.futures.ProcessPoolExecutor(options.at_once, max_tasks_per_child=1) as pool:
             seeds = range(options.seed, options.seed + options.labs)
             labs = [pool.submit(one_lab, play, directory, seed, options.faults) for seed in seeds]

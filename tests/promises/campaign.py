@@ -11,6 +11,8 @@ from tests.promises.load import REST_WITHIN_S, Load, draw_shapes
 from tests.promises.nemesis import Nemesis
 from tests.promises.record import Record, now_s, wait_for
 from tests.promises.stage import SITES, TIMING, staged, three_sites
+from tests.promises.steering import Steering, steered_shapes
+from tests.promises.steering_rules import owed_steps
 from tests.promises.workload import Shape
 from tests.support.lab import site, trace
 from towline.client import Refusal
@@ -19,6 +21,8 @@ from towline.lab.user import admin_network
 from towline.net.leader import find_leader
 from towline.protocol.api import GetSites, SiteStatus
 from towline.protocol.deployment import Timing
+
+_QUOTA_BYTES = 300_000_000
 
 
 @contextlib.contextmanager
@@ -51,6 +55,32 @@ def random_faults(directory, seed, faults, users=4, gap_s=1.5, only_disks=False)
 
 def disk_faults(directory, seed, faults):
     return random_faults(directory, seed, faults, only_disks=True)
+
+
+def steered_faults(directory, seed, faults, users=3, gap_s=9.0):
+    """Users steer their jobs, with calm spells between the faults.
+
+    With odd seeds one site's disks rot silently. With even ones every site has a quota.
+    """
+    luck, shapes, rots = random.Random(seed), steered_shapes(seed), seed % 2
+    lab_trace = three_sites(wall_limit_s=90, storage_quota_bytes=None if rots else _QUOTA_BYTES)
+    with staged(directory, shapes, lab_trace) as stage:
+        stage.load = Load(stage.users, seed, shapes, 0)
+        for number in range(users):
+            steering = Steering(stage.users, stage.recorder, seed, number)
+            stage.load.add_user(f"steerer{number}-", steering.shapes, steering.run)
+        nemesis, site = Nemesis(stage, seed), luck.choice(SITES)
+        for number in range(faults):
+            if rots and number % 4 == 2:
+                nemesis.rot(site)
+            while not (nemesis.strike_sparing_stores() if rots else nemesis.strike()):
+                pass
+            time.sleep(luck.expovariate(1 / gap_s))
+        stage.lab.heal()
+        for index in (0, 1) if rots else ():  # a server that starts reads everything back
+            stage.lab.fault("kill", daemon=f"store-{site}-{index}", duration_s=0.1)
+        stage.come_to_rest(stage.load.wind_down(), REST_WITHIN_S)
+    return Record(directory)
 
 
 def lasting_faults(directory, seed, faults, users=3):
@@ -189,6 +219,11 @@ def tally(record):
         processes = record.notes(submission.job).processes.values()
         counts["processes"] += len(processes)
         counts["processes restored"] += sum(process.parent is not None for process in processes)
+        for answer in record.all("steered", submission.job):
+            counts[f"requests to {answer.action}"] += 1
+            counts[f"requests to {answer.action} that owed work"] += bool(owed_steps(record, answer, list(processes)))
+        counts["jobs on Open MPI"] += getattr(submission, "mpi", "") == "openmpi"
+        counts["jobs that waited for another"] += bool(getattr(submission, "takes_from", None))
         for process in processes:
             got = [note for note in process.notes if note.kind == "r"]
             counts["messages"] += len(got)
@@ -196,6 +231,9 @@ def tally(record):
                 note.sent_s < process.born_s for note in got if process.parent
             )
     counts.update(f"{audit.what} audited on disk" for audit in record.all("audited"))
+    counts["directories fetched into repeatedly"] = len(record.all("drained"))
+    counts["audits that followed a chunk out of its pack"] = len(record.all("chunks followed"))
+    counts["sites drained"] = len(record.all("site drained"))
     counts["fetches before the end"] = len(record.all("peeked"))
     counts.update(f"fault: {each.label}" for each in record.all("struck"))
     for event in record.lab_events:

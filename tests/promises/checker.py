@@ -1,9 +1,11 @@
 """Judges a record against the five promises. It reads no log of the product's, and imports none of its code."""
 
+import functools
 import itertools
 from collections import defaultdict
 from typing import NamedTuple
 
+from tests.promises.steering_rules import steering_breaches
 from tests.promises.workload import digest, own_input
 
 ENDED = ("completed", "failed", "cancelled")
@@ -22,7 +24,8 @@ def judge(record):
     for submission in record.all("submitting"):
         job = _Job(record, submission)
         rules = job.never_lost, job.ends_rightly, job.epochs_are_unique, job.whole_gangs, job.never_split, job.messages
-        for rule in (*rules, job.durable, job.resumes_from_newest, job.right_output, job.right_so_far):
+        rules += job.durable, job.resumes_from_newest, job.right_output, job.right_so_far
+        for rule in (*rules, functools.partial(steering_breaches, record, submission)):
             firsts = {}
             for promise, text in rule():
                 firsts.setdefault(promise, text)
@@ -62,6 +65,7 @@ class _Job:
         self.seen = record.all("status", self.name)
         self.last = self.seen[-1].status if self.seen else {"state": "unknown"}
         self.removed_s = min((event.at_s for event in record.all("removing", self.name)), default=float("inf"))
+        self.source = getattr(submission, "takes_from", None)
         notes = record.notes(self.name)
         self.processes, self.gangs = list(notes.processes.values()), notes.gangs()
 
@@ -108,7 +112,7 @@ class _Job:
             yield 1, f"it is still {state} long after the last fault: {reason}"
         if state == "cancelled" and not self.record.all("cancelling", self.name):
             yield 1, "it is cancelled, but nobody asked for that"
-        if state == "failed" and not (reason and self._noted("f")):
+        if state == "failed" and not (reason and (self._noted("f") or self._lost_its_source())):
             yield 1, f"it failed through no fault of its own: {reason}"
         if state == "completed" and self.submission.fail_at_step >= 0:
             yield 1, "it completed, although a rank exits with 3"
@@ -121,6 +125,10 @@ class _Job:
             yield 0, f"the queue's signal reached {process}"
         for process in self._noted("w"):
             yield 0, f"{process} saw a promise broken, at line {process.notes[-1].peer} of its source"
+
+    def _lost_its_source(self):
+        ends = self.record.all("status", self.source)[-1:] if self.source else []
+        return any(end.status["state"] in ("failed", "cancelled") for end in ends)
 
     def _noted(self, kind):
         return [process for process in self.processes if any(note.kind == kind for note in process.notes)]
@@ -221,6 +229,7 @@ class _Job:
                 since_s = self._begun_s(audit)
                 losses = self.record.all("destroyed")
                 excused = {loss.site for loss in losses if since_s < loss.at_s and loss.began_s < audit.at_s}
+                excused |= {rot.site for rot in self.record.all("rotted") if rot.began_s < audit.at_s}
                 if len(excused | {*audit.sites, *audit.unseen}) < 2:
                     text = f"its {audit.what} {audit.root[:8]} counted, but is whole only at {audit.sites}"
                     yield 1 if audit.what == "inputs" else 4, f"{text} at {audit.at_s:.1f}"
@@ -249,6 +258,9 @@ class _Job:
             if result.stdout != stock.stdout:
                 yield 4, "its stdout differs from that under stock mpiexec"
             expected = stock.files | {"own": digest(own_input(self.name))}
+            if self.source:
+                given = [each.orders["order.0"] for each in self.record.all("fetched", self.source)]
+                expected["taken/order.0"] = digest(given[0].encode()) if given else None
             if wrong := {name for name, _ in expected.items() ^ result.files.items()}:
                 yield 4, f"these files differ from those under stock mpiexec: {sorted(wrong)}"
             if result.whole_stdout != first.whole_stdout:

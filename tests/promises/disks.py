@@ -28,8 +28,13 @@ class Disks:
     """Some servers' indexes as they are now, and their chunk files as they are when read."""
 
     def __init__(self, stores, scratch):
+        self._all_stores, self._scratch, self.moves = list(stores), scratch, 0
+        self._look()
+
+    def _look(self):
         self._stores, self._indexes, self._files = [], [], defaultdict(list)
-        for store in stores:
+        scratch = Path(tempfile.mkdtemp(dir=self._scratch))
+        for store in self._all_stores:
             with contextlib.suppress(FileNotFoundError):  # it is being wiped
                 self._indexes.append(_copy_of_index(store / "index.sqlite", scratch / store.name))
                 self._stores.append(store)
@@ -60,7 +65,23 @@ class Disks:
                 yield path.read_bytes()
 
     def read(self, digest):
-        """None if there is no sound copy."""
+        """None if there is no sound copy. A chunk that is moved out of its pack during the look is followed."""
+        if (data := self._sound_copy(digest)) is None and self._has_lost_its_pack(digest):
+            self.close()
+            self._look()
+            data = self._sound_copy(digest)
+            self.moves += data is not None
+        return data
+
+    def _has_lost_its_pack(self, digest):
+        for store, index in zip(self._stores, self._indexes, strict=True):
+            with contextlib.suppress(sqlite3.DatabaseError, OSError, ValueError, TypeError):
+                for (blob,) in index.execute("SELECT blob FROM chunks WHERE digest = ? AND blob LIKE '%@%'", [digest]):
+                    if not (store / "chunks" / blob.partition("@")[0]).exists():
+                        return True
+        return False
+
+    def _sound_copy(self, digest):
         return next((data for data in self._copies(digest) if blake3.blake3(data).hexdigest() == digest), None)
 
     def has(self, digest):
@@ -71,7 +92,7 @@ class SiteDisks:
     """All of a site's `Disks`."""
 
     def __init__(self, parts):
-        self.parts, self._sound = parts, set()
+        self.parts, self._sound, self.missed = parts, set(), None
 
     def _find(self, ask, digest):
         failure = Missing(digest)
@@ -98,7 +119,8 @@ class SiteDisks:
             manifest = self._manifest(root)
             for chunk in set(_digests(manifest, "chunks")) - self._sound:
                 self._find(operator.methodcaller("has", chunk), chunk)
-        except Missing:
+        except Missing as missing:
+            self.missed = str(missing)
             return False
         return all(map(self.holds, _digests(manifest, "manifests")))
 

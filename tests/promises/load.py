@@ -37,11 +37,11 @@ class Load:
         for user in range(count):
             self.add_user(chr(ord("a") + user), shapes)
 
-    def add_user(self, user, shapes):
+    def add_user(self, user, shapes, run=None):
         self.runs[user] = 0
-        self._tasks.append(self._users.start(self._use, user, shapes))
+        self._tasks.append(self._users.start(self._use, user, shapes, run or self._users.run))
 
-    def _use(self, user, shapes):
+    def _use(self, user, shapes, run):
         luck = random.Random(f"{self._seed}/{user}")
         for number in itertools.takewhile(lambda _: not self._enough.is_set(), itertools.count()):
             shape = luck.choice(shapes)
@@ -49,7 +49,7 @@ class Load:
                 shape = replace(shape, fail_at_step=luck.randrange(shape.steps), retries=luck.randrange(2))
             habits = {"follow": luck.random() < 0.4, "remove": luck.random() < 0.5, "peek": luck.random() < 0.4}
             members = 3 if shape.ranks < 4 and luck.random() < 0.2 else 0
-            self._users.run(f"{user}{number}", shape, members, **habits)
+            run(f"{user}{number}", shape, members, **habits)
             self.runs[user] += 1
 
     def wind_down(self):

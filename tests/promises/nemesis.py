@@ -220,6 +220,29 @@ class Nemesis:
                         os.pwrite(file.fileno(), bytes(255 - byte for byte in file.read(1)), 0)
         return "damaged chunks"
 
+    def rot(self, site):
+        """Under running servers, bits flip anywhere in files and packs, whose sizes and times stay.
+
+        Nothing tells a server so before it reads them, so that site's copies are excused until its servers restart.
+        """
+        users, began_s = self._stage.users, now_s()
+        if not all(set(sites) - {site} for sites in users.audit(users.roots(), "audited before a loss")):
+            return
+        for path in sorted(self._lab.home.glob(f"sites/{site}/store-*/chunks/*/*")):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                before = os.fstat(file.fileno())
+                if before.st_size and self._luck.random() < 0.3:
+                    offset = self._luck.randrange(before.st_size)
+                    os.pwrite(file.fileno(), bytes(1 ^ byte for byte in os.pread(file.fileno(), 1, offset)), offset)
+                    os.utime(file.fileno(), ns=(before.st_atime_ns, before.st_mtime_ns))
+        self._stage.recorder.add("rotted", site=site, began_s=began_s)
+        self._stage.recorder.add("struck", label="silent rot")
+
+    def strike_sparing_stores(self):
+        """Any fault that destroys no store's data."""
+        self._storage_lost_s = float("inf")
+        return self.strike()
+
     def _lose_replica(self):
         """One at a time, and as the manual says: only once the last has logged that it votes."""
         if sum(name.startswith("coordinator") for name in self._daemons) == 1:  # its other copies are in the stores

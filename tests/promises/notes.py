@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 class Note(NamedTuple):
     # i: started; s: sent; r: got; x: got, damaged; t: was signalled; f: fails as told; e: reached the end;
-    # w: saw something wrong, at the line of its source that `peer` gives
+    # w: saw something wrong, at the line of its source that `peer` gives; p: has printed `peer` steps
     kind: str
     at_s: float
     peer: int

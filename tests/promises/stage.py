@@ -19,8 +19,8 @@ TIMING = Timing(lease_s=4.0, patience_s=8.0, idle_pilot_s=10.0, orphan_s=60.0)
 SITES = ("kestrel", "marlin", "pool")
 
 
-def three_sites(wall_limit_s=600, node_limit=2):
-    shape = {"slots_per_node": 3, "node_limit": node_limit}
+def three_sites(wall_limit_s=600, node_limit=2, **fields):
+    shape = {"slots_per_node": 3, "node_limit": node_limit, **fields}
     batch = [site(name, wall_limit_s=wall_limit_s, **shape) for name in SITES[:2]]
     return trace(*batch, site("pool", kind="on_demand", **shape), jitter_ms=2.0)
 

@@ -64,6 +64,10 @@ class Users:
                 self._recorder.add("error", job=job, what=what, code=code, text=repr(error), documented=documented)
                 self.pause(0.3)
 
+    def insist(self, what, job, call):
+        """Returns what `call` returns for the client, once that works."""
+        return self._insist(what, job, lambda: call(self._client))
+
     def submit(self, key, shape, members=0):
         """With `members`, an array. Returns the jobs' names."""
         job, names = self._workload.job(key, shape, members), names_in(key, members)
@@ -87,12 +91,12 @@ class Users:
         while not (job := self.statuses.get(name)) or job.state not in ENDED:
             if peek and job and len(job.checkpoints) > 2 * peeked:
                 peeked = len(job.checkpoints)
-                self._peek(name)
+                self.peek(name)
             self.pause(0.05)
         if job.state == "completed":
             self.fetch(name)
         elif job.checkpoints:
-            self._peek(name)
+            self.peek(name)
         if following:
             following.result()
         if remove:
@@ -120,7 +124,7 @@ class Users:
     def fetch(self, name):
         self._recorder.add("fetched", job=name, **summary(*self._read(name)))
 
-    def _peek(self, name):
+    def peek(self, name):
         """At a job that has a checkpoint, and no final output that counts as right."""
         self._recorder.add("peeked", job=name, **progress(*self._read(name)))
 
@@ -197,8 +201,11 @@ class Users:
                     with contextlib.suppress(Missing, Unseen):
                         printed = disks[sites[0]].printed_bytes(root)
                 facts = {"what": what, "root": root, "sites": sites, "unseen": unseen, "printed": printed}
+                facts["missed"] = {site: disks[site].missed for site in disks if site not in sites + unseen}
                 self._recorder.add(event, job=name, began_s=began_s, **facts)
                 found.append(sites)
+            if moves := sum(getattr(part, "moves", 0) for site in disks.values() for part in site.parts):
+                self._recorder.add("chunks followed", count=moves)
         return found
 
     def _audit_new_roots(self):

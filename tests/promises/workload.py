@@ -14,6 +14,7 @@ from towline.client import Job
 
 _SOURCES = list(Path(__file__).with_name("programs").glob("*.c"))
 _WRAPPER = '#!/bin/sh -e\necho in >> "trail.$PMI_RANK"\n./chatter "$@"\necho out >> "trail.$PMI_RANK"\n'
+DIGITS_A_STEP = 4  # of a rank's state, in what `progress` returns
 _STEP = "echo {0} >> steps; sleep 1; echo {0} done >> steps"
 
 
@@ -31,11 +32,13 @@ class Shape:
     restart_marker: str | None = None
     markers_per_rank: int | None = None
     checkpoint_every: str | None = "2s"
+    mpi: str = "mpich"  # or `openmpi`
+    takes_from: str | None = None  # the job whose `order.0` it waits for, and gets as `taken/order.0`
 
     @property
     def name(self):
         """Shapes of one name give one result."""
-        return f"{self.ranks}-{self.seed}-{self.steps}-{self.ballast_kb}-{self.program}"
+        return f"{self.ranks}-{self.seed}-{self.steps}-{self.ballast_kb}-{self.program}-{self.mpi}"
 
     @property
     def command(self):
@@ -59,15 +62,26 @@ class Workload:
 
     def record_stock_run(self, shape):
         stdout, files = stock_run(self._inputs, shape.ranks, shape.hurried().command)
+        if shape.mpi != "mpich":
+            files[shape.program] = self._built_with_its_mpi(shape).read_bytes()
         if shape.program == "wrapper":
             files["steps"] = b"before\nbefore done\nafter\nafter done\n"
         self._recorder.add("stock", shape=shape.name, **summary(stdout, files), **progress(stdout, files))
+
+    def _built_with_its_mpi(self, shape):
+        program = self._recorder.directory / f"{shape.program}-{shape.mpi}"
+        if not program.exists():
+            [source] = [each for each in _SOURCES if each.stem == shape.program]
+            subprocess.run([f"mpicc.{shape.mpi}", "-O2", source, "-o", program], check=True)
+        return program
 
     def job(self, key, shape, members=0):
         """Each has an input of its own, so that no earlier job's copies can stand in for it."""
         submitted, notes = self._recorder.directory / "submitted", self._recorder.notes
         for name in names_in(key, members):
             (shutil.copytree(self._inputs, submitted / name) / "own").write_bytes(own_input(name))
+            if shape.mpi != "mpich":
+                shutil.copy(self._built_with_its_mpi(shape), submitted / name / shape.program)
         name = key + ".{member}" * bool(members)
         return Job(
             command=shape.command,
@@ -83,6 +97,7 @@ class Workload:
             restart_marker=shape.restart_marker,
             markers_per_rank=shape.markers_per_rank,
             retries=shape.retries,
+            input_from=[f"{shape.takes_from}:order.0:taken"] if shape.takes_from else [],
             before=_STEP.format("before") if shape.program == "wrapper" else None,
             after=_STEP.format("after") if shape.program == "wrapper" else None,
             env={"NOTES": str(notes / name), "TOWLINE_WRITABLE": str(notes)},
@@ -130,5 +145,5 @@ def progress(stdout, files):
     logs = {name: data.decode(errors="replace") for name, data in files.items() if name.startswith(("log.", "visits."))}
     for line in stdout.splitlines():
         if line.startswith("state") and len(words := line.split()) == 6:
-            logs[f"stdout of {words[2]}"] = logs.get(f"stdout of {words[2]}", "") + words[5][:4]
+            logs[f"stdout of {words[2]}"] = logs.get(f"stdout of {words[2]}", "") + words[5][:DIGITS_A_STEP]
     return {"logs": logs}
