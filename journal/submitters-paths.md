@@ -57,7 +57,8 @@ job's regular files. I thought that an `open` could not do the same, as it canno
 writing small files turned out twice as slow as in the first release. But every call that writes or changes a name already looks at
 the name and its directory, before it has any effect. So it now starts unmapped, and turns back there if the directory is in no
 mount. An `open` for reading takes its `stat` before, in the place of the one after. Creating a file costs 25 to 27 microseconds
-again, against 25, and opening and reading one 9.3 to 9.9, against 6.3 to 8.9. Absolute paths still pay for the whole walk.
+again, against 25, and opening and reading one 9.3 to 9.9, against 6.3 to 8.9. An absolute path that lies below a mount as it is written is turned into
+a relative one and tried in the same way, which took `stat $PWD/history/day1` to 2.0. Any other still pays for the whole walk.
 
 Starting a script by a mapped path first held 17 KiB of buffers on the stack. With the 17 KiB that `exec` already used, that overran
 the 32 KiB which glibc gives a child of `posix_spawn`, and `popen` died. No test of paths used `popen`. The promise checker's did.

@@ -144,8 +144,20 @@ __attribute__((noinline)) static long map_arguments(struct call *call, long (*ma
     return result;
 }
 
-static int is_plain_and_relative(const char *path) {
-    return path && *path && *path != '/' && !strstr(path, "..") && path[strlen(path) - 1] != '/';
+/* Gives `attempt` a relative path that the kernel may take to the same place as the walk would. An absolute one must
+ * lie below a mount as it is written, and goes into `room`. */
+static int make_relative(struct call *attempt, struct path_argument argument, char room[USUAL_PATH_BYTES]) {
+    const char *path = (char *)attempt->arg[argument.path];
+    long length = path ? strlen(path) : 0;
+    if (!length || strstr(path, "..") || path[length - 1] == '/') return 0;
+    if (*path != '/') return 1;
+    const struct mount *own_row, *mount = find_mount(path, length, &own_row);
+    if (!mount || own_row || argument.directory == NO_DIRECTORY) return 0;
+    if (mount->real_bytes + length >= USUAL_PATH_BYTES) return 0;
+    strcpy(stpcpy(room, real_of(mount) + sizeof ROOT_PATH), path + mount->shown_bytes);
+    attempt->arg[argument.directory] = ROOT_FD;
+    attempt->arg[argument.path] = (long)room;
+    return 1;
 }
 
 static int has_found_job_file(const struct call *call) {
@@ -159,12 +171,13 @@ static int has_found_job_file(const struct call *call) {
 
 /* Where the kernel takes a relative path to a file or directory in a mount, the walk would arrive at the same. Most
  * calls look at their path anyway, so they are tried without one. Returns NEEDS_MAPPING if that has had no effect. */
-static long try_unmapped(const struct call *call, long (*make)(struct call *), const struct path_argument *arguments,
-                         int count) {
-    for (int i = 0; i < count; i++)
-        if (!is_plain_and_relative((char *)call->arg[arguments[i].path])) return NEEDS_MAPPING;
+__attribute__((noinline)) static long try_unmapped(const struct call *call, long (*make)(struct call *),
+                                                   const struct path_argument *arguments, int count) {
     struct call attempt = *call;
     struct stat status;
+    char paths[count][USUAL_PATH_BYTES];
+    for (int i = 0; i < count; i++)
+        if (!make_relative(&attempt, arguments[i], paths[i])) return NEEDS_MAPPING;
     attempt.is_unmapped = 1;
     switch (call->number) {
     case SYS_newfstatat: case SYS_statx: return !make(&attempt) && has_found_job_file(call) ? 0 : NEEDS_MAPPING;
@@ -172,7 +185,7 @@ static long try_unmapped(const struct call *call, long (*make)(struct call *), c
     case SYS_openat:
         if (call->arg[2] & (O_PATH | O_DIRECTORY)) return NEEDS_MAPPING;
         if (call->arg[2] & (O_ACCMODE | O_CREAT | O_TRUNC)) return make(&attempt);
-        if (SYS(newfstatat, call->arg[0], call->arg[1], &status, 0)) return NEEDS_MAPPING;
+        if (SYS(newfstatat, attempt.arg[0], attempt.arg[1], &status, 0)) return NEEDS_MAPPING;
         attempt.opens_job_file = S_ISREG(status.st_mode) && entry_of(&status);
         return attempt.opens_job_file ? make(&attempt) : NEEDS_MAPPING;
     default: return NEEDS_MAPPING;
