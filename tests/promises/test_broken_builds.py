@@ -55,7 +55,8 @@ BROKEN = {
     ),
     "a receive takes the newest message that fits": (
         *(3, "out of order", WIDE, leave_alone),
-        *("native/fabric/transport/receiving.c", "if (receive->flags & FI_PEEK) return peek(receive, at);"),
+        *("native/fabric/transport/receiving.c", "if (!*at) return push(posted_like(receive), op_copy(receive));"),
+        "if (!*at) return push(posted_like(receive), op_copy(receive));"
         "for (struct op **on = at; *on; on = &(*on)->next) if (matches(receive, *on)) at = on;",
     ),
     "one copy counts": (
