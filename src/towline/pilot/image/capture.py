@@ -5,7 +5,7 @@ import re
 import signal
 import struct
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from towline.pilot.image import event_files, layout, procfs
@@ -74,11 +74,17 @@ class NodeAtCut:
     """What the descriptions of all ranks draw on."""
 
     parked: Parked
-    reports: dict[int, Report]  # those that have been read already, by pid
-    smaps: dict[int, bytes]  # by pid
+    reports: dict[int, Report]  # these two by pid
+    smaps: dict[int, bytes]
     mapped: MappedFiles
     isolation: Isolation
     made_in_shared_memory: dict[int, list[bytes]]  # by rank
+
+    def read_ahead(self, pids: Iterable[int]) -> None:
+        """The part that waits for the kernel or the process rather than the interpreter, and so suits many threads."""
+        for pid in pids:
+            self.smaps[pid] = procfs.read_smaps(pid)
+            self.reports[pid] = self.reports.get(pid) or Report(self.parked.puppets[pid])
 
 
 def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, node: NodeAtCut) -> None:
@@ -98,7 +104,7 @@ def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, no
         try:
             if len(tree) > MAX_PROCESSES:
                 raise Unsupported(f"is one of more than {MAX_PROCESSES} processes of its rank. Start fewer at once")
-            report = node.reports.get(pid) or Report(puppet)
+            report = node.reports[pid]
             status = procfs.table(pid, "status")
             node.isolation.check(pid, status, parked.puppets)
             space = AddressSpace(puppet, node.smaps.pop(pid), report.vdso, report.excluded, node.mapped)

@@ -22,7 +22,7 @@ _NEGLIGIBLE_PART = 100
 # By the top byte of a page's entry. An own page is in memory or swapped out, and is neither a file's nor a guard.
 _IS_OWN_PAGE = bytes(top >= 0x40 and not top & 0x24 for top in range(256))
 _IS_GUARD_PAGE = bytes(bool(top & 0x04) for top in range(256))
-_MARKED = re.compile(b"\x01+")
+_MARKED = re.compile(b"\x01\x01*")  # starting with a literal makes the search many times faster
 
 _PAGEMAP_SCAN, _SCAN = 0xC0606610, struct.Struct("12Q")
 _IS_FILE, _IS_PRESENT, _IS_SWAPPED = 4, 8, 16

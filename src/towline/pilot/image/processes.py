@@ -258,9 +258,7 @@ class Processes:
         node = NodeAtCut(parked, reports, {}, MappedFiles(self._roots), self._isolation, self._objects.check())
 
         async def describe(rank: CapturedRank) -> None:
-            # The kernel visits every page for this, which takes longer than the rest and needs no interpreter.
-            for pid in parked.family(tops[rank.rank]):
-                node.smaps[pid] = await self._run(procfs.read_smaps, pid)
+            await self._run(node.read_ahead, parked.family(tops[rank.rank]))
             arguments = (rank, tops[rank.rank], self._ranks[rank.rank].pids, node)
             await asyncio.wrap_future(self._describing.submit(capture_rank, *arguments))
             if then:

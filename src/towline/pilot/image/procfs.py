@@ -3,12 +3,14 @@
 import ctypes
 import os
 import re
+from functools import lru_cache
 from typing import NamedTuple
 
 DELETED = b" (deleted)"
 _SYS_GETDENTS64, _SYS_KCMP = 217, 312
 _libc = ctypes.CDLL(None, use_errno=True)
 
+_ROW = re.compile(rb"([^:\n]+):[ \t]*(.*)\n")
 _SMAPS_STEP_BYTES, _SMAPS_STEPS = 2048, 128
 
 
@@ -75,18 +77,23 @@ def regions(smaps: bytes) -> list[Region]:
     counts = parts[0]
     for part in parts[1:]:
         flags, _, following = part.partition(b"\n")
-        span, permissions, offset, device, inode, *path = counts[: counts.index(b"\n")].split(None, 5)
-        start, end = span.split(b"-")
         own_kb = 0
         for key in (b"\nAnonymous:", b"\nSwap:"):
             at = counts.rindex(key) + len(key)
             own_kb += int(counts[at : counts.index(b"k", at)])
         if not counts.endswith(b" 0") and b"\nProtectionKey:" in counts[-32:]:
             flags += b" pk"
-        place = (int(start, 16), int(end, 16), permissions, int(offset, 16))
-        found.append(Region(*place, device, int(inode), b"".join(path), own_kb << 10, flags))
+        found.append(_region(counts[: counts.index(b"\n")], own_kb, flags))
         counts = following
     return found
+
+
+@lru_cache(maxsize=1 << 15)  # nearly all are as they were at the last cut
+def _region(heading: bytes, own_kb: int, flags: bytes) -> Region:
+    span, permissions, offset, device, inode, *path = heading.split(None, 5)
+    start, end = span.split(b"-")
+    place = (int(start, 16), int(end, 16), permissions, int(offset, 16))
+    return Region(*place, device, int(inode), b"".join(path), own_kb << 10, flags)
 
 
 def vdso_parts(pid: int) -> list[Region]:
@@ -113,7 +120,7 @@ def stat(pid: int) -> Stat:
 
 def table(pid: int, name: str) -> dict[bytes, bytes]:
     """A file of `key: value` lines, such as status."""
-    return dict(re.findall(rb"^([\w-]+):[ \t]*(.*)$", read(pid, name), re.MULTILINE))
+    return dict(_ROW.findall(read(pid, name)))
 
 
 def name(pid: int) -> str:
