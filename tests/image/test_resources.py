@@ -344,7 +344,7 @@ async def test_is_refused_and_runs_on(job, cause):
 async def test_memory_with_an_unknown_flag_is_refused(job, monkeypatch):
     """As a later kernel's might be. The flag of a stack stands in for it."""
     monkeypatch.setattr(address_space, "_KNOWN_FLAGS", address_space._KNOWN_FLAGS - {b"gd"})
-    address_space._attributes.cache_clear()
+    address_space._mapping_for.cache_clear()
     await start_python(job, "")
     with pytest.raises(CannotCut, match="has memory with the kernel's flag 'gd'"):
         await job.cut()

@@ -7,6 +7,8 @@ from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
+import msgspec
+
 from towline.pilot.image import procfs
 from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.node_objects import is_shared_memory
@@ -47,15 +49,18 @@ class SavedRun(NamedTuple):
     keeps_zeros: bool  # a page of zeros that hides a page of a file must be kept
 
 
-@lru_cache(maxsize=256)
-def _attributes(permissions: bytes, vm_flags: bytes) -> tuple[int, int, list[int]]:
-    """The protection, flags and advice that make such a mapping again."""
+@lru_cache(maxsize=1 << 15)  # nearly all regions are as they were at the last cut
+def _mapping_for(region: Region) -> Mapping:
+    """What makes such a mapping again, but for its file and its pages. It is shared, so copy it."""
+    permissions, vm_flags = region.permissions, region.flags
     for flag in set(vm_flags.split()) - _KNOWN_FLAGS:
         what = _REFUSED_FLAGS.get(flag, f"the kernel's flag {flag.decode()!r}")
         raise Unsupported(f"has memory with {what}, which no checkpoint can hold. Run without it")
     protection = sum(1 << bit for bit in range(3) if permissions[bit] != ord("-"))
     flags = mmap.MAP_PRIVATE | sum(flag for name, flag in _FLAGS.items() if name in vm_flags)
-    return protection, flags, [advice for name, advice in _ADVICE.items() if name in vm_flags]
+    advice = [advice for name, advice in _ADVICE.items() if name in vm_flags]
+    lock = int(b"lf" in vm_flags) if b"lo" in vm_flags else None
+    return Mapping(region.start, region.size_bytes, protection, flags, advice, lock=lock, sealed=b"sl" in vm_flags)
 
 
 class MappedFiles:
@@ -98,22 +103,20 @@ class AddressSpace:
             for region in procfs.regions(smaps):
                 if region.path.startswith(_FROM_KERNEL) and region.start != vdso:
                     continue
-                mapping = Mapping(region.start, region.size_bytes, *_attributes(region.permissions, region.flags))
+                mapping = msgspec.structs.replace(_mapping_for(region))
                 self.mappings.append(mapping)
                 if _is_covered(region, excluded):
                     mapping.flags |= _MAP_NORESERVE
-                else:
-                    if b"lo" in region.flags:
-                        mapping.lock = int(b"lf" in region.flags)
-                    mapping.sealed = b"sl" in region.flags
-                    self._add_pages(mapping, self._choose_pages(region, mapping))
+                    mapping.lock, mapping.sealed = None, False  # a hook maps over it
+                elif runs := self._choose_pages(region, mapping):
+                    self._add_pages(mapping, runs)
 
     @property
     def size_bytes(self) -> int:
         return sum(run.length for run in self.runs)
 
     def _choose_pages(self, region: Region, mapping: Mapping) -> list[Run]:
-        everything = [(region.start, region.size_bytes)]
+        everything = [(region.start, mapping.size_bytes)]
         if region.path == b"[vdso]":
             return everything
         if b"io" in region.flags or b"pf" in region.flags or region.path.startswith((b"anon_inode:", b"/[aio]")):
@@ -134,18 +137,14 @@ class AddressSpace:
                 raise Unsupported(
                     f"shares memory through {os.fsdecode(region.path)}. Use private memory or MPI's windows"
                 )
-        if region.own_bytes == region.size_bytes:
-            return everything
-        if not mapping.source and is_nearly_full(self._pagemap, region):
-            return everything
         if not region.own_bytes and b"gu" not in region.flags:
             return []
+        if region.own_bytes == mapping.size_bytes or (not mapping.source and is_nearly_full(self._pagemap, region)):
+            return everything
         own, mapping.guards = own_and_guard_pages(self._puppet, self._pagemap, region)
         return own
 
     def _add_pages(self, mapping: Mapping, runs: list[Run]) -> None:
-        if not runs:
-            return
         mapping.filled = True
         if not mapping.protection & mmap.PROT_READ:
             self.unreadable.append(mapping)

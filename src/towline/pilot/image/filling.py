@@ -84,11 +84,10 @@ class _Encoded:
     def _fill_part(self, chunk: Data, part: slice, offset: int) -> None:
         window, addresses = self._windows.view[offset : offset + _WINDOW_BYTES], self._addresses[part]
         self._prints[part] = codec.decode(self._key, chunk, self._slots[part], window)
-        starts = run_starts(np.diff(addresses) == PAGE_BYTES).tolist()
+        starts = run_starts(np.diff(addresses) == PAGE_BYTES)
+        lengths = np.diff(starts, append=len(addresses)) * PAGE_BYTES
         with self._puppet.session():
-            for start, end in zip(starts, [*starts[1:], len(addresses)], strict=True):
-                place = (int(addresses[start]), (end - start) * PAGE_BYTES, offset + start * PAGE_BYTES)
-                self._puppet.post(Call.FILL, WINDOWS_FD, *place)
+            self._puppet.post_many(Call.FILL, WINDOWS_FD, addresses[starts], lengths, offset + starts * PAGE_BYTES)
             self._puppet.check()
 
     def check(self) -> None:

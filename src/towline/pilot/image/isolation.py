@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import Container
+from collections.abc import Container, Iterable
 
 from towline.pilot.image import procfs
 from towline.pilot.image.refusals import Unsupported
@@ -13,9 +13,9 @@ _SHARED_WITH_PARENT = {1: "memory", 2: "descriptors", 3: "current directory"}  #
 _OUR_FILTERS = 1
 
 
-def _links(pid: int) -> dict[str, bytes]:
+def _links(pid: int, names: Iterable[str] = _LINKS) -> dict[str, bytes]:
     links = {}
-    for name in _LINKS:
+    for name in names:
         with contextlib.suppress(FileNotFoundError):  # a kernel without that kind
             links[name] = procfs.link(pid, name)
     return links
@@ -28,10 +28,12 @@ def _filters(status: dict[bytes, bytes]) -> int:
 class Isolation:
     def __init__(self) -> None:
         self._links = _links(os.getpid())
-        self._filters = _filters(procfs.table(os.getpid(), "status")) + _OUR_FILTERS
+        status = procfs.table(os.getpid(), "status")
+        self._names = list(_LINKS) if int(status[b"CapEff"], 16) else ["ns/user"]
+        self._filters = _filters(status) + _OUR_FILTERS
 
     def check(self, pid: int, status: dict[bytes, bytes], job_pids: Container[int]) -> None:
-        for name, target in _links(pid).items():
+        for name, target in _links(pid, self._names).items():
             if target != self._links[name]:
                 raise Unsupported(f"has {_LINKS[name]} of its own, as in a container. Run it directly")
         if _filters(status) > self._filters:

@@ -48,7 +48,8 @@ def own_and_guard_pages(puppet: Puppet, pagemap: int, region: Region) -> tuple[l
         for at in range(start, end, _STEP_BYTES):
             tops = os.pread(pagemap, min(end - at, _STEP_BYTES) // PAGE_BYTES * 8, at // PAGE_BYTES * 8)[7::8]
             own += _marked_runs(at, tops.translate(_IS_OWN_PAGE))
-            guards += _marked_runs(at, tops.translate(_IS_GUARD_PAGE))
+            if 1 in (marks := tops.translate(_IS_GUARD_PAGE)):
+                guards += _marked_runs(at, marks)
     return own, guards
 
 

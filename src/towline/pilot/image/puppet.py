@@ -8,6 +8,9 @@ import threading
 from collections.abc import Iterator
 from enum import IntEnum
 
+import numpy as np
+import numpy.typing as npt
+
 from towline.store.api import Data
 
 _OP = struct.Struct("8q")
@@ -88,6 +91,13 @@ class Puppet:
 
     def post(self, call: Call, *arguments: int, wants_reply: bool = False) -> None:
         self._posted += _OP.pack(call, *arguments, *(0,) * (6 - len(arguments)), wants_reply)
+
+    def post_many(self, call: Call, *columns: npt.ArrayLike) -> None:
+        """One call for each row. Memory that has been changed here and there can have a run for every page."""
+        operations = np.zeros((max(map(np.size, columns)), _OP.size // 8), np.int64)
+        for index, column in enumerate((int(call), *columns)):
+            operations[:, index] = column
+        self._posted += operations.tobytes()
 
     def flush(self) -> None:
         posted, self._posted = self._posted, bytearray()
