@@ -5,11 +5,11 @@
  * with a root is followed by a barrier, so that calls cannot overlap. Every result is checked.
  *
  * Two cases time the solver's first 0.25 s instead: `started`, which must come first, and `moved`, which waits for a move. */
+#include "clock.h"
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <time.h>
 
 #define WORLD MPI_COMM_WORLD
 enum { BATCHES = 5, MOST_RANKS = 1024, WINDOW_DOUBLES = 1024 };
@@ -19,14 +19,6 @@ static MPI_Win window;
 static int me, ranks, neighbours[4], counts[MOST_RANKS], offsets[MOST_RANKS];
 static double *in, *out;
 static long count, turn;
-
-static double clock_s(clockid_t clock) {
-    struct timespec time;
-    clock_gettime(clock, &time);
-    return time.tv_sec + time.tv_nsec * 1e-9;
-}
-
-static double now(void) { return clock_s(CLOCK_MONOTONIC); }
 
 static void expect(double got, double wanted) {
     if (got == wanted) return;
@@ -154,10 +146,10 @@ static double cold_us(void (*run)(void), double timed_s) {
 
 /* A rank's monotonic clock leaves out the time of a move, and its wall clock does not. */
 static double moved_us(void (*run)(void), double timed_s) {
-    double offset_s = clock_s(CLOCK_REALTIME) - now();
+    double offset_s = seconds(CLOCK_REALTIME) - now();
     do {
         for (int i = 0; i < 10; i++, turn++) run();
-    } while (slowest(clock_s(CLOCK_REALTIME) - now() - offset_s) < 0.05);
+    } while (slowest(seconds(CLOCK_REALTIME) - now() - offset_s) < 0.05);
     return cold_us(run, timed_s);
 }
 

@@ -1,23 +1,16 @@
 /* The message benchmarks' workloads, chosen by the first argument. Every message's contents are checked.
  * Rank 0 prints one line of JSON. */
+#include "clock.h"
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/resource.h>
-#include <time.h>
 #include <unistd.h>
 
 #define WORLD MPI_COMM_WORLD
 static int me, ranks;
-
-static double seconds(clockid_t clock) {
-    struct timespec now;
-    clock_gettime(clock, &now);
-    return now.tv_sec + now.tv_nsec * 1e-9;
-}
-static double now(void) { return seconds(CLOCK_MONOTONIC); }
 
 /* Counted in CPU time, so that whatever else takes the core makes the step longer. */
 static void compute(double duration_s) {
