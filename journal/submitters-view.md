@@ -17,7 +17,7 @@ must never be a guess. We kept them apart, so that a bad guess costs a failed jo
 | Fail on every missing path outside the job | Python, NetCDF and bash probe dozens of absent paths at start. |
 | Ask the submitter's machine when needed | It may be a closed laptop, and its files change during 30 hours. |
 | Send the names of everything | Minutes on a parallel file system, and it discloses a home's contents. |
-| **Hashes of the names near the job; beyond them, absent only if the node sees the same inode** | Chosen |
+| **Hashes of the names near the job; beyond them, absent only if the node sees the same inode and time** | Chosen |
 
 ## Reaching the loader
 
@@ -61,4 +61,7 @@ become files in memory, so a program that keeps one open and reads it again sees
 - `TOWLINE_WRITABLE=$HOME` at first hid a program that lay there. It now only exempts data from being judged.
 - With the submitter's `HOME`, the site's `git` looked for their `.gitconfig` and `bash -l` for their `.profile`, and both failed the
   job. We found that only by running everyday commands, and a real 1.5 GB conda environment, in a lab that hides the home.
+- We first took the site's word for anything missing below `/usr`, `/etc` and `/var`, to spare needless failures. That was a hole in
+  the one promise. They are now surveyed too, less a list of what describes a machine. An inode number alone was also no proof of
+  the same file system: every ext4 root is 2.
 - `~/share` looked like an installation's directory, and would have gone whole because a program lay in `~/bin`.

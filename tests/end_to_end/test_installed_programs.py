@@ -185,6 +185,19 @@ def test_what_was_left_behind_never_passes_as_absent(run, top, monkeypatch, line
     assert run("--bring", top / missed, "--", "./go") == "found\nwent on\n"
 
 
+@pytest.mark.parametrize(
+    ("mounted", "below"),
+    [("/etc/opt", "model.conf"), ("/var/opt", "model/grid"), ("/usr/share/misc", "a/b/c"), ("/usr/share/doc", "a/b/c")],
+)
+def test_a_file_that_only_the_submitters_system_has_never_passes_as_absent(run, top, mounted, below):
+    """The last lies where the survey does not go."""
+    path = f"{mounted}/{below}"
+    make = f'mount -t tmpfs tmpfs {mounted} && mkdir -p {os.path.dirname(path)} && touch {path} && exec "$@"'
+    script(top / "in/go", f"#!/bin/sh\nn={path[1:]}; [ -e /$n ] || echo absent\n".encode())
+    assert f"--bring {path}," in run("--", "./go", fails=True, prefix=["unshare", "-rm", "sh", "-c", make, "-"])
+    assert run("--", "./go") == "absent\n"
+
+
 def test_what_did_not_exist_is_absent_and_secrets_are_unreadable(run, top):
     write(top, {"common/other": "", "home/.aws/credentials": "key", "home/.cache/tool/index": ""})
     tests = "; ".join(

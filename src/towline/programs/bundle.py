@@ -8,7 +8,7 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from towline.host.elf import Loaded
+from towline.host.elf import SYSTEM_LIBRARY_DIRS, Loaded
 from towline.programs import glibc, mentions
 from towline.programs.elf import OPEN_MPI, OPEN_MPI_LIBRARY, Binary, find_library, follow_needs, library_path
 from towline.programs.environment import Shell
@@ -189,7 +189,7 @@ def searched_directories(env: Mapping[str, str]) -> list[str]:
     entries = (
         entry for name in ("HOME", "PATH", "LD_LIBRARY_PATH", "PYTHONPATH") for entry in env.get(name, "").split(":")
     )
-    return [entry for entry in entries if entry.startswith("/")]
+    return ["/bin", "/sbin", *SYSTEM_LIBRARY_DIRS, *(entry for entry in entries if entry.startswith("/"))]
 
 
 def files_of(contents: Contents, shell: Shell) -> Files:

@@ -17,7 +17,7 @@ from towline.programs.elf import LIBRARY_NAME, LibraryPath, find_library, follow
 from towline.programs.environment import Shell, holds_secret
 from towline.programs.mentions import Mentions
 from towline.programs.parts import Part, is_common, is_private, is_within
-from towline.protocol.software import SECRET_PATH, SYSTEM_PATH
+from towline.protocol.software import MACHINES_PATH, SECRET_PATH, SYSTEM_PATH
 
 # The most that goes unasked
 PROGRAM_DIRECTORY_BYTES = 4 << 30  # in each directory of the installation of a job's own program
@@ -28,12 +28,10 @@ _SETTINGS_BYTES = 1 << 20
 STANDARD_DIRECTORIES = ("bin", "lib", "lib64", "libexec", "share", "etc", "plugins")
 _BELOW_A_PREFIX = re.compile(r"(.*)/(?:s?bin|lib|lib64|libexec)(?:/[^/]+){0,2}")
 _INSTALLED_DATA = re.compile(r".*/(lib|lib64|libexec|share|etc|plugins?)(/.*)?")
-# The system's libraries name these, and mean the machine's that they run on.
+# The system's libraries name these too, and mean those of the machine that they run on.
 _OF_THE_MACHINE = re.compile(
-    r"/(var|run|proc|sys|dev|boot)/.*|/(usr/)?s?bin/.*"
-    r"|/etc/(passwd|group|g?shadow|host\w*|resolv.*|nss.*|ld\.so.*|[mf]s?tab|machine-id|.*[-_](release|version)|profile.*"
-    r"|(ssl|pki|ssh|selinux|security|pam\.d|slurm|munge|krb5.*|libibverbs\.d|ucx|towline)(/.*)?)"
-    r"|/usr/(share|lib)/(locale|ssl|ca-certificates|terminfo|fonts|zoneinfo|debug)(/.*)?|.*/(openmpi|pmix2?|ucx|libfabric|gconv|libibverbs|krb5|sasl2)(/.*)?"
+    rf"{MACHINES_PATH.pattern}|/(usr/)?s?bin/.*|/usr/share/zoneinfo(/.*)?"
+    r"|.*/(openmpi|pmix2?|ucx|libfabric|libibverbs|krb5|sasl2)(/.*)?"
 )
 _SECRET_FILE = re.compile(r"secret|token|passw|credential|\.(pem|key|p12|keytab)$", re.IGNORECASE)
 

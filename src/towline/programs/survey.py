@@ -3,21 +3,37 @@
 Only hashes of names leave this machine. Where the survey does not reach, a node takes nothing for absent.
 """
 
+import contextlib
 import itertools
 import os
+import re
 from collections import deque
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 
 import msgspec
 
 from towline.host.clock import now_s
 from towline.host.elf import SYSTEM_LIBRARY_DIRS
-from towline.protocol.software import SECRET_PATH, Listing, Survey, name_hash
+from towline.protocol.software import (
+    MACHINES_PATH,
+    SECRET_PATH,
+    UNKNOWN_IDENTITY,
+    Listing,
+    Survey,
+    identity_of,
+    name_hash,
+)
 
 MOST_NAMES_IN_ONE = 100_000
-# For the directories around the job's own. Each may take a round trip to a file server.
-MOST_NEARBY, MOST_NEARBY_NAMES, MOST_NEARBY_S = 1_000, 100_000, 2.0
+# For the directories around the job's own, and again for the system's. Each may take a round trip to a file server.
+MOST_NEARBY, MOST_OF_THE_SYSTEM, MOST_NAMES, MOST_S = 1_000, 3_000, 100_000, 2.0
+_MOST_IDENTITIES = 1_000
+_SYSTEM_TREES = ("/etc", "/usr", "/var")
+_NOT_WORTH_LISTING = re.compile(
+    rf"^({MACHINES_PATH.pattern})$|{SECRET_PATH.pattern}"
+    r"|^/(usr|var)/(.*/)?(doc|man|info|include|src|tmp|node_modules|(site|dist)-packages)$"
+)
 _SYSTEM = (*SYSTEM_LIBRARY_DIRS, "/usr/share", "/usr/local/share", "/usr/local/lib", "/usr/libexec", "/opt")
 
 
@@ -39,16 +55,32 @@ class _Surveyor:
             if len(entries) <= MOST_NAMES_IN_ONE:
                 folders = [entry for entry in entries if entry.is_dir(follow_symlinks=False)]
                 others = [entry for entry in entries if not entry.is_dir(follow_symlinks=False)]
-                self.listings[name_hash(directory)] = Listing(
-                    _hashes(folders), [entry.inode() for entry in folders], _hashes(others)
-                )
+                self.listings[name_hash(directory)] = Listing(_hashes(folders), _identities(folders), _hashes(others))
                 self.names += len(entries)
                 self._subdirectories[directory] = [entry.path for entry in folders]
         return self._subdirectories[directory]
 
+    def spread(self, starts: Iterable[str], known: set[str], most: int) -> None:
+        """Breadth first, so that the nearest come first. Adds the directories that it meets to `known`."""
+        waiting, end_s, most_names = deque(dict.fromkeys(starts)), now_s() + MOST_S, self.names + MOST_NAMES
+        for _ in range(most):
+            if not waiting or self.names > most_names or now_s() > end_s:
+                break
+            below = [path for path in self.visit(waiting.popleft()) if path not in known]
+            waiting += [path for path in below if not _NOT_WORTH_LISTING.search(path)]
+            known.update(below)
+
 
 def _hashes(entries: Iterable[os.DirEntry[str]]) -> bytes:
     return b"".join(name_hash(entry.name) for entry in entries)
+
+
+def _identities(folders: Sequence[os.DirEntry[str]]) -> list[int]:
+    """Each takes a trip to a file server, which is too much for a directory of homes."""
+    with contextlib.suppress(OSError):
+        if len(folders) <= _MOST_IDENTITIES:
+            return [identity_of(entry.stat(follow_symlinks=False)) for entry in folders]
+    return [UNKNOWN_IDENTITY] * len(folders)
 
 
 def survey(inputs: Collection[Path], searched: Iterable[str], whole: Collection[str]) -> bytes:
@@ -59,14 +91,8 @@ def survey(inputs: Collection[Path], searched: Iterable[str], whole: Collection[
     for path in {Path(os.path.realpath(each)) for each in (home, *parents, *searched, *_SYSTEM)}:
         for directory in itertools.takewhile(lambda each: each not in known, map(str, (*reversed(path.parents), path))):
             surveyor.visit(directory)
-    # Breadth first, so that the nearest come first. /tmp and /home are other people's too.
+    # /tmp and /home are other people's too.
     starts = [*parents[:1], home, *(os.path.dirname(parent) for parent in parents[:1])]
-    waiting = deque(start for start in dict.fromkeys(starts) if start.count("/") > 1 or start == home != "/")
-    end_s, most_names = now_s() + MOST_NEARBY_S, surveyor.names + MOST_NEARBY_NAMES
-    for _ in range(MOST_NEARBY):
-        if not waiting or surveyor.names > most_names or now_s() > end_s:
-            break
-        below = [path for path in surveyor.visit(waiting.popleft()) if path not in known]
-        waiting += [path for path in below if not SECRET_PATH.search(path) and not path.endswith(("/.git", "/.cache"))]
-        known.update(below)
+    surveyor.spread((start for start in starts if start.count("/") > 1 or start == home != "/"), known, MOST_NEARBY)
+    surveyor.spread(_SYSTEM_TREES, known, MOST_OF_THE_SYSTEM)
     return msgspec.msgpack.encode(Survey(listings=dict(sorted(surveyor.listings.items()))))

@@ -23,6 +23,7 @@ SURVEY_FILE = "survey.msgpack"
 COPIES = "root"
 OPEN_MPI_COMPONENTS = "/towline-open-mpi"  # as if the submitter had had such a directory
 NAME_HASH_BYTES = 8
+UNKNOWN_IDENTITY = 1
 
 # As every process of a job sees them, on every node.
 BUNDLE_PATH = "/dev/fd/1023/root-bundle"
@@ -31,6 +32,19 @@ JOB_PATH = "/dev/fd/800"
 
 # What an operating system installs. Every machine has its own, and no two are alike.
 SYSTEM_PATH = re.compile(r"/(usr|s?bin|lib\w*|etc|var|run)(/|$)")
+# What describes the machine that a program runs on, or is a cache. It is always the site's, and may be absent there.
+MACHINES_PATH = re.compile(
+    r"/(proc|sys|dev|run|boot)(/.*)?|.*/(\.cache|__pycache__|\.git|\.fonts|\.terminfo|\.nv|gconv)(/.*)?"
+    r"|/var/(run|cache|log|lock|spool|db|lib/(sss|nscd|dpkg|apt|rpm|dbus|systemd|ca-certificates))(/.*)?"
+    r"|/usr/(local/)?(share|lib)/(locale.*|ssl|ca-certificates|terminfo|fonts|fontconfig|mime|icons|debug|os-release)(/.*)?"
+    # Accounts, names and the network; the system's identity; security; shells and terminals; devices, MPI and queues
+    r"|/etc/(passwd|group|g?shadow|login\.defs|host\w*(\.conf)?|resolv.*|nss.*|gai\.conf|net\w+|protocols|services|rpc"
+    r"|ld\.so.*|[mf]s?tab|machine-id|.*[-_](release|version)|issue|alternatives|default|sysconfig|systemd|dpkg|apt"
+    r"|ssl|pki|ssh|selinux|security|pam\.d|krb5.*|gss|sasl2|(open)?ldap|gcrypt|gnutls|crypto-policies|system-fips|pip\.conf"
+    r"|profile.*|bash.*|csh.*|zsh|inputrc|shells|terminfo|locale.*|fonts|mime\.types|magic|papersize|(httpd|apache2?)"
+    r"|libibverbs\.d|libnl(-3)?|rdma|ucx|OpenCL|hwloc|mpich\.conf|openmpi|pmix|libfabric\.conf|slurm|munge|pbs\.conf|towline"
+    r")(/.*)?"
+)
 # Never brought unasked.
 SECRET_PATH = re.compile(
     r"/\.(ssh|aws|azure|gnupg|kube|docker|globus|towline|netrc|pgpass|git-credentials|env|cdsapirc|s3cfg|\w*_history)(/|$)"
@@ -58,7 +72,7 @@ class Listing(msgspec.Struct, array_like=True):
     """The hashes of the names in one directory, end to end."""
 
     directories: bytes
-    inodes: list[int]  # of those directories. A node that finds the same number is on the same file system
+    identities: list[int]  # of those directories, or UNKNOWN_IDENTITY
     others: bytes
 
 
@@ -70,6 +84,11 @@ class Survey(Record):
 
 def name_hash(name: str) -> bytes:
     return blake3(os.fsencode(name)).digest(NAME_HASH_BYTES)
+
+
+def identity_of(status: os.stat_result) -> int:
+    """A node that finds the same for a directory is on the submitter's file system. Roots share their inode numbers."""
+    return int.from_bytes(name_hash(f"{status.st_ino} {status.st_mtime_ns}")) | 2
 
 
 class FirstLoader(Record):

@@ -14,13 +14,21 @@ from pathlib import Path
 
 import msgspec
 
-from towline.protocol.software import NAME_HASH_BYTES, SECRET_PATH, SURVEY_FILE, SYSTEM_PATH, Survey, name_hash
+from towline.host.elf import SYSTEM_LIBRARY_DIRS
+from towline.protocol.software import (
+    MACHINES_PATH,
+    NAME_HASH_BYTES,
+    SECRET_PATH,
+    SURVEY_FILE,
+    SYSTEM_PATH,
+    Survey,
+    identity_of,
+    name_hash,
+)
 
-# Libraries look here for what they can do without, or for what describes the machine that they run on.
+# Programs look for a machine's devices, compilers and queue, and do without them.
 _OPTIONAL = re.compile(
-    r"/(proc|sys|dev|run|var|etc|boot)(/.*)?|.*/(\.cache|__pycache__|\.git|\.fonts|\.terminfo|\.nv|gconv)(/.*)?"
-    r"|/usr/(local/)?(share|lib)/(locale.*|ssl|ca-certificates|terminfo|fonts|fontconfig|mime|icons|debug|os-release)(/.*)?"
-    r"|.*/lib(cuda|nvidia-|amdhip|hsa-|ze_loader|OpenCL|ibverbs|rdmacm|psm|cxi|nss_)[^/]*"
+    rf"{MACHINES_PATH.pattern}|.*/lib(cuda|nvidia-|amdhip|hsa-|ze_loader|OpenCL|ibverbs|rdmacm|psm|cxi|nss_)[^/]*"
     r"|/(usr/)?s?bin/((\w+-linux-gnu-)?(cc|c\+\+|gcc|g\+\+|gfortran|clang|ld|as|objdump)(-\d+)?|nvidia-smi|lsb_release"
     r"|s(run|batch|queue|control|info|acct|cancel)|q(sub|stat|del)|mpi(run|exec)[\w.]*)"
 )
@@ -70,11 +78,11 @@ class LeftBehind:
         return msgspec.msgpack.decode(self._file.read_bytes(), type=Survey)
 
     def _read_listing(self, directory: str) -> dict[bytes, int | None] | None:
-        """Each name's hash, with its inode if it is a directory."""
+        """Each name's hash, with its identity if it is a directory."""
         if not self.is_surveyed or not (listing := self._survey.listings.get(name_hash(directory))):
             return None
         return dict.fromkeys(_hashes(listing.others)) | dict(
-            zip(_hashes(listing.directories), listing.inodes, strict=True)
+            zip(_hashes(listing.directories), listing.identities, strict=True)
         )
 
     def was(self, path: str) -> Was:
@@ -88,10 +96,10 @@ class LeftBehind:
         key = name_hash(os.path.basename(child))
         if names is not None and key not in names:
             return Was.NOTHING
-        inode = names and names[key]
+        identity = names[key] if names else None
         if child == path:
-            return Was.DIRECTORY if inode else Was.FILE
-        return Was.NOTHING if _site_speaks_for(child, inode or None) else Was.UNKNOWN
+            return Was.DIRECTORY if identity else Was.FILE
+        return Was.NOTHING if _is_same(child, identity) else Was.UNKNOWN
 
     def sites_setting(self, path: str, *, own: bool) -> str | None:
         """A site's program, such as git, and a login shell read their settings from the site's account."""
@@ -112,23 +120,24 @@ class LeftBehind:
 
     def check_listing(self, path: str, sites: str | None) -> None:
         """The job is about to list a directory that it did not bring, or else the site's in its place."""
-        if (SYSTEM_PATH.match(path) and sites) or not self.is_surveyed or _OPTIONAL.fullmatch(path):
+        if not self.is_surveyed or _OPTIONAL.fullmatch(path) or (sites and _is_every_machines(path)):
             return
-        names = self._listing(path)
-        if sites and (names is None or path.count("/") < 2 or self._is_same_directory(path, sites)):
+        names, siblings = self._listing(path), self._listing(os.path.dirname(path)) or {}
+        if sites and (names is None or _is_same(sites, siblings.get(name_hash(os.path.basename(path))))):
             return
         here = set(map(name_hash, os.listdir(sites))) if sites else set()
         if names is None or not here.issuperset(names):
             self.judge_missing(path, Was.DIRECTORY)
 
-    def _is_same_directory(self, path: str, sites: str) -> bool:
-        siblings = self._listing(os.path.dirname(path)) or {}
-        return siblings.get(name_hash(os.path.basename(path))) == os.stat(sites).st_ino
+
+def _is_every_machines(directory: str) -> bool:
+    """Such as /tmp or /usr/bin, whose names differ between any two."""
+    depth = directory.count("/")
+    return depth < 2 or directory in SYSTEM_LIBRARY_DIRS or (depth == 2 and bool(SYSTEM_PATH.match(directory)))
 
 
-def _site_speaks_for(directory: str, inode: int | None) -> bool:
-    """Whether what the site lacks below a directory that was not surveyed can be taken for absent."""
+def _is_same(directory: str, identity: int | None) -> bool:
     try:
-        return os.stat(directory).st_ino == inode or bool(SYSTEM_PATH.match(directory))
+        return identity_of(os.stat(directory)) == identity
     except OSError:
         return False
