@@ -235,6 +235,10 @@ def test_a_package_reads_its_environment_by_absolute_path(run, top, monkeypatch)
     assert run("--", "python", "m.py") == expected
 
 
+def test_a_sites_python_looks_around_its_own_installation_freely(run):
+    assert run("--software", "site", "--", sys.executable, "-c", "import numpy; print(numpy.ones(3).sum())") == "3.0\n"
+
+
 def test_a_wrapper_that_chooses_a_python_stands_for_the_one_that_it_chose(run, top, monkeypatch):
     subprocess.run([sys.executable, "-m", "venv", "--without-pip", top / "env"], check=True)
     write(

@@ -108,6 +108,11 @@ class LeftBehind:
             return os.path.join(os.path.expanduser("~"), name)
         return None
 
+    def is_in_sites_installation(self, path: str) -> bool:
+        """A site's program, such as its Python, looks for optional files around itself. Only the site's can count."""
+        prefixes = (str(prefix) for prefix in Path(path).parents[:-1] if not self._home.startswith(f"{prefix}/"))
+        return any(os.path.isdir(f"{prefix}/bin") and os.path.isdir(f"{prefix}/lib") for prefix in prefixes)
+
     def judge_missing(self, path: str, was: Was) -> str | None:
         """For a path that the site lacks. Returns one to use in its place, or raises."""
         if was is Was.NOTHING:

@@ -158,7 +158,7 @@ class View:
             return Was.NOTHING
         if isinstance(self._files.entries.get(COPIES + path), Directory):
             return Was.DIRECTORY
-        if self._is_left_to_site(path):
+        if self._is_left_to_site(path) or (not own and self.left_behind.is_in_sites_installation(path)):
             return Was.NOTHING
         if not self._withheld.isdisjoint((path, *map(str, Path(path).parents))):
             return Was.UNKNOWN if self.left_behind.is_surveyed else Was.NOTHING
