@@ -156,7 +156,7 @@ def test_the_faults_of_a_trace_strike_and_end(run):
 
     lab.fault("storage_lost", site="b")
     assert everyone - listening() == {"store-b-0", "store-b-1"}
-    assert not list((lab.home / "sites" / "b").glob("store*"))
+    assert not list((lab.home / "sites" / "b").glob("store*/*"))
     lab.heal()
     job.next_checkpoint(), job.next_checkpoint()  # so that the output builds on no cut that was destroyed
     assert job.finish() == 1

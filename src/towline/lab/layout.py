@@ -163,6 +163,7 @@ def _site(trace: Trace, site: Site, options: Options, timing: Timing) -> SiteCon
         StoreConfig(
             address=f"{addresses.store(index)}:7200",
             path=f"sites/{name}/store-{name}-{index}",
+            quota_bytes=int(site.storage_quota_bytes / options.stores) if site.storage_quota_bytes else None,
             direct=shares_storage(site, options),
         )
         for index in range(options.stores)
