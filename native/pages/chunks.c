@@ -100,7 +100,7 @@ static int decode_record(const uint8_t *record, long size, long readable_bytes, 
     uint8_t padded[RECORD_ROOM_BYTES];
     if (kind == ZERO && size == 0) return !!memset(page, 0, PAGE_BYTES);
     if (kind == RAW && size == PAGE_BYTES) return !!memcpy(page, record, PAGE_BYTES);
-    if ((kind != DOUBLES && kind != FLOATS) || size > PAGE_BYTES) return 0;
+    if (kind < DOUBLES || kind >= KINDS || size > PAGE_BYTES) return 0;
     if (readable_bytes < RECORD_ROOM_BYTES) record = memcpy(memset(padded, 0, sizeof padded), record, size);
     return (long)decode_words(record, kind, page) == size;
 }

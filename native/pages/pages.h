@@ -13,7 +13,7 @@
 enum { PAGE_BYTES = 4096, CODE_BYTES = 256, KEY_BYTES = PAGE_BYTES + 3 * 64 };
 /* The codec reads and writes 16 bytes at a time, and a damaged record may claim the most for each code. */
 enum { RECORD_ROOM_BYTES = CODE_BYTES + PAGE_BYTES + 16 };
-enum kind { ZERO, RAW, DOUBLES, FLOATS };
+enum kind { ZERO, RAW, DOUBLES, FLOATS, SMOOTH_DOUBLES, KINDS };
 enum { WITH_SSE2, WITH_AVX2, WITH_AVX512 };
 
 struct fingerprint { uint64_t sum[4]; };

@@ -4,6 +4,9 @@
  * the last nonzero word at its place in the lane, and loses its high zero bytes. A record is 256 code bytes, one for
  * each 16 bytes in that order of reading, and then the bytes that are left.
  *
+ * SMOOTH_DOUBLES keeps, in place of the XOR, the difference from a straight line through the last two nonzero words,
+ * taken as integers and with the sign in the lowest bit.
+ *
  * A double's code has four bits: its count of bytes, 0 to 8, or 9 for a word that is zero. A float's has two: 0 for
  * zero, or 1 to 3 for 2 to 4 bytes. Encoding needs AVX2, and without it pages are stored raw. Decoding needs
  * nothing. */
@@ -15,6 +18,7 @@
 #define IN_BOTH_HALVES(...) _mm256_setr_epi8(__VA_ARGS__, __VA_ARGS__)
 
 enum { STEPS = 64, PROBE_STEPS = 16, LANE_BYTES = PAGE_BYTES / 4, WORTH_BYTES = PAGE_BYTES * 15 / 16 };
+enum { SMOOTH_START_BYTES = 8 }; /* what a lane's second word costs more, which a short probe overrates */
 enum { ZERO_BYTE = 0x80, BYTE_OF_ZERO_WORD = 0xff }; /* in a shuffle, both give a zero */
 
 /* By code byte: the shuffles from 16 bytes to those that are kept and back, and how many are kept. */
@@ -57,9 +61,11 @@ AVX2 INLINE __m128i codes_of(__m256i zero_in_rest, __m256i in_zero_word, int flo
 }
 
 /* Encodes the first 16 * `steps` bytes of each lane. */
-AVX2 INLINE size_t pack(const uint8_t *page, uint8_t *record, int floats, int steps) {
+AVX2 INLINE size_t pack(const uint8_t *page, uint8_t *record, int kind, int steps) {
+    const int floats = kind == FLOATS;
     const __m256i none = _mm256_setzero_si256();
     __m256i last = none;
+    __m256i before_last = none;
     __m256i rests[2 * STEPS];
     uint32_t zero_in_rest[2 * STEPS], in_zero_word[2 * STEPS];
     uint8_t codes[CODE_BYTES];
@@ -72,6 +78,11 @@ AVX2 INLINE size_t pack(const uint8_t *page, uint8_t *record, int floats, int st
                 n ? _mm256_unpackhi_epi64(even_lanes, odd_lanes) : _mm256_unpacklo_epi64(even_lanes, odd_lanes);
             __m256i is_zero = floats ? _mm256_cmpeq_epi32(word, none) : _mm256_cmpeq_epi64(word, none);
             __m256i rest = word ^ last;
+            if (kind == SMOOTH_DOUBLES) {
+                __m256i difference = word - (last + last - before_last);
+                rest = (difference + difference) ^ _mm256_cmpgt_epi64(none, difference);
+                before_last = _mm256_blendv_epi8(last, before_last, is_zero);
+            }
             last = word | (is_zero & last);
             rests[2 * step + n] = rest;
             zero_in_rest[2 * step + n] = _mm256_movemask_epi8(_mm256_cmpeq_epi8(rest, none));
@@ -95,14 +106,17 @@ AVX2 INLINE size_t pack(const uint8_t *page, uint8_t *record, int floats, int st
  * pages that would not shrink, only one in eight is probed. */
 AVX2 static size_t encode_with_avx2(const uint8_t *page, uint8_t *record, struct guess *guess) {
     if (guess->kind == RAW ? guess->misses < 3 || guess->misses % 8 == 0 : ++guess->hits % 16 == 0) {
-        size_t as_doubles = pack(page, record, 0, PROBE_STEPS);
-        size_t as_floats = pack(page, record, 1, PROBE_STEPS);
-        long bias = guess->kind == FLOATS ? -16 : 16; /* zeros suit both, and should not change the choice */
-        if ((as_doubles < as_floats ? as_doubles : as_floats) * (STEPS / PROBE_STEPS) < WORTH_BYTES)
-            guess->kind = as_doubles < as_floats + bias ? DOUBLES : FLOATS;
+        long sizes[KINDS] = {[RAW] = WORTH_BYTES / (STEPS / PROBE_STEPS)};
+        sizes[DOUBLES] = pack(page, record, DOUBLES, PROBE_STEPS);
+        sizes[FLOATS] = pack(page, record, FLOATS, PROBE_STEPS);
+        sizes[SMOOTH_DOUBLES] = pack(page, record, SMOOTH_DOUBLES, PROBE_STEPS) - SMOOTH_START_BYTES;
+        if (guess->kind != RAW) sizes[guess->kind] -= 16; /* zeros suit all, and should not change the choice */
+        for (int kind = DOUBLES; kind < KINDS; kind++)
+            if (sizes[kind] < sizes[guess->kind]) guess->kind = kind;
     }
-    if (guess->kind == RAW) return PAGE_BYTES;
-    return guess->kind == DOUBLES ? pack(page, record, 0, STEPS) : pack(page, record, 1, STEPS);
+    if (guess->kind == DOUBLES) return pack(page, record, DOUBLES, STEPS);
+    if (guess->kind == FLOATS) return pack(page, record, FLOATS, STEPS);
+    return guess->kind == RAW ? PAGE_BYTES : pack(page, record, SMOOTH_DOUBLES, STEPS);
 }
 
 size_t encode_words(const uint8_t *page, uint8_t record[RECORD_ROOM_BYTES], struct guess *guess) {
@@ -116,18 +130,28 @@ size_t encode_words(const uint8_t *page, uint8_t record[RECORD_ROOM_BYTES], stru
     return PAGE_BYTES;
 }
 
-AVX2 static size_t decode_with_avx2(const uint8_t *record, int floats, uint8_t *page) {
+AVX2 static size_t decode_with_avx2(const uint8_t *record, int kind, uint8_t *page) {
+    const int floats = kind == FLOATS;
     const uint8_t *codes = record;
     const uint8_t *in = record + CODE_BYTES;
     __m256i last = _mm256_setzero_si256();
+    __m256i before_last = last;
     __m256i words[2];
     for (int step = 0; step < STEPS; step++) {
         for (int n = 0; n < 2; n++, codes += 2) {
             const uint8_t *second = in + tables[floats].size[codes[0]];
             __m256i order = _mm256_set_m128i(LOAD_HALF(tables[floats].unpack[codes[1]]),
                                              LOAD_HALF(tables[floats].unpack[codes[0]]));
-            last ^= _mm256_shuffle_epi8(_mm256_set_m128i(LOAD_HALF(second), LOAD_HALF(in)), order);
-            words[n] = _mm256_andnot_si256(_mm256_cmpeq_epi8(order, _mm256_set1_epi8(-1)), last);
+            __m256i rest = _mm256_shuffle_epi8(_mm256_set_m128i(LOAD_HALF(second), LOAD_HALF(in)), order);
+            __m256i is_zero = _mm256_cmpeq_epi8(order, _mm256_set1_epi8(-1));
+            if (kind == SMOOTH_DOUBLES) {
+                __m256i word = last + last - before_last + (_mm256_srli_epi64(rest, 1) ^ -(rest & 1));
+                before_last = _mm256_blendv_epi8(last, before_last, is_zero);
+                last = _mm256_blendv_epi8(word, last, is_zero);
+            } else {
+                last ^= rest;
+            }
+            words[n] = _mm256_andnot_si256(is_zero, last);
             in = second + tables[floats].size[codes[1]];
         }
         __m128i *at = (__m128i *)page + step;
@@ -137,21 +161,28 @@ AVX2 static size_t decode_with_avx2(const uint8_t *record, int floats, uint8_t *
     return in - record;
 }
 
-static size_t decode_bytewise(const uint8_t *record, int floats, uint8_t *page) {
+static size_t decode_bytewise(const uint8_t *record, int kind, uint8_t *page) {
+    const int floats = kind == FLOATS;
     const uint8_t *in = record + CODE_BYTES;
-    uint8_t last[4][8] = {0};
-    for (int i = 0; i < CODE_BYTES; i++) {
-        for (int at = 0; at < 16; at++) {
-            int lane = i % 2 * 2 + at / 8;
-            int from = tables[floats].unpack[record[i]][at];
-            if (from < ZERO_BYTE) last[lane][at % 8] ^= in[from];
-            page[lane * LANE_BYTES + i / 2 * 8 + at % 8] = from == BYTE_OF_ZERO_WORD ? 0 : last[lane][at % 8];
+    uint64_t last[4] = {0}, before_last[4] = {0};
+    for (int i = 0; i < 2 * CODE_BYTES; i++) { /* two words of 8 bytes for each code byte */
+        const uint8_t *order = tables[floats].unpack[record[i / 2]] + i % 2 * 8;
+        int lane = i % 4;
+        uint64_t rest = 0, nonzero = 0;
+        for (int at = 0; at < 8; at++) {
+            if (order[at] < ZERO_BYTE) rest |= (uint64_t)in[order[at]] << 8 * at;
+            if (order[at] != BYTE_OF_ZERO_WORD) nonzero |= 0xffUL << 8 * at;
         }
-        in += tables[floats].size[record[i]];
+        uint64_t word = last[lane] ^ rest;
+        if (kind == SMOOTH_DOUBLES && nonzero) word = 2 * last[lane] - before_last[lane] + (rest >> 1 ^ -(rest & 1));
+        if (nonzero) before_last[lane] = last[lane];
+        last[lane] = word;
+        memcpy(page + lane * LANE_BYTES + i / 4 * 8, &(uint64_t){word & nonzero}, 8);
+        if (i % 2) in += tables[floats].size[record[i / 2]];
     }
     return in - record;
 }
 
 size_t decode_words(const uint8_t record[RECORD_ROOM_BYTES], int kind, uint8_t *page) {
-    return (instruction_set == WITH_SSE2 ? decode_bytewise : decode_with_avx2)(record, kind == FLOATS, page);
+    return (instruction_set == WITH_SSE2 ? decode_bytewise : decode_with_avx2)(record, kind, page);
 }

@@ -27,6 +27,8 @@ def awkward(random):
     values = np.frombuffer(random.bytes(8 * WORDS), kind)
     values = values >> random.integers(random.integers(bits), bits, len(values)).astype(kind)
     values ^= np.frombuffer(random.bytes(8), kind)[0] * kind(random.integers(2))
+    if random.random() < 0.4:  # along a straight line, which may wrap round
+        values += np.arange(len(values), dtype=kind) * np.frombuffer(random.bytes(8), kind)[0]
     return (values * (random.random(len(values)) < random.choice([0.0005, 0.1, 0.6, 1]))).tobytes()
 
 
@@ -63,6 +65,15 @@ def test_any_processor_reads_what_any_other_wrote(written_with):
             assert prints.tobytes() == table["print"][some].tobytes()
 
 
+@pytest.mark.parametrize("read_with", SETS[:2])
+def test_a_stored_straight_line_stays_readable(read_with):
+    """The words 5, 10 and 14: the first two on a line through zeros, and the third one below it."""
+    record = bytes([0x91, 0x99, 0x90, 0x99, 0x91, *[0x99] * 251, 10, 1])
+    codec.use_at_most(read_with)
+    _, decoded = decode(codec.Key(), record + np.array([4 << 13 | len(record), 1], "<u2").tobytes(), range(1))
+    assert decoded == np.array([5, 10, 14, *[0] * 509]).tobytes()
+
+
 def test_the_stored_format_stays_as_it_is():
     """A page whose first two doubles are 1.0 and the next above it, a page of zeros, and their fingerprint."""
     codes = bytes([0x98, 0x99, 0x91, *[0x99] * 253])
@@ -76,7 +87,7 @@ def test_the_stored_format_stays_as_it_is():
 
 
 @pytest.mark.skipif("avx2" not in cpu_flags(), reason="without AVX2 pages are stored raw")
-@pytest.mark.parametrize(("kind", "most"), [(np.float64, 0.85), (np.float32, 0.7)])
+@pytest.mark.parametrize(("kind", "most"), [(np.float64, 0.6), (np.float32, 0.7)])
 def test_a_smooth_field_shrinks(kind, most):
     memory = (15 + np.sin(np.arange(8 * WORDS // np.dtype(kind).itemsize) / 3000)).astype(kind).tobytes()
     assert len(encode(codec.Key(), memory, new_table())) < most * len(memory)
