@@ -65,3 +65,21 @@ become files in memory, so a program that keeps one open and reads it again sees
   the one promise. They are now surveyed too, less a list of what describes a machine. An inode number alone was also no proof of
   the same file system: every ext4 root is 2.
 - `~/share` looked like an installation's directory, and would have gone whole because a program lay in `~/bin`.
+
+## What it gained
+
+On a busy machine, three runs each, alternating with the release before:
+
+| | Before | After |
+|---|---|---|
+| Restart with a 1.6 GB environment | 9.5 to 11.6 s | 0.77 to 1.54 s |
+| First step after submission | 10.3 to 12.7 s | 1.3 to 1.8 s |
+| Submission | 15.7 to 19.9 s | 14.8 to 17.8 s |
+| 2,000 commands, times the script by itself | 3.1 to 4.5 | 1.2 to 1.7 |
+
+We expected the trip to the proxy to be a command's main cost. A trace showed otherwise: `/bin/true` loaded MPICH, libfabric and
+four UCX libraries, and the loader tried 20 subdirectories in each of five directories. Its CPU time was 13 ms against 1.7.
+Commands that cannot reach MPI now start without these, and that together with one trip fewer left 3.2 ms. We did not time the
+two apart. Loading MPICH only at a `dlopen` would help Python and Perl as well, but was not tried.
+
+Surveying the system's directories costs a submission to other sites about 0.7 s of CPU.
