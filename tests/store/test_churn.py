@@ -5,6 +5,8 @@ import contextlib
 import itertools
 import random
 
+import pytest
+
 from tests.store.steps import assert_readable
 from tests.support.stores import Stores
 from towline.protocol.jobs import Stored
@@ -13,10 +15,10 @@ from towline.store.api import StoreError
 
 
 class Churn:
-    def __init__(self, stores, seed):
+    def __init__(self, stores, seed, sizes):
         self.stores, self.rng, self.admin = stores, random.Random(seed), stores.admin()
         # Few enough that garbage is often written again just as it is collected.
-        self.pool = [self.rng.randbytes(self.rng.choice([50, 140_000])) for _ in range(60)]
+        self.pool = [self.rng.randbytes(self.rng.choice(sizes)) for _ in range(60)]
         self.roots, self.holds = {}, {}
         self.commits = self.collections = 0
 
@@ -84,9 +86,11 @@ class Churn:
             assert all([await self.admin.is_whole(stored.root, site) for site in stored.sites])
 
 
-async def test_collection_never_takes_what_is_needed(tmp_path):
-    async with Stores(tmp_path, gateways=2) as stores:
-        churn = Churn(stores, seed=1)
+@pytest.mark.parametrize("packs", [False, True])
+async def test_collection_never_takes_what_is_needed(tmp_path, packs):
+    """With packs, the cuts share so many chunks that packs are compacted while they are read."""
+    async with Stores(tmp_path, gateways=2, direct=packs) as stores:
+        churn = Churn(stores, seed=1, sizes=[50, 1_100_000 if packs else 140_000])
         await churn.run(kills=12)
         assert churn.commits and churn.collections
         assert all("Traceback" not in stores.log(site, index) for site in "ab" for index in (0, 1))
