@@ -94,3 +94,28 @@ def test_a_job_whose_priority_is_raised_goes_first(failover):
     scene.elect(force=failover)
     scene.settle()
     assert sorted(user.jobs, key=lambda job: scene.record(job).ended_at) == [user.jobs[index] for index in (2, 0, 1)]
+
+
+@pytest.mark.parametrize("before_the_exit", [False, True])
+def test_a_checkpoint_that_is_asked_for_as_the_program_ends_waits_for_the_output(before_the_exit):
+    scene = Scene("ab", compute="b")
+    job = running(scene, steps=20)
+    scene.faults.strike("storage_down", "a", 40)
+    scene.until(lambda: scene.record(job).ending or (before_the_exit and scene.gangs[-1].steps >= 19))
+    scene.ask(api.Steer(action="checkpoint", ids=[job]))
+    while (status := scene.status(job)).state != "completed":
+        assert status.saving or status.checkpoints
+        scene.wait(0.5)
+
+
+def test_a_held_job_that_is_stopped_early_is_saving_until_its_cut_counts():
+    scene = Scene("ab", compute="b")
+    job = running(scene)
+    scene.faults.strike("storage_down", "a", 40)
+    scene.ask(api.Steer(action="hold", ids=[job]))
+    scene.until(lambda: scene.record(job).candidates)
+    scene.faults.strike("rank_killed", "b", 0)
+    scene.until(lambda: scene.status(job).state == "queued")
+    assert scene.status(job).saving and "held by" not in scene.status(job).reason
+    scene.until(lambda: not scene.status(job).saving, limit_s=100)
+    assert saved_steps(scene, job) == scene.gangs[-1].steps

@@ -195,7 +195,11 @@ class Client:
 
     def hold(self, ids: Sequence[JobId], on_trouble: OnTrouble | None = None) -> list[JobStatus]:
         """Returns once they are saved and their slots are free. They stay `queued` until they are released."""
-        return self._until(self._steer("hold", ids), lambda job: job.state == "queued" or not job.held, on_trouble)
+
+        def is_done(job: JobStatus) -> bool:
+            return not job.held or (job.state == "queued" and not job.saving)
+
+        return self._until(self._steer("hold", ids), is_done, on_trouble)
 
     def release(self, ids: Sequence[JobId]) -> list[JobStatus]:
         return self._steer("release", ids)
@@ -214,9 +218,10 @@ class Client:
         done, told = dict[JobId, JobStatus](), set[tuple[JobId, str]]()
         for update in self.watch([job.id for job in jobs]) if jobs else ():
             for job in update:
+                is_notable = job.state == "running" or (job.saving and not (job.held and job.state == "paused"))
                 if job.state in ENDED or is_done(job):
                     done.setdefault(job.id, job)
-                elif on_trouble and job.reason and job.state == "running" and (job.id, job.reason) not in told:
+                elif on_trouble and job.reason and is_notable and (job.id, job.reason) not in told:
                     told.add((job.id, job.reason))
                     on_trouble(job)
             if len(done) == len(jobs):

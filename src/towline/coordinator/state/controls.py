@@ -1,7 +1,8 @@
 """What users ask of a job that has not ended: a checkpoint now, a hold, a priority, and a limit on its run time.
 
 A checkpoint is asked for by noting the number of the next cut. Any cut from that one on will do, whoever orders it.
-A hold is such a checkpoint with the ranks left parked. They are stopped only once it counts, so a hold loses no work.
+A hold is such a checkpoint with the ranks left parked. They are stopped once it counts, unless the scheduler needs
+their slots sooner.
 """
 
 from towline.coordinator.state.checkpoints import Checkpoints
@@ -22,7 +23,7 @@ class Controls:
     def checkpoint(self, job: Job) -> None:
         if job.outcome or job.halting or job.run is None:
             return
-        if job.run.phase == "running":
+        if job.run.phase == "running" or job.ending:
             job.wanted_cut = job.run.asked_cut + 1
         elif job.holds_slots or job.candidates:  # the cut that it is stopped with has all its work
             job.wanted_cut = job.run.asked_cut
@@ -63,6 +64,8 @@ class Controls:
         if fitting := [candidate for candidate in job.candidates if candidate.cut >= job.wanted_cut]:
             if not any(candidate.copy_to and candidate.urgency <= Urgency.MOVE for candidate in fitting):
                 self._checkpoints.save_newest(job, Urgency.MOVE)
+        elif job.ending:
+            return  # no such cut will come: the output has the work, and the job ends when that counts
         elif active is None:
             job.wanted_cut = job.candidates[-1].cut if job.candidates else 0
             context.save(job)

@@ -41,6 +41,9 @@ class Views:
         if reason := lifecycle.outcomes.waits_for(job):
             return "paused" if lifecycle.outcomes.is_stuck(job) else "running", reason
         active = lifecycle.runs.active.get(job.id)
+        if active is None and job.wanted_cut and job.candidates:
+            trouble = lifecycle.checkpoints.trouble(job)
+            return "queued", f"no checkpoint can count: {trouble}" if trouble else "its work is being saved"
         if active is None:
             return "queued", lifecycle.blocked.get(job.id) or self._context.scheduler.reason(job.id) or "to be placed"
         if active.run.phase == "stopping":
