@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import math
 import random
 import sqlite3
@@ -44,6 +45,18 @@ async def test_a_second_coordinator_on_the_same_disk_stands_by(tmp_path):
     term = await standby
     assert (term.number, await term.load()) == (2, {"key": b"value"})
     await second.close()
+
+
+async def test_a_database_that_failed_to_open_is_not_left_locked(tmp_path, monkeypatch):
+    def fail(_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    store = SqliteStore(tmp_path)
+    with monkeypatch.context() as patches, pytest.raises(Deposed) as kept:
+        patches.setattr("towline.coordinator.control.sqlite.sync_directory", fail)
+        await store.campaign()
+    assert (await store.campaign()).number == 1 and kept.value  # which holds the failed call's frames
+    await store.close()
 
 
 async def test_unknown_versions_are_refused(tmp_path):

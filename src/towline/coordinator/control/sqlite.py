@@ -122,6 +122,15 @@ class SqliteTerm:
 
 def _open(path: Path) -> sqlite3.Connection:
     database = sqlite3.connect(path, isolation_level=None)
+    try:
+        _prepare(database, path)
+    except BaseException:
+        database.close()  # or its lock would keep every later connection out
+        raise
+    return database
+
+
+def _prepare(database: sqlite3.Connection, path: Path) -> None:
     database.execute("PRAGMA locking_mode = EXCLUSIVE")  # so that the log needs no shared memory, which NFS lacks
     database.execute("PRAGMA journal_mode = WAL")
     database.execute("PRAGMA synchronous = FULL")
@@ -137,9 +146,7 @@ def _open(path: Path) -> sqlite3.Connection:
         )
         sync_directory(path.parent)
     elif version != SQLITE_VERSION:
-        database.close()
         raise Refusal(f"{path} has version {version}; this Towline reads {SQLITE_VERSION}")
-    return database
 
 
 def _check(path: Path) -> bool:
