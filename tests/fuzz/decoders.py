@@ -444,7 +444,9 @@ def file_request():
     """Whatever is raised here gives the process EIO."""
     loop, part = asyncio.new_event_loop(), _Obliging()
     server = file_requests.Requests.__new__(file_requests.Requests)
-    vars(server).update(dict.fromkeys([*server.__dataclass_fields__, "_header"], part), prepare_to_execute=part)
+    vars(server).update(
+        dict.fromkeys([*server.__dataclass_fields__, "_header", "_unwatched"], part), prepare_to_execute=part
+    )
     part.path = lambda _: b"name"
 
     def read(data):

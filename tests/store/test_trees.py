@@ -23,6 +23,7 @@ from towline.store.tree import (
 )
 from towline.store.tree_in import TreeUploader
 from towline.store.tree_out import write_tree
+from towline.store.tree_scan import Scanner
 
 
 def describe(root):
@@ -83,6 +84,16 @@ async def test_links_stay_links_and_their_targets_are_read_once(tmp_path):
         assert tree.paths.links_on_the_way == [bytes(tmp_path / "current")]
         assert [entry.path for entry in tree.entries if isinstance(entry, File)] == [bytes(shared / "grid")]
     assert store.put_bytes == len(grid)
+
+
+def test_an_input_directory_may_lie_in_one_that_stays_behind(tmp_path):
+    for name in ("home/in", "home/credentials", "shared"):
+        (tmp_path / name).mkdir(parents=True)
+    (tmp_path / "home/in/data").symlink_to("../../shared")
+    (tmp_path / "home/in/keys").symlink_to("../credentials")
+    paths = Scanner([tmp_path / "home", tmp_path / "home/credentials"]).scan(tmp_path / "home/in").paths
+    assert bytes(tmp_path / "home") in paths.directories_on_the_way
+    assert paths.targets == [bytes(tmp_path / "shared")]
 
 
 @pytest.mark.parametrize("place", ["in/fort.20", "shared/fort.20"])

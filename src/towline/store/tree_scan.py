@@ -35,6 +35,7 @@ class Scanned:
 class _Way:
     """How a path was resolved."""
 
+    root: bytes  # the input directory, which may itself lie in one that is excluded
     directories: set[bytes]
     links: dict[bytes, Found]
     end: bytes | None = None  # None: the way breaks off, or leads among the kernel's files
@@ -72,7 +73,7 @@ class Scanner:
         return logical if logical == real or (os.path.realpath(logical) == real and not _is_kernels(logical)) else real
 
     def _scan(self, root: bytes, logical: bytes) -> Scanned:
-        way = _Way(set(), {})
+        way = _Way(root, set(), {})
         if root == b"/":
             raise Refusal("the input directory is /, which would send the whole machine: choose one with --input")
         self._resolve(logical, way)
@@ -115,7 +116,7 @@ class Scanner:
                 place = place.rpartition(b"/")[0] if name == b".." else place
                 continue
             parent, place = place, place + b"/" + name
-            if _is_kernels(place) or place in self._exclude:
+            if _is_kernels(place) or (place in self._exclude and not is_within(way.root, place)):
                 return
             try:
                 found = self._look(place)
