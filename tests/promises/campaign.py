@@ -11,7 +11,7 @@ from tests.promises.load import REST_WITHIN_S, Load, draw_shapes
 from tests.promises.nemesis import Nemesis
 from tests.promises.record import Record, now_s, wait_for
 from tests.promises.stage import SITES, TIMING, staged, three_sites
-from tests.promises.steering import Steering, steered_shapes
+from tests.promises.steering import add_steering_users, steered_shapes
 from tests.promises.steering_rules import owed_steps
 from tests.promises.workload import Shape
 from tests.support.lab import site, trace
@@ -65,10 +65,10 @@ def steered_faults(directory, seed, faults, users=3, gap_s=9.0):
     luck, shapes, rots = random.Random(seed), steered_shapes(seed), seed % 2
     lab_trace = three_sites(wall_limit_s=90, storage_quota_bytes=None if rots else _QUOTA_BYTES)
     with staged(directory, shapes, lab_trace) as stage:
+        if not rots:
+            stage.recorder.add("quota")
         stage.load = Load(stage.users, seed, shapes, 0)
-        for number in range(users):
-            steering = Steering(stage.users, stage.recorder, seed, number)
-            stage.load.add_user(f"steerer{number}-", steering.shapes, steering.run)
+        add_steering_users(stage.load, stage.users, stage.recorder, seed, users)
         nemesis, site = Nemesis(stage, seed), luck.choice(SITES)
         for number in range(faults):
             if rots and number % 4 == 2:
@@ -77,7 +77,7 @@ def steered_faults(directory, seed, faults, users=3, gap_s=9.0):
                 pass
             time.sleep(luck.expovariate(1 / gap_s))
         stage.lab.heal()
-        for index in (0, 1) if rots else ():  # a server that starts reads everything back
+        for index in (0, 1) if rots else ():  # a server that starts trusts no earlier hash
             stage.lab.fault("kill", daemon=f"store-{site}-{index}", duration_s=0.1)
         stage.come_to_rest(stage.load.wind_down(), REST_WITHIN_S)
     return Record(directory)

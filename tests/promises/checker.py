@@ -210,10 +210,11 @@ class _Job:
     def _kept_until_s(self, audit):
         """When the root was last known to be one that must be kept."""
         shown = [each for each in self.seen if _root(each.status) == audit.root]
+        kept = 1 if self.record.all("quota") else 2  # the older checkpoint may have to make room
         for each in self.seen:
             if audit.what != "output" and each.status["state"] in ENDED:
                 return each.unchanged_until_s
-            if audit.what == "checkpoint" and _newest(each.status) >= _newest(shown[0].status) + 2:
+            if audit.what == "checkpoint" and _newest(each.status) >= _newest(shown[0].status) + kept:
                 return each.unchanged_until_s
         return min(self.removed_s, self.record.all("listed")[-1].asked_s)
 

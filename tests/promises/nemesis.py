@@ -223,7 +223,7 @@ class Nemesis:
     def rot(self, site):
         """Under running servers, bits flip anywhere in files and packs, whose sizes and times stay.
 
-        Nothing tells a server so before it reads them, so that site's copies are excused until its servers restart.
+        Nothing tells a server so before it reads them, so that site's copies are judged only at the end.
         """
         users, began_s = self._stage.users, now_s()
         if not all(set(sites) - {site} for sites in users.audit(users.roots(), "audited before a loss")):

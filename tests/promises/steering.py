@@ -11,16 +11,25 @@ from tests.support.scenario import files_of
 
 
 def steered_shapes(seed):
-    """The first is for the jobs that wait for others. Then come two with collectives for each MPI."""
+    """For the jobs that wait for others; one that fills a quota, if the seed is even; and two for each MPI."""
     luck = random.Random(f"steered {seed}")
-    shapes = [Shape(2, seed, steps=8), Shape(luck.choice([3, 4]), seed, steps=200, ballast_kb=4096)]
+    shapes = [
+        Shape(2, seed, steps=8),
+        Shape(luck.choice([3, 4]), seed, steps=200, ballast_kb=4096 if seed % 2 else 16384),
+    ]
     for mpi in ("mpich", "openmpi"):
         for ranks in (luck.choice([4, 5, 6]), luck.choice([7, 8, 11])):
             shapes.append(Shape(ranks, luck.randrange(10**6), steps=100, program="collectives", mpi=mpi))
     return shapes
 
 
-class Steering:
+def add_steering_users(load, users, recorder, seed, count):
+    for number in range(count):
+        steering = _Steering(users, recorder, seed, number)
+        load.add_user(f"steerer{number}-", steering.shapes, steering.run)
+
+
+class _Steering:
     """One user. `run` takes the place of that of `Users`."""
 
     def __init__(self, users, recorder, seed, number):

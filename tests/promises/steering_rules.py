@@ -31,8 +31,10 @@ def steering_breaches(record, submission):
             if wrong := wrong | {name for name in drained.files if ".yours" in name or ".towline-" in name}:
                 yield 0, f"repeated fetches into one directory differ from a single one: {sorted(wrong)}"
     if source := getattr(submission, "takes_from", None):
-        unfinished = [each for each in record.all("status", source) if each.status["state"] != "completed"]
-        if any(process.born_s < unfinished[-1].at_s - 1 for process in processes if unfinished):
+        ends_s = [
+            each.unchanged_until_s for each in record.all("status", source) if each.status["state"] == "completed"
+        ]
+        if any(process.born_s < min(ends_s, default=float("inf")) for process in processes):
             yield 0, f"it started before {source} had completed"
 
 
@@ -42,7 +44,8 @@ def owed_steps(record, answer, processes):
         return {}
     promised = answer.partial or (answer.action == "checkpoint" and answer.state in ("running", "completed"))
     is_calm = _is_calm(record, answer.asked_s - _AFTERMATH_S, answer.at_s)
-    if not (promised or is_calm):
+    may_lack_room = answer.action == "cancel" and record.all("quota")
+    if not promised and (may_lack_room or not is_calm):
         return {}
     alive_s = answer.asked_s - 0.3 * is_calm  # a rank may be stopped before it makes another note
     newest = {each.rank: each for each in processes if each.born_s < answer.asked_s}

@@ -15,6 +15,7 @@ from tests.promises.machines.merge import merge
 from tests.promises.machines.pulse import Pulse
 from tests.promises.machines.witness import Witness, look_from_afar
 from tests.promises.record import Record, Recorder, now_s, wait_for
+from tests.promises.steering import add_steering_users, steered_shapes
 from tests.promises.users import ENDED, Users
 from tests.promises.workload import Shape, Workload
 
@@ -22,7 +23,7 @@ _UNSYNCED_S = 90.0  # what is older than this, the kernel has written out by its
 _HASTY = Shape(ranks=2, seed=1, steps=8, pause_ms=300, checkpoint_every="1s")
 
 
-def play(home, directory, seed, user_count, hasty_count, duration_s):
+def play(home, directory, seed, user_count, hasty_count, steering_count, duration_s):
     """Hasty users make sure that every fault comes just after an acknowledgement, a checkpoint and an output."""
     layout, recorder = Layout.load(home), Recorder(directory)
     workload, pulse = Workload(recorder), Pulse(layout, layout.users, recorder)
@@ -31,12 +32,14 @@ def play(home, directory, seed, user_count, hasty_count, duration_s):
     site_slots = layout.slots_per_node * max(len(site.nodes) for site in layout.sites.values())
     shapes = draw_shapes(seed, widths=(2, 3, 5, site_slots - 1, site_slots + 2))
     shapes += [Shape(3, seed, steps=300, ballast_kb=16384, checkpoint_every="10s")]
+    shapes += steered_shapes(seed) if steering_count else []
     for shape in (*shapes, _HASTY):
         workload.record_stock_run(shape)
     with contextlib.closing(Users(home, recorder, workload, lambda: look_from_afar(layout, pulse))) as users:
         load = Load(users, seed, shapes, user_count)
         for number in range(hasty_count):
             load.add_user(f"hasty{number}-", [_HASTY])
+        add_steering_users(load, users, recorder, seed, steering_count)
         users.start(_audit_after_restarts, layout, pulse, users)
         print("at work", flush=True)
         pulse.facts["at_work"], luck, end_s, others = True, random.Random(seed), now_s() + duration_s, []
