@@ -28,11 +28,28 @@ The five promises, with their edges, and what the manual adds. "Checker" means `
 | An array is acknowledged whole; a failing job gets all its retries | Checker |
 | What is fetched from a running, failed or cancelled job is part of a true run | Checker: logs are prefixes of stock `mpiexec`'s |
 | Data is fsynced; leases hold between unrelated clocks; a revoked person stays out; a removed job leaves nothing | Checker, on separate machines |
+| A cancel keeps the files and output as they stood; `checkpoint` and `hold` answer only once all work so far counts | Checker, in `steered`: ranks note each step that they print, and the next fetch must have every step from before the request |
+| A held job stays still until it is released | Checker, in `steered` |
+| A job that needs another starts after it, gets its bytes, and fails if it fails | Checker, in `steered` |
+| A fetch is never older than the one before; repeated fetches into one directory give what one does, and no `.yours` | Checker. That they send only what is lacking, patterns, and the rules for the submitted directory: `tests/client/test_fetching.py`, `tests/cli/test_paths*.py` |
+| Under a quota the newest checkpoint never goes, and jobs still end | Checker, in `steered` with even seeds. That a server stays below its quota is not judged here. |
+| A read error deletes nothing; silent damage never reaches a job or a user, and is repaired | Checker, in `disks`, and in `steered` with odd seeds |
+| A checkpoint in packs is whole when it counts, and after its packs are thinned | Checker: the lab's two clusters write packs. That they are fsynced: only the simulation |
+| A checkpoint that stores only changed pages restores all of them | Checker: `chatter.c` rewrites, zeroes and discards a few pages a step, and folds every page into its output |
+| Ranks that are filled before a move counts never run unless it does | Checker, by the rules for 2, 4 and 5, under drains and wall limits. It cannot see that ranks were filled early, only that one ran. |
+| Collectives give the same bits on every placement, and integers as under `mpiexec`, with MPICH and with Open MPI 4 | Checker: `collectives.c` against stock `mpiexec`, and against its own undisturbed run |
+| With `--checkpoint files`, no torn or mixed set counts, and routinely rewritten files leave no copies | Checker: `restarter.c` |
+| A user's signal arrives once; `max_time`; `ls` and `cat`; `rerun --from-checkpoint`; array limits; `usage`; templates | Not under random faults: `tests/cli/`, `tests/coordinator/test_controls.py`, `tests/end_to_end/test_looking.py` |
+| Links and absolute paths are the submitter's; software travels, or the job fails and names what did not; kernel state moves or is refused | Not under random faults: `tests/files/`, `tests/programs/`, `tests/image/`, `tests/end_to_end/` |
+| Stored data and checkpointed jobs survive an upgrade | Not under faults: `tests/upgrade/` |
+| Fair shares, no hoarding by partial gangs, makespan | Not here, but for `storm` and `lasting`: `tests/scheduler/`, and the simulator |
+| Intel MPI and Open MPI 5 | Not under random faults: `tests/other_mpis/` |
+| Cray's MPI, real PBS, EC2 and S3; two vendors' processors; 153,600 real ranks; 30 hours | Not checked anywhere |
 | With every copy destroyed, the job falls back and says so; one site never poses as two | Not here: the simulation |
 | Refusals, limits, users' privacy from each other, `rerun`, bounded memory, sites that really differ in glibc or processor | Not here: each part's tests |
 
-The list was made twice, the second time again from the design and the manual alone. The rows from "Locks" to "fsynced" are what the
-second had and the first checker did not judge.
+The list was made three times, each time from the design and the manual alone. The rows from "Locks" to "fsynced" came with the second,
+and those from "A cancel keeps" with the third, after the features that they name.
 
 ## Telling incarnations apart without an epoch
 
@@ -101,10 +118,43 @@ within 16 s, and healing hides whatever merely waits for it. The first real hole
 
 The second wrong guess: that separate machines would mostly find missing `fsync` calls. They found none. They found what the lab's faults
 never combine, a whole site cut off and then wiped, and what its machines never are, slow. And a one-line fix in the last half hour broke more than
-it mended, which only the repeated check showed. The current results are in `docs/performance/faults.md` and `machines.md`, for commit `1625e97`.
+it mended, which only the repeated check showed. Those checks were of commit `1625e97`.
 
 The storm as first written hit almost nothing. With the limits known, Towline had left 74 of 80 pilots before they came. That is
 the product working, but it tests no zombie, so by default the limits now come unannounced.
+
+## The third check: steering, packs and silent damage
+
+Read critically, the checker had three holes. It took an empty fetch for a right one, since nothing is a prefix of everything. Its damage under
+a running server changed the first byte of a file and its time, which is neither silent nor reaches most of a pack. And no user of it called
+anything new. The `steered` campaign closes these.
+
+The first pass was of `340eefd` and `d657027`, on 8-core virtual machines: 6,000 and 3,000 seeds of the simulation, 60 labs, and one campaign
+on 13 machines with four power losses of all hosts. No job was lost and no completed job had a wrong byte.
+
+| Finding | How | Outcome |
+|---|---|---|
+| A sweep that was sent twice made lasting chunks look recent, and the next sweep deleted data that a job needed. | Seed 770883 of the simulation, 1 in 6,000 | Fixed. It is a test. |
+| With `--checkpoint files`, a restart file that the program overwrites at every set came back with a `.before-restart-N` copy for each restart. Only two checkpoints of one incarnation counted as a sign that it was routine. | `random` and `disks`, in 5 of 40 labs | PATHS |
+| `checkpoint` answered as soon as the ranks had exited, while the output had yet to count. The next fetch had 27 of 81 steps. | `steered`, in 6 of 20 labs | JOBS1 |
+| `hold` answered before its cut counted, if the scheduler moved the job meanwhile. | `steered`, in 3 of 20 labs; one was traced | JOBS2 |
+| The lab ignored a trace's quota. | Looking for the campaign's quota in the logs, and finding none | Fixed |
+| After silent damage, new checkpoints reuse the damaged chunks and count, though only one site has them whole. The scrub found the damage 2 to 4 minutes later, at a 4 s lease. | `steered` | Stays, as `docs/storage.md` says: a chunk that was hashed in the last 6 hours is trusted. It is the one known way in which something counts with a single sound copy. |
+
+The wrong guess: about 17 reports that a checkpoint had counted while it was whole at one site looked like the worst possible breach. Those that
+were read lacked the site that had written packs, with no fault there. The auditor had copied the index, and the server had then moved the chunks out of a thin pack and
+deleted it. Looking again after any miss would have hidden a copy that really comes late. So the auditor looks again only for a chunk that the
+*first* index had, in a pack that has since gone, and counts how often. The 28 labs after that followed a chunk 4 times, and reported no such breach.
+
+| Changed test | Verdict |
+|---|---|
+| A root that is lost for good now keeps what it may have named | The rule was reversed on purpose. Stricter: newer garbage must still go, also after a restart. |
+| A store wiped while it runs: the verdict is waited for | As strict. Until then it must give none. |
+| Fifty expiries: a longer job, and a bound of 1.25 for 1.4 | Stricter. |
+| Random file programs: links in `$TMPDIR` stay within one rank's names | As strict. The old ones let two ranks race, which may end either way on any disk. |
+| Random file operations at three sites: replaced by random programs | As strict: fewer restarts for each seed, but four seeds, and nodes are killed. |
+| Reading ahead: a copy is now ordered | Weaker alone, since it no longer shows that the next node read anything. The tests of early launches do. |
+| Simulation: no garbage is looked for once a needed manifest has vanished; any quota excuses the loss of an older checkpoint | SIM |
 
 ## Changes to other fault tests
 
