@@ -135,9 +135,9 @@ on 13 machines with four power losses of all hosts. No job was lost and no compl
 | Finding | How | Outcome |
 |---|---|---|
 | A sweep that was sent twice made lasting chunks look recent, and the next sweep deleted data that a job needed. | Seed 770883 of the simulation, 1 in 6,000 | Fixed. It is a test. |
-| With `--checkpoint files`, a restart file that the program overwrites at every set came back with a `.before-restart-N` copy for each restart. Only two checkpoints of one incarnation counted as a sign that it was routine. | `random` and `disks`, in 5 of 40 labs | PATHS |
-| `checkpoint` answered as soon as the ranks had exited, while the output had yet to count. The next fetch had 27 of 81 steps. | `steered`, in 6 of 20 labs | JOBS1 |
-| `hold` answered before its cut counted, if the scheduler moved the job meanwhile. | `steered`, in 3 of 20 labs; one was traced | JOBS2 |
+| With `--checkpoint files`, a restart file that the program overwrites at every set came back with a `.before-restart-N` copy for each restart. Only two checkpoints of one incarnation counted as a sign that it was routine. | `random` and `disks`, in 5 of 40 labs | Fixed: two rewrites in one incarnation count too. One that no incarnation rewrites twice still leaves a copy. |
+| `checkpoint` answered as soon as the ranks had exited, while the output had yet to count. The next fetch had 27 of 81 steps. | `steered`, in 6 of 20 labs | Fixed |
+| `hold` answered before its cut counted, if the scheduler moved the job meanwhile. | `steered`, in 3 of 20 labs; one was traced | Fixed: it waits. The ranks may still be stopped before the count, and the manual now says so. |
 | The lab ignored a trace's quota. | Looking for the campaign's quota in the logs, and finding none | Fixed |
 | After silent damage, new checkpoints reuse the damaged chunks and count, though only one site has them whole. The scrub found the damage 2 to 4 minutes later, at a 4 s lease. | `steered` | Stays, as `docs/storage.md` says: a chunk that was hashed in the last 6 hours is trusted. It is the one known way in which something counts with a single sound copy. |
 
@@ -154,7 +154,7 @@ deleted it. Looking again after any miss would have hidden a copy that really co
 | Random file programs: links in `$TMPDIR` stay within one rank's names | As strict. The old ones let two ranks race, which may end either way on any disk. |
 | Random file operations at three sites: replaced by random programs | As strict: fewer restarts for each seed, but four seeds, and nodes are killed. |
 | Reading ahead: a copy is now ordered | Weaker alone, since it no longer shows that the next node read anything. The tests of early launches do. |
-| Simulation: no garbage is looked for once a needed manifest has vanished; any quota excuses the loss of an older checkpoint | SIM |
+| Simulation: no garbage is looked for once a needed manifest has vanished; any quota excuses the loss of an older checkpoint | Weaker than the manual. Both excuses were narrowed. |
 
 ## Changes to other fault tests
 

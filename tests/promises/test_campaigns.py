@@ -18,6 +18,12 @@ def test_random_faults_under_load_break_no_promise(tmp_path):
     assert counts["jobs completed"] > 5 and counts["processes restored"] and counts["checkpoint audited on disk"]
 
 
+def test_steered_jobs_keep_their_work_through_faults_under_a_quota(tmp_path):
+    record = campaign.steered_faults(tmp_path, seed=2, faults=5)
+    assert judge(record) == []
+    assert campaign.tally(record)["requests to checkpoint"] + campaign.tally(record)["requests to hold"]
+
+
 def test_every_member_outlives_a_small_storm(tmp_path):
     record = campaign.storm(
         tmp_path, seed=1, foreseen=False, pilots=8, first_limit_s=20.0, spread_s=6.0, checkpoint_every="5s"
