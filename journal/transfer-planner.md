@@ -63,6 +63,15 @@ The first model of leaking priorities was itself wrong. It held every copy to 90
   773 s of running if every successor starts just in time, against 760 needed, and only if members rotate through the sites in one exact
   order. With three moves the floor is 14.5 s, not 10.
 
+- Weighting periodic cuts twice as much by a member's lag: 37.7 and 38.4 h on `modest_io`, against 35.7 and 35.0. Members that are ahead
+  then go uncut until one loss makes them last. At 0.4 times: 35.5 and 35.4. Leaving for wall limits sooner or later changed nothing.
+
+## Open
+
+- `login_node` averages 72 h over five seeds, where the two that it was tuned on gave 65 to 69, and the prototype 67.
+- `short_pool` took 151 h before the planner (one seed) and takes 184 to 212 h now, at a lower goodput. The cause was not looked for.
+- In one real run with preemptions a member waited 42 s for slots. The run kept no history, and 25 simulated seeds show nothing like it.
+
 ## Spanning
 
 The old estimate took the rank with most exchanges, which is an idle output server, and did not see polling or one-sided waits. It was

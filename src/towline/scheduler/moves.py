@@ -51,7 +51,7 @@ def leave_silent_pilots(state: State) -> None:
         for gang, job in list(pilot.gangs.items()) if pilot.site.reachable else ():
             if gang is not job.gang:
                 state.drop_claim(job)
-            elif job.phase != "stopping":
+            elif job.phase != "stopping" and _has_room_without(job, gang, pilot):
                 unsaved_s = job.done_s(pilot.silent_since_s) - job.cuts.stored_s
                 if state.now_s < (until_s := pilot.silent_since_s + max(state.timing.lease_s, unsaved_s)):
                     state.next_silence_s = min(state.next_silence_s, until_s)
@@ -59,6 +59,13 @@ def leave_silent_pilots(state: State) -> None:
                 pilot.retiring = True
                 pilot.site.surprises.count()
                 state.stop(job, f"pilot {pilot.id} at {pilot.site.name} fell silent")
+
+
+def _has_room_without(job: Job, gang: Gang, pilot: Pilot) -> bool:
+    """Otherwise the job could only give up a pilot that may yet wake, and queue for its replacement."""
+    sites = [site for site in job.per_node if job.can_use(site)]
+    spare_slots = sum(site.slot_limit - site.running_slots + site.free_slots for site in sites) - pilot.free_slots
+    return spare_slots >= job.spec.cores_per_rank * sum(ranks for node, ranks in gang.parts if node.pilot is pilot)
 
 
 def is_stranded(state: State, job: Job) -> bool:
