@@ -82,7 +82,7 @@ Through a ring each byte is copied twice, and all cores together copy only 40 GB
 Lending made a gather of 160 KB blocks on one node take 1.7 to 2.5 times as long as stock: the root then does all the copying, through the
 kernel. So nothing is lent to a rank that many send to.
 
-A large alltoall between nodes is the worst case that remains, at about 1.5 times stock. I guessed that 69 MB in the kernel's buffers had
+A large alltoall between nodes took about 1.5 times as long as stock. I guessed that 69 MB in the kernel's buffers had
 left the cache, and sent it in rounds of 256 KB. That gave 1.45 times stock with BBR and 4.7 with Reno, against 1.48 and 1.58 without, so it
 was taken out.
 
@@ -124,6 +124,10 @@ the last reference; MPICH then probed for leftover messages, ran the task again 
 `MPI_Comm_free` now waits for the calls.
 
 ## Not done
+
+The sweep of all collectives has the same worst case in each run: the allreduce of 64 KB on one node, and the alltoall of 16 KB between
+nodes. Each is the first in the sweep to use its rings or pairs, after 20 ms of warm-up, and in a shorter list the first took 0.8 times
+stock. So they may be cold rather than slow. That was not checked.
 
 `MPI_Gatherv`, `MPI_Scatterv` and `MPI_Alltoallv` are not bundled by node. Only the two ends know a block's size, and programs commonly
 give a receiver more room than is sent, so they could not agree on which blocks are small. It would need plans that branch on what arrives.
