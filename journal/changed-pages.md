@@ -35,6 +35,8 @@ while the ranks polled. No library does the fingerprint or the codec near this s
   one definition, so any node can check any other's cut.
 - **Leftovers get chunks of their own.** Writing again what remains of a chunk under three quarters in use makes the second cut larger than
   the prototype's (0.37 against a steady 0.33 on our MITgcm case). After it, pages that never change lie apart from those that always do.
+- **A third kind of record** keeps a double's difference from the straight line through its last two neighbours. It took the ocean example from
+  0.73 to 0.68, MITgcm's gyre from 0.33 to 0.31, and Veros's channel from 0.58 to 0.56, in one run each at different model times.
 - **Small chunks are merged.** A program that touches a few new pages between cuts leaves a small, fully used chunk each time, which the rule
   above never collects.
 - **BLAKE3 runs once for each chunk,** not for each 256 KiB while it is in the second-level cache. That gave the prototype 0.07 core-s/GB, but it
@@ -70,3 +72,10 @@ and one with too many seams is packed again. That brought it back to 0.03 to 0.0
 and clusters mostly run 4.18 or 5.14. `smaps` also steps over it, and gives only a count for each mapping. So on those kernels the parked process
 splits the mapping into up to 1,024 with `MADV_DONTDUMP`, and only slices with a count are read. Pages that are scattered over all slices still
 cost the whole read there.
+
+## The pause
+
+Carrying and checking more state made the pause of small ranks about a fifth longer. Reading `smaps` for all ranks at once, skipping `pagemap` for
+mappings that are nearly full, and remembering parsed mappings left it about a tenth longer for 1 MB ranks, and within the noise for 256 MB, on a
+busy machine. We guessed that letting go of the interpreter's lock at each of a hundred small `/proc` calls was the cost, and made them through
+`ctypes.PyDLL`. It was no better in any of four pairs of runs. One describing thread instead of two gained nothing either.
