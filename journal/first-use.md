@@ -17,3 +17,15 @@ The lab part worked as written. Almost all that failed was on a path that starts
 | "Restart one daemon at a time" could not be done | The supervisor starts and stops a host's daemons together | Upgrade a host at a time. A job that spanned both clusters kept its epoch through that. |
 
 `tests/install/test_tutorial.py` now runs the tutorial's own blocks, with only the host names and `scp` replaced.
+
+## Where a short run's time went
+
+`run -n 4 hello` was one chain: the command's imports (0.4 s), the supervisor (0.13), the coordinator (0.35), two waits for a 0.2 s retry, the
+pilot's imports (0.42), the ranks (0.25), and Python freeing its objects in every process (0.4). On a busy machine, 2.34 s in all.
+
+Three changes, read off one trace before and one after, took it to 1.68 s. The pilot starts beside the daemons, and the agent finds it (0.43 s). Retries
+begin at 20 ms (0.1 s). Daemons and pilots end with `os._exit` once everything is closed (0.15 s). What is left is almost all imports. A process that
+stays behind and forks would remove those, but `run` promises to leave nothing.
+
+The first job after `down` took 26 s, because the agent remembered a pilot and waited for its silence to be explained. The local provider looks at the
+processes themselves, so a pilot that it does not find is now ended at once.
