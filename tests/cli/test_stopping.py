@@ -15,7 +15,7 @@ from tests.support.lab import wait_until
 from towline.host.home import Home
 from towline.host.supervisor import running_pid
 from towline.protocol.providers import PilotRequest
-from towline.site.memory import KnownPilot, Memory, save_memory
+from towline.site.saved_state import KnownPilot, Memory, save_memory
 
 FIVE_FILES = "for i in 1 2 3 4 5; do echo $i > out.$PMI_RANK.$i; done; echo started"
 

@@ -14,7 +14,7 @@ from tests.support.scene import ADMIN, Scene
 from towline.coordinator import leader
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.checkpoints import Checkpoints
-from towline.coordinator.state.custody import Custody
+from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.runs import Runs
 from towline.coordinator.state.submissions import Submissions
@@ -212,7 +212,7 @@ BROKEN_BUILDS = {
     "waits for no lease": (replaced(Agents, "fences", lambda self, site: {}), a_pilot_outlives_its_kill, "lease"),
     "believes the queue": (replaced(Runs, "pilot_ended", trust_the_queue), a_pilot_outlives_its_kill, "lease"),
     "counts one copy": (
-        after(Custody, "__init__", lambda self, _: setattr(self, "_needed", 1)),
+        after(Replication, "__init__", lambda self, _: setattr(self, "_needed", 1)),
         random_faults,
         "whole only at",
     ),
@@ -259,7 +259,12 @@ BROKEN_BUILDS = {
         "messages sent to it",
     ),
     "releases a node before all are frozen": (
-        edited(NodeCut, "freeze", "    if self._crew and await", "    self.thaw()\n    if self._crew and await"),
+        edited(
+            NodeCut,
+            "freeze",
+            "    if self._rank_processes and await",
+            "    self.thaw()\n    if self._rank_processes and await",
+        ),
         random_faults,
         "not consistent",
     ),
@@ -269,7 +274,7 @@ BROKEN_BUILDS = {
         "not consistent",
     ),
     "cuts a rank that has failed": (
-        edited(NodeCut, "freeze", "await self._crew.any_ended_badly()", "False"),
+        edited(NodeCut, "freeze", "await self._rank_processes.any_ended_badly()", "False"),
         a_rank_is_killed_as_a_cut_begins,
         "has failed",
     ),

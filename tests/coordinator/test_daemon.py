@@ -7,7 +7,7 @@ import signal
 
 import pytest
 
-from towline.coordinator.state.bulletin import WITHHELD
+from towline.coordinator.state.committed_statuses import WITHHELD
 from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Timing

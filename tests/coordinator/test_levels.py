@@ -12,9 +12,9 @@ from towline.sim.deterministic import nodes
 def test_a_job_keeps_the_level_of_its_first_launch(monkeypatch):
     levels, start = {}, member.Member.__init__
 
-    def note_level(self, station, launch, *rest):
+    def note_level(self, node_resources, launch, *rest):
         levels[launch.incarnation.job, launch.incarnation.epoch] = launch.level
-        start(self, station, launch, *rest)
+        start(self, node_resources, launch, *rest)
 
     monkeypatch.setattr(member.Member, "__init__", note_level)
     scene = Scene()

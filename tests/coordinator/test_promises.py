@@ -10,8 +10,8 @@ from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Timing
 from towline.sim.deterministic import parts, ranks
-from towline.sim.deterministic.crew import Crew
 from towline.sim.deterministic.disks import Disk
+from towline.sim.deterministic.rank_processes import RankProcesses
 from towline.sim.deterministic.world import TIMING
 from towline.site.leases import Leases
 from towline.store.api import StoreError
@@ -342,11 +342,11 @@ def test_a_restore_that_keeps_failing_on_healthy_pilots_fails_the_job(monkeypatc
     job = scene.submit()
     scene.until_checkpoints(job, 1)
 
-    async def fail_to_restore(crew, phase, saved):
-        crew._context.break_off("no room for its memory")
+    async def fail_to_restore(rank_processes, phase, saved):
+        rank_processes._context.break_off("no room for its memory")
         await asyncio.Event().wait()
 
-    monkeypatch.setattr(Crew, "load", fail_to_restore)
+    monkeypatch.setattr(RankProcesses, "load", fail_to_restore)
     scene.kill_pilots()
     scene.until(lambda: scene.record(job).outcome)
     status = scene.status(job)

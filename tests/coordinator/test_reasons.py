@@ -5,7 +5,7 @@ import pytest
 from tests.support.scene import Scene
 from towline.protocol import api
 from towline.sim.deterministic.world import TIMING
-from towline.site.memory import Memory
+from towline.site.saved_state import Memory
 
 
 def break_each_incarnation(scene, how):

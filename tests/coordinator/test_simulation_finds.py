@@ -13,7 +13,7 @@ from towline.protocol.orders import Broken
 from towline.sim.deterministic import parts
 from towline.sim.deterministic.replicas import ControlStore
 from towline.sim.deterministic.world import TIMING
-from towline.site.memory import Memory
+from towline.site.saved_state import Memory
 from towline.store.api import StoreError, digest_of
 from towline.store.server.blobs import DiskBlobs
 from towline.store.server.chunk_store import ChunkStore

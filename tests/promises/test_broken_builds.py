@@ -50,7 +50,7 @@ BROKEN = {
     ),
     "part of a gang starts": (
         *(2, "started in a gang of only", WIDE, leave_alone),
-        *("src/towline/pilot/crew.py", "await together(map(self._spawn, ranks))"),
+        *("src/towline/pilot/rank_processes.py", "await together(map(self._spawn, ranks))"),
         "await asyncio.sleep(3600 * self._context.node); await together(map(self._spawn, ranks))",
     ),
     "a receive takes the newest message that fits": (
@@ -61,7 +61,7 @@ BROKEN = {
     ),
     "one copy counts": (
         *(4, "is whole only at", NARROW, fill_all_storage_but_its_own),
-        *("src/towline/coordinator/state/custody.py", "len(copying.done) >= self._needed", "True"),
+        *("src/towline/coordinator/state/replication.py", "len(copying.done) >= self._needed", "True"),
     ),
     "an older checkpoint is restored": (
         *(4, "resumed from before", NARROW, kill_its_pilot),

@@ -11,7 +11,7 @@ from towline.protocol.pilot import NodeLease, NodeReports
 from towline.protocol.providers import Listed
 from towline.protocol.site import SiteOrders
 from towline.site import events as ev
-from towline.site.memory import Memory
+from towline.site.saved_state import Memory
 
 A, B = ("p", 0), ("p", 1)
 

@@ -6,7 +6,7 @@ from towline.protocol.pilot import RELEASED, Release, Warned
 from towline.protocol.providers import Listed
 from towline.protocol.site import ReleasePilot, RequestPilot
 from towline.site import events as ev
-from towline.site.memory import Memory
+from towline.site.saved_state import Memory
 
 
 def request(id="p", nodes=1, wall_s=None):

@@ -10,7 +10,7 @@ from towline.protocol.pilot import Join, NodeOrders, RenewNodeLease
 from towline.protocol.providers import Listed
 from towline.protocol.site import NodeInfo, RequestPilot, SiteLease, SiteOrders
 from towline.site import events as ev
-from towline.site.memory import Memory
+from towline.site.saved_state import Memory
 from towline.site.state import AgentState
 
 TIMING = Timing(lease_s=20, patience_s=90)

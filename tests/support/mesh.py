@@ -160,18 +160,18 @@ class Mesh:
             self.fabrics.append(Fabric(context))
             self.crews.append(Processes(context, {"job": work}))
             await self.fabrics[-1].start(self.saved and self.saved[0])
-        for node, fabric, crew in zip(nodes, self.fabrics, self.crews, strict=True):
+        for node, fabric, rank_processes in zip(nodes, self.fabrics, self.crews, strict=True):
             with contextlib.ExitStack() as stack:
                 stdio = {rank: self._stdio(stack, rank) for rank in node.ranks}
                 if self.saved:
-                    await crew.load(self.saved[1], stdio)
+                    await rank_processes.load(self.saved[1], stdio)
                 for rank in node.ranks if not self.saved else ():
-                    setups = [crew.rank_setup(rank), fabric.rank_setup(rank)]
+                    setups = [rank_processes.rank_setup(rank), fabric.rank_setup(rank)]
                     env = build_environment(self.spec, work, None, setups, os.environ)
                     argv = program_of(self.spec, rank).argv
-                    await crew.spawn(rank, Path(shutil.which(argv[0])), argv, env, work, stdio[rank])
-        for crew in self.crews if self.saved else ():
-            crew.release()
+                    await rank_processes.spawn(rank, Path(shutil.which(argv[0])), argv, env, work, stdio[rank])
+        for rank_processes in self.crews if self.saved else ():
+            rank_processes.release()
 
     def _stdio(self, stack, rank):
         fds = [os.open(os.devnull, os.O_RDONLY)]
@@ -246,7 +246,9 @@ class Mesh:
         frozen = []
         try:
             try:
-                for outcome in await asyncio.gather(*(crew.park() for crew in self.crews), return_exceptions=True):
+                for outcome in await asyncio.gather(
+                    *(rank_processes.park() for rank_processes in self.crews), return_exceptions=True
+                ):
                     if outcome:
                         raise outcome
                 await asyncio.gather(*(fabric.settle() for fabric in self.fabrics))
@@ -254,12 +256,12 @@ class Mesh:
                     return None
                 for fabric in self.fabrics:
                     frozen.append(await fabric.freeze())
-                for crew in self.crews:
-                    frozen.append(await crew.freeze(stay_parked=False))
+                for rank_processes in self.crews:
+                    frozen.append(await rank_processes.freeze(stay_parked=False))
             finally:
-                for fabric, crew in zip(self.fabrics, self.crews, strict=True):
+                for fabric, rank_processes in zip(self.fabrics, self.crews, strict=True):
                     fabric.thaw()
-                    crew.release()
+                    rank_processes.release()
             digests = [await each.store(self.store) for each in frozen]
             return digests[: len(self.fabrics)], digests[len(self.fabrics) :]
         finally:

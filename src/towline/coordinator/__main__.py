@@ -10,8 +10,8 @@ from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.replica import Replica
 from towline.host.daemon import run_daemon
 from towline.host.home import Home
-from towline.net.herald import keep_telling
 from towline.net.network import Network
+from towline.net.revocation_push import keep_telling
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
 

@@ -11,7 +11,7 @@ from towline.coordinator.control.api import Deposed, Term
 from towline.coordinator.gathering import Gathering
 from towline.coordinator.metrics import COMMIT_SECONDS, EVENTS
 from towline.coordinator.state import instructions as do
-from towline.coordinator.state.bulletin import FIRST_SILENCE_S, READ_LEASE_S
+from towline.coordinator.state.committed_statuses import FIRST_SILENCE_S, READ_LEASE_S
 from towline.coordinator.state.core import Coordinator
 from towline.coordinator.stores import StoreErrands
 from towline.host.clock import now_s
@@ -125,7 +125,7 @@ class Leader:
         return False
 
     async def confirmed(self) -> None:
-        """Returns once what was just read from the bulletin is known to be the newest."""
+        """Returns once what was just read from the committed statuses is known to be the newest."""
         if not self._silent_until_s <= now_s() < self._confirmed_s + READ_LEASE_S:
             await self.committed()
 
@@ -208,7 +208,7 @@ class Leader:
             if batch.promised > self._promised or batch.must_replicate:
                 self._has_promised.set()
             self._revision, self._promised = batch.revision, batch.promised
-            self._state.bulletin.publish(batch)
+            self._state.committed_statuses.publish(batch)
             _resolve(barrier)
             self._wake_watchers(batch.statuses)
             await asyncio.sleep(0)  # so that a Welcome leaves before the orders that follow from its hello

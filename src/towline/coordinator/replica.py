@@ -10,7 +10,7 @@ from towline.coordinator.control.api import ControlStore, Deposed
 from towline.coordinator.leader import Leader, not_leader
 from towline.coordinator.metrics import REQUEST_SECONDS, exposition
 from towline.coordinator.state.core import Coordinator
-from towline.coordinator.state.desk import Deferred
+from towline.coordinator.state.user_requests import Deferred
 from towline.host.clock import now_s
 from towline.net.channel import Channel
 from towline.net.leader import NOT_LEADER
@@ -184,25 +184,25 @@ async def _ask(leader: Leader, who: Identity, request: api.Request) -> Any:
 
 def _tells_of_a_promise(leader: Leader, who: Identity, request: api.Request, answer: Any) -> bool:
     """Of one that is not replicated yet."""
-    bulletin = leader.read(lambda state: state.bulletin)
+    committed_statuses = leader.read(lambda state: state.committed_statuses)
     match request:
         case api.Submit() | api.Rerun():
             names = answer
         case api.Cancel() | api.Steer() | api.SetPriority():
             names = [job.id for job in answer]
         case api.Remove():
-            return bulletin.withholds_any
+            return committed_statuses.withholds_any
         case api.GetStory() | api.Explain():
-            names = bulletin.find(who, [request.id])
+            names = committed_statuses.find(who, [request.id])
         case _:
             names = []
-    return any(map(bulletin.withholds, names))
+    return any(map(committed_statuses.withholds, names))
 
 
 async def _await_change(leader: Leader, who: Identity, request: api.AwaitChange) -> Any:
     until_s = now_s() + min(MAX_WAIT_S, request.wait_s)
     while now_s() < until_s:
-        names = leader.read(lambda state: state.bulletin.to_watch(who, request))
+        names = leader.read(lambda state: state.committed_statuses.to_watch(who, request))
         if names is None:
             break
         await leader.changed(names, until_s - now_s())

@@ -7,7 +7,7 @@ from pathlib import Path
 from towline.host.disk import replace_file
 from towline.host.home import Home
 from towline.host.services import Service, services
-from towline.net import credentials, herald
+from towline.net import credentials, revocation_push
 from towline.net.credentials import daemon_identities, issue, issue_all
 from towline.net.network import Network
 from towline.net.revocation import list_file
@@ -56,9 +56,9 @@ async def revoke(home: Home, holders: Sequence[Identity]) -> dict[Service, str]:
     admins = [each for each in home.people() if each.role == "admin"]
     if admins:  # this home's list may be from a backup
         coordinators = [each for each in daemons if each.kind == "coordinator"]
-        await herald.tell(Network(home, admins[0]), coordinators, _TELL_LIMIT_S)
+        await revocation_push.tell(Network(home, admins[0]), coordinators, _TELL_LIMIT_S)
     credentials.revoke(home, [home.credential(each) for each in holders])
     admin = min(admins, key=lambda each: each in holders, default=Identity("admin", getpass.getuser()))
     issue_all(home, admin.name)
     others = [each for each in daemons if each.identity not in holders]
-    return await herald.tell(Network(home, admin), others, _TELL_LIMIT_S)
+    return await revocation_push.tell(Network(home, admin), others, _TELL_LIMIT_S)

@@ -8,8 +8,8 @@ from towline.host.services import services
 from towline.net import sockets
 from towline.protocol.base import Refusal
 from towline.protocol.providers import LocalConfig
-from towline.site.memory import load_memory
 from towline.site.providers import open_provider
+from towline.site.saved_state import load_memory
 
 
 def settle_pilots(home: Home) -> dict[str, list[str]]:

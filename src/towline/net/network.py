@@ -14,7 +14,7 @@ from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from towline.host.home import Home
-from towline.net import handshake, sockets, vigil
+from towline.net import handshake, sockets, watchdog
 from towline.net.handshake import Callee, Credential, Request
 from towline.net.hops import Hops
 from towline.net.link import Link
@@ -71,7 +71,7 @@ class Network:
 
     async def call_gateway(self, address: str) -> Callee:
         """The connection ends within two seconds if that host vanishes."""
-        vigil.watch(address, sock := await sockets.connect(address, self.home.path, bursts=True))
+        watchdog.watch(address, sock := await sockets.connect(address, self.home.path, bursts=True))
         return await handshake.call(sock, self.credential)
 
     async def open(self, address: str, request: Request) -> Link:
@@ -85,7 +85,7 @@ class Network:
             async with asyncio.timeout(DIAL_LIMIT_S):
                 caller = await handshake.answer(sock, self.credential)
                 if caller.request.kind == "introduce" and caller.peer.role == "gateway":
-                    vigil.watch(caller.peer, sock)
+                    watchdog.watch(caller.peer, sock)
                     await caller.welcome()
                     caller = await handshake.answer(sock, self.credential)
                 if caller.request.kind != "talk":

@@ -22,10 +22,10 @@ from towline.net.interfaces import fastest_address
 from towline.net.network import Network
 from towline.net.sockets import UNIX, join_address
 from towline.pilot.directories import MEMORY_PATH, HeldDirectory
-from towline.pilot.head_start import HeadStart
+from towline.pilot.node_resources import NodeResources
+from towline.pilot.peer_connections import PeerConnections
+from towline.pilot.prefetch import RestorePrefetch
 from towline.pilot.proxy import Proxy
-from towline.pilot.station import Station
-from towline.pilot.switchboard import Switchboard
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.deployment import SiteConfig
 from towline.protocol.identity import Identity
@@ -80,17 +80,17 @@ async def serve(args: argparse.Namespace) -> None:
         stack.push_async_callback(store.close)
         slots = args.slots or site.slots_per_node
         memory_bytes = _memory_bytes(site)
-        head_start = HeadStart(store, memory_bytes)
-        stack.push_async_callback(head_start.close)
-        station = Station(
-            home, slots, held[0].path, held[1].path, Switchboard(network, head_start.serve), store, head_start
+        prefetch = RestorePrefetch(store, memory_bytes)
+        stack.push_async_callback(prefetch.close)
+        node_resources = NodeResources(
+            home, slots, held[0].path, held[1].path, PeerConnections(network, prefetch.serve), store, prefetch
         )
-        station.cache_dir.mkdir()
-        proxy = Proxy(network, station, args.pilot, args.node, _process_started_s())
+        node_resources.cache_dir.mkdir()
+        proxy = Proxy(network, node_resources, args.pilot, args.node, _process_started_s())
         loop = asyncio.get_running_loop()
         _warn_on_signals(site, proxy)
         loop.add_signal_handler(signal.SIGINT, proxy.end, "it was interrupted")
-        address = _listen_address(site, args.listen, station.memory_dir)
+        address = _listen_address(site, args.listen, node_resources.memory_dir)
         listener = stack.enter_context(await network.listen(address, proxy.answer))
         for directory in held:
             loop.run_in_executor(None, directory.sweep)

@@ -13,7 +13,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from towline.host.tasks import Tasks
-from towline.pilot.station import Station
+from towline.pilot.node_resources import NodeResources
 from towline.pilot.tenant import Tenant, slots_taken
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.orders import Broken, EarlyLaunch, Launch, Report
@@ -39,9 +39,11 @@ class _Early:
 
 
 class EarlyTenants:
-    def __init__(self, station: Station, free_slots: Callable[[], int], report: Callable[[Report], None]) -> None:
+    def __init__(
+        self, node_resources: NodeResources, free_slots: Callable[[], int], report: Callable[[Report], None]
+    ) -> None:
         """`free_slots` counts those that no launched incarnation has."""
-        self._station, self._free_slots, self._report = station, free_slots, report
+        self._node_resources, self._free_slots, self._report = node_resources, free_slots, report
         self._early: dict[JobId, _Early] = {}
         self._ended: dict[str, bool] = {}  # by name, oldest first: whether it had been built
         self._tasks = Tasks(lambda error: log.error("an early launch could not be given up", exc_info=error))
@@ -56,7 +58,7 @@ class EarlyTenants:
             return self._give_up(job) if early and early.order.launch.early == name else self._note_end(name, False)
         if early and early.order.launch.early != name:
             self._give_up(job)
-        kept_s = KEPT_FOR_LEASES * self._station.home.deployment.timing.lease_s
+        kept_s = KEPT_FOR_LEASES * self._node_resources.home.deployment.timing.lease_s
         expiry = asyncio.get_running_loop().call_later(kept_s, self._give_up, job)
         if early := self._early.get(job):
             early.expiry.cancel()
@@ -73,7 +75,7 @@ class EarlyTenants:
             launch = early.order.launch
             if early.tenant is None and slots_taken(launch, early.node) <= self._spare_slots():
                 try:
-                    early.tenant = Tenant(self._station, launch, early.node, self._reporter(early))
+                    early.tenant = Tenant(self._node_resources, launch, early.node, self._reporter(early))
                 except (OSError, Refusal) as error:
                     log.warning("job %s could not be prepared: %s", job, error)
                     self._give_up(job)

@@ -20,16 +20,16 @@ from towline.pilot.arrivals import Arrivals
 from towline.pilot.bundles import unpack_bundle
 from towline.pilot.changes import Changes
 from towline.pilot.cores import CoreClaim
-from towline.pilot.crew import CannotStart, Crew
 from towline.pilot.directories import remove_tree
 from towline.pilot.fabric import Fabric
 from towline.pilot.files import Workspace
-from towline.pilot.head_start import PrimedReader
 from towline.pilot.node_cut import IMAGES, NodeCut, NodeCuts
+from towline.pilot.node_resources import NodeResources
 from towline.pilot.output import Output
 from towline.pilot.page import NodePage
 from towline.pilot.parts import CannotCut, NodeContext, Part
-from towline.pilot.station import Station
+from towline.pilot.prefetch import PrimedReader
+from towline.pilot.rank_processes import CannotStart, RankProcesses
 from towline.pilot.verdict import Ending, Loss, judge
 from towline.protocol import gang
 from towline.protocol.base import Refusal
@@ -46,8 +46,10 @@ MARKER_GAP_S = 2.0  # each capture stops all ranks for a few round trips
 
 
 class Member:
-    def __init__(self, station: Station, launch: Launch, node: int, report: Callable[[Report], None]) -> None:
-        self._station, self._launch, self._spec, self._report = station, launch, launch.spec, report
+    def __init__(
+        self, node_resources: NodeResources, launch: Launch, node: int, report: Callable[[Report], None]
+    ) -> None:
+        self._node_resources, self._launch, self._spec, self._report = node_resources, launch, launch.spec, report
         self.facts = {"job": launch.incarnation.job, "epoch": launch.incarnation.epoch}
         self._killing, self._cleanup = contextlib.AsyncExitStack(), contextlib.AsyncExitStack()
         self._tasks = Tasks(self.crash)
@@ -61,17 +63,17 @@ class Member:
         self._begun: dict[Phase, asyncio.Task[None]] = {}
         self._watchers = Tasks(self.crash)
         self._lead_channel: Channel | None = None
-        self._claim = CoreClaim(len(launch.nodes[node].ranks) * self._spec.cores_per_rank, station.slots)
+        self._claim = CoreClaim(len(launch.nodes[node].ranks) * self._spec.cores_per_rank, node_resources.slots)
         self._cleanup.callback(self.release_cores)
-        run_dir = self._make_directory(station.memory_dir)
-        line = station.switchboard.open(launch, node)
-        self._cuts = NodeCuts(launch.incarnation, station.store, self._open_cut, line.dial_heir)
-        self._arrivals = Arrivals(station.store)
+        run_dir = self._make_directory(node_resources.memory_dir)
+        line = node_resources.peer_connections.open(launch, node)
+        self._cuts = NodeCuts(launch.incarnation, node_resources.store, self._open_cut, line.dial_heir)
+        self._arrivals = Arrivals(node_resources.store)
         self._killing.callback(self._arrivals.stop_waiting)
         # A restore from the site's own storage yields to copies, which keep the scarcer links busy.
         is_at_hand = launch.resume and launch.nodes[node].endpoint.site in launch.resume.sites
         sites = [*(launch.resume.sites if launch.resume else ()), *launch.input_sites]
-        self._source = station.store.reader(sites, Urgency.MOVE if is_at_hand else Urgency.RESTART)
+        self._source = node_resources.store.reader(sites, Urgency.MOVE if is_at_hand else Urgency.RESTART)
         self._reader = PrimedReader(self._source, self._arrivals)
         self._cleanup.callback(self._reader.chunks.clear)
         self._knows_its_start = False
@@ -79,10 +81,10 @@ class Member:
         self.context = NodeContext(
             launch=launch,
             node=node,
-            home=station.home,
+            home=node_resources.home,
             run_dir=run_dir,
-            data_dir=self._make_directory(station.disk_dir),
-            cache_dir=station.cache_dir,
+            data_dir=self._make_directory(node_resources.disk_dir),
+            cache_dir=node_resources.cache_dir,
             cores=self._claim.cores,
             page=NodePage(run_dir, launch.level),
             peers=line,
@@ -108,7 +110,7 @@ class Member:
         self._launch.resume = launch.resume
         if not self._knows_its_start:
             self._knows_its_start = True
-            self._reader.chunks.update(self._station.head_start.hand_over(launch.incarnation.job))
+            self._reader.chunks.update(self._node_resources.prefetch.hand_over(launch.incarnation.job))
             self._changes.announce()
 
     def release_cores(self) -> None:
@@ -128,7 +130,7 @@ class Member:
 
     def _break_here(self, reason: str) -> None:
         """For what went wrong on this node. On a healthy pilot it may well recur, so it is tried only a few times."""
-        self.break_off(reason, "restore" if self._station.killed_at_s is None else "pilot")
+        self.break_off(reason, "restore" if self._node_resources.killed_at_s is None else "pilot")
 
     def crash(self, error: BaseException) -> None:
         if isinstance(error, CannotStart):
@@ -171,19 +173,19 @@ class Member:
                 return await self._outcome(self._begun[phase])
             case gang.Measure():
                 traffic = msgspec.structs.asdict(self.fabric.profile())
-                return msgspec.convert(traffic | {"resident_bytes": self._crew.resident_bytes()}, gang.Usage)
+                return msgspec.convert(traffic | {"resident_bytes": self._rank_processes.resident_bytes()}, gang.Usage)
             case gang.Search(text=text):
                 return await self._output.contains(text)
             case gang.SignalRanks(index=index, number=number):
                 if index == self.signals:
                     self.signals += 1
                     if number != NO_SIGNAL:
-                        self._crew.signal_ranks(number)
+                        self._rank_processes.signal_ranks(number)
             case gang.CatchUp(allocate_s=allocate_s, copy_to=copy_to):
                 if copy_to:
-                    self._cuts.expect(self._crew.resident_bytes(), copy_to, is_move=not allocate_s)
+                    self._cuts.expect(self._rank_processes.resident_bytes(), copy_to, is_move=not allocate_s)
                 if allocate_s:
-                    await self._crew.processes.prepare_buffers(allocate_s)
+                    await self._rank_processes.processes.prepare_buffers(allocate_s)
                 return await self.files.flush()
             case Follow():
                 return await self._output.follow(request)
@@ -210,12 +212,12 @@ class Member:
         self._cleanup.push_async_callback(self.fabric.close)
         if launch.early:
             self.fabric.open()
-        snapshot, _ = await together([self._start_parts(), self._open_crew()])
-        ranks = [rank for phase in ("before", "ranks", "after") for rank in self._crew.ranks_of(phase)]
+        snapshot, _ = await together([self._start_parts(), self._open_rank_processes()])
+        ranks = [rank for phase in ("before", "ranks", "after") for rank in self._rank_processes.ranks_of(phase)]
         await self._output.start(ranks, snapshot.output if snapshot else [])
         if snapshot and IMAGES in snapshot.parts:
             with self.files.all_readable():
-                await self._crew.load(self._phase, snapshot.parts[IMAGES])
+                await self._rank_processes.load(self._phase, snapshot.parts[IMAGES])
             self._restored, self.signals = True, snapshot.signals
         self._reader.chunks.clear()
         self._steps.note("processes")
@@ -223,10 +225,10 @@ class Member:
         self._steps.note("lease")
         log.info("ready", extra=self.facts | {"steps_s": self._steps.ends_s})
 
-    async def _open_crew(self) -> None:
+    async def _open_rank_processes(self) -> None:
         bundle = await self._unpack_bundle()
-        self._crew = Crew(self.context, self.files, self.fabric, self._output, self._claim, bundle)
-        self._killing.push_async_callback(self._crew.close)
+        self._rank_processes = RankProcesses(self.context, self.files, self.fabric, self._output, self._claim, bundle)
+        self._killing.push_async_callback(self._rank_processes.close)
         self._steps.note("software")
 
     async def _start_parts(self) -> Snapshot | None:
@@ -253,12 +255,12 @@ class Member:
     async def _begin(self, phase: Phase) -> None:
         await self._changes.until(lambda: self.context.page.leased)
         if self._restored and phase == self._phase:
-            self._crew.release()
+            self._rank_processes.release()
         else:
             self._phase = phase
             if phase == "ranks" and self._spec.restart_marker:
                 self._watchers.start(self._watch_marker())
-            await self._crew.spawn(phase)
+            await self._rank_processes.spawn(phase)
         self._watchers.start(self._watch_phase(phase))
         if phase == "ranks":
             self._watchers.start(self._watch_abort())
@@ -266,26 +268,26 @@ class Member:
 
     async def _watch_phase(self, phase: Phase) -> None:
         async def succeeds(rank: int) -> bool:
-            if not (ending := await self._crew.ending(rank)).clean:
+            if not (ending := await self._rank_processes.ending(rank)).clean:
                 await self._judge(ending)
             return ending.clean
 
-        if all(await together(map(succeeds, self._crew.ranks_of(phase)))):
+        if all(await together(map(succeeds, self._rank_processes.ranks_of(phase)))):
             await self.files.flush()
             if not self._broken:
                 self._update(finished=phase)
 
     async def _watch_memory(self) -> None:
-        self._fail(await self._crew.outgrown_memory())
+        self._fail(await self._rank_processes.outgrown_memory())
 
     async def _watch_abort(self) -> None:
         await asyncio.shield(self.fabric.aborted)
-        await self._judge(self._crew.abort())
+        await self._judge(self._rank_processes.abort())
 
     async def _judge(self, ending: Ending) -> None:
-        oom_killed = self._crew.oom_killed()
+        oom_killed = self._rank_processes.oom_killed()
         await asyncio.sleep(ending.grace_s)
-        warned, stderr = self._station.killed_at_s is not None, self._output.stderr_tail(ending.rank)
+        warned, stderr = self._node_resources.killed_at_s is not None, self._output.stderr_tail(ending.rank)
         verdict = judge(ending, warned=warned, oom_killed=oom_killed, stderr=stderr)
         if not isinstance(verdict, Loss):
             self._fail(verdict)
@@ -300,7 +302,7 @@ class Member:
             if self._phase == "ranks" and not self._cuts.busy and now_s() - heeded_s >= MARKER_GAP_S:
                 heeded_s = now_s()
                 with contextlib.suppress(CannotCut):
-                    await self._crew.park()
+                    await self._rank_processes.park()
                 self._update(marked=True)
                 await self._changes.until(lambda: not self._state.marked)
             else:
@@ -309,7 +311,7 @@ class Member:
     def _pass_marker_over(self) -> None:
         """The attempt that the marker called for may have failed before it reached this node."""
         self.files.pass_over()
-        self._crew.release()
+        self._rank_processes.release()
         self._update(marked=False)
 
     async def _open_cut(self, park: gang.Park) -> NodeCut:
@@ -317,7 +319,7 @@ class Member:
             await self._end_processes()
             self.files.prepare_output()
         if park.whole:
-            for keeper in (self.files, self._crew.processes, self._output):
+            for keeper in (self.files, self._rank_processes.processes, self._output):
                 keeper.forget_stored()
         imaged = self._spec.checkpoint == "process" and not park.final
         parts: dict[str, Part] = {FILES: self.files}
@@ -325,20 +327,22 @@ class Member:
             parts[FABRIC] = self.fabric
         at_marker = self._state.marked
         self._update(marked=False)
-        return NodeCut(parts, None if park.final else self._crew, self._output, imaged=imaged, at_marker=at_marker)
+        return NodeCut(
+            parts, None if park.final else self._rank_processes, self._output, imaged=imaged, at_marker=at_marker
+        )
 
     async def _end_processes(self) -> None:
         for begun in self._begun.values():
             await asyncio.wait([begun])
         await self._watchers.close()
-        await self._crew.come_to_rest()
-        await self._crew.close()
+        await self._rank_processes.come_to_rest()
+        await self._rank_processes.close()
 
     async def stop(self) -> None:
         """Returns once the processes are dead."""
         self._broken = True
         self.context.page.lease_until(0)
-        self._station.switchboard.close(self._launch)
+        self._node_resources.peer_connections.close(self._launch)
         if self._lead_channel:
             self._lead_channel.close()
         await self._tasks.close()

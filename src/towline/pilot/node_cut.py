@@ -8,10 +8,10 @@ from typing import Any
 
 from towline.host.tasks import cancel_all, together
 from towline.net.link import Link
-from towline.pilot.crew import Crew
-from towline.pilot.head_start import Announcer
 from towline.pilot.output import Output
 from towline.pilot.parts import CannotCut, Frozen, Part
+from towline.pilot.prefetch import Announcer
+from towline.pilot.rank_processes import RankProcesses
 from towline.protocol import gang
 from towline.protocol.base import Digest, Endpoint, Incarnation, Refusal
 from towline.protocol.store import Hold
@@ -60,19 +60,25 @@ class CountingWriter:
 
 
 class NodeCut:
-    """One attempt. `imaged`: the processes' memory is part of it. `crew` None: no process is left."""
+    """One attempt. `imaged`: the processes' memory is part of it. `rank_processes` None: no process is left."""
 
     def __init__(
-        self, parts: Mapping[str, Part], crew: Crew | None, output: Output, *, imaged: bool, at_marker: bool
+        self,
+        parts: Mapping[str, Part],
+        rank_processes: RankProcesses | None,
+        output: Output,
+        *,
+        imaged: bool,
+        at_marker: bool,
     ) -> None:
-        self._parts, self._crew, self._output, self._imaged = parts, crew, output, imaged
+        self._parts, self._rank_processes, self._output, self._imaged = parts, rank_processes, output, imaged
         self._at_marker = at_marker
         self._frozen: dict[str, Frozen] = {}
         self.parked = True
 
     async def park(self) -> gang.Standing:
-        if self._crew:
-            await self._crew.park()
+        if self._rank_processes:
+            await self._rank_processes.park()
         words = {name: part.standing() for name, part in self._parts.items()}
         return gang.Standing(parts=words, at_marker=self._at_marker)
 
@@ -82,10 +88,10 @@ class NodeCut:
     async def freeze(self, *, stay_parked: bool) -> None:
         for name, part in self._parts.items():
             self._frozen[name] = await part.freeze()
-        if self._crew and self._imaged:
-            self._frozen[IMAGES] = await self._crew.processes.freeze(stay_parked=stay_parked)
+        if self._rank_processes and self._imaged:
+            self._frozen[IMAGES] = await self._rank_processes.processes.freeze(stay_parked=stay_parked)
         self._frozen[_OUTPUT] = self._output.freeze()
-        if self._crew and await self._crew.any_ended_badly():
+        if self._rank_processes and await self._rank_processes.any_ended_badly():
             raise CannotCut("a rank has failed")
 
     def thaw(self) -> None:
@@ -93,8 +99,8 @@ class NodeCut:
             self.parked = False
             for part in self._parts.values():
                 part.thaw()
-            if self._crew:
-                self._crew.release()
+            if self._rank_processes:
+                self._rank_processes.release()
 
     async def store(self, site: str, writer: CountingWriter) -> gang.NodeStored:
         digests = await together(frozen.store(writer) for frozen in self._frozen.values())

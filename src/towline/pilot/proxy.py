@@ -12,7 +12,7 @@ from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.net.network import Network
 from towline.pilot.early_tenants import EarlyTenants, GivenUp
-from towline.pilot.station import Station
+from towline.pilot.node_resources import NodeResources
 from towline.pilot.tenant import Tenant
 from towline.pilot.uplink import Uplink
 from towline.protocol.base import Incarnation, PilotId, Refusal
@@ -30,12 +30,14 @@ _COLLECT_AFTER_S = 1.0
 
 
 class Proxy:
-    def __init__(self, network: Network, station: Station, pilot: PilotId, node: int, started_s: float) -> None:
-        self._station, self._pilot, self._node, self._started_s = station, pilot, node, started_s
+    def __init__(
+        self, network: Network, node_resources: NodeResources, pilot: PilotId, node: int, started_s: float
+    ) -> None:
+        self._node_resources, self._pilot, self._node, self._started_s = node_resources, pilot, node, started_s
         self._instance = secrets.token_hex(8)
         self._uplink = Uplink(network, self)
         self._tenants: dict[Incarnation, Tenant] = {}
-        self._early = EarlyTenants(station, self._free_slots, self._report)
+        self._early = EarlyTenants(node_resources, self._free_slots, self._report)
         self._reports: dict[Incarnation, dict[type, Report]] = {}
         self._stopped: dict[Incarnation, None] = {}  # oldest first
         self._tasks = Tasks(lambda error: log.error("a task failed", exc_info=error))
@@ -63,13 +65,13 @@ class Proxy:
             self._ended.set_result(reason)
 
     def warn(self, killed_in_s: float) -> None:
-        if self._station.killed_at_s is None or now_s() + killed_in_s < self._station.killed_at_s:
-            self._station.killed_at_s = now_s() + killed_in_s
+        if self._node_resources.killed_at_s is None or now_s() + killed_in_s < self._node_resources.killed_at_s:
+            self._node_resources.killed_at_s = now_s() + killed_in_s
             log.info("warned of a kill in %g s", killed_in_s)
             self._uplink.send(Warned(killed_in_s=killed_in_s))
 
     def join(self) -> Join:
-        killed_at_s = self._station.killed_at_s
+        killed_at_s = self._node_resources.killed_at_s
         return Join(
             pilot=self._pilot,
             node=self._node,
@@ -122,7 +124,7 @@ class Proxy:
             reason = f"the queue has started pilot {self._pilot} afresh"
             return self._report(Broken(incarnation=incarnation, reason=reason, cause="pilot"))
         try:
-            tenant = self._early.hand_over(launch, node) or Tenant(self._station, launch, node, self._report)
+            tenant = self._early.hand_over(launch, node) or Tenant(self._node_resources, launch, node, self._report)
         except GivenUp as error:
             return self._report(Broken(incarnation=incarnation, reason=str(error), cause="pilot"))
         except (OSError, ValueError, Refusal) as error:
@@ -139,7 +141,7 @@ class Proxy:
         return places.index(own) if own in places else None
 
     def _free_slots(self) -> int:
-        return self._station.slots - sum(tenant.slots for tenant in self._tenants.values())
+        return self._node_resources.slots - sum(tenant.slots for tenant in self._tenants.values())
 
     def _stop(self, incarnation: Incarnation) -> None:
         self._stopped[incarnation] = None
@@ -172,7 +174,7 @@ class Proxy:
     async def answer(self, link: Link) -> None:
         """Serves one caller at the proxy's port."""
         if link.peer.role == "proxy":
-            await self._station.switchboard.answer(link)
+            await self._node_resources.peer_connections.answer(link)
         elif link.peer.role == "agent":
             await lifeline.hold(link, self._instance)
         elif link.peer.is_person:

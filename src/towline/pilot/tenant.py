@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from towline.pilot.lead import Lead
 from towline.pilot.member import Member
-from towline.pilot.station import Station
+from towline.pilot.node_resources import NodeResources
 from towline.protocol.orders import Launch, Report
 
 
@@ -16,10 +16,12 @@ def slots_taken(launch: Launch, node: int) -> int:
 class Tenant:
     """It gets ready as far as it can until `resume_as`, and runs nothing until it has a lease."""
 
-    def __init__(self, station: Station, launch: Launch, node: int, report: Callable[[Report], None]) -> None:
+    def __init__(
+        self, node_resources: NodeResources, launch: Launch, node: int, report: Callable[[Report], None]
+    ) -> None:
         self.slots = slots_taken(launch, node)
-        self.member = Member(station, launch, node, report)
-        self.lead = None if node else Lead(self.member, station.store, report)
+        self.member = Member(node_resources, launch, node, report)
+        self.lead = None if node else Lead(self.member, node_resources.store, report)
         self.stopping: asyncio.Task[None] | None = None
 
     def launch(self, launch: Launch) -> None:

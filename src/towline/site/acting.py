@@ -19,9 +19,9 @@ from towline.protocol.pilot import Join, NodeLease, Redeploy
 from towline.protocol.providers import ProviderSettings
 from towline.protocol.site import RenewLease, SiteHello, SiteLease, SiteNews, SiteOrders, Welcome
 from towline.site import events as ev
-from towline.site.memory import Memory
 from towline.site.providers.base import Provider, QueueError, QueueRefusal
 from towline.site.providers.local import LocalProvider
+from towline.site.saved_state import Memory
 from towline.site.state import AgentState
 
 log = logging.getLogger(__name__)

@@ -21,8 +21,8 @@ from towline.protocol.identity import Identity
 from towline.protocol.pilot import Join
 from towline.protocol.site import AgentView, Watch
 from towline.site.acting import ActingAgent
-from towline.site.memory import Memory, decode_memory, encode_memory, load_memory, merge_memories, save_memory
 from towline.site.providers import open_provider
+from towline.site.saved_state import Memory, decode_memory, encode_memory, load_memory, merge_memories, save_memory
 
 log = logging.getLogger("towline.site.agent")
 

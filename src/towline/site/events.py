@@ -9,7 +9,7 @@ from towline.protocol.base import Endpoint, PilotId, Refusal
 from towline.protocol.pilot import Join, NodeLease, NodeOrders, NodeReports, Release, RenewNodeLease, Warned
 from towline.protocol.providers import Listed, PilotRequest
 from towline.protocol.site import SiteHello, SiteLease, SiteNews, SiteOrders
-from towline.site.memory import Memory
+from towline.site.saved_state import Memory
 
 NodeKey = tuple[PilotId, int]
 ProxyMessage = Join | RenewNodeLease | NodeReports | Warned

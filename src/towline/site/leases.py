@@ -19,7 +19,7 @@ from towline.protocol.orders import Accepted, Broken, Gone, Launch, LeadOrder, O
 from towline.protocol.pilot import NodeLease
 from towline.protocol.site import SiteLease
 from towline.site.events import NodeKey
-from towline.site.memory import MAX_JOBS_REMEMBERED
+from towline.site.saved_state import MAX_JOBS_REMEMBERED
 
 _CLOCK_MARGIN = 0.95  # two hosts' clocks may run at slightly different rates
 

@@ -5,7 +5,7 @@ from typing import Literal
 
 from towline.protocol.providers import Listed, PilotRequest
 from towline.protocol.site import NodeInfo, PilotEnd, PilotNews
-from towline.site.memory import KnownNode, KnownPilot
+from towline.site.saved_state import KnownNode, KnownPilot
 
 
 @dataclass

@@ -14,10 +14,10 @@ from towline.protocol.providers import PilotRequest
 from towline.protocol.site import PILOT_END_WORDS, ReleasePilot, RequestPilot, SiteHello, SiteNews, SiteOrders
 from towline.site import events as ev
 from towline.site.leases import Leases
-from towline.site.memory import Memory
 from towline.site.pilot import Pilot
 from towline.site.pilots import Pilots
 from towline.site.requests import Requests
+from towline.site.saved_state import Memory
 
 _BATCH_S = 0.005  # news goes out at once after a lull, and at most this often in a rush
 _MAX_RENEWAL_GAP_S = 1.0  # renewals are also how a dead leader is noticed

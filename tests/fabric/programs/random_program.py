@@ -395,10 +395,10 @@ def threads(rng, comm, tag):
     results, copies = {}, [comm.Dup() for _ in range(rng.randrange(1, 4))]
     for n, copy in enumerate(copies):
         copy.name = str(n)
-    crew = [threading.Thread(target=work, args=(random.Random(rng.random()), copy)) for copy in copies]
-    [each.start() for each in crew]
+    rank_processes = [threading.Thread(target=work, args=(random.Random(rng.random()), copy)) for copy in copies]
+    [each.start() for each in rank_processes]
     yield
-    [each.join() for each in crew], [copy.Free() for copy in copies]
+    [each.join() for each in rank_processes], [copy.Free() for copy in copies]
     return sorted(results.items())
 
 

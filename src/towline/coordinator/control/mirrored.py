@@ -13,8 +13,8 @@ with one site, all are.
   damaged disk no term begins until a mirror has intact records. Mirrors are written afresh every few hours, so that
   damage does not wait in one unseen.
 
-Commits that are not replicated can be lost with the disk. `state/bulletin.py` shows users nothing that must last
-until it is replicated, and `state/history.py` recovers from the loss of the rest.
+Commits that are not replicated can be lost with the disk. `state/committed_statuses.py` shows users nothing that
+must last until it is replicated, and `state/rollback.py` recovers from the loss of the rest.
 """
 
 import asyncio

@@ -14,8 +14,8 @@ from dataclasses import dataclass
 from math import inf
 
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.custody import Copying, Custody
 from towline.coordinator.state.records import Candidate, Checkpoint, Job, Run
+from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.runs import MAX_HISTORY, Runs
 from towline.coordinator.state.traffic import Traffic
 from towline.protocol.base import JobId
@@ -49,9 +49,9 @@ class _Request:
 
 
 class Checkpoints:
-    def __init__(self, context: Context, custody: Custody, runs: Runs, traffic: Traffic) -> None:
+    def __init__(self, context: Context, replication: Replication, runs: Runs, traffic: Traffic) -> None:
         self._context = context
-        self._custody = custody
+        self._replication = replication
         self._runs = runs
         self._traffic = traffic
         self._asked: dict[JobId, _Request] = {}
@@ -87,7 +87,7 @@ class Checkpoints:
             progress = self._progress_of(job, candidate)
             if candidate.cut == cut and not (progress.copying and progress.copying.durable):
                 if progress.copying:
-                    self._custody.end(progress.copying)
+                    self._replication.end(progress.copying)
                 candidate.copy_to, progress.copying = [], None
                 self._context.save(job)
 
@@ -102,7 +102,7 @@ class Checkpoints:
     def _aim(self, job: Job, candidate: Candidate, copy_to: list[str], urgency: Urgency) -> None:
         candidate.copy_to, candidate.urgency = copy_to, urgency
         if copying := self._progress_of(job, candidate).copying:
-            self._custody.redirect(copying, copy_to, urgency)
+            self._replication.redirect(copying, copy_to, urgency)
         self._context.save(job)
 
     def stored(self, job: Job, run: Run, report: CutStored) -> None:
@@ -189,7 +189,7 @@ class Checkpoints:
 
     def advance(self, job: Job) -> None:
         context = self._context
-        for checkpoint in [checkpoint for checkpoint in job.kept if self._custody.is_lost(checkpoint.root)]:
+        for checkpoint in [checkpoint for checkpoint in job.kept if self._replication.is_lost(checkpoint.root)]:
             job.kept.remove(checkpoint)
             context.narrate(job, "lost", f"every copy of checkpoint {checkpoint.number} has been destroyed")
         for candidate in list(job.candidates):
@@ -197,7 +197,7 @@ class Checkpoints:
             if not (progress.announced or job.holds_slots or progress.overdue) and candidate.urgency > Urgency.RESTART:
                 self._aim(job, candidate, candidate.copy_to or candidate.sources, Urgency.RESTART)  # a restart waits
             if progress.copying is None and candidate.copy_to:
-                progress.copying = self._custody.begin(
+                progress.copying = self._replication.begin(
                     candidate.root,
                     candidate.sources,
                     candidate.copy_to,
@@ -223,7 +223,7 @@ class Checkpoints:
                     progress.announced = False
                     context.tell(events.CutFailed(job=job.id, cut=candidate.cut))
                 context.narrate(job, "not counted", f"a cut cannot be made durable: {copying.trouble}")
-            if candidate.whole and candidate in job.candidates and self._custody.is_stranded(copying):
+            if candidate.whole and candidate in job.candidates and self._replication.is_stranded(copying):
                 self._give_up_on_later(job, candidate)
                 return
 
@@ -233,7 +233,11 @@ class Checkpoints:
         stuck_s = copying.stuck_for_s(now_s)
         if job.run and job.run.is_live:
             stuck_s = min(stuck_s, now_s - self._progress_of(job, candidate).asked_s)
-            if candidate.whole and copying.inexplicable_since_s is not None and not self._custody.is_stranded(copying):
+            if (
+                candidate.whole
+                and copying.inexplicable_since_s is not None
+                and not self._replication.is_stranded(copying)
+            ):
                 stuck_s /= 2  # an overdue copy is called off, and this one must first show whether it is stranded
         return stuck_s > self._context.timing.patience_s
 
@@ -258,7 +262,7 @@ class Checkpoints:
         assert run is not None
         number = job.checkpoints[-1].number + 1 if job.checkpoints else 1
         sites = sorted(copying.done)
-        self._custody.record(copying)
+        self._replication.record(copying)
         job.kept = [*job.kept, Checkpoint(number=number, root=candidate.root)][-KEPT_CHECKPOINTS:]
         status = CheckpointStatus(number=number, epoch=job.epoch, sites=sites)
         job.checkpoints = [*job.checkpoints[1 - MAX_HISTORY :], status]
@@ -302,7 +306,7 @@ class Checkpoints:
         """The scheduler needs no word on a cut that a newer one has `superseded`."""
         progress = self._progress.pop((job.id, candidate.cut), _Progress())
         if progress.copying:
-            self._custody.end(progress.copying)
+            self._replication.end(progress.copying)
         if not superseded and progress.announced:
             self._context.tell(events.CutFailed(job=job.id, cut=candidate.cut))
         job.candidates.remove(candidate)

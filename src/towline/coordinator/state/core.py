@@ -2,30 +2,31 @@
 
 The driver sets the time with `at`, passes on whatever has happened, and calls `seal` for the next Batch: after
 events, and at `wake_at_s`. What a method returns is a reply, which the driver holds back until the next batch is
-committed; only the bulletin may be read sooner. The driver gives each committed batch to `bulletin.publish`. If a
-commit fails, it throws this object away, and the next term builds one from the records.
+committed; only the committed statuses may be read sooner. The driver gives each committed batch to
+`committed_statuses.publish`. If a commit fails, it throws this object away, and the next term builds one from the
+records.
 """
 
 from collections.abc import Mapping
 
 from towline.coordinator.state.agents import Agents
-from towline.coordinator.state.bulletin import Bulletin
 from towline.coordinator.state.clock_steps import follow_step_back
+from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.dependencies import Gathered
-from towline.coordinator.state.desk import Desk
 from towline.coordinator.state.experience import Experience
-from towline.coordinator.state.history import History
 from towline.coordinator.state.instructions import AnswerSubmission, Batch, Log, Resign
 from towline.coordinator.state.ledger import Ledger
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.pilots import Pilots
+from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
+from towline.coordinator.state.rollback import RollbackRecovery
 from towline.coordinator.state.room import Room
+from towline.coordinator.state.store_maintenance import StoreMaintenance
 from towline.coordinator.state.submissions import Submissions
 from towline.coordinator.state.traffic import Traffic
-from towline.coordinator.state.upkeep import Upkeep
+from towline.coordinator.state.user_requests import UserRequests
 from towline.coordinator.state.views import Views
 from towline.protocol.api import AcceptLoss, Request
 from towline.protocol.base import JobId, Refusal
@@ -63,21 +64,28 @@ class Coordinator:
         self.context = context = Context(deployment, term, self.ledger, scheduler, now_s, unix_s)
         context.is_mirrored = mirrored
         self._experience = Experience(context)
-        self._history = History(context)
+        self._rollback = RollbackRecovery(context)
         self._agents = agents = Agents(context)
-        self._custody = custody = Custody(context)
+        self._replication = replication = Replication(context)
         self._traffic = Traffic(context)
-        self._retention = Retention(context, custody)
-        self._upkeep = Upkeep(context, custody)
-        self._lifecycle = Lifecycle(context, agents, custody, self._retention, self._upkeep, self._traffic)
-        self._room = Room(context, custody, self._lifecycle)
+        self._retention = Retention(context, replication)
+        self._maintenance = StoreMaintenance(context, replication)
+        self._lifecycle = Lifecycle(context, agents, replication, self._retention, self._maintenance, self._traffic)
+        self._room = Room(context, replication, self._lifecycle)
         self._pilots = Pilots(context, self._lifecycle.runs.pilot_ended, self._lifecycle.runs.missing_pilots)
-        self._submissions = Submissions(context, custody, self._retention)
-        self.views = Views(context, agents, custody, self._lifecycle, self._traffic)
+        self._submissions = Submissions(context, replication, self._retention)
+        self.views = Views(context, agents, replication, self._lifecycle, self._traffic)
         self._lifecycle.inherit()
-        self.bulletin = Bulletin(context, self.views)
-        self._desk = Desk(
-            context, agents, custody, self._retention, self._submissions, self._lifecycle, self.views, self.bulletin
+        self.committed_statuses = CommittedStatuses(context, self.views)
+        self._user_requests = UserRequests(
+            context,
+            agents,
+            replication,
+            self._retention,
+            self._submissions,
+            self._lifecycle,
+            self.views,
+            self.committed_statuses,
         )
         self._tick_s = min(MAX_TICK_S, deployment.timing.lease_s / 10)
         self._ticked_s = now_s - self._tick_s
@@ -92,17 +100,17 @@ class Coordinator:
 
     def ask(self, who: Identity, request: Request) -> object:
         if isinstance(request, AcceptLoss) and who.role == "admin":
-            self._history.accept_loss()
+            self._rollback.accept_loss()
             return None
-        self._history.require_current()
-        return self._desk.answer(who, request)
+        self._rollback.require_current()
+        return self._user_requests.answer(who, request)
 
     def hello(self, agent: Identity, hello: SiteHello) -> Welcome:
         site = agent.site
         if agent.role != "agent" or site not in self._agents.sites:
             raise Refusal(f"{agent} is not an agent of this deployment", "denied")
-        self._history.check_agent(site, hello)
-        self._history.require_current()
+        self._rollback.check_agent(site, hello)
+        self._rollback.require_current()
         self._agents.connected(site)
         self._pilots.greet(site, hello.pilots)
         self._lifecycle.runs.greet(site, hello.incarnations)
@@ -112,7 +120,7 @@ class Coordinator:
         return Welcome(term=self.context.term)
 
     def renew(self, agent: Identity) -> SiteLease:
-        self._history.require_current()
+        self._rollback.require_current()
         self._agents.grant(agent.site, agent.name)
         leased = self._lifecycle.runs.leased_at(agent.site)
         return SiteLease(
@@ -121,7 +129,7 @@ class Coordinator:
             incarnations=list(leased),
             nodes=list(leased.values()),
             revision=self.ledger.meta.revision,
-            unbroken_only=self._history.is_in_doubt,
+            unbroken_only=self._rollback.is_in_doubt,
             promise=self.context.replicated or 0,
         )
 
@@ -131,10 +139,10 @@ class Coordinator:
         if context.replicated_revision < context.awaited_revision:
             context.due.update(dict.fromkeys(self._lifecycle.blocked))
         context.replicated, context.replicated_revision = promised, revision
-        return self.bulletin.release(promised)
+        return self.committed_statuses.release(promised)
 
     def news(self, agent: Identity, news: SiteNews) -> None:
-        self._history.require_current()
+        self._rollback.require_current()
         self._agents.heard(agent.site)
         self._agents.set_problem(agent.site, news.problem)
         for pilot in news.pilots:
@@ -145,29 +153,29 @@ class Coordinator:
         self._agents.disconnected(site)
 
     def copied(self, ticket: int, error: StoreError | None) -> None:
-        self._history.check_store(error)
-        self._custody.copied(ticket, error)
+        self._rollback.check_store(error)
+        self._replication.copied(ticket, error)
 
     def gathered(self, job: JobId, ticket: int, result: Gathered) -> None:
         self._lifecycle.dependencies.gathered(job, ticket, result)
 
     def probed(self, site: str, result: Usage | StoreError) -> None:
-        self._history.check_store(result)
-        self._upkeep.probed(site, result)
+        self._rollback.check_store(result)
+        self._maintenance.probed(site, result)
         self._room.probed(site)
 
     def keep(self, site: str) -> Keep:
-        self._history.require_current()
+        self._rollback.require_current()
         return self._retention.keep(site)
 
     def collected(self, site: str, result: Collected | StoreError) -> None:
-        self._history.check_store(result)
-        self._upkeep.collected(site, result)
+        self._rollback.check_store(result)
+        self._maintenance.collected(site, result)
 
     @property
     def wake_at_s(self) -> float:
         context = self.context
-        if self._history.is_halted:
+        if self._rollback.is_halted:
             return context.now_s + MAX_TICK_S
         tick_at_s = context.now_s if self._unfinished else self._ticked_s + self._tick_s
         plan_at_s = context.now_s if context.scheduler_has_news else context.scheduler.wake_at_s
@@ -177,14 +185,14 @@ class Coordinator:
 
     def seal(self) -> Batch:
         batch = self._advance()
-        self.bulletin.draft(batch)
+        self.committed_statuses.draft(batch)
         return batch
 
     def _advance(self) -> Batch:
         context = self.context
-        if self._history.is_halted:
+        if self._rollback.is_halted:
             self._submissions.refuse_all(Refusal("the coordinator has halted", "not_leader"))
-            self._history.recover()
+            self._rollback.recover()
             batch = context.seal()
             batch.instructions = [each for each in batch.instructions if isinstance(each, Log | AnswerSubmission)]
             if self.ledger.meta.behind is None:
@@ -192,7 +200,7 @@ class Coordinator:
             return batch
         if context.now_s >= self._ticked_s + self._tick_s:
             self._tick()
-        self._upkeep.settle()
+        self._maintenance.settle()
         self._unfinished = self._submissions.settle()
         self._lifecycle.settle()
         wake_at_s = context.scheduler.wake_at_s
@@ -211,9 +219,9 @@ class Coordinator:
                 self._traffic.add_messages(active.sites, active.profile.cross_site_bytes_s * elapsed_s)
         self._agents.tick()
         self._pilots.tick()
-        self._custody.tick()
+        self._replication.tick()
         self._retention.tick()
-        self._upkeep.tick(self._lifecycle.runs)
+        self._maintenance.tick(self._lifecycle.runs)
         self._submissions.tick()
         self._lifecycle.tick()
         self._traffic.tick()

@@ -14,10 +14,10 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.custody import Copying, Custody
 from towline.coordinator.state.instructions import GatherInputs, Source
 from towline.coordinator.state.outcomes import Outcomes
 from towline.coordinator.state.records import Job
+from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.retention import Retention
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
@@ -48,8 +48,8 @@ def check_needs(context: Context, who: Identity, specs: list[JobSpec]) -> None:
 
 
 class Dependencies:
-    def __init__(self, context: Context, custody: Custody, retention: Retention, outcomes: Outcomes) -> None:
-        self._context, self._custody, self._retention, self._outcomes = context, custody, retention, outcomes
+    def __init__(self, context: Context, replication: Replication, retention: Retention, outcomes: Outcomes) -> None:
+        self._context, self._replication, self._retention, self._outcomes = context, replication, retention, outcomes
         self._waiting: dict[JobId, _Waiting] = {}
         self._needed_by: dict[JobId, dict[JobId, None]] = defaultdict(dict)
 
@@ -84,7 +84,7 @@ class Dependencies:
         waiting.ticket = None
         if isinstance(result, Stored):
             sites = list(dict.fromkeys([*result.sites, *self._sites_with_parts(name)]))
-            waiting.copying = self._custody.begin(result.root, sites, sites, lambda: context.touch(name))
+            waiting.copying = self._replication.begin(result.root, sites, sites, lambda: context.touch(name))
         elif isinstance(result, Refusal) or result.code == "invalid":
             waiting.failure = str(result)
         else:
@@ -124,36 +124,36 @@ class Dependencies:
         spec = ledger.specs[name]
         outputs = [ledger.jobs[giver].output for taken in spec.input_from for giver in taken.jobs]
         for root in filter(None, [*outputs, spec.inputs]):
-            for site in self._custody.holders(root):
+            for site in self._replication.holders(root):
                 held[site] += 1
-        return sorted(held, key=lambda site: (not self._custody.storage[site].reachable, -held[site]))
+        return sorted(held, key=lambda site: (not self._replication.storage[site].reachable, -held[site]))
 
     def _gather(self, job: Job, waiting: _Waiting) -> None:
-        context, custody, spec = self._context, self._custody, self._context.ledger.specs[job.id]
+        context, replication, spec = self._context, self._replication, self._context.ledger.specs[job.id]
         sources = []
         for taken in spec.input_from:
             for giver in taken.jobs:
-                if (output := context.ledger.jobs[giver].output) is None or custody.is_lost(output):
+                if (output := context.ledger.jobs[giver].output) is None or replication.is_lost(output):
                     return self._outcomes.end(job, "failed", f"every copy of the output of job {giver} is destroyed")
-                sources.append(Source(giver, custody.stored(output), taken.pattern, taken.directory))
-        sites = list(dict.fromkeys([*self._sites_with_parts(job.id), *custody.storage]))
-        sites.sort(key=lambda site: not custody.storage[site].reachable or custody.storage[site].usage.full)
+                sources.append(Source(giver, replication.stored(output), taken.pattern, taken.directory))
+        sites = list(dict.fromkeys([*self._sites_with_parts(job.id), *replication.storage]))
+        sites.sort(key=lambda site: not replication.storage[site].reachable or replication.storage[site].usage.full)
         self._retention.open_upload(_hold_of(job), _hold_of(job))
         waiting.ticket = context.new_ticket()
         if not waiting.retry_at_s:
             waiting.reason = f"its inputs are being gathered from {_jobs(spec.needs)}"
         context.instruct(
-            GatherInputs(waiting.ticket, job.id, _hold_of(job), custody.stored(spec.inputs), sources, sites)
+            GatherInputs(waiting.ticket, job.id, _hold_of(job), replication.stored(spec.inputs), sources, sites)
         )
 
     def _follow_copy(self, job: Job, waiting: _Waiting, copying: Copying) -> None:
         if copying.durable:
-            self._custody.record(copying)
+            self._replication.record(copying)
             self._release(job, copying.root)
         elif copying.lost or (
             copying.trouble and copying.stuck_for_s(self._context.now_s) > self._context.timing.patience_s
         ):
-            self._custody.end(copying)  # the only copy of the new tree may be the one that is out of reach
+            self._replication.end(copying)  # the only copy of the new tree may be the one that is out of reach
             waiting.copying = None
             self._try_again(waiting, copying.lost or copying.trouble or "")
         elif copying.trouble:
@@ -177,7 +177,7 @@ class Dependencies:
         if (waiting := self._waiting.pop(job.id, None)) is None:
             return
         if waiting.copying:
-            self._custody.end(waiting.copying)
+            self._replication.end(waiting.copying)
         for name in self._context.ledger.specs[job.id].needs:
             self._needed_by[name].pop(job.id, None)
             if not self._needed_by[name]:

@@ -1,16 +1,16 @@
 """The orders that follow from an incarnation's record. They are sent again until reports have changed it."""
 
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.early_launches import EarlyLaunches
 from towline.coordinator.state.launches import launch_of
 from towline.coordinator.state.records import Job, Run
+from towline.coordinator.state.replication import Replication
 from towline.protocol.orders import Halt, Launch, Signal, Stop, TakeCut, Unpark
 
 
 class Dispatch:
-    def __init__(self, context: Context, custody: Custody, early: EarlyLaunches) -> None:
-        self._context, self._custody, self._early = context, custody, early
+    def __init__(self, context: Context, replication: Replication, early: EarlyLaunches) -> None:
+        self._context, self._replication, self._early = context, replication, early
 
     def send(self, job: Job, run: Run) -> None:
         context = self._context
@@ -36,7 +36,7 @@ class Dispatch:
             context.order(lead_site, cut)
 
     def _launch(self, job: Job, run: Run) -> Launch:
-        launch = launch_of(self._context.ledger, self._custody, job, run.incarnation, run.nodes)
-        launch.resume, launch.early = self._custody.stored(run.resume) if run.resume else None, run.early
+        launch = launch_of(self._context.ledger, self._replication, job, run.incarnation, run.nodes)
+        launch.resume, launch.early = self._replication.stored(run.resume) if run.resume else None, run.early
         launch.repeats = sum(each.resumed_from == job.incarnations[-1].resumed_from for each in job.incarnations[:-1])
         return launch

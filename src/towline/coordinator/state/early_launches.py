@@ -10,9 +10,9 @@ from dataclasses import dataclass
 from math import inf
 
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.launches import assignments, launch_of, next_epoch
 from towline.coordinator.state.records import Job, Run
+from towline.coordinator.state.replication import Replication
 from towline.protocol.base import Digest, Endpoint, Incarnation, JobId
 from towline.protocol.jobs import Stored
 from towline.protocol.orders import Assignment, EarlyLaunch
@@ -29,8 +29,8 @@ class _Early:
 
 
 class EarlyLaunches:
-    def __init__(self, context: Context, custody: Custody) -> None:
-        self._context, self._custody = context, custody
+    def __init__(self, context: Context, replication: Replication) -> None:
+        self._context, self._replication = context, replication
         self._early: dict[JobId, _Early] = {}
 
     def __contains__(self, job: JobId) -> bool:
@@ -86,7 +86,7 @@ class EarlyLaunches:
         if not run or (run.is_live and not run.stay_parked) or (job.holds_slots and run.asked_cut > run.answered_cut):
             return None
         if not job.candidates:
-            return self._custody.stored(job.kept[-1].root) if job.kept else None
+            return self._replication.stored(job.kept[-1].root) if job.kept else None
         newest = job.candidates[-1]  # before its copy's turn, nothing may use the link for it
         return Stored(root=newest.root, sites=newest.sources) if newest.copy_to else None
 
@@ -95,7 +95,7 @@ class EarlyLaunches:
             self._send(job, early, None, called_off=True)
 
     def _send(self, job: Job, early: _Early, resume: Stored | None, *, called_off: bool = False) -> None:
-        launch = launch_of(self._context.ledger, self._custody, job, Incarnation(job.id, early.epoch), early.nodes)
+        launch = launch_of(self._context.ledger, self._replication, job, Incarnation(job.id, early.epoch), early.nodes)
         launch.resume, launch.early = resume, early.name
         order = EarlyLaunch(launch=launch, called_off=called_off)
         if job.candidates:

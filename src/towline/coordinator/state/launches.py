@@ -2,9 +2,9 @@
 
 from collections.abc import Sequence
 
-from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.ledger import Ledger
 from towline.coordinator.state.records import Job
+from towline.coordinator.state.replication import Replication
 from towline.protocol.base import Incarnation
 from towline.protocol.levels import LEVEL
 from towline.protocol.orders import Assignment, Launch
@@ -27,7 +27,9 @@ def assignments(ledger: Ledger, shares: Sequence[Share]) -> list[Assignment]:
     return nodes
 
 
-def launch_of(ledger: Ledger, custody: Custody, job: Job, incarnation: Incarnation, nodes: list[Assignment]) -> Launch:
+def launch_of(
+    ledger: Ledger, replication: Replication, job: Job, incarnation: Incarnation, nodes: list[Assignment]
+) -> Launch:
     """From the start. The caller adds the checkpoint."""
     spec = ledger.specs[job.id]
     return Launch(
@@ -35,7 +37,7 @@ def launch_of(ledger: Ledger, custody: Custody, job: Job, incarnation: Incarnati
         user=job.user,
         spec=spec,
         nodes=nodes,
-        input_sites=custody.stored(spec.inputs).sites,
+        input_sites=replication.stored(spec.inputs).sites,
         cpu_flags=job.cpu_flags,
         level=job.level,
         coordinator_level=LEVEL,

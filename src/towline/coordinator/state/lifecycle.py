@@ -4,18 +4,18 @@ from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.controls import Controls
-from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.dependencies import Dependencies
 from towline.coordinator.state.epochs import EpochBlocks
 from towline.coordinator.state.halts import Halts
 from towline.coordinator.state.outcomes import Outcomes
 from towline.coordinator.state.records import Job
+from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.runs import Runs
 from towline.coordinator.state.signals import Signals
+from towline.coordinator.state.store_maintenance import StoreMaintenance
 from towline.coordinator.state.throttles import Throttles
 from towline.coordinator.state.traffic import Traffic
-from towline.coordinator.state.upkeep import Upkeep
 from towline.protocol import orders
 from towline.protocol.base import Digest, JobId
 from towline.protocol.jobs import JobSpec
@@ -36,12 +36,12 @@ JobPlan = (
 )
 
 
-def introduce(context: Context, custody: Custody, job: Job, age_s: float = 0.0) -> None:
+def introduce(context: Context, replication: Replication, job: Job, age_s: float = 0.0) -> None:
     """Tells the scheduler of a job, with whatever it has done so far."""
     event = describe(job.id, job.user, context.ledger.specs[job.id])
     event.age_s, event.priority = age_s, event.priority if job.priority is None else job.priority
     event.cpu_flags, event.progress_s, event.state_bytes = job.cpu_flags, job.progress_s, job.state_bytes
-    event.checkpoint_sites = custody.holders(job.kept[-1].root) if job.kept else []
+    event.checkpoint_sites = replication.holders(job.kept[-1].root) if job.kept else []
     context.tell(event)
 
 
@@ -71,17 +71,23 @@ def _failures_in_a_row(job: Job) -> int:
 
 class Lifecycle:
     def __init__(
-        self, context: Context, agents: Agents, custody: Custody, retention: Retention, upkeep: Upkeep, traffic: Traffic
+        self,
+        context: Context,
+        agents: Agents,
+        replication: Replication,
+        retention: Retention,
+        maintenance: StoreMaintenance,
+        traffic: Traffic,
     ) -> None:
         self._context = context
-        self._custody = custody
-        self._upkeep = upkeep
+        self._replication = replication
+        self._maintenance = maintenance
         self._epochs = EpochBlocks(context)
         self._throttles = Throttles(context)
-        self.runs = Runs(context, agents, custody)
-        self.checkpoints = Checkpoints(context, custody, self.runs, traffic)
-        self.outcomes = Outcomes(context, custody, self.runs, self.checkpoints)
-        self.dependencies = Dependencies(context, custody, retention, self.outcomes)
+        self.runs = Runs(context, agents, replication)
+        self.checkpoints = Checkpoints(context, replication, self.runs, traffic)
+        self.outcomes = Outcomes(context, replication, self.runs, self.checkpoints)
+        self.dependencies = Dependencies(context, replication, retention, self.outcomes)
         self.halts = Halts(context, self.runs, self.checkpoints, self.outcomes)
         self.controls = Controls(context, self.runs, self.checkpoints, self.halts)
         self.signals = Signals(context, self.runs)
@@ -94,7 +100,7 @@ class Lifecycle:
         jobs = context.ledger.jobs.values()
         for job in jobs:
             if job.outcome is None:
-                introduce(context, self._custody, job, context.inherited_age_s(job.submitted_at))
+                introduce(context, self._replication, job, context.inherited_age_s(job.submitted_at))
                 context.due[job.id] = None
         for job in jobs:
             if job.run and job.holds_slots:
@@ -135,7 +141,7 @@ class Lifecycle:
             case orders.Broken():
                 if report.cause == "data" and run.is_live:
                     for _, root in self._needs(job):
-                        self._upkeep.recheck(root)
+                        self._maintenance.recheck(root)
                 self.outcomes.broken(job, run, report)
             case orders.Gone():
                 self.runs.gone(job, site, agent)
@@ -188,7 +194,7 @@ class Lifecycle:
             self.halts.advance(job)
         if job.outcome is None and not job.holds_slots and job.ending is None:
             for what, root in self._needs(job):
-                if self._custody.is_lost(root):
+                if self._replication.is_lost(root):
                     self.outcomes.end(job, "failed", f"every copy of {what} has been destroyed; submit it again")
         self._throttles.advance(job)
         self.runs.early.advance(job)
@@ -242,10 +248,10 @@ class Lifecycle:
         if self.checkpoints.is_awaited(job):
             return "its newest cut is being copied to a second site"
         for what, root in self._needs(job):
-            holders = self._custody.holders(root)
-            if holders and not self._custody.any_reachable(holders):
+            holders = self._replication.holders(root)
+            if holders and not self._replication.any_reachable(holders):
                 return f"every copy of {what} is out of reach (at {' and '.join(holders)})"
-            if not holders or self._upkeep.is_in_doubt(root):
+            if not holders or self._maintenance.is_in_doubt(root):
                 return f"looking for a whole copy of {what}"
         if self._context.now_s < self._rest_until_s.get(job.id, 0.0) and job.run:
             return f"resting after {_failures_in_a_row(job)} launches that failed: {job.run.end}"

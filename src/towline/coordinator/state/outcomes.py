@@ -8,8 +8,8 @@
 
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.custody import Copying, Custody
 from towline.coordinator.state.records import Ending, Job, Outcome, Run
+from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.runs import Runs
 from towline.protocol.base import JobId
 from towline.protocol.orders import Broken, Exited, Halted
@@ -22,9 +22,9 @@ MAX_SETBACK_CHARS = 300
 
 
 class Outcomes:
-    def __init__(self, context: Context, custody: Custody, runs: Runs, checkpoints: Checkpoints) -> None:
+    def __init__(self, context: Context, replication: Replication, runs: Runs, checkpoints: Checkpoints) -> None:
         self._context = context
-        self._custody = custody
+        self._replication = replication
         self._runs = runs
         self._checkpoints = checkpoints
         self._copying: dict[JobId, Copying] = {}
@@ -102,10 +102,12 @@ class Outcomes:
             self._conclude(job, ending)
             return
         if job.id not in self._copying:
-            self._copying[job.id] = self._custody.begin(ending.root, ending.sources, (), lambda: context.touch(job.id))
+            self._copying[job.id] = self._replication.begin(
+                ending.root, ending.sources, (), lambda: context.touch(job.id)
+            )
         copying = self._copying[job.id]
         if copying.durable:
-            self._custody.record(copying)
+            self._replication.record(copying)
             job.output = ending.root
             self._conclude(job, ending)
         elif ending.failure is not None and (copying.lost or self._is_overdue(copying)):
@@ -122,7 +124,7 @@ class Outcomes:
         copying = self._copying.get(job.id)
         if copying is None or copying.trouble is None:
             return "committing its output"
-        if self._is_overdue(copying) and not self._is_within_reach(copying) and self._custody.is_steady():
+        if self._is_overdue(copying) and not self._is_within_reach(copying) and self._replication.is_steady():
             return None
         return f"its output is not yet durable: {copying.trouble}"
 
@@ -131,7 +133,7 @@ class Outcomes:
 
     def drop_ending(self, job: Job) -> None:
         if copying := self._copying.pop(job.id, None):
-            self._custody.end(copying)
+            self._replication.end(copying)
         job.ending = None
         self._context.garbage_marks += 1
 
@@ -150,7 +152,7 @@ class Outcomes:
         job.kept = [] if outcome == "completed" else job.kept[-1:]
         if job.run:
             job.run.closed = True
-        where = f"its output is durable at {' and '.join(self._custody.holders(job.output))}" if job.output else ""
+        where = f"its output is durable at {' and '.join(self._replication.holders(job.output))}" if job.output else ""
         context.promise(job.id)
         context.narrate(job, outcome, reason or where)
         context.tell(events.JobEnded(job=job.id))
@@ -167,10 +169,12 @@ class Outcomes:
         return copying.stuck_for_s(self._context.now_s) > self._context.timing.patience_s
 
     def _is_within_reach(self, copying: Copying) -> bool:
-        custody = self._custody
-        if custody.is_whole_in_reach(copying):
+        replication = self._replication
+        if replication.is_whole_in_reach(copying):
             return True
-        return all(custody.storage[site].reachable for site in copying.sources) and not custody.is_stranded(copying)
+        return all(replication.storage[site].reachable for site in copying.sources) and not replication.is_stranded(
+            copying
+        )
 
 
 def _shortened(text: str) -> str:

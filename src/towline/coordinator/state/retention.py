@@ -10,8 +10,8 @@ from collections.abc import Iterable, Iterator
 from blake3 import blake3
 
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.records import Job, Pin, Upload
+from towline.coordinator.state.replication import Replication
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.store import Hold, Keep
@@ -40,9 +40,9 @@ def counted_roots(job: Job, spec: JobSpec) -> Iterator[Digest]:
 
 
 class Retention:
-    def __init__(self, context: Context, custody: Custody) -> None:
+    def __init__(self, context: Context, replication: Replication) -> None:
         self._context = context
-        self._custody = custody
+        self._replication = replication
         self._ledger = ledger = context.ledger
         # Stored instants mean nothing on this clock, so each upload and pin gets its full time again.
         self._upload_ends_s = dict.fromkeys(ledger.uploads, context.now_s + UPLOAD_S)
@@ -73,12 +73,12 @@ class Retention:
 
     def keep(self, site: str) -> Keep:
         """Each root names every site that may have a part of it which no other site has."""
-        ledger, custody = self._ledger, self._custody
+        ledger, replication = self._ledger, self._replication
         live: dict[Digest, list[str]] = {}  # kept at every site
 
         def note(root: Digest | None, sites: Iterable[str] = ()) -> None:
             if root:
-                live[root] = list(dict.fromkeys([*live.get(root, custody.holders(root)), *sites]))
+                live[root] = list(dict.fromkeys([*live.get(root, replication.holders(root)), *sites]))
 
         ended: dict[Digest, list[str]] = {}  # kept only where they are whole
         holds = [Hold.of_upload(name) for name in ledger.uploads]
@@ -86,12 +86,12 @@ class Retention:
         inputs: list[Digest] = []
         for root in ledger.pins:
             note(root)
-        for copying in custody.active:
+        for copying in replication.active:
             note(copying.root, [*copying.sources, *copying.done, *copying.flying])
         for job in ledger.jobs.values():
             counted = counted_roots(job, ledger.specs[job.id])
             if job.outcome is not None:
-                ended.update((root, custody.holders(root)) for root in counted)
+                ended.update((root, replication.holders(root)) for root in counted)
                 continue
             inputs += input_roots(ledger.specs[job.id])
             for root in counted:
@@ -112,11 +112,13 @@ class Retention:
             ledger.copies.drop(root)
         copies = self._context.deployment.copies  # a stray part of a damaged root may be what its repair needs
         kept = {root: sites for root, sites in ended.items() if site in sites or len(sites) < copies} | live
-        if not custody.storage[site].keeps_caches:
-            caches = {root for root, sites in live.items() if site not in sites and custody.is_safe(root)} - being_read
+        if not replication.storage[site].keeps_caches:
+            caches = {
+                root for root, sites in live.items() if site not in sites and replication.is_safe(root)
+            } - being_read
             kept = {root: sites for root, sites in kept.items() if root not in caches}
-        changing = {copying.root for copying in custody.active}
-        lasting = [root for root in dict.fromkeys([*ended, *inputs]) if site in custody.holders(root)]
+        changing = {copying.root for copying in replication.active}
+        lasting = [root for root in dict.fromkeys([*ended, *inputs]) if site in replication.holders(root)]
         return Keep(
             roots=[Stored(root=root, sites=sites) for root, sites in kept.items()],
             holds=holds,

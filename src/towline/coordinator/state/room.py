@@ -21,9 +21,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.custody import Custody, Storage
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.records import Job
+from towline.coordinator.state.replication import Replication, Storage
 from towline.protocol.base import JobId
 from towline.protocol.transfers import Urgency
 from towline.scheduler import events
@@ -56,9 +56,9 @@ def _shown(size_bytes: int) -> str:
 
 
 class Room:
-    def __init__(self, context: Context, custody: Custody, lifecycle: Lifecycle) -> None:
-        self._context, self._custody, self._lifecycle = context, custody, lifecycle
-        self._sites = {site: _SiteRoom() for site in custody.storage}
+    def __init__(self, context: Context, replication: Replication, lifecycle: Lifecycle) -> None:
+        self._context, self._replication, self._lifecycle = context, replication, lifecycle
+        self._sites = {site: _SiteRoom() for site in replication.storage}
         self._refused: dict[JobId, _Refusal] = {}
         self._tried: dict[JobId, tuple[_Cut, float]] = {}  # the last cut that was ordered although it seemed too large
         self._changed_bytes: dict[JobId, int] = {}  # the most that its recent cuts have had to write
@@ -89,7 +89,7 @@ class Room:
 
     def _spare_bytes(self, site: str, job: JobId, is_urgent: bool) -> float:
         """Room that comes free is owed to the cuts that have been refused: the urgent ones, and then in turn."""
-        storage = self._custody.storage[site]
+        storage = self._replication.storage[site]
         if not storage.usage.servers_up or not storage.reachable or storage.usage.failing:
             return math.inf  # the write finds another site, or says what is wrong
         turn = not is_urgent, self._refused[job].since_s if job in self._refused else math.inf
@@ -138,7 +138,7 @@ class Room:
         return (jobs[name] for name, active in self._lifecycle.runs.active.items() if active.run.is_live)
 
     def _under_way(self) -> Iterator[tuple[str, _Cut, int]]:
-        copying_to = {each.root: each.flying for each in self._custody.active if each.trouble is None}
+        copying_to = {each.root: each.flying for each in self._replication.active if each.trouble is None}
         for job in self._unfinished():
             if not (run := job.run):
                 continue
@@ -167,9 +167,9 @@ class Room:
                 self._changed_bytes[name] = max(job.candidates[-1].written_bytes, earlier_bytes)
         next_needs = {name: self._next_needs(job) for name, job in running.items()}
         self._sites[site].reserved = {cut: size_bytes for where, cut, size_bytes in self._under_way() if where == site}
-        self._custody.storage[site].freeable_bytes = sum(map(self._size_bytes, self._with_spare_checkpoint(site)))
+        self._replication.storage[site].freeable_bytes = sum(map(self._size_bytes, self._with_spare_checkpoint(site)))
         self._make_room(site, self._shortage_bytes(site, next_needs))
-        self._custody.short_of_room = {
+        self._replication.short_of_room = {
             name: reason for name, needs in next_needs.items() if (reason := self._reason(running[name], needs))
         }
 
@@ -178,14 +178,14 @@ class Room:
         if job.id in self._refused:
             return self._refused[job.id].needs
         assert job.run
-        holders = self._custody.holders(job.kept[-1].root) if job.kept else []
+        holders = self._replication.holders(job.kept[-1].root) if job.kept else []
         own = [site for site in job.run.sites if site in self._sites]
-        roomiest = sorted(self._sites, key=lambda site: -self._custody.storage[site].usage.free_bytes)
+        roomiest = sorted(self._sites, key=lambda site: -self._replication.storage[site].usage.free_bytes)
         return self._needs(job, list(dict.fromkeys([*own, *holders, *roomiest])))
 
     def _shortage_bytes(self, site: str, next_needs: dict[JobId, dict[str, int]]) -> int:
         """There should be room for what is under way, for what has been refused, and for any one other job's cut."""
-        storage, reserved = self._custody.storage[site], self._sites[site].reserved
+        storage, reserved = self._replication.storage[site], self._sites[site].reserved
         if not storage.reachable or not storage.usage.servers_up or storage.usage.failing:
             return 0
         wanted = Counter[JobId]()
@@ -200,7 +200,7 @@ class Room:
         return max(1, wanted.total() + largest_other - storage.usage.free_bytes) if is_short else 0
 
     def _make_room(self, site: str, shortage_bytes: int) -> None:
-        room, storage = self._sites[site], self._custody.storage[site]
+        room, storage = self._sites[site], self._replication.storage[site]
         if not shortage_bytes:
             room.acted_at_s, room.is_exhausted, storage.keeps_caches = None, False, True
             return
@@ -224,18 +224,20 @@ class Room:
         return (job for job in self._context.ledger.jobs.values() if job.outcome is None)
 
     def _drop_stuck_cuts(self, site: str) -> bool:
-        stuck = {each.root for each in self._custody.active if each.trouble and site in [*each.sources, *each.failures]}
+        stuck = {
+            each.root for each in self._replication.active if each.trouble and site in [*each.sources, *each.failures]
+        }
         victims = [(job, cut) for job in self._unfinished() for cut in job.candidates[:-1] if cut.root in stuck]
         for job, candidate in victims:
             self._lifecycle.checkpoints.give_up(job, candidate)
         return bool(victims)
 
     def _with_spare_checkpoint(self, site: str) -> Iterator[Job]:
-        custody, pins = self._custody, self._context.ledger.pins
+        replication, pins = self._replication, self._context.ledger.pins
         for job in self._unfinished():
-            if len(job.kept) > 1 and site in custody.holders(older := job.kept[0].root):
+            if len(job.kept) > 1 and site in replication.holders(older := job.kept[0].root):
                 is_read = older in pins or (job.run is not None and job.run.resume == older)
-                if not is_read and custody.is_safe(job.kept[-1].root):
+                if not is_read and replication.is_safe(job.kept[-1].root):
                     yield job
 
     def _drop_older_checkpoints(self, site: str, shortage_bytes: int) -> bool:
@@ -260,7 +262,7 @@ class Room:
         for job in self._running():
             if job.kept and job.candidates and site in (candidate := job.candidates[-1]).sources:
                 if not candidate.copy_to:
-                    candidate.copy_to = [*candidate.sources, *self._custody.holders(job.kept[-1].root)]
+                    candidate.copy_to = [*candidate.sources, *self._replication.holders(job.kept[-1].root)]
                     self._context.save(job)
                 hopeful |= self._lifecycle.checkpoints.trouble(job) is None
         return hopeful
@@ -271,7 +273,7 @@ class Room:
         (_, epoch, number), _ = self._tried.get(job.id, (("", 0, 0), 0.0))
         if epoch == job.epoch and job.run.stored_cut >= number and job.id not in self._refused:
             return None
-        storages = self._custody.storage
+        storages = self._replication.storage
         roomy = sum(each.usage.free_bytes >= self._size_bytes(job) for each in storages.values())
         for site, size_bytes in needs.items() if roomy < self._context.deployment.copies else ():
             usage = storages[site].usage  # a store that is full says so in its own words

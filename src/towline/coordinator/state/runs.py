@@ -11,11 +11,11 @@ from dataclasses import dataclass, field
 from towline.coordinator.state.accounts import charge
 from towline.coordinator.state.agents import Agents, Fences
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.dispatch import Dispatch
 from towline.coordinator.state.early_launches import EarlyLaunches
 from towline.coordinator.state.launches import assignments, next_epoch
 from towline.coordinator.state.records import Job, Pilot, Run
+from towline.coordinator.state.replication import Replication
 from towline.protocol.base import Incarnation, JobId, PilotId
 from towline.protocol.jobs import IncarnationStatus
 from towline.protocol.levels import LEVEL
@@ -53,15 +53,15 @@ class Active:
 
 
 class Runs:
-    def __init__(self, context: Context, agents: Agents, custody: Custody) -> None:
+    def __init__(self, context: Context, agents: Agents, replication: Replication) -> None:
         self._context = context
         self._agents = agents
         self.active: dict[JobId, Active] = {}
         self.missing_pilots: dict[PilotId, float] = {}  # since when their agents have had no word of them
         self._at_site: dict[str, dict[JobId, Active]] = {}
         self._on_pilot: dict[str, dict[JobId, Active]] = {}
-        self.early = EarlyLaunches(context, custody)
-        self._dispatch = Dispatch(context, custody, self.early)
+        self.early = EarlyLaunches(context, replication)
+        self._dispatch = Dispatch(context, replication, self.early)
 
     def inherit(self, job: Job, run: Run) -> None:
         context = self._context

@@ -12,11 +12,11 @@ from dataclasses import dataclass, field
 
 from towline.coordinator.state.admission import check_key, check_specs
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.custody import Copying, Custody
 from towline.coordinator.state.instructions import AnswerSubmission
 from towline.coordinator.state.keys import require_repeat
 from towline.coordinator.state.lifecycle import describe, introduce
 from towline.coordinator.state.records import Job, Submission
+from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.retention import Retention, submission_name
 from towline.coordinator.state.story import page_keys
 from towline.protocol.api import roots_of
@@ -46,9 +46,9 @@ class _Pending:
 
 
 class Submissions:
-    def __init__(self, context: Context, custody: Custody, retention: Retention) -> None:
+    def __init__(self, context: Context, replication: Replication, retention: Retention) -> None:
         self._context = context
-        self._custody = custody
+        self._replication = replication
         self._retention = retention
         self._pending: dict[str, _Pending] = {}
         self._changed: dict[str, None] = {}
@@ -159,9 +159,11 @@ class Submissions:
         pending.copying = [copying for copying in pending.copying if not copying.durable]
         while pending.waiting and len(pending.copying) < COPY_WINDOW:
             root = pending.waiting.popleft()
-            sources = [pending.uploaded_to] if pending.uploaded_to else self._custody.holders(root)
-            prefer = [*sources[:1], *self._custody.stored(root).sites, *pending.specs[0].sites]
-            copying = self._custody.begin(root, sources, prefer, lambda: self._changed.setdefault(name), urgent=True)
+            sources = [pending.uploaded_to] if pending.uploaded_to else self._replication.holders(root)
+            prefer = [*sources[:1], *self._replication.stored(root).sites, *pending.specs[0].sites]
+            copying = self._replication.begin(
+                root, sources, prefer, lambda: self._changed.setdefault(name), urgent=True
+            )
             pending.copying.append(copying)
         for copying in pending.copying:
             if copying.lost:
@@ -180,17 +182,17 @@ class Submissions:
         context, ledger = self._context, self._context.ledger
         for copying in pending.durable:
             for root in roots_of(pending.specs) if pending.listed else [copying.root]:
-                self._custody.record(dataclasses.replace(copying, root=root))
+                self._replication.record(dataclasses.replace(copying, root=root))
         jobs = []
         for index, spec in enumerate(pending.specs):
             job = Job(id=str(ledger.meta.next_job), user=pending.user, submitted_at=context.unix_s, submission=name)
             ledger.meta.next_job += 1
             ledger.specs.put(job.id, spec)
-            where = " and ".join(self._custody.holders(spec.inputs))
+            where = " and ".join(self._replication.holders(spec.inputs))
             context.narrate(job, "submitted", f"submitted by {job.user}; its inputs are durable at {where}")
             if pending.forerunners:
                 self._go_on_from(job, pending.forerunners[index])
-            introduce(context, self._custody, job)
+            introduce(context, self._replication, job)
             context.promise(job.id)
             jobs.append(job.id)
         ledger.submissions.put(name, Submission(jobs=jobs, level=LEVEL))
@@ -211,5 +213,5 @@ class Submissions:
     def _answer(self, name: str, answer: list[JobId] | Refusal) -> None:
         pending = self._pending.pop(name)
         for copying in pending.copying + pending.durable:
-            self._custody.end(copying)
+            self._replication.end(copying)
         self._context.instruct(AnswerSubmission(pending.ticket, answer))

@@ -6,9 +6,9 @@ import msgspec
 
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.records import Job, Pilot, Site
+from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.runs import span_of
 from towline.coordinator.state.traffic import Traffic
 from towline.protocol.api import PilotStatus, SiteStatus
@@ -23,12 +23,12 @@ SETBACKS_WORTH_TELLING = 3
 
 class Views:
     def __init__(
-        self, context: Context, agents: Agents, custody: Custody, lifecycle: Lifecycle, traffic: Traffic
+        self, context: Context, agents: Agents, replication: Replication, lifecycle: Lifecycle, traffic: Traffic
     ) -> None:
         self._context = context
         self._ledger = context.ledger
         self._agents = agents
-        self._custody = custody
+        self._replication = replication
         self._lifecycle = lifecycle
         self._traffic = traffic
 
@@ -60,8 +60,8 @@ class Views:
                 )
         if active.run.phase == "starting":
             return "starting", setbacks
-        trouble = self._custody.short_of_room.get(job.id) or lifecycle.checkpoints.trouble(job)
-        if trouble := trouble or self._custody.hindrance(active.sites):
+        trouble = self._replication.short_of_room.get(job.id) or lifecycle.checkpoints.trouble(job)
+        if trouble := trouble or self._replication.hindrance(active.sites):
             return "running", f"no checkpoint can count: {trouble}"
         if job.held_by and not active.cut_problem:
             return "paused", f"held by {job.held_by}; its work is being saved"
@@ -84,10 +84,10 @@ class Views:
             submitted_at=job.submitted_at,
             ended_at=job.ended_at,
             exit_status=job.exit_status,
-            inputs=self._custody.stored(spec.inputs),
-            snapshot=self._custody.stored(snapshot) if snapshot else None,
+            inputs=self._replication.stored(spec.inputs),
+            snapshot=self._replication.stored(snapshot) if snapshot else None,
             partial=job.output is not None and job.outcome != "completed",
-            checkpoint=self._custody.stored(job.kept[-1].root) if job.kept else None,
+            checkpoint=self._replication.stored(job.kept[-1].root) if job.kept else None,
             saving=job.wanted_cut > 0 and not (job.outcome or job.halting),
             held=job.held_by is not None and job.outcome is None,
             slowdown=self._context.scheduler.slowdown(job.id),
@@ -166,7 +166,7 @@ class Views:
         )
 
     def _site(self, name: str) -> SiteStatus:
-        presence, storage = self._agents.sites.get(name), self._custody.storage.get(name)
+        presence, storage = self._agents.sites.get(name), self._replication.storage.get(name)
         stored = self._ledger.sites.get(name) or Site()
         problems = [presence.problem if presence else None, storage.problem if storage else None]
         if presence and not presence.reachable and not self._agents.is_awaited(name):

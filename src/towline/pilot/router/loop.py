@@ -7,7 +7,7 @@ import socket
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
-from towline.net import vigil
+from towline.net import watchdog
 from towline.pilot.router.control import Control, NewLane
 from towline.pilot.router.wire import Wire
 
@@ -57,7 +57,7 @@ class Loop(Generic[Order]):
         sock.setblocking(False)
         if lane.keys and sock.family != socket.AF_UNIX:
             with contextlib.suppress(OSError):  # it has ended already, as its first read will show
-                vigil.watch(sock.getpeername()[0], sock)
+                watchdog.watch(sock.getpeername()[0], sock)
         wire = Wire(sock, lane.keys)
         self._watch(sock, functools.partial(self._serve, wire))
         return wire

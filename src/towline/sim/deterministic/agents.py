@@ -9,7 +9,7 @@ from towline.protocol.providers import LocalConfig
 from towline.sim.deterministic.kernel import Host
 from towline.sim.deterministic.links import Network, pause
 from towline.site.acting import ActingAgent
-from towline.site.memory import Memory, decode_memory, encode_memory
+from towline.site.saved_state import Memory, decode_memory, encode_memory
 
 if TYPE_CHECKING:
     from towline.sim.deterministic.world import World

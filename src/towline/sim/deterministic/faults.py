@@ -12,7 +12,7 @@ from towline.sim.deterministic.queues import Allocation, Queue
 from towline.sim.deterministic.replicas import ControlStore
 from towline.sim.deterministic.stores import StoreServer
 from towline.sim.deterministic.users import Admin
-from towline.site.memory import Memory
+from towline.site.saved_state import Memory
 
 if TYPE_CHECKING:
     from towline.sim.deterministic.world import World

@@ -3,10 +3,10 @@
 import signal
 from typing import TYPE_CHECKING
 
-from towline.pilot.head_start import HeadStart
+from towline.pilot.node_resources import NodeResources
+from towline.pilot.peer_connections import PeerConnections
+from towline.pilot.prefetch import RestorePrefetch
 from towline.pilot.proxy import Proxy
-from towline.pilot.station import Station
-from towline.pilot.switchboard import Switchboard
 from towline.protocol.base import Endpoint
 from towline.protocol.identity import Identity
 from towline.protocol.levels import LEVEL
@@ -34,10 +34,10 @@ class Node:
     async def _serve(self) -> None:
         network = Network(self._world, self.host, Identity("proxy", "node", self.host.site))
         store, path = StoreClient(network), network.home.path
-        head_start = HeadStart(store, 1 << 30)
-        switchboard = Switchboard(network, head_start.serve)
-        station = Station(network.home, self.info.slots, path, path, switchboard, store, head_start)
-        self._proxy = Proxy(network, station, self.pilot, self.index, self.host.now_s)
+        prefetch = RestorePrefetch(store, 1 << 30)
+        peer_connections = PeerConnections(network, prefetch.serve)
+        node_resources = NodeResources(network.home, self.info.slots, path, path, peer_connections, store, prefetch)
+        self._proxy = Proxy(network, node_resources, self.pilot, self.index, self.host.now_s)
         network.serve(self.info.endpoint.address, self._proxy.answer)
         await self._proxy.run(self.info)
         self._world.kernel.nature.after(0.0, self.die)

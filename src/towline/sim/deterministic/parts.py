@@ -206,7 +206,7 @@ class Workspace(_Part):
 
 
 class Output:
-    tenant: Tenant  # from the crew
+    tenant: Tenant  # from the simulated ranks
 
     def __init__(self, path: Path, reader: Reader, break_off: object) -> None:
         self._reader = reader

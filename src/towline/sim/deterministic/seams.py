@@ -18,10 +18,10 @@ from typing import Any
 
 from towline.host import cpu, disk
 from towline.net import lifeline
-from towline.pilot import cores, crew, directories, fabric, files, output, page
+from towline.pilot import cores, directories, fabric, files, output, page, rank_processes
 from towline.sim.deterministic import disks, links, parts, ranks, shared_files
-from towline.sim.deterministic.crew import Crew
 from towline.sim.deterministic.kernel import Kernel
+from towline.sim.deterministic.rank_processes import RankProcesses
 from towline.sim.deterministic.wire import Wire
 from towline.store import pack, wire, writer
 from towline.store.server import index
@@ -72,7 +72,7 @@ _STAND_INS: list[tuple[object, object]] = [
     # The ranks, and the parts of a proxy that touch them
     (cores.CoreClaim, lambda *_: SimpleNamespace(cores=[], release=_nothing)),
     (page.NodePage, ranks.Page),
-    (crew.Crew, Crew),
+    (rank_processes.RankProcesses, RankProcesses),
     (fabric.Fabric, parts.Fabric),
     (files.Workspace, parts.Workspace),
     (files.merge, parts.merge),

@@ -13,7 +13,7 @@ from towline.protocol.identity import Identity
 from towline.protocol.providers import Listed, PilotRequest
 from towline.sim.stubs.proxy import StubProxy
 from towline.site.acting import ActingAgent
-from towline.site.memory import Memory, load_memory, save_memory
+from towline.site.saved_state import Memory, load_memory, save_memory
 from towline.store.client import StoreClient
 
 LOOK_S = 0.05

@@ -9,7 +9,7 @@ import socket
 import weakref
 from collections.abc import Awaitable, Callable
 
-from towline.net.vigil import hang_up
+from towline.net.watchdog import hang_up
 
 log = logging.getLogger(__name__)
 

@@ -12,7 +12,7 @@ import os
 import socket
 
 from towline.host.home import Home
-from towline.net import handshake, sockets, vigil
+from towline.net import handshake, sockets, watchdog
 from towline.net.handshake import Callee, Caller, Request, Unreachable
 from towline.net.hops import Hops
 from towline.net.link import Link
@@ -61,7 +61,7 @@ class Gateway:
         async with asyncio.timeout(DIAL_LIMIT_S):
             caller = await handshake.answer(sock, self._network.credential)
         if caller.peer.role == "gateway":
-            vigil.watch(caller.peer, sock)
+            watchdog.watch(caller.peer, sock)
         await self._serve(caller)
 
     async def _serve(self, caller: Caller) -> None:

@@ -40,7 +40,7 @@ class CannotStart(Exception):
     """The job itself is at fault."""
 
 
-class Crew:
+class RankProcesses:
     """The `before` and `after` steps run on the lead's node, as if they were the ranks -1 and N."""
 
     def __init__(

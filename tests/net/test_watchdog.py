@@ -9,10 +9,10 @@ import pytest
 from tests.support.halo import halo_job
 from tests.support.lab import site, start_lab, trace, wait_until  # noqa: F401
 from towline.client import Client
-from towline.net import sockets, vigil
+from towline.net import sockets, watchdog
 from towline.protocol.deployment import Timing
 
-# No connection times out by itself for 100 s, so whatever happens within a test's patience is the vigil's doing.
+# No connection times out by itself for 100 s, so whatever happens within a test's patience is the watchdog's doing.
 TIMING, PATIENCE_S = Timing(lease_s=200, patience_s=600), 45
 ONE_NODE = {"node_limit": 1, "max_nodes_per_pilot": 1}
 
@@ -23,7 +23,7 @@ def test_neither_an_idle_peer_nor_one_that_does_not_read_is_taken_for_gone():
         for name, sock in (("idle", idle), ("blocked", blocked)):
             stack.enter_context(server.accept()[0])
             sockets.tune(sock)
-            vigil.watch(name, sock)
+            watchdog.watch(name, sock)
         blocked.setblocking(False)
         with contextlib.suppress(BlockingIOError):
             while True:

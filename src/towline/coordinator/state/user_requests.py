@@ -7,12 +7,12 @@ from msgspec.structs import replace
 from towline.coordinator.state.accounts import slot_hours
 from towline.coordinator.state.admission import check_key, check_priority, check_sites
 from towline.coordinator.state.agents import Agents
-from towline.coordinator.state.bulletin import Bulletin
+from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.custody import Custody
 from towline.coordinator.state.dependencies import check_needs
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.records import Job
+from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention, submission_name
 from towline.coordinator.state.story import read_story
 from towline.coordinator.state.submissions import Submissions
@@ -31,15 +31,15 @@ class Deferred:
 
 
 @dataclass
-class Desk:
+class UserRequests:
     context: Context
     agents: Agents
-    custody: Custody
+    replication: Replication
     retention: Retention
     submissions: Submissions
     lifecycle: Lifecycle
     views: Views
-    bulletin: Bulletin
+    committed_statuses: CommittedStatuses
 
     def answer(self, who: Identity, request: api.Request) -> object:
         """Raises Refusal before it changes anything. AwaitChange is answered at once: waiting is the caller's job."""
@@ -66,9 +66,9 @@ class Desk:
             case api.Steer():
                 return self._steer(who, request)
             case api.GetJobs():
-                return self.bulletin.statuses(self.bulletin.find(who, request.ids))
+                return self.committed_statuses.statuses(self.committed_statuses.find(who, request.ids))
             case api.AwaitChange():
-                return self.bulletin.changes(who, request)
+                return self.committed_statuses.changes(who, request)
             case api.GetStory():
                 return read_story(self.context.ledger, self._find_one(who, request.id))
             case api.Explain():
@@ -103,8 +103,8 @@ class Desk:
             case api.GetPilots():
                 return self.views.pilots(who, request.include_ended)
             case api.GetTimeline():
-                statuses = self.bulletin.statuses(self.bulletin.find(who, []))
-                return self.views.timeline(statuses, request.last_s, self.bulletin.withholds)
+                statuses = self.committed_statuses.statuses(self.committed_statuses.find(who, []))
+                return self.views.timeline(statuses, request.last_s, self.committed_statuses.withholds)
         return None
 
     def _check_needs(self, who: Identity, request: api.Submit) -> None:
@@ -119,7 +119,7 @@ class Desk:
         """Here an empty list does not mean every job."""
         if len(ids) > api.MAX_JOBS_PER_REQUEST:
             raise Refusal(f"name at most {api.MAX_JOBS_PER_REQUEST:,} jobs at a time", "invalid")
-        jobs, names = self.context.ledger.jobs, self.bulletin.find(who, ids) if ids else []
+        jobs, names = self.context.ledger.jobs, self.committed_statuses.find(who, ids) if ids else []
         if removed := next((name for name in names if name not in jobs), None):
             raise Refusal(f"you have no job {removed}", "unknown_job")
         return [jobs[name] for name in names]
@@ -174,7 +174,7 @@ class Desk:
     def _begin_upload(self, who: Identity, request: api.BeginUpload) -> api.UploadPlan:
         check_key(request.key)
         check_sites(request.sites, self.context.deployment)
-        name, storage = submission_name(who.name, request.key), self.custody.storage
+        name, storage = submission_name(who.name, request.key), self.replication.storage
         self.retention.open_upload(who.name, name)
 
         def rank(site: str) -> tuple[bool, bool, bool]:

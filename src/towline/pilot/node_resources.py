@@ -4,20 +4,20 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from towline.host.home import Home
-from towline.pilot.head_start import HeadStart
-from towline.pilot.switchboard import Switchboard
+from towline.pilot.peer_connections import PeerConnections
+from towline.pilot.prefetch import RestorePrefetch
 from towline.store.client import StoreClient
 
 
 @dataclass
-class Station:
+class NodeResources:
     home: Home
     slots: int
     memory_dir: Path
     disk_dir: Path
-    switchboard: Switchboard
+    peer_connections: PeerConnections
     store: StoreClient
-    head_start: HeadStart
+    prefetch: RestorePrefetch
     killed_at_s: float | None = None  # set once the queue has warned this proxy
 
     @property

@@ -8,8 +8,8 @@ from towline.embedded import describe_local
 from towline.net.channel import Channel
 from towline.net.link import TAG_BYTES, Cipher, Link
 from towline.net.network import Network
-from towline.pilot import switchboard
-from towline.pilot.switchboard import GREETING_BYTES, Switchboard
+from towline.pilot import peer_connections
+from towline.pilot.peer_connections import GREETING_BYTES, PeerConnections
 from towline.protocol.base import Endpoint, Incarnation
 from towline.protocol.gang import Search
 from towline.protocol.identity import Identity
@@ -27,18 +27,18 @@ def launch(epoch):
 
 @pytest.fixture
 def network(tmp_path, monkeypatch):
-    monkeypatch.setattr(switchboard, "EARLY_LIMIT_S", 1.0)
+    monkeypatch.setattr(peer_connections, "EARLY_LIMIT_S", 1.0)
     return Network(describe_local(tmp_path), PROXY)
 
 
 async def test_only_the_same_epoch_and_purpose_gets_through(network):
-    called, heard = Switchboard(network), []
+    called, heard = PeerConnections(network), []
 
     async def accept(node, link):
         await Channel(link, Search, lambda _, request: heard.append((node, request.text))).wait_closed()
 
     async def say(epoch, purpose):
-        channel = Channel(await Switchboard(network).open(launch(epoch), 0).dial(1, purpose))
+        channel = Channel(await PeerConnections(network).open(launch(epoch), 0).dial(1, purpose))
         try:
             await channel.call(Search(text=f"{purpose} {epoch}"))
         finally:
@@ -54,7 +54,7 @@ async def test_only_the_same_epoch_and_purpose_gets_through(network):
 
 
 async def test_a_damaged_greeting_is_refused(network, monkeypatch):
-    monkeypatch.setattr(switchboard, "EARLY_LIMIT_S", 0.01)
+    monkeypatch.setattr(peer_connections, "EARLY_LIMIT_S", 0.01)
     draw, key = random.Random(1), bytes(32)
     whole = b'{"incarnation":{"job":"1","epoch":2},"caller":0,"called":1,"purpose":"files"}'.ljust(GREETING_BYTES)
     for _ in range(300):
@@ -66,4 +66,4 @@ async def test_a_damaged_greeting_is_refused(network, monkeypatch):
             ours.setblocking(False)
             theirs.sendall(sealed[: draw.choice([len(sealed), len(sealed), draw.randrange(len(sealed))])])
             theirs.shutdown(socket.SHUT_WR)
-            await Switchboard(network).answer(Link(ours, PROXY, key, key))
+            await PeerConnections(network).answer(Link(ours, PROXY, key, key))

@@ -54,7 +54,7 @@ class Announcer:
             self._telling.cancel()
 
 
-class HeadStart:
+class RestorePrefetch:
     """Serves one job at a time: the first that asks."""
 
     def __init__(self, store: StoreClient, memory_bytes: int) -> None:

@@ -5,8 +5,8 @@ import pytest
 
 from tests.support.agent_rig import RUN, Rig
 from towline.protocol.base import Refusal
-from towline.site.memory import Memory, decode_memory, encode_memory, load_memory, merge_memories, save_memory
 from towline.site.pilot import Pilot
+from towline.site.saved_state import Memory, decode_memory, encode_memory, load_memory, merge_memories, save_memory
 
 
 @pytest.fixture

@@ -65,7 +65,7 @@ class Copying:
         return 0.0 if self.stuck_since_s is None else now_s - self.stuck_since_s
 
 
-class Custody:
+class Replication:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._copies = context.ledger.copies

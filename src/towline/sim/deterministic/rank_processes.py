@@ -1,4 +1,4 @@
-"""Starts, parks, images and kills the simulated ranks of one node, as `pilot/crew.py` does real ones."""
+"""Starts, parks, images and kills the simulated ranks of one node, as `pilot/rank_processes.py` does real ones."""
 
 import asyncio
 import copy
@@ -25,7 +25,7 @@ from towline.sim.deterministic.parts import (
 from towline.sim.deterministic.program import Piece, Rank
 
 
-class Crew:
+class RankProcesses:
     """Also its own `processes`."""
 
     def __init__(self, context: NodeContext, files: Workspace, fabric: Fabric, output: Output, *_: object) -> None:

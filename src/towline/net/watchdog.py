@@ -82,11 +82,11 @@ def watch(gateway: Hashable, sock: socket.socket) -> None:
         return
     with _lock:
         if not _hosts:
-            threading.Thread(target=_keep_vigil, name="vigil", daemon=True).start()
+            threading.Thread(target=_keep_watch, name="watchdog", daemon=True).start()
         _hosts.setdefault(gateway, _Host()).sockets.add(sock)
 
 
-def _keep_vigil() -> None:
+def _keep_watch() -> None:
     wait_s = _QUIET_S
     while True:
         time.sleep(wait_s)

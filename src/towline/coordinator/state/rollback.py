@@ -24,7 +24,7 @@ SKIPPED_TERMS = SKIPPED_EPOCHS = SKIPPED_JOBS = 1_000_000
 SKIPPED_REVISIONS = 1_000_000_000
 
 
-class History:
+class RollbackRecovery:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._meta = meta = context.ledger.meta

@@ -34,7 +34,7 @@ class _Withheld:
     status: JobStatus | None
 
 
-class Bulletin:
+class CommittedStatuses:
     def __init__(self, context: Context, views: Views) -> None:
         self._context = context
         self._views = views

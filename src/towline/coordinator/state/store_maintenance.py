@@ -4,9 +4,9 @@ import math
 from dataclasses import dataclass, field
 
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.custody import Copying, Custody, Storage
 from towline.coordinator.state.instructions import Collect, Log, ProbeStorage
 from towline.coordinator.state.records import Copies, Job
+from towline.coordinator.state.replication import Copying, Replication, Storage
 from towline.coordinator.state.retention import counted_roots
 from towline.coordinator.state.runs import Runs
 from towline.protocol.base import Digest
@@ -41,17 +41,17 @@ class _Chores:
     told: StorageChanged | None = None
 
 
-class Upkeep:
-    def __init__(self, context: Context, custody: Custody) -> None:
+class StoreMaintenance:
+    def __init__(self, context: Context, replication: Replication) -> None:
         self._context = context
-        self._custody = custody
-        self._chores = {site: _Chores() for site in custody.storage}
+        self._replication = replication
+        self._chores = {site: _Chores() for site in replication.storage}
         self._repairs: dict[Digest, Copying] = {}
         self._survey_at_s = context.now_s
         self._repairs_changed = False
 
     def probed(self, site: str, result: Usage | StoreError) -> None:
-        context, storage, chores = self._context, self._custody.storage[site], self._chores[site]
+        context, storage, chores = self._context, self._replication.storage[site], self._chores[site]
         chores.probing = False
         was_reachable, before, old_fault = storage.reachable, storage.usage, storage.fault
         if isinstance(result, Usage) and result.servers_up:
@@ -88,7 +88,7 @@ class Upkeep:
 
     def _note_disks(self, site: str, disks: dict[int, DiskAge]) -> bool:
         """Returns whether one has been replaced by an empty or an older one."""
-        known, storage = self._chores[site].disks, self._custody.storage[site]
+        known, storage = self._chores[site].disks, self._replication.storage[site]
         replaced = [
             index
             for index, age in disks.items()
@@ -102,7 +102,7 @@ class Upkeep:
         return bool(replaced)
 
     def collected(self, site: str, result: Collected | StoreError) -> None:
-        context, chores, storage = self._context, self._chores[site], self._custody.storage[site]
+        context, chores, storage = self._context, self._chores[site], self._replication.storage[site]
         began_s = chores.collecting_since_s or context.now_s
         chores.collecting_since_s = None
         # One that was slow only because of an outage must not put off the next for longer still.
@@ -127,14 +127,14 @@ class Upkeep:
         self._explain_kept_garbage(storage, result)
 
     def _take_verdicts(self, site: str, result: Collected) -> None:
-        context, custody = self._context, self._custody
+        context, replication = self._context, self._replication
         for root in result.incomplete:
-            if site in (holders := custody.holders(root)):
+            if site in (holders := replication.holders(root)):
                 context.instruct(Log("storage", f"the copy of {root[:12]} at {site} is damaged or gone"))
                 holders.remove(site)
-                custody.storage[site].lost_copies = True
+                replication.storage[site].lost_copies = True
                 context.ledger.copies.put(root, Copies(sites=holders))
-        for root in filter(custody.is_lost, result.whole):  # as when a file system was not mounted for a while
+        for root in filter(replication.is_lost, result.whole):  # as when a file system was not mounted for a while
             context.ledger.copies.put(root, Copies(sites=[site]))
             self._survey_at_s = context.now_s
             for job in self._owners_of_output(root):
@@ -147,7 +147,7 @@ class Upkeep:
 
     def _note_doubts(self, site: str, result: Collected) -> None:
         """What is only out of reach is still held here. If that lasts, it is copied to where it can be read."""
-        context, chores, storage = self._context, self._chores[site], self._custody.storage[site]
+        context, chores, storage = self._context, self._chores[site], self._replication.storage[site]
         storage.doubtful = set(result.doubtful)
         if not storage.doubtful:
             chores.doubt_since_s = None
@@ -171,7 +171,7 @@ class Upkeep:
 
     def recheck(self, root: Digest) -> None:
         """Someone could not read it. Finds out where it is whole, ahead of other repairs."""
-        if root not in self._repairs and not self._custody.is_lost(root):
+        if root not in self._repairs and not self._replication.is_lost(root):
             self._begin_repair(root, Urgency.RESTART)
 
     def is_in_doubt(self, root: Digest) -> bool:
@@ -187,12 +187,12 @@ class Upkeep:
                 context.ledger.copies.put(root, Copies(sites=[], lost=True))
                 context.instruct(Log("storage", f"every copy of {root[:12]} has been destroyed"))
                 self._tell_owners_of_lost_output(root)
-            elif set(copying.done) - set(self._custody.holders(root)) or copying.durable:
-                self._custody.record(copying)
+            elif set(copying.done) - set(self._replication.holders(root)) or copying.durable:
+                self._replication.record(copying)
             for site in copying.done:
-                self._custody.storage[site].doubtful.discard(root)
+                self._replication.storage[site].doubtful.discard(root)
             if copying.lost or copying.durable:
-                self._custody.end(self._repairs.pop(root))
+                self._replication.end(self._repairs.pop(root))
                 self._survey_at_s = min(self._survey_at_s, context.now_s)
         self._wake_jobs()
 
@@ -205,7 +205,7 @@ class Upkeep:
                 chores.probing_after_s = chores.collected_since_s
                 spanning = (active.sites for active in runs.active.values() if len(active.sites) > 1)
                 context.instruct(ProbeStorage(site, sorted({name for sites in spanning for name in sites})))
-            storage, audit = self._custody.storage[site], now_s >= chores.audit_at_s
+            storage, audit = self._replication.storage[site], now_s >= chores.audit_at_s
             wanted = (audit or chores.garbage_marks != context.garbage_marks) and now_s >= chores.rested_at_s
             ready = storage.reachable and storage.usage.servers_up and chores.collecting_since_s is None
             if ready and (wanted or storage.needs_room):
@@ -221,9 +221,9 @@ class Upkeep:
 
     def _survey(self) -> None:
         """Starts repairs of the roots that have too few copies, and ends those of roots that nobody needs."""
-        context, custody, ledger = self._context, self._custody, self._context.ledger
+        context, replication, ledger = self._context, self._replication, self._context.ledger
         limit_s = context.now_s - GIVEN_UP_PATIENCES * context.timing.patience_s
-        present = {site for site, storage in custody.storage.items() if (storage.down_since_s or 1e18) > limit_s}
+        present = {site for site, storage in replication.storage.items() if (storage.down_since_s or 1e18) > limit_s}
         short = {
             root
             for root, copies in ledger.copies.items()
@@ -231,21 +231,21 @@ class Upkeep:
         }
         for site, chores in self._chores.items():
             if chores.doubt_since_s is not None and chores.doubt_since_s < context.now_s - context.timing.patience_s:
-                short.update(root for root in custody.storage[site].doubtful if not custody.is_lost(root))
-        for storage in custody.storage.values():
+                short.update(root for root in replication.storage[site].doubtful if not replication.is_lost(root))
+        for storage in replication.storage.values():
             storage.notices.pop("repair", None)
         if not short and not self._repairs:
             return
         jobs = sorted(ledger.jobs.values(), key=lambda job: job.outcome is not None)
         needed = dict.fromkeys(root for job in jobs for root in counted_roots(job, ledger.specs[job.id]))
         for root in [root for root in self._repairs if root not in needed]:
-            custody.end(self._repairs.pop(root))
+            replication.end(self._repairs.pop(root))
         if count := len(short & needed.keys()):
-            lacking = [storage for storage in custody.storage.values() if storage.doubtful or storage.lost_copies]
-            for storage in lacking or custody.storage.values():
+            lacking = [storage for storage in replication.storage.values() if storage.doubtful or storage.lost_copies]
+            for storage in lacking or replication.storage.values():
                 storage.notices["repair"] = f"repairing: {count:,} inputs, checkpoints or outputs lack a copy"
         else:
-            for storage in custody.storage.values():
+            for storage in replication.storage.values():
                 storage.lost_copies = False
         # One that is stuck stays, and tries again by itself, but must not keep the others waiting.
         stuck = sum(copying.trouble is not None for copying in self._repairs.values())
@@ -254,8 +254,8 @@ class Upkeep:
             self._begin_repair(root, Urgency.UPKEEP)
 
     def _begin_repair(self, root: Digest, urgency: Urgency) -> None:
-        holders = self._custody.stored(root).sites
-        self._repairs[root] = self._custody.begin(root, holders, holders, self._note_change, urgency=urgency)
+        holders = self._replication.stored(root).sites
+        self._repairs[root] = self._replication.begin(root, holders, holders, self._note_change, urgency=urgency)
 
     def _note_change(self) -> None:
         self._repairs_changed = True

@@ -6,7 +6,7 @@ import sys
 import pytest
 
 from towline.pilot.arrivals import Arrivals
-from towline.pilot.head_start import PrimedReader
+from towline.pilot.prefetch import PrimedReader
 from towline.protocol.base import Endpoint
 from towline.protocol.orders import Exited, Started
 

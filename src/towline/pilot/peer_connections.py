@@ -80,7 +80,7 @@ class Line:
         return self._accepts.get(greeting.purpose) if known and greeting.called == self._node else None
 
 
-class Switchboard:
+class PeerConnections:
     def __init__(self, network: Network, inherit: Callable[[JobId, Link], Awaitable[None]] | None = None) -> None:
         self._network, self._inherit = network, inherit
         self._lines: dict[tuple[Incarnation, str], Line] = {}
