@@ -49,7 +49,7 @@ from towline.protocol.identity import Identity
 from towline.scheduler import ExperienceError
 from towline.scheduler.core import Scheduler
 from towline.sim.trace import TraceError, parse_trace
-from towline.site import memory
+from towline.site import saved_state
 from towline.site.pilot import Pilot
 from towline.site.providers import command, pbs, slurm
 from towline.site.providers.base import QueueError, Site
@@ -155,11 +155,11 @@ def revocation_list():
 @decoder
 def agent_memory():
     def read(data):
-        found = memory.decode_memory(data, "file")
+        found = saved_state.decode_memory(data, "file")
         return [Pilot.recall(known, found.cpus, 0.0).news(0.0) for known in found.pilots]
 
     (rig := Rig()).run_pilot("p", nodes=2)
-    return Decoder(read, Refusal, [memory.encode_memory(rig.disk)])
+    return Decoder(read, Refusal, [saved_state.encode_memory(rig.disk)])
 
 
 @decoder
