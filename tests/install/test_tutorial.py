@@ -77,7 +77,7 @@ def test_the_part_with_two_slurm_clusters(tmp_path):
         user.type(export)
         for name, login in logins.items():
             login.type(start.replace("kestrel", name))
-        assert user.type(submit).count("test pilot: an MPI job gave the right answer") == 2
+        assert user.type(submit).count("test pilot: an MPI job of 3 ranks gave the right answer") == 2
         assert user.type(fetch) == "identical\n"
 
 
