@@ -72,3 +72,18 @@ def test_why_promises_no_start_in_slots_that_are_at_two_sites(max_slowdown):
     said = " ".join(bench.scheduler.why(bench.now_s, "1"))
     assert ("not known" if max_slowdown else "tried across a and b in about 2 min") in said
     assert bool(only(PlaceJob, bench.wait(130))) == (max_slowdown is None)
+
+
+def test_a_spanning_job_waits_for_a_store_server_to_restart_and_leaves_one_that_stays_away():
+    bench = Bench(a=site(), b=site(), c=site())
+    bench.tell(bench.running("a", "x"), bench.running("b", "y"))
+    bench.submit("1", 2)
+    bench.tell(events.JobStarted(job="1"))
+    bench.wait(3600)
+    job, patience_s = bench.scheduler.state.jobs["1"], bench.scheduler.state.timing.patience_s
+    bench.tell(events.StorageChanged(site="b", writable=False), bench.running("c", "z"))
+    bench.wait(patience_s - 1)
+    assert job.claim is None
+    bench.wait(2)
+    bench.tell(bench.running("c", "spare"))
+    assert job.claim and {each.name for each in job.claim.gang.sites} == {"a", "c"}

@@ -68,6 +68,7 @@ class Ledger:
         state.uncounted_since_s = math.inf if can_count else min(state.uncounted_since_s, state.now_s)
         state.changed = True
         if was_writable:
+            storage.unwritable_since_s = state.now_s
             self._transfers.site_failed(site)
 
     def _enter_for_job(self, job: Job, event: events.Event) -> None:

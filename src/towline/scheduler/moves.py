@@ -128,7 +128,7 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
     now_s = state.now_s
     cost_s = costs.usual_move_s(job)
     left_s = job.left_s(now_s)
-    if left_s < PAYBACK * cost_s:
+    if left_s < PAYBACK * cost_s or any(_storage_may_be_restarting(state, site) for site in gang.sites):
         return False
     thrift = costs.thrift(job, now_s)
     can_spend = job.stay.thrift_spent_s + cost_s <= thrift * job.done_s(now_s) or job.has_time_in_hand(now_s)
@@ -175,6 +175,12 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
     state.depart(job, why, optional=True)
     state.displace(job, Claim(better, room.displaced_by(better), why), "it was in slots reserved for job", True)
     return True
+
+
+def _storage_may_be_restarting(state: State, site: Site) -> bool:
+    """A job that left now might need what only the missing server holds, and would come back when it returned."""
+    storage = site.storage
+    return not storage.writable and state.now_s < storage.unwritable_since_s + state.timing.patience_s
 
 
 def likely_stay_s(job: Job, now_s: float) -> float:

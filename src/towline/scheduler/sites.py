@@ -203,6 +203,7 @@ class Link:
 class Storage:
     writable: bool
     bytes_s: float  # as believed
+    unwritable_since_s: float = -math.inf
     bandwidth: Bandwidth = field(default_factory=lambda: Bandwidth(STORAGE_SAMPLES))
     writes: dict[Cut, float] = field(default_factory=dict)  # the bytes a second that each cut under way could take
     round_s: float = 0.0  # how long it would take to write all of the site's jobs once
