@@ -10,7 +10,7 @@ enum { SHORTEST_NAP_NS = 50000 };
 
 #define PROXY_PATH ROOT_PATH "/.socket"
 
-struct board *board;
+struct file_table *file_table;
 
 static void sleep_ns(long duration_ns) { SYS(nanosleep, &((struct timespec){0, duration_ns})); }
 
@@ -22,7 +22,7 @@ void back_off(int tries) {
 
 static void acquire(struct call *call, struct lock *lock) {
     call->thread = call->thread ?: SYS(gettid);
-    for (int tries = 1; lock->wanted || !board_try_lock(lock, call->thread, tries >= YIELDS); tries++)
+    for (int tries = 1; lock->wanted || !file_table_try_lock(lock, call->thread, tries >= YIELDS); tries++)
         back_off(tries);
 }
 
@@ -110,7 +110,7 @@ long run(struct call *call, long (*handler)(struct call *)) {
         call->thread = 0; /* a restore changes it */
         long result = handler(call);
         release(call);
-        if (call->ring && send_to_proxy(&(struct request){RING}, 0, 0)) board->bell = BELL_ALWAYS;
+        if (call->ring && send_to_proxy(&(struct request){RING}, 0, 0)) file_table->bell = BELL_ALWAYS;
         call->ring = 0;
         if (result == ASK) call->answer = call->path ? send_with_path(call) : send_to_proxy(&call->request, 0, 0);
         shim_leave();
@@ -137,78 +137,78 @@ long need(struct call *call, struct request request) { return consent(call, requ
 long consent_for_path(struct call *call, struct request request, int at, const char *path) {
     request.from = shim_rank();
     request.to = request.to ?: RANK_GIVEN;
-    long verdict = consent(call, request, board->epoch);
+    long verdict = consent(call, request, file_table->epoch);
     call->path_at = at, call->path = path;
     return verdict;
 }
 
 long prepare_change(struct call *call) {
     if (call->held[0]) return 0;
-    if (board->log_head - board->log_tail > WAIT_ABOVE_BYTES) return need(call, (struct request){DRAIN});
+    if (file_table->log_head - file_table->log_tail > WAIT_ABOVE_BYTES) return need(call, (struct request){DRAIN});
     shim_await_lease();
     return 0;
 }
 
 long hold_token(struct call *call, uint64_t token) {
-    hold(call, &board->names);
-    if (board->token < token) return need(call, (struct request){TOKEN, .detail = token});
-    board->token_uses++;
+    hold(call, &file_table->names);
+    if (file_table->token < token) return need(call, (struct request){TOKEN, .detail = token});
+    file_table->token_uses++;
     return 0;
 }
 
 static inline uint64_t put_in_log(uint64_t at, const void *data, size_t bytes) {
     size_t room = LOG_BYTES - at % LOG_BYTES;
     if (bytes > room) {
-        memcpy(board->log + at % LOG_BYTES, data, room);
-        memcpy(board->log, (const char *)data + room, bytes - room);
-    } else if (bytes) memcpy(board->log + at % LOG_BYTES, data, bytes);
+        memcpy(file_table->log + at % LOG_BYTES, data, room);
+        memcpy(file_table->log, (const char *)data + room, bytes - room);
+    } else if (bytes) memcpy(file_table->log + at % LOG_BYTES, data, bytes);
     return at + bytes;
 }
 
 void record(struct call *call, struct entry *entry, struct record what, const char *first, const char *second) {
     what.first_bytes = *first ? strcspn(first, "/") : 0;
     if (what.kind < WROTE) what.second_bytes = strcspn(second, what.kind == RENAMED ? "/" : "");
-    int awaited = !board->alone && !(what.kind >= WROTE && what.kind <= RESIZED && entry->flags & QUIET);
+    int awaited = !file_table->alone && !(what.kind >= WROTE && what.kind <= RESIZED && entry->flags & QUIET);
     what.kind |= TIMED;
     what.id = entry->id;
-    what.slot = entry - board->entries;
-    acquire(call, &board->log_lock);
-    uint64_t at = put_in_log(board->log_head, &what, sizeof what);
-    board->log_head = put_in_log(put_in_log(at, first, what.first_bytes), second, what.second_bytes);
-    unlock(&board->log_lock);
-    __builtin_prefetch(board->log + (at + 256) % LOG_BYTES, 1);
-    if (awaited) board->changes++;
-    int urgent = awaited || at - board->log_tail > RING_ABOVE_BYTES;
-    if (board->bell >= (urgent ? BELL_IF_URGENT : BELL_ALWAYS)) call->ring |= atomic_exchange(&board->bell, BELL_OFF);
+    what.slot = entry - file_table->entries;
+    acquire(call, &file_table->log_lock);
+    uint64_t at = put_in_log(file_table->log_head, &what, sizeof what);
+    file_table->log_head = put_in_log(put_in_log(at, first, what.first_bytes), second, what.second_bytes);
+    unlock(&file_table->log_lock);
+    __builtin_prefetch(file_table->log + (at + 256) % LOG_BYTES, 1);
+    if (awaited) file_table->changes++;
+    int urgent = awaited || at - file_table->log_tail > RING_ABOVE_BYTES;
+    if (file_table->bell >= (urgent ? BELL_IF_URGENT : BELL_ALWAYS)) call->ring |= atomic_exchange(&file_table->bell, BELL_OFF);
 }
 
 struct entry *entry_of(const struct stat *status) {
-    struct entry *entry = board_find(board, status->st_dev, status->st_ino);
+    struct entry *entry = file_table_find(file_table, status->st_dev, status->st_ino);
     return entry && !(entry->flags & OUTSIDE) ? entry : 0;
 }
 
 int is_writable_outside(const struct stat *status) {
-    struct entry *entry = board_find(board, status->st_dev, status->st_ino);
+    struct entry *entry = file_table_find(file_table, status->st_dev, status->st_ino);
     return entry && entry->flags & WRITABLE;
 }
 
 struct entry *entry_of_fd(int fd, struct stat *status) {
     if (SYS(fstat, fd, status)) status->st_mode = 0;
     struct entry *entry = S_ISREG(status->st_mode) ? entry_of(status) : 0;
-    if (entry && !entry->used && !board->unwatched) entry->used |= USED;
+    if (entry && !entry->used && !file_table->unwatched) entry->used |= USED;
     return entry;
 }
 
 int await_batch(struct entry *entry) {
     int tries = 0;
-    for (int64_t from = board->applying_from; from && from == board->applying_from && entry->version > from;)
+    for (int64_t from = file_table->applying_from; from && from == file_table->applying_from && entry->version > from;)
         back_off(++tries);
     return tries;
 }
 
 int saw_widened_modes(uint64_t widenings_before) {
-    if (widenings_before == board->widenings && widenings_before % 2 == 0) return 0;
-    for (int tries = 1; board->widenings % 2; tries++) back_off(tries);
+    if (widenings_before == file_table->widenings && widenings_before % 2 == 0) return 0;
+    for (int tries = 1; file_table->widenings % 2; tries++) back_off(tries);
     return 1;
 }
 

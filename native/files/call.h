@@ -1,11 +1,11 @@
 /* One system call of the program, on its way through this library.
  *
- * Outside streak.c a process keeps no state about its descriptors: each call looks its file up on the board by inode.
+ * Outside streak.c a process keeps no state about its descriptors: each call looks its file up on the file table by inode.
  * So fork, vfork, exec, dup and a restore need no care. A handler makes one attempt, during which the thread is not
  * parked, and returns the call's result or one of the verdicts below. Locks are released after each attempt. */
 #ifndef TOWLINE_CALL_H
 #define TOWLINE_CALL_H
-#include "board.h"
+#include "file_table.h"
 #include "image/syscall.h"
 #include "shim.h"
 #include <errno.h>
@@ -58,7 +58,7 @@ struct call {
     int ring, raced, thread, waits, appended;
 };
 
-extern struct board *board;
+extern struct file_table *file_table;
 
 /* entry.c */
 __attribute__((noreturn)) void give_up(const char *reason);

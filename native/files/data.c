@@ -14,7 +14,7 @@ static long make_present(struct call *call, struct entry *entry, int64_t from, i
 
 /* Makes a call that reads `fd`. On an unwatched node it must not pass for a raw read: see pilot/files/unwatched.py. */
 static long perform_read(struct call *call, struct entry *entry, int fd) {
-    if (!board->unwatched) return perform(call);
+    if (!file_table->unwatched) return perform(call);
     long result;
     if (entry->flags & STALE) {
         hold(call, &entry->lock); /* other users of the descriptor change its flags too */
@@ -77,7 +77,7 @@ long on_map(struct call *call) {
         return consent_for_path(call, (struct request){WRITE_OUTSIDE}, call->arg[4], "") ?: PASS;
     if (!entry) return PASS;
     if (writes) return need(call, (struct request){UNSUPPORTED, entry->id, .detail = SHARED_MAPPING});
-    if (!board->alone && !(entry->flags & MAPPED)) return need(call, (struct request){MAP, entry->id});
+    if (!file_table->alone && !(entry->flags & MAPPED)) return need(call, (struct request){MAP, entry->id});
     hold(call, &entry->lock);
     if (call->arg[3] & MAP_SHARED) {
         entry->used |= USED_SHARED_MAPPING;
@@ -141,16 +141,16 @@ static long change(struct call *call, struct entry *entry, struct stat *status, 
     if (S_ISREG(status->st_mode) && !is_as_noted(entry, status) && !SYS(newfstatat, at, path, status, flags) &&
         !is_as_noted(entry, status))
         return need(call, (struct request){UNSEEN, entry->id});
-    if (kind == APPENDED && !board->alone && !(entry->flags & SOLE) && call->held[0] != &board->names) return AGAIN;
+    if (kind == APPENDED && !file_table->alone && !(entry->flags & SOLE) && call->held[0] != &file_table->names) return AGAIN;
 
     int64_t from = size >= 0 ? size : kind == APPENDED ? entry->size : kind == WROTE ? offset_of(call) : 0;
     int64_t to = kind == RESIZED ? INT64_MAX : size >= 0 || kind == TOUCHED ? from : end_of(from, bytes_of(call));
-    int64_t cut = board->cut;
+    int64_t cut = file_table->cut;
     if (is_needed_by_cut(entry, cut, from, to)) {
         long verdict = consent(call, (struct request){PRESERVE, entry->id, from, to}, cut);
         if (verdict) return verdict;
     }
-    if (!board->unwatched) entry->used |= USED;
+    if (!file_table->unwatched) entry->used |= USED;
     if (kind == TOUCHED) return touch(call, entry, at, path, flags);
     long result = perform(call);
     if (result < 0 || (size < 0 && !result)) return result;
@@ -179,7 +179,7 @@ __attribute__((noinline)) long change_by_fd(struct call *call, int kind, int64_t
     if (!verdict && kind == WROTE && size < 0 &&
         (SYS(fcntl, fd, F_GETFL) & O_APPEND || (call->number == SYS_pwritev2 && call->arg[5] & RWF_APPEND))) {
         kind = APPENDED;
-        if (!board->alone && !(entry->flags & SOLE)) verdict = hold_token(call, EXCLUSIVE_TOKEN);
+        if (!file_table->alone && !(entry->flags & SOLE)) verdict = hold_token(call, EXCLUSIVE_TOKEN);
     }
     return verdict ?: change(call, entry, &status, kind, fd, "", AT_EMPTY_PATH, size);
 }
@@ -188,7 +188,7 @@ long change_by_path(struct call *call, int kind, int at, const char *path, int f
     struct stat status;
     long verdict = prepare_change(call);
     if (verdict) return verdict;
-    hold(call, &board->names); /* so that the path keeps its meaning */
+    hold(call, &file_table->names); /* so that the path keeps its meaning */
     if ((verdict = SYS(newfstatat, at, path, &status, flags))) return verdict;
     struct entry *entry = entry_of(&status);
     if (entry) return change(call, entry, &status, kind, at, path, flags, size);
@@ -235,7 +235,7 @@ long on_sync(struct call *call) {
 
 long report_closed(struct call *call) {
     struct request request = {CLOSED, call->closed_id, .detail = shim_rank()};
-    return consent(call, request, board->epoch) == ASK ? ASK : call->result;
+    return consent(call, request, file_table->epoch) == ASK ? ASK : call->result;
 }
 
 /* Only while the proxy waits for restart markers. */

@@ -39,7 +39,7 @@ static inline int is_needed_by_cut(struct entry *entry, int64_t cut, int64_t fro
 static inline void record_write(struct call *call, struct entry *entry, int kind, int64_t from, int64_t to,
                                 int64_t now_ns) {
     struct record what = {kind, .a = from, .b = to, .time_ns = now_ns};
-    if (to <= board->small_bytes && !is_vectored(call->number)) what.second_bytes = to - from;
+    if (to <= file_table->small_bytes && !is_vectored(call->number)) what.second_bytes = to - from;
     record(call, entry, what, "", what.second_bytes ? (char *)call->arg[1] : "");
 }
 

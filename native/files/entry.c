@@ -104,8 +104,8 @@ static long dispatch(struct call *call) {
         return run(call, on_bypass);
     case SYS_sendfile: case SYS_copy_file_range: case SYS_splice:
     case SYS_setxattr: case SYS_lsetxattr: case SYS_fsetxattr: return run(call, on_bypass);
-    case SYS_close: return first == ROOT_FD ? 0 : board->watching ? run(call, on_close) : PASS;
-    case SYS_dup2: case SYS_dup3: return second == ROOT_FD ? -EBUSY : board->watching ? run(call, on_close) : PASS;
+    case SYS_close: return first == ROOT_FD ? 0 : file_table->watching ? run(call, on_close) : PASS;
+    case SYS_dup2: case SYS_dup3: return second == ROOT_FD ? -EBUSY : file_table->watching ? run(call, on_close) : PASS;
     case SYS_close_range: return close_around_root(call);
     default: return PASS;
     }
@@ -245,10 +245,10 @@ static void patch_libc(void) {
 
 static void join_node(void) {
     long fd = SYS(openat, ROOT_FD, ".board", O_RDWR | O_CLOEXEC);
-    long at = SYS(mmap, board, sizeof *board, PROT_READ | PROT_WRITE, MAP_SHARED | (board ? MAP_FIXED : 0), fd, 0);
+    long at = SYS(mmap, file_table, sizeof *file_table, PROT_READ | PROT_WRITE, MAP_SHARED | (file_table ? MAP_FIXED : 0), fd, 0);
     SYS(close, fd);
     if (at < 0) give_up("towline: this process has lost the job's directory, which was open as " ROOT_PATH "\n");
-    board = (void *)at;
+    file_table = (void *)at;
     load_mounts();
     note_own_pid();
     if (!raise_guard()) give_up("towline: this system does not allow a seccomp filter, so files cannot be followed\n");
@@ -258,7 +258,7 @@ static void join_node(void) {
  * `environ` is not set by then. */
 __attribute__((constructor)) EXPORT void files_start(int count, char **arguments, char **env) {
     static const char key[] = "TOWLINE_FILES=";
-    if (board) return;
+    if (file_table) return;
     while (*env && strncmp(*env, key, strlen(key))) env++;
     if (SYS(faccessat, ROOT_FD, ".board", F_OK)) { /* a child inherits it, and its environment may predate a move */
         if (!*env) return;
@@ -267,7 +267,7 @@ __attribute__((constructor)) EXPORT void files_start(int count, char **arguments
         SYS(close, fd);
     }
     join_node();
-    shim_exclude(board, sizeof *board);
+    shim_exclude(file_table, sizeof *file_table);
     shim_on_restore(join_node);
     pthread_atfork(0, 0, note_own_pid);
     patch_libc();

@@ -74,7 +74,7 @@ static long sort_names(struct listing **to_sort, uint64_t device, int64_t positi
         struct dirent64 *name = name_at(listing, offset);
         name->d_off = (hash_name(0, name->d_name) >> (64 - POSITION_BITS)) + 1;
         if (name->d_off <= position) continue;
-        struct entry *entry = board_find(board, device, name->d_ino);
+        struct entry *entry = file_table_find(file_table, device, name->d_ino);
         if (entry) name->d_ino = entry->id;
         order_of(listing)[listing->count++] = (struct sorted_name){name->d_off, offset};
     }

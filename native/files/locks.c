@@ -7,7 +7,7 @@ enum { WAITS_PER_REPORT = 25 };
 
 /* 0 if no other node has a conflicting lock, and none can take one before this attempt ends. */
 static long free_elsewhere(struct call *call, struct entry *entry, struct request request) {
-    if (board->alone) return 0;
+    if (file_table->alone) return 0;
     hold(call, &entry->lock);
     long verdict = entry->flags & UNLOCKED ? 0 : consent(call, request, entry->lock_turn);
     entry->lock_uses += !verdict;
@@ -20,7 +20,7 @@ static long check_for_deadlock(struct call *call, struct request request) {
     if (call->waits < WAITS_PER_REPORT) return 0;
     call->result = call->result ?: ++numbers;
     request.kind = STUCK, request.detail |= call->result << 1;
-    long verdict = consent(call, request, board->epoch);
+    long verdict = consent(call, request, file_table->epoch);
     if (!verdict) call->waits = call->answer = 0;
     return verdict;
 }

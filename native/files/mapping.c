@@ -213,7 +213,7 @@ int map_path_for(int at, const char *path, enum use use, int reads, char *out, l
 const char *link_on_disk(const char *text, char room[PATH_MAX]) {
     static const char copy[] = "/submitter";
     if (!has_mounts() || *text != '/' || !starts_in_copy(text)) return text;
-    if (strlen(board->root) + sizeof copy + strlen(text) > PATH_MAX) return text;
-    stpcpy(stpcpy(stpcpy(room, board->root), copy), text);
+    if (strlen(file_table->root) + sizeof copy + strlen(text) > PATH_MAX) return text;
+    stpcpy(stpcpy(stpcpy(room, file_table->root), copy), text);
     return room;
 }

@@ -79,9 +79,9 @@ static int is_within(const char *path, long length, const char *directory, long 
 long show_path(const char *path, long length, char *out, long room) {
     const char *shown = "";
     long real_bytes = shim_copies_prefix(path, length);
-    if (is_within(path, length, board->root, strlen(board->root))) {
+    if (is_within(path, length, file_table->root, strlen(file_table->root))) {
         shown = ROOT_PATH;
-        real_bytes = strlen(board->root);
+        real_bytes = strlen(file_table->root);
     }
     for (uint32_t i = 0; table && i < header()->reverse_count; i++) {
         const struct mount *row = rows() + header()->count + i;

@@ -24,7 +24,7 @@ _Static_assert(sizeof(struct mounts_header) == 16 && sizeof(struct mount) == 20,
 /* At the start of a process, and after each restore. A job that has no table sees the node's own paths. */
 void load_mounts(void);
 int has_mounts(void);
-/* Of a directory that is on the board. */
+/* Of a directory that is on the file table. */
 int lies_in_mount(uint64_t inode);
 const char *real_of(const struct mount *mount);
 /* For an absolute path with no `.`, `..` or empty component: the deepest MOUNTED row that holds it, or null.

@@ -21,7 +21,7 @@ struct place {
 
 /* The entry of a directory in which the job may change `name`, or null. A job may remove $TMPDIR and make it again. */
 static struct entry *parent_for(const struct stat *status, const char *name) {
-    struct entry *parent = board_find(board, status->st_dev, status->st_ino);
+    struct entry *parent = file_table_find(file_table, status->st_dev, status->st_ino);
     if (!parent || !(parent->flags & OUTSIDE)) return parent;
     int is_scratch = strcspn(name, "/") == strlen(SCRATCH_DIR) && !strncmp(name, SCRATCH_DIR, strlen(SCRATCH_DIR));
     return parent->id == ROOT_ID && is_scratch ? parent : 0;
@@ -32,7 +32,7 @@ __attribute__((noinline)) static long locate(struct call *call, int at, const ch
     char parent[PATH_MAX + 1];
     long error = prepare_change(call);
     if (error) return error;
-    hold(call, &board->names);
+    hold(call, &file_table->names);
     *place = (struct place){at, path};
     error = SYS(newfstatat, at, path, &place->status, AT_SYMLINK_NOFOLLOW);
     if (error && (error != -ENOENT || !*path)) return call->is_unmapped ? NEEDS_MAPPING : error;
@@ -55,12 +55,12 @@ __attribute__((noinline)) static long locate(struct call *call, int at, const ch
     return 0;
 }
 
-static uint64_t fresh_id(void) { return hash_name(board->next_id++, "") >> 1; }
+static uint64_t fresh_id(void) { return hash_name(file_table->next_id++, "") >> 1; }
 
 /* While the token is shared no name is removed, and all nodes that create one name must arrive at one file. */
 static uint64_t id_for(struct place *place) {
-    if (board->token == EXCLUSIVE_TOKEN) return fresh_id();
-    uint64_t seed = hash_name(board->tenure, "") ^ place->parent->id;
+    if (file_table->token == EXCLUSIVE_TOKEN) return fresh_id();
+    uint64_t seed = hash_name(file_table->tenure, "") ^ place->parent->id;
     /* Unmixed, as in the first release, directories with neighbouring ids give one id to "a" and "b". */
     if (shim_level() > 0) seed = hash_name(seed, "");
     return hash_name(seed, place->name) >> 1;
@@ -68,14 +68,14 @@ static uint64_t id_for(struct place *place) {
 
 /* Makes the call, which puts a new file, directory or symbolic link at `place`. */
 static long create(struct call *call, struct place *place, uint64_t id, const char *target) {
-    if (board->files >= MAX_FILES)
+    if (file_table->files >= MAX_FILES)
         return need(call, (struct request){UNSUPPORTED, place->parent->id, .detail = TOO_MANY_FILES});
     long result = perform(call);
     if (result < 0) return result;
     struct stat *status = &place->status;
     if (call->number == SYS_openat) SYS(fstat, result, status);
     else SYS(newfstatat, place->at, place->path, status, AT_SYMLINK_NOFOLLOW);
-    struct entry *entry = board_add(board, status->st_dev, status->st_ino, id, 0);
+    struct entry *entry = file_table_add(file_table, status->st_dev, status->st_ino, id, 0);
     note_status(entry, status);
     struct record what = {CREATED, .a = place->parent->id, .b = status->st_mode, .time_ns = time_of_change()};
     note_created(entry, what.time_ns);
@@ -129,7 +129,7 @@ static long open_at(struct call *call, const char *path, int depth) {
         return hold_token(call, exclusive ? EXCLUSIVE_TOKEN : SHARED_TOKEN) ?: create(call, &place, id_for(&place), "");
     }
     if (exclusive) return -EEXIST;
-    board->token_uses++; /* if this call asked for the token, it has no more need of it */
+    file_table->token_uses++; /* if this call asked for the token, it has no more need of it */
     struct stat status = place.status;
     if (S_ISLNK(status.st_mode) && !(flags & O_NOFOLLOW) && (verdict = SYS(newfstatat, at, path, &status, 0)))
         return verdict == -ENOENT ? open_target(call, &place, depth) : verdict;
@@ -202,7 +202,7 @@ static long displace(struct call *call, struct place *place, int64_t now_ns) {
     if (result || !place->entry) return result;
     attributes_of(place->entry)->nameless = keep;
     attributes_of(place->entry)->ctime_ns = now_ns;
-    if (S_ISDIR(place->status.st_mode)) board_remove(board, place->entry);
+    if (S_ISDIR(place->status.st_mode)) file_table_remove(file_table, place->entry);
     return 0;
 }
 
@@ -246,7 +246,7 @@ long on_rename(struct call *call) {
     if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: displace(call, &new, what.time_ns))) return result;
     note_modified(new.parent, what.time_ns);
     record_naming(call, old.entry, what, &old, new.name);
-    if (!board->watching) return 0;
+    if (!file_table->watching) return 0;
     call->closed_id = old.entry->id;
     return AGAIN;
 }

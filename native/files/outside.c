@@ -26,11 +26,11 @@ long open_outside(struct call *call, const char *path, const struct stat *status
 long on_opened(struct call *call) {
     const char *path = (char *)call->arg[1];
     int may_be_private = !strncmp(path, "/dev/shm/", strlen("/dev/shm/"));
-    for (const char *part = board->not_data; *part && !may_be_private; part += strlen(part) + 1)
+    for (const char *part = file_table->not_data; *part && !may_be_private; part += strlen(part) + 1)
         if (*part == '/' ? !strncmp(path, part, strlen(part)) : strstr(path, part) != 0) return call->result;
     struct stat status;
     if (SYS(fstat, call->result, &status) || !S_ISREG(status.st_mode) || !status.st_nlink ||
-        board_find(board, status.st_dev, status.st_ino))
+        file_table_find(file_table, status.st_dev, status.st_ino))
         return call->result;
     return consent_for_path(call, (struct request){READ_OUTSIDE}, call->arg[0], path) == ASK ? ASK : call->result;
 }

@@ -1,5 +1,5 @@
 /* For pilot/files/staging.py, in the proxy: makes many small files in one call, without Python's lock. */
-#include "board.h"
+#include "file_table.h"
 #include "image/syscall.h"
 #include <errno.h>
 #include <fcntl.h>
@@ -38,17 +38,17 @@ int stage_files(int directory, struct staged *files, long count, const char *dat
 }
 
 /* Needs the lock on names. Returns the file's slot. */
-int place_staged(struct board *board, int directory, struct staged *file, int root, const char *path, int64_t version,
+int place_staged(struct file_table *file_table, int directory, struct staged *file, int root, const char *path, int64_t version,
                  int nameless) {
-    struct entry *entry = board_add(board, file->device, file->inode, file->id, 0);
+    struct entry *entry = file_table_add(file_table, file->device, file->inode, file->id, 0);
     entry->size = file->bytes;
     entry->mtime_ns = file->on_disk_ns;
-    board->attributes[entry - board->entries] = (struct attributes){
+    file_table->attributes[entry - file_table->entries] = (struct attributes){
         .id = file->id, .noted_ns = file->on_disk_ns, .atime_ns = file->btime_ns, .btime_ns = file->btime_ns,
         .mtime_ns = file->mtime_ns, .ctime_ns = file->mtime_ns, .nameless = nameless};
     entry->version = version;
     entry->inode = file->inode;
     char name[32];
     return SYS(linkat, directory, name_of(file, name), root, path, 0) ?: SYS(unlinkat, directory, name, 0)
-           ?: entry - board->entries;
+           ?: entry - file_table->entries;
 }

@@ -2,14 +2,14 @@
 #include "call.h"
 
 struct files_stamp files_stamp(void) {
-    if (!board) return (struct files_stamp){0};
-    return (struct files_stamp){board->epoch, board->node, board->changes, board->batches_begun};
+    if (!file_table) return (struct files_stamp){0};
+    return (struct files_stamp){file_table->epoch, file_table->node, file_table->changes, file_table->batches_begun};
 }
 
 /* The changes of an earlier epoch are all in its checkpoint. */
 void files_await(struct files_stamp stamp) {
-    if (!board || stamp.epoch != (uint64_t)board->epoch || stamp.node >= MAX_NODES) return;
+    if (!file_table || stamp.epoch != (uint64_t)file_table->epoch || stamp.node >= MAX_NODES) return;
     int tries = 0;
-    while (board->changes_applied[stamp.node] < stamp.changes || board->batches_applied < stamp.batches)
+    while (file_table->changes_applied[stamp.node] < stamp.changes || file_table->batches_applied < stamp.batches)
         back_off(++tries);
 }

@@ -41,7 +41,7 @@ long on_stat(struct call *call) {
     struct stat *status = (void *)call->arg[2], basics;
     struct statx *more = (void *)call->arg[4];
     if (hides_link((char *)call->arg[1])) call->arg[extended ? 2 : 3] &= ~AT_SYMLINK_NOFOLLOW;
-    uint64_t widenings = board->widenings;
+    uint64_t widenings = file_table->widenings;
     long result = perform(call);
     if (saw_widened_modes(widenings)) return AGAIN;
     if (result) return result;

@@ -1,5 +1,5 @@
 /* A streak is a thread's run of writes to one descriptor, each appending or going on where the last one ended. Looking
- * at the file before and after each would cost more than a small write does, so a streak trusts the board, and takes
+ * at the file before and after each would cost more than a small write does, so a streak trusts the file table, and takes
  * times from the clock. The kernel is still asked for the offset, which any sharer of the descriptor may have moved. */
 #include "data.h"
 
@@ -33,9 +33,9 @@ static long continue_streak(struct call *call, struct streak *streak) {
     hold(call, &entry->lock);
     int64_t from = known.appends ? entry->size : known.end;
     if (memcmp(&known, streak, sizeof known) || known.generation != generation || known.id != entry->id ||
-        entry->flags & FOREIGN || entry->lock.torn || board->unwatched || entry->used & USED_SHARED_MAPPING ||
-        (known.appends ? !board->alone && !(entry->flags & SOLE) : from != offset_of(call)) ||
-        is_needed_by_cut(entry, board->cut, from, end_of(from, bytes_of(call))))
+        entry->flags & FOREIGN || entry->lock.torn || file_table->unwatched || entry->used & USED_SHARED_MAPPING ||
+        (known.appends ? !file_table->alone && !(entry->flags & SOLE) : from != offset_of(call)) ||
+        is_needed_by_cut(entry, file_table->cut, from, end_of(from, bytes_of(call))))
         return streak->generation = 0, AGAIN;
     entry->unstamped = 1;
     if ((result = perform(call)) <= 0) return result;
@@ -53,7 +53,7 @@ static long on_write(struct call *call) {
     uint64_t before = generation;
     result = change_by_fd(call, WROTE, -1);
     struct entry *entry = call->wrote; /* its lock is still held, and signals blocked */
-    if (result > 0 && entry && !board->unwatched && call->number != SYS_pwritev2 && SYS(getpid) == process)
+    if (result > 0 && entry && !file_table->unwatched && call->number != SYS_pwritev2 && SYS(getpid) == process)
         *streak = (struct streak){entry, entry->id, before, call->end, call->arg[0], call->thread, call->appended};
     return result;
 }

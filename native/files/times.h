@@ -1,4 +1,4 @@
-/* The times that a job sees. They are kept on the board, since the disk's own change when content arrives from another
+/* The times that a job sees. They are kept on the file table, since the disk's own change when content arrives from another
  * node, and cannot all be set after a move. */
 #ifndef TOWLINE_TIMES_H
 #define TOWLINE_TIMES_H
@@ -18,7 +18,7 @@ static inline struct timespec timespec_of(int64_t ns) {
 static inline int64_t time_of_change(void) {
     struct timespec now;
     clock_gettime(CLOCK_REALTIME, &now);
-    return ns_of(now) > board->latest_ns ? ns_of(now) : ++board->latest_ns;
+    return ns_of(now) > file_table->latest_ns ? ns_of(now) : ++file_table->latest_ns;
 }
 
 /* For a change, under the lock that guards it. */

@@ -1,7 +1,7 @@
 /* Parking. The thread that takes the proxy's signal gathers the others in the signal handler, and then runs the
  * proxy's system calls until the proxy hangs up. The proxy repeats its signal, so any step here may give up. */
 #include "continuation.h"
-#include "puppet.h"
+#include "remote_process.h"
 #include <asm/prctl.h>
 #include <dirent.h>
 #include <linux/futex.h>

@@ -1,5 +1,5 @@
 /* An almost empty process, without libc, that the proxy turns into a saved one. Its channel is descriptor 0. */
-#include "puppet.h"
+#include "remote_process.h"
 
 __attribute__((used, aligned(16))) static char stack[65536];
 

@@ -1,7 +1,7 @@
 /* Resuming. Once the proxy has rebuilt memory and descriptors, this brings back the threads, each of which then
  * returns from the signal that parked it. */
 #include "continuation.h"
-#include "puppet.h"
+#include "remote_process.h"
 #include <asm/prctl.h>
 #include <cpuid.h>
 #include <sched.h>

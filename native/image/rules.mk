@@ -6,6 +6,6 @@ $(OUT)/libtowline-image.so: $(filter-out image/restorer.c,$(wildcard image/*.c i
 		-o $@ $(filter %.c,$^) -ldl -pthread
 
 # The address is RESTORER_START in pilot/image/layout.py.
-$(OUT)/towline-restorer: image/restorer.c image/puppet.h image/syscall.h
+$(OUT)/towline-restorer: image/restorer.c image/remote_process.h image/syscall.h
 	$(CC) $(CFLAGS) -ffreestanding -nostdlib -fno-stack-protector -fPIE -static -no-pie -Wl,--no-relax \
 		-Wl,-Ttext-segment=0x200000000000 -o $@ $<

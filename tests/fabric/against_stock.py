@@ -45,7 +45,7 @@ def lines_of(mesh):
 
 async def progress_or_end(mesh, lines):
     """Waits for so many more lines from rank 0. False if it has ended instead."""
-    goal, rank_processes = mesh.printed(0).count("\n") + lines, mesh.crews[mesh.node_of(0)]
+    goal, rank_processes = mesh.printed(0).count("\n") + lines, mesh.rank_processes[mesh.node_of(0)]
     ended = asyncio.ensure_future(rank_processes.wait(0))
     try:
         await until(lambda: mesh.check_health() or ended.done() or mesh.printed(0).count("\n") >= goal)

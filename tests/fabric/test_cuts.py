@@ -64,7 +64,7 @@ async def test_a_cut_may_fall_in_init_or_among_exits(tmp_path, programs):
     """
     store, spec, cuts = MemoryStore(), spec_of(3, "sh", "-c", script), {}
     async with Mesh(tmp_path, spec, [("a", [0, 1]), ("b", [2])], store) as mesh:
-        while mesh.crews[0].pids():
+        while mesh.rank_processes[0].pids():
             saved = await mesh.cut()
             receivers = (msgspec.msgpack.decode(store.manifests[each][0])["receivers"] for each in saved[0])
             cuts[tuple(receiver["phase"] for node in receivers for receiver in node)] = saved

@@ -80,7 +80,7 @@ async def test_a_broken_socket_between_ranks_ends_the_incarnation(tmp_path, prog
         mesh.pair_sockets()[0].shutdown(2)
         await until(lambda: mesh.troubles)
         assert "connection between ranks" in mesh.troubles[0]
-        assert all(len(rank_processes.pids()) == 2 for rank_processes in mesh.crews), (
+        assert all(len(rank_processes.pids()) == 2 for rank_processes in mesh.rank_processes), (
             "losing a peer is not the program's failure"
         )
 

@@ -198,7 +198,7 @@ class Job:
         return {"PATH": os.environ["PATH"], **shim, **setup.env}
 
     def header(self, node):
-        return self.spaces[node]._replica.board.header
+        return self.spaces[node]._replica.file_table.header
 
     async def process(self, node):
         stamping = self._stamps, self.header(node)

@@ -12,8 +12,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from towline.pilot.files.board import Token
 from towline.pilot.files.disk import read_at
+from towline.pilot.files.file_table import Token
 from towline.pilot.files.hub import Applied, Batch, Grant, Hub, Revoke, Settled, Want, Yield
 from towline.pilot.files.snapshot import combine, decode_part
 from towline.pilot.files.spans import Spans

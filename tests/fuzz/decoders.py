@@ -32,12 +32,12 @@ from towline.net import credentials, handshake, revocation
 from towline.net.channel import Channel
 from towline.net.link import TAG_BYTES, Cipher, Link
 from towline.pilot.fabric import in_flight, spawn_request
-from towline.pilot.files import board, snapshot, unobserved
+from towline.pilot.files import file_table, snapshot, unobserved
 from towline.pilot.files import requests as file_requests
 from towline.pilot.files.errors import Unseen
 from towline.pilot.image import capture, layout, packing
 from towline.pilot.image import records as images
-from towline.pilot.image.puppet import Puppet
+from towline.pilot.image.remote_process import RemoteProcess
 from towline.pilot.parts import CannotCut
 from towline.pilot.router import node_file, packets, wire
 from towline.pilot.uplink import Uplink
@@ -400,14 +400,14 @@ def shared_rings():
 
 @decoder
 def file_log():
-    log = board.Board(FILE.with_name("board"), Path("/work"), 1, alone=True)
+    log = file_table.FileTable(FILE.with_name("board"), Path("/work"), 1, alone=True)
 
     def read(data):
-        log._memory[board._LOG_AT : board._LOG_AT + len(data)] = data
+        log._memory[file_table._LOG_AT : file_table._LOG_AT + len(data)] = data
         log.header.log_tail, log.header.log_head = 0, len(data)
         assert sum(len(record[-2] + record[-1]) for record in log.take_records()) <= len(data)
 
-    return Decoder(read, struct.error, [2 * (board._RECORD.pack(1, 2, 1, 9, 0, 4, 0, 3) + b"abc")])
+    return Decoder(read, struct.error, [2 * (file_table._RECORD.pack(1, 2, 1, 9, 0, 4, 0, 3) + b"abc")])
 
 
 @decoder
@@ -418,7 +418,7 @@ def rank_reports():
         near, far = socket.socketpair()
         with near, far:
             far.sendall(bytes(8 + 32) + data[:64] + b"\x0f" * 8192 + data[64:]), far.shutdown(socket.SHUT_WR)
-            report = capture.Report(Puppet(near, 1))
+            report = capture.Report(RemoteProcess(near, 1))
             assert len(report.excluded) * layout.RANGE.size <= len(data) - 64
             assert 1 << 20 not in report or report._channel == 1 << 20
 

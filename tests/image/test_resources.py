@@ -363,8 +363,8 @@ async def test_a_process_that_uses_amx_is_refused(job, monkeypatch):
     """Few machines have AMX, so the bit of its tiles is added to what the process reports."""
     read_report = capture.Report.__init__
 
-    def with_tiles(report, puppet):
-        read_report(report, puppet)
+    def with_tiles(report, remote):
+        read_report(report, remote)
         assert report.registers & 3  # the true set has arrived: x87 or SSE is in use
         report.registers |= 1 << 18
 

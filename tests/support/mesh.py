@@ -115,7 +115,7 @@ class Mesh:
         self.dialled = defaultdict(list)
         self.refusing = False
         self.silence_s = 10.0
-        self.contexts, self.fabrics, self.crews = [], [], []
+        self.contexts, self.fabrics, self.rank_processes = [], [], []
 
     async def __aenter__(self):
         self._memory = Path(tempfile.mkdtemp(dir="/dev/shm"))
@@ -158,9 +158,9 @@ class Mesh:
             )
             self.contexts.append(context)
             self.fabrics.append(Fabric(context))
-            self.crews.append(Processes(context, {"job": work}))
+            self.rank_processes.append(Processes(context, {"job": work}))
             await self.fabrics[-1].start(self.saved and self.saved[0])
-        for node, fabric, rank_processes in zip(nodes, self.fabrics, self.crews, strict=True):
+        for node, fabric, rank_processes in zip(nodes, self.fabrics, self.rank_processes, strict=True):
             with contextlib.ExitStack() as stack:
                 stdio = {rank: self._stdio(stack, rank) for rank in node.ranks}
                 if self.saved:
@@ -170,7 +170,7 @@ class Mesh:
                     env = build_environment(self.spec, work, None, setups, os.environ)
                     argv = program_of(self.spec, rank).argv
                     await rank_processes.spawn(rank, Path(shutil.which(argv[0])), argv, env, work, stdio[rank])
-        for rank_processes in self.crews if self.saved else ():
+        for rank_processes in self.rank_processes if self.saved else ():
             rank_processes.release()
 
     def _stdio(self, stack, rank):
@@ -187,7 +187,7 @@ class Mesh:
 
     async def __aexit__(self, *_):
         self.troubles = list(self.troubles)  # nodes notice each other's end, which is no trouble
-        for part in (*self.crews, *self.fabrics):
+        for part in (*self.rank_processes, *self.fabrics):
             await part.close()
         tasks = self.tasks + [relay.task for relay in self.relays]
         for task in tasks:
@@ -207,7 +207,7 @@ class Mesh:
         return next(index for index, (_, ranks) in enumerate(self.layout) if rank in ranks)
 
     async def status(self, rank):
-        status = await asyncio.wait_for(self.crews[self.node_of(rank)].wait(rank), PATIENCE_S)
+        status = await asyncio.wait_for(self.rank_processes[self.node_of(rank)].wait(rank), PATIENCE_S)
         await asyncio.sleep(0.02)  # its last output is still in a pipe
         return status
 
@@ -247,7 +247,7 @@ class Mesh:
         try:
             try:
                 for outcome in await asyncio.gather(
-                    *(rank_processes.park() for rank_processes in self.crews), return_exceptions=True
+                    *(rank_processes.park() for rank_processes in self.rank_processes), return_exceptions=True
                 ):
                     if outcome:
                         raise outcome
@@ -256,10 +256,10 @@ class Mesh:
                     return None
                 for fabric in self.fabrics:
                     frozen.append(await fabric.freeze())
-                for rank_processes in self.crews:
+                for rank_processes in self.rank_processes:
                     frozen.append(await rank_processes.freeze(stay_parked=False))
             finally:
-                for fabric, rank_processes in zip(self.fabrics, self.crews, strict=True):
+                for fabric, rank_processes in zip(self.fabrics, self.rank_processes, strict=True):
                     fabric.thaw()
                     rank_processes.release()
             digests = [await each.store(self.store) for each in frozen]

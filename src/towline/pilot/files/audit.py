@@ -39,7 +39,7 @@ def _looks_right(replica: Replica, file_id: int) -> bool:
 
 
 async def check_file(replica: Replica, file_id: int) -> None:
-    async with replica.board.names:
+    async with replica.file_table.names:
         replica.drain()
         if not replica.is_file(file_id):
             return
@@ -52,7 +52,7 @@ async def check_file(replica: Replica, file_id: int) -> None:
 
 
 async def _check_names(replica: Replica, directory: int) -> None:
-    async with replica.board.names:
+    async with replica.file_table.names:
         replica.drain()
         if directory not in replica.model.inodes:
             return

@@ -8,9 +8,9 @@ import asyncio
 from collections import defaultdict
 
 from towline.host.tasks import Signal
-from towline.pilot.files.board import FOREIGN, QUIET, SOLE
 from towline.pilot.files.changes import Claimed, Recalled, Released
 from towline.pilot.files.exchange import Exchange
+from towline.pilot.files.file_table import FOREIGN, QUIET, SOLE
 from towline.pilot.files.model import is_library
 from towline.pilot.files.replica import Replica
 

@@ -56,7 +56,7 @@ class Cuts:
         replica.drain()
         self.frozen.append(FrozenFiles(self, unwanted))
         replica.fresh = Fresh(replica.fresh.cuts + 1)
-        replica.board.header.cut = replica.board.stamp()
+        replica.file_table.header.cut = replica.file_table.stamp()
         return self.frozen[-1]
 
     def forget_stored(self) -> None:
@@ -81,7 +81,7 @@ class FrozenFiles:
     def __init__(self, cuts: Cuts, unwanted: set[int]) -> None:
         self._cuts, self._replica, self._unwanted = cuts, cuts.replica, unwanted
         self._view, self._number = self._replica.model.view(), self._replica.fresh.cuts
-        self._frozen_ns = max(time.time_ns(), self._replica.board.header.latest_ns)
+        self._frozen_ns = max(time.time_ns(), self._replica.file_table.header.latest_ns)
         self._in_place: dict[int, Spans[None]] = {}  # what is still needed from a file itself
         self._aside: dict[int, Spans[int]] = {}  # what to add to an offset in a file, to get that in the spool
         self._spool: IO[bytes] | None = None
@@ -148,7 +148,7 @@ class FrozenFiles:
             await audit(self._replica)
         except CannotFollow as error:
             self._cuts.on_error(error)
-            raise CannotCut(str(error), lasting=not self._replica.board.names.torn) from None
+            raise CannotCut(str(error), lasting=not self._replica.file_table.names.torn) from None
         for file_id, extent in stored:
             part.extents.setdefault(file_id, []).append(extent)
         chunks = {extent.chunk: None for extents in part.extents.values() for extent in extents}
@@ -226,7 +226,7 @@ class FrozenFiles:
             self._cuts.frozen.remove(self)
             self._replica.model.views.remove(self._view)
             if not self._cuts.frozen:
-                self._replica.board.header.cut = 0
+                self._replica.file_table.header.cut = 0
 
     def discard(self) -> None:
         self._stop_guarding()

@@ -6,7 +6,6 @@ from collections.abc import Awaitable, Callable
 
 from towline.host.tasks import Signal, Tasks
 from towline.net.link import Link
-from towline.pilot.files.board import Bell
 from towline.pilot.files.changes import (
     Change,
     Created,
@@ -19,6 +18,7 @@ from towline.pilot.files.changes import (
     encode_changes,
 )
 from towline.pilot.files.content import Content
+from towline.pilot.files.file_table import Bell
 from towline.pilot.files.hub import Applied, Batch, Hub, Note, Settled
 from towline.pilot.files.kept_current import KeptCurrent
 from towline.pilot.files.replica import Replica
@@ -51,7 +51,7 @@ class Exchange:
         self._stager = Stager(replica)
         self._rung = asyncio.Event()
         self._unconfirmed: deque[list[Change]] = deque()
-        self._header = replica.board.header
+        self._header = replica.file_table.header
         self._header.node = self.node
         self._unsettled: deque[int] = deque()  # the size of each batch
         self._sent = self._count_sent = self._unsettled_bytes = 0
@@ -105,7 +105,7 @@ class Exchange:
 
     async def _watch_log(self) -> None:
         """Sleeps until a process rings. While changes keep coming, only those that messages wait for may ring."""
-        header, loop = self._replica.board.header, asyncio.get_running_loop()
+        header, loop = self._replica.file_table.header, asyncio.get_running_loop()
         while True:
             await self._rung.wait()
             self._rung.clear()
@@ -179,11 +179,11 @@ class Exchange:
         """A batch may show a write before a change that came first, so readers wait for the files that it touches."""
         changes, staged = self._arrived.popleft()
         await staged.ready()
-        self._header.applying_from = self._header.applying_from or self._replica.board.stamp()
+        self._header.applying_from = self._header.applying_from or self._replica.file_table.stamp()
         todo = deque(changes)
         while todo:
             self._replica.drain()  # most of the work, without keeping the processes out
-            async with self._replica.board.names:
+            async with self._replica.file_table.names:
                 self._replica.drain()
                 must_catch_up = await self._apply_some(todo, staged, batch.origin)
             if must_catch_up or not todo:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from towline.pilot.files.board import Token, first_stamp
+from towline.pilot.files.file_table import Token, first_stamp
 
 
 class _Note(msgspec.Struct, array_like=True, tag=True):

@@ -5,9 +5,9 @@ import stat
 from collections.abc import Iterable
 from pathlib import Path
 
-from towline.pilot.files.board import MAX_FILES
 from towline.pilot.files.changes import Created, Linked
 from towline.pilot.files.errors import CannotFollow
+from towline.pilot.files.file_table import MAX_FILES
 from towline.pilot.files.model import ROOT, TOPS, WORK, InChunk, Inode
 from towline.pilot.files.mounts import COPY, Mounts
 from towline.pilot.files.replica import Replica

@@ -13,8 +13,8 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 from towline.host.tasks import Signal, Tasks
-from towline.pilot.files.board import UNLOCKED
 from towline.pilot.files.exchange import Exchange
+from towline.pilot.files.file_table import UNLOCKED
 from towline.pilot.files.hub import Probe, Probed
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.spans import END
@@ -54,7 +54,7 @@ class Locks:
                 self._finish(number)
                 return None
             self._tasks.start(self._finish_when_used(number, file_id, entry.lock_uses))
-            entry.lock_turn = entry.lock_turn or self._replica.board.stamp()
+            entry.lock_turn = entry.lock_turn or self._replica.file_table.stamp()
             if not any(answer.conflict_anywhere for answer in answers):
                 file.free.add((exclusive, whole_file))
             if not any(answer.has_locks for answer in answers):

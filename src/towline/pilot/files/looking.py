@@ -30,7 +30,7 @@ class Looking:
         replica = self._replica
         if WORK not in replica.slots or replica.root_fd < 0:
             raise Refusal("the job's files are not on this node", "not_here")
-        async with replica.board.names:
+        async with replica.file_table.names:
             replica.drain()
             real = replica.mounts.real_path(os.path.join(os.fsencode(replica.mounts.working_directory), path))
             try:

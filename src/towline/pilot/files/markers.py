@@ -60,11 +60,11 @@ class Markers:
         return self._rule.may_belong(path) if self._context.launch.spec.restart_files else self._rule.is_marker(path)
 
     async def whole_set(self) -> None:
-        if not self._replica.board.header.watching:
+        if not self._replica.file_table.header.watching:
             self._require_leases()
             self._replica.drain()  # what the `before` step wrote is no share
             self._replica.on_own_change = self._shares.on_change
-            self._replica.board.header.watching = True
+            self._replica.file_table.header.watching = True
         self._waiter = asyncio.get_running_loop().create_future()
         await self._waiter
 

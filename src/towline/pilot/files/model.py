@@ -9,7 +9,7 @@ from towline.pilot.files.changes import Created, Linked, NameChange, Removed, Re
 from towline.pilot.files.spans import END, Spans
 from towline.protocol.base import Digest
 
-ROOT = 15  # holds the TOPS; ROOT_ID in native/files/board.h
+ROOT = 15  # holds the TOPS; ROOT_ID in native/files/file_table.h
 WORK, SCRATCH, UNLINKED = 1, 2, 3  # a job may remove SCRATCH, and give its name to another file
 SUBMITTER = 4  # what the input directory's links lead to, by its path on the submitter's machine (`mounts.py`)
 TOPS = {WORK: b"work", SUBMITTER: b"submitter", SCRATCH: b"scratch", UNLINKED: b"unlinked"}

@@ -5,13 +5,13 @@ import os
 import stat
 from collections.abc import Iterable, Iterator
 
-from towline.pilot.files.board import Board
+from towline.pilot.files.file_table import FileTable
 from towline.pilot.files.model import ROOT, Model
 
 
 class Modes:
-    def __init__(self, model: Model, board: Board, root_fd: int) -> None:
-        self._model, self._board, self._root_fd = model, board, root_fd
+    def __init__(self, model: Model, file_table: FileTable, root_fd: int) -> None:
+        self._model, self._file_table, self._root_fd = model, file_table, root_fd
         self._left_open: set[int] = set()
 
     def way_to(self, *directories: int) -> contextlib.AbstractContextManager[None]:
@@ -48,12 +48,12 @@ class Modes:
 
     @contextlib.contextmanager
     def _briefly(self, file_ids: list[int]) -> Iterator[None]:
-        self._board.widenings.value += 1
+        self._file_table.widenings.value += 1
         try:
             with self._widened(file_ids):
                 yield
         finally:
-            self._board.widenings.value += 1
+            self._file_table.widenings.value += 1
 
     @contextlib.contextmanager
     def _widened(self, file_ids: list[int]) -> Iterator[None]:

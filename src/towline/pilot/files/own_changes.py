@@ -4,8 +4,7 @@ import struct
 import time
 from collections.abc import Iterable
 
-from towline.pilot.files import board
-from towline.pilot.files.board import TIMED, UNCHANGED, Record
+from towline.pilot.files import file_table
 from towline.pilot.files.changes import (
     ContentChange,
     Created,
@@ -17,13 +16,14 @@ from towline.pilot.files.changes import (
     Touched,
     Wrote,
 )
+from towline.pilot.files.file_table import TIMED, UNCHANGED, Record
 
 _NEW_TIMES = struct.Struct("qq")
 
 
 def modification_record(file_id: int, time_ns: int) -> Record:
     """As if a process had set the file's mtime to the present."""
-    return board.TOUCHED | TIMED, file_id, UNCHANGED, 0, time_ns, 0, b"", _NEW_TIMES.pack(UNCHANGED, time_ns)
+    return file_table.TOUCHED | TIMED, file_id, UNCHANGED, 0, time_ns, 0, b"", _NEW_TIMES.pack(UNCHANGED, time_ns)
 
 
 def changes_from(records: Iterable[Record], slots: dict[int, int]) -> tuple[list[NameChange | ContentChange], bool]:
@@ -38,26 +38,26 @@ def changes_from(records: Iterable[Record], slots: dict[int, int]) -> tuple[list
         kind = marked_kind & ~TIMED
         if kind == marked_kind:
             any_untimed = True
-            if kind in (board.LINKED, board.REMOVED, board.RENAMED):
+            if kind in (file_table.LINKED, file_table.REMOVED, file_table.RENAMED):
                 time_ns = time.time_ns()
-        if kind == board.WROTE or kind == board.APPENDED:
+        if kind == file_table.WROTE or kind == file_table.APPENDED:
             if (write := last_write.get(file_id)) and write.end == a:
                 write.end, write.time_ns = b, time_ns
                 write.data = write.data + second if write.data and second else b""
-                write.appended &= kind == board.APPENDED
+                write.appended &= kind == file_table.APPENDED
             else:
-                last_write[file_id] = Wrote(file_id, a, b, time_ns, second, kind == board.APPENDED)
+                last_write[file_id] = Wrote(file_id, a, b, time_ns, second, kind == file_table.APPENDED)
                 changes.append(last_write[file_id])
-        elif kind == board.CREATED:
+        elif kind == file_table.CREATED:
             slots[file_id] = slot
             changes.append(Created(file_id, a, first, b, time_ns, second))
-        elif kind == board.RENAMED:
+        elif kind == file_table.RENAMED:
             changes.append(Renamed(file_id, a, first, b, second, time_ns))
-        elif kind == board.LINKED or kind == board.REMOVED:
-            changes.append((Linked if kind == board.LINKED else Removed)(file_id, a, first, time_ns))
+        elif kind == file_table.LINKED or kind == file_table.REMOVED:
+            changes.append((Linked if kind == file_table.LINKED else Removed)(file_id, a, first, time_ns))
         else:
             last_write.pop(file_id, None)
-            if kind == board.RESIZED:
+            if kind == file_table.RESIZED:
                 changes.append(Resized(file_id, a, time_ns))
             elif kind == marked_kind:
                 changes.append(Touched(file_id, 0, a, None, time_ns))

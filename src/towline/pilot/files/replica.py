@@ -13,7 +13,6 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
-from towline.pilot.files.board import FOREIGN, MAPPED, OUTSIDE, STALE, Attributes, Board, Entry
 from towline.pilot.files.changes import (
     Change,
     ContentChange,
@@ -27,6 +26,7 @@ from towline.pilot.files.changes import (
 )
 from towline.pilot.files.disk import open_if_same, write_now
 from towline.pilot.files.errors import Unseen
+from towline.pilot.files.file_table import FOREIGN, MAPPED, OUTSIDE, STALE, Attributes, Entry, FileTable
 from towline.pilot.files.model import ROOT, UNLINKED, AtNode, Fresh, Inode, Model, unlinked_name
 from towline.pilot.files.modes import Modes
 from towline.pilot.files.mounts import Mounts
@@ -40,12 +40,12 @@ _UNREAD_NS = 0  # the access time on the disk of a file that may lack content, u
 
 
 class Replica:
-    def __init__(self, root: Path, board: Board) -> None:
-        self.root, self.board, self.model = root, board, Model()
+    def __init__(self, root: Path, file_table: FileTable) -> None:
+        self.root, self.file_table, self.model = root, file_table, Model()
         self.root_fd = os.open(root, os.O_RDONLY | os.O_DIRECTORY)
         self.mounts = Mounts(root)  # until `lay_out` knows the submitter's paths
-        self.modes = Modes(self.model, board, self.root_fd)
-        self.slots = {ROOT: board.add(os.fstat(self.root_fd), ROOT, OUTSIDE)}
+        self.modes = Modes(self.model, file_table, self.root_fd)
+        self.slots = {ROOT: file_table.add(os.fstat(self.root_fd), ROOT, OUTSIDE)}
         self.missing: dict[int, Spans[int]] = {}  # where the disk does not hold the file's content
         self.pins: Counter[int] = Counter()
         self.outbox: list[Change] = []
@@ -64,11 +64,11 @@ class Replica:
             table.clear()
 
     def entry(self, file_id: int) -> Entry:
-        return self.board.entry(self.slots[file_id])
+        return self.file_table.entry(self.slots[file_id])
 
     def id_of(self, status: os.stat_result) -> int | None:
         """None for what is not one of the job's files."""
-        entry = self.board.find(status.st_dev, status.st_ino)
+        entry = self.file_table.find(status.st_dev, status.st_ino)
         return int(entry.id) if entry and not entry.flags & OUTSIDE else None
 
     def may_be_mapped(self, file_id: int) -> bool:
@@ -81,9 +81,9 @@ class Replica:
 
     def drain(self) -> None:
         """Under a lock, this brings the model up to date with what that lock guards."""
-        if not self.board.has_records:
+        if not self.file_table.has_records:
             return
-        records = without_short_lived(list(self.board.take_records()), self.board, self.root_fd)
+        records = without_short_lived(list(self.file_table.take_records()), self.file_table, self.root_fd)
         changes, any_untimed = changes_from(records, self.slots)
         written: dict[int, bool] = {}
         for change in changes:
@@ -112,7 +112,7 @@ class Replica:
         if missing := self.missing.get(change.id):
             missing.clear(*_range_of(change))
             self._flag_missing(change.id)
-        if not self.board.header.alone:
+        if not self.file_table.header.alone:
             if change.id not in self._unconfirmed:
                 self._unconfirmed[change.id] = Unconfirmed()
             self._unconfirmed[change.id].add(change)
@@ -144,7 +144,7 @@ class Replica:
     # What processes are shown.
 
     def attributes(self, file_id: int) -> Attributes:
-        return self.board.attributes(self.slots[file_id])
+        return self.file_table.attributes(self.slots[file_id])
 
     def show(self, inode: Inode) -> None:
         """After a drain under the file's lock, or for a directory under the lock on names."""
@@ -168,8 +168,8 @@ class Replica:
 
     def note_latest(self) -> None:
         """So that this node's next change gets a later time than all others so far."""
-        if self.model.latest_ns > self.board.header.latest_ns:
-            self.board.header.latest_ns = self.model.latest_ns
+        if self.model.latest_ns > self.file_table.header.latest_ns:
+            self.file_table.header.latest_ns = self.model.latest_ns
 
     # What other nodes did. The caller holds the lock on names, and has drained under it.
 
@@ -206,19 +206,19 @@ class Replica:
         else:
             (os.rmdir if is_directory else os.unlink)(path, dir_fd=at)
         if displaced and is_directory:
-            self.board.remove(self.slots[displaced.id])
+            self.file_table.remove(self.slots[displaced.id])
 
     def link(self, old: bytes, new: bytes) -> None:
         os.link(old, new, src_dir_fd=self.root_fd, dst_dir_fd=self.root_fd, follow_symlinks=False)
 
     def place(self, inode: Inode, path: bytes) -> None:
-        """Puts a new inode on the disk and on the board. Its content is missing."""
+        """Puts a new inode on the disk and on the file table. Its content is missing."""
         at = self.root_fd
         if stat.S_ISREG(inode.mode):
             fd = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, stat.S_IMODE(inode.mode), dir_fd=at)
             try:
                 os.utime(fd, ns=(inode.mtime_ns, inode.mtime_ns))
-                self.slots[inode.id] = self.board.add(status := os.fstat(fd), inode.id)
+                self.slots[inode.id] = self.file_table.add(status := os.fstat(fd), inode.id)
                 for start, end, _ in inode.sources.within():
                     self._mark_missing(inode.id, start, end)
                 if inode.size != status.st_size or inode.mode != status.st_mode:
@@ -231,7 +231,7 @@ class Replica:
             else:
                 os.symlink(self.mounts.link_on_disk(inode.target), path, dir_fd=at)
             self.set_attributes(inode, path)
-            self.slots[inode.id] = self.board.add(os.lstat(path, dir_fd=at), inode.id)
+            self.slots[inode.id] = self.file_table.add(os.lstat(path, dir_fd=at), inode.id)
         self.show(inode)
 
     def set_attributes(self, inode: Inode, path: bytes) -> None:
@@ -302,7 +302,7 @@ class Replica:
         entry = self.entry(file_id)
         entry.flags |= STALE
         entry.present = 0
-        entry.version = self.board.stamp()
+        entry.version = self.file_table.stamp()
 
     def _conform(self, inode: Inode, fd: int, status: os.stat_result) -> None:
         """Gives the file on disk the model's size and attributes."""
@@ -333,7 +333,7 @@ class Replica:
         self._flag_missing(file_id)
 
     def forget_unlinked(self, file_id: int) -> None:
-        self.board.remove(self.slots.pop(file_id))
+        self.file_table.remove(self.slots.pop(file_id))
         self.missing.pop(file_id, None)
         os.unlink(self.model.path(UNLINKED, unlinked_name(file_id)), dir_fd=self.root_fd)
         self.model.forget_unlinked(file_id)
@@ -373,13 +373,13 @@ class Replica:
         if status.st_atime_ns == _UNREAD_NS:
             return False
         entry, attributes = self.entry(file_id), self.attributes(file_id)
-        is_behind = file_id in self.missing or (self.board.header.unwatched and entry.flags & FOREIGN)
+        is_behind = file_id in self.missing or (self.file_table.header.unwatched and entry.flags & FOREIGN)
         return bool(is_behind and not (entry.used or attributes.readers or attributes.excused))
 
     async def expect_no_reads(self, file_id: int) -> None:
         """Marks the file as claimed by another node. Needs the lock on names."""
         entry = self.entry(file_id)
-        if not self.board.header.unwatched or entry.flags & FOREIGN:
+        if not self.file_table.header.unwatched or entry.flags & FOREIGN:
             entry.flags |= FOREIGN
             return
         async with entry.lock:
@@ -410,7 +410,7 @@ class Replica:
             if (fd := self._try_open(file_id, flags)) is not None:
                 return fd
         with self.pinned(file_id):
-            async with self.board.names, self.entry(file_id).lock:
+            async with self.file_table.names, self.entry(file_id).lock:
                 self.drain()
                 with self.opened(file_id, flags) as found:
                     return os.dup(found)

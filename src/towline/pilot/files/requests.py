@@ -1,5 +1,6 @@
-"""Answers the job's processes when the board does not let them go on. Mirrors `struct request` in native/files/call.h.
+"""Answers the job's processes when the file table does not let them go on.
 
+The request's layout mirrors `struct request` in native/files/call.h.
 An answer is 0 for "ask again", minus an errno, or the stamp for which it holds. A process cannot be parked while it
 waits, so it is answered soon in any case, while the work goes on for its next request to join.
 """
@@ -20,13 +21,13 @@ import msgspec
 
 from towline.host.tasks import Tasks
 from towline.pilot.files.audit import check_file
-from towline.pilot.files.board import MAPPED, MAX_FILES, OUTSIDE, WRITABLE, Token
 from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
 from towline.pilot.files.cut import Cuts
 from towline.pilot.files.deadlocks import Deadlocks
 from towline.pilot.files.errors import Unseen, readable
 from towline.pilot.files.exchange import Exchange
+from towline.pilot.files.file_table import MAPPED, MAX_FILES, OUTSIDE, WRITABLE, Token
 from towline.pilot.files.guard import Guard
 from towline.pilot.files.locks import Locks
 from towline.pilot.files.markers import Markers
@@ -89,7 +90,7 @@ class Requests:
     def __post_init__(self) -> None:
         self._guard = Guard(self.replica, self.outside, self._bring, self.tasks)
         self._unwatched = Unwatched(self.replica, self.claims, self.content, self.tasks)
-        self._header = self.replica.board.header
+        self._header = self.replica.file_table.header
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._under_way: dict[bytes, asyncio.Task[int]] = {}  # at most one for each thread of the job
         self._waiting: dict[bytes, tuple[bytes, asyncio.TimerHandle]] = {}
@@ -260,9 +261,9 @@ class Requests:
 
     async def _write_outside(self, path: bytes, detail: int, rank: int | None, *, is_file: bool) -> int:
         is_name = detail == _OUTSIDE_NAME
-        board, root = self.replica.board, bytes(self.replica.root) + b"/"
+        file_table, root = self.replica.file_table, bytes(self.replica.root) + b"/"
         if path.startswith(root) and not is_name:
-            async with board.names:  # it may have been in the making
+            async with file_table.names:  # it may have been in the making
                 status = os.stat(path) if os.path.exists(path) else None
                 if status and self.replica.id_of(status) is None:
                     raise Unseen(path.removeprefix(root), "created")
@@ -283,13 +284,13 @@ class Requests:
 
     async def _remember_outside(self, path: bytes, flags: int) -> None:
         """So that the next use need not ask."""
-        board = self.replica.board
-        async with board.names:
+        file_table = self.replica.file_table
+        async with file_table.names:
             with contextlib.suppress(OSError):
-                if entry := board.find((status := os.stat(path)).st_dev, status.st_ino):
+                if entry := file_table.find((status := os.stat(path)).st_dev, status.st_ino):
                     entry.flags |= flags
                 elif self._header.files < _MOST_TO_REMEMBER:
-                    board.add(status, 0, OUTSIDE | flags)
+                    file_table.add(status, 0, OUTSIDE | flags)
 
 
 def _join(real_parent: bytes, given_path: bytes) -> bytes:

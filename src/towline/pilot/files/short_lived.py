@@ -4,15 +4,15 @@ import fcntl
 import os
 import stat
 
-from towline.pilot.files.board import CREATED, LINKED, REMOVED, RENAMED, TIMED, Board, Record
 from towline.pilot.files.disk import is_in_use
+from towline.pilot.files.file_table import CREATED, LINKED, REMOVED, RENAMED, TIMED, FileTable, Record
 from towline.pilot.files.model import TOPS, UNLINKED, unlinked_name
 from towline.pilot.files.own_changes import modification_record
 
 _UNLINKED = TOPS[UNLINKED] + b"/"
 
 
-def without_short_lived(records: list[Record], board: Board, root_fd: int) -> list[Record]:
+def without_short_lived(records: list[Record], file_table: FileTable, root_fd: int) -> list[Record]:
     """All that stays of such files is their directories' new times."""
     removed = {record[1] for record in records if record[0] == REMOVED | TIMED}
     if not removed:
@@ -24,7 +24,7 @@ def without_short_lived(records: list[Record], board: Board, root_fd: int) -> li
         if kind == CREATED | TIMED
         and file_id in removed
         and stat.S_ISREG(mode)
-        and _free(file_id, slot, board, root_fd)
+        and _free(file_id, slot, file_table, root_fd)
     }
     last_in = {record[2]: record for record in records if record[0] == REMOVED | TIMED and record[1] in freed}
     return [
@@ -34,7 +34,7 @@ def without_short_lived(records: list[Record], board: Board, root_fd: int) -> li
     ]
 
 
-def _free(file_id: int, slot: int, board: Board, root_fd: int) -> bool:
+def _free(file_id: int, slot: int, file_table: FileTable, root_fd: int) -> bool:
     """False if a process still has it open. One that is just opening it to read gets a whole, nameless file."""
     path = _UNLINKED + unlinked_name(file_id)
     try:
@@ -42,9 +42,11 @@ def _free(file_id: int, slot: int, board: Board, root_fd: int) -> bool:
     except OSError:
         return False
     try:
-        if is_in_use(fd, fcntl.F_WRLCK) or board.entry(slot).lock.owner:
+        if is_in_use(fd, fcntl.F_WRLCK) or file_table.entry(slot).lock.owner:
             return False
-        board.remove(slot)  # it needs no lock while the inode exists: no new file can take its place on the board
+        file_table.remove(
+            slot
+        )  # it needs no lock while the inode exists: no new file can take its place on the file table
         os.unlink(path, dir_fd=root_fd)
         return True
     finally:

@@ -23,7 +23,7 @@ _FILES_PER_THREAD, _IN_THREADS_FROM_FILES = 64, 8
 
 @functools.cache
 def _library(kind: type[ctypes.CDLL]) -> ctypes.CDLL:
-    library = kind(str(NATIVE_DIR / "libtowline-board.so"))
+    library = kind(str(NATIVE_DIR / "libtowline-file-table.so"))
     library.stage_files.argtypes = [c_int, c_void_p, c_int64, c_char_p]
     library.place_staged.argtypes = [c_void_p, c_int, c_void_p, c_int, c_char_p, c_int64, c_int]
     return library
@@ -63,7 +63,7 @@ class Staged:
     def place(self, created: Created, origin: int) -> bool:
         """Needs the lock on names. False if the file is there already: two nodes have created it at once."""
         replica, (directory, number, address) = self._replica, self.places[created.id]
-        model, board = replica.model, replica.board
+        model, file_table = replica.model, replica.file_table
         if created.id in model.inodes:
             del self.writes[created.id]
             os.unlink(f"{number:x}", dir_fd=directory)
@@ -73,7 +73,7 @@ class Staged:
         path, nameless = model.path(created.id), created.parent == UNLINKED
         with replica.modes.way_to(created.parent):
             slot = _library(ctypes.PyDLL).place_staged(
-                board.address, directory, address, replica.root_fd, path, board.stamp(), nameless
+                file_table.address, directory, address, replica.root_fd, path, file_table.stamp(), nameless
             )
         replica.slots[created.id] = _checked(slot)
         replica.show(model.inodes[created.parent])

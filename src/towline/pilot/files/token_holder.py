@@ -3,8 +3,8 @@
 import asyncio
 
 from towline.host.tasks import Signal, Tasks
-from towline.pilot.files.board import Token
 from towline.pilot.files.exchange import Exchange
+from towline.pilot.files.file_table import Token
 from towline.pilot.files.hub import Grant, Want, Yield
 from towline.pilot.files.replica import Replica
 
@@ -17,7 +17,7 @@ class TokenHolder:
 
     def __init__(self, replica: Replica, exchange: Exchange, tasks: Tasks) -> None:
         self._replica, self._exchange, self._tasks = replica, exchange, tasks
-        self._header = replica.board.header
+        self._header = replica.file_table.header
         self._asked = Token.NONE
         self._uses_when_promised: int | None = None
         self._changed = Signal()
@@ -51,7 +51,7 @@ class TokenHolder:
     async def _give_back(self) -> None:
         if self._uses_when_promised is not None or self._header.token == Token.EXCLUSIVE:
             await self._linger()
-        async with self._replica.board.names:
+        async with self._replica.file_table.names:
             self._header.token, self._uses_when_promised = Token.NONE, None
         self._exchange.flush()
         self._exchange.send(Yield())

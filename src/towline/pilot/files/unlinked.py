@@ -78,7 +78,7 @@ class Unlinked:
     async def _forget(self) -> None:
         replica = self._replica
         for file_ids in batches(list(self.unwanted()), _FILES_PER_TURN):
-            async with replica.board.names:
+            async with replica.file_table.names:
                 if self._cutting:
                     return
                 replica.drain()

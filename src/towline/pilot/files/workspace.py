@@ -11,7 +11,6 @@ from towline.host.heap import release_unused_memory
 from towline.host.native import NATIVE_DIR
 from towline.host.tasks import Tasks
 from towline.pilot.directories import remove_tree
-from towline.pilot.files.board import OUTSIDE, Board
 from towline.pilot.files.changes import (
     Change,
     Claimed,
@@ -30,6 +29,7 @@ from towline.pilot.files.deadlocks import Deadlocks
 from towline.pilot.files.earlier_versions import EarlierVersions
 from towline.pilot.files.errors import CannotFollow, Unseen
 from towline.pilot.files.exchange import Exchange
+from towline.pilot.files.file_table import OUTSIDE, FileTable
 from towline.pilot.files.hub import Grant, Note, Probe, Probed, Revoke
 from towline.pilot.files.layout import lay_out
 from towline.pilot.files.locks import Locks
@@ -65,16 +65,16 @@ class Workspace:
         self.roots: Mapping[str, Path] = {"job": root}
         self.cwd = root / "work"
         alone = len(context.launch.nodes) == 1
-        board = Board(context.run_dir / "files.board", root, context.launch.incarnation.epoch, alone=alone)
+        file_table = FileTable(context.run_dir / "files.board", root, context.launch.incarnation.epoch, alone=alone)
         spans_sites = len({node.endpoint.site for node in context.launch.nodes}) > 1
-        board.header.small_bytes = 0 if alone else _SMALL_BYTES_ACROSS_SITES if spans_sites else _SMALL_BYTES
+        file_table.header.small_bytes = 0 if alone else _SMALL_BYTES_ACROSS_SITES if spans_sites else _SMALL_BYTES
         not_data = b"\0".join(NOT_DATA)
-        board.header.not_data[: len(not_data)] = not_data
+        file_table.header.not_data[: len(not_data)] = not_data
         for name in ("board", "socket"):
             (root / f".{name}").symlink_to(context.run_dir.resolve() / f"files.{name}")
 
         tasks = self._tasks = Tasks(self._on_error)
-        replica = self._replica = Replica(root, board)
+        replica = self._replica = Replica(root, file_table)
         self._content = Content(context, replica, tasks)
         self.looking = Looking(replica, self._content)
         exchange = self._exchange = Exchange(context, replica, self._content, tasks)
@@ -178,7 +178,7 @@ class Workspace:
 
     def locate(self, device: int, inode: int) -> Path | None:
         """A path that one of the job's files has now, though the name by which it was opened may be gone."""
-        entry = self._replica.board.find(device, inode)
+        entry = self._replica.file_table.find(device, inode)
         if entry is None or entry.flags & OUTSIDE:
             return None
         self._exchange.flush()
@@ -187,7 +187,7 @@ class Workspace:
     def inode_at(self, path: Path) -> Inode | None:
         """None if the file is not the job's."""
         status = path.stat()
-        entry = self._replica.board.find(status.st_dev, status.st_ino)
+        entry = self._replica.file_table.find(status.st_dev, status.st_ino)
         self._exchange.flush()
         return None if entry is None or entry.flags & OUTSIDE else self._replica.model.inodes.get(entry.id)
 
@@ -279,7 +279,7 @@ class Workspace:
     def _on_error(self, error: BaseException) -> None:
         if self._closed:
             return
-        if isinstance(error, Unseen) and self._replica.board.names.torn:
+        if isinstance(error, Unseen) and self._replica.file_table.names.torn:
             self._context.break_off("a process was killed while it changed a name in the working directory")
         elif isinstance(error, CannotFollow):
             self._context.fail(str(error))

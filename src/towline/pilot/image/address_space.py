@@ -15,9 +15,9 @@ from towline.pilot.image.node_objects import is_shared_memory
 from towline.pilot.image.pagemap import Run, is_nearly_full, own_and_guard_pages
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.procfs import Region
-from towline.pilot.image.puppet import Puppet
 from towline.pilot.image.records import Mapping, Place
 from towline.pilot.image.refusals import Unsupported
+from towline.pilot.image.remote_process import RemoteProcess
 
 _MAP_GROWSDOWN, _MAP_NORESERVE, _MADV_WIPEONFORK = 0x100, 0x4000, 18
 _FLAGS = {b"gd": _MAP_GROWSDOWN, b"nr": _MAP_NORESERVE}
@@ -90,15 +90,17 @@ class MappedFiles:
 
 
 class AddressSpace:
-    def __init__(self, puppet: Puppet, smaps: bytes, vdso: int, excluded: Sequence[Run], files: MappedFiles) -> None:
+    def __init__(
+        self, remote: RemoteProcess, smaps: bytes, vdso: int, excluded: Sequence[Run], files: MappedFiles
+    ) -> None:
         self.mappings: list[Mapping] = []
         self.runs: list[SavedRun] = []  # by rising address
         self.unreadable: list[Mapping] = []  # with pages to save, so they must be opened up for the copy
         self.shared: list[tuple[Region, Mapping]] = []  # views of files that have no name
         self.outside_files: dict[bytes, os.stat_result] = {}
-        self._puppet, self._files = puppet, files
+        self._remote, self._files = remote, files
         excluded = [(start, start + length + PAGE_BYTES - 1) for start, length in excluded]
-        with open(f"/proc/{puppet.pid}/pagemap", "rb", buffering=0) as pagemap:
+        with open(f"/proc/{remote.pid}/pagemap", "rb", buffering=0) as pagemap:
             self._pagemap = pagemap.fileno()
             for region in procfs.regions(smaps):
                 if region.path.startswith(_FROM_KERNEL) and region.start != vdso:
@@ -141,7 +143,7 @@ class AddressSpace:
             return []
         if region.own_bytes == mapping.size_bytes or (not mapping.source and is_nearly_full(self._pagemap, region)):
             return everything
-        own, mapping.guards = own_and_guard_pages(self._puppet, self._pagemap, region)
+        own, mapping.guards = own_and_guard_pages(self._remote, self._pagemap, region)
         return own
 
     def _add_pages(self, mapping: Mapping, runs: list[Run]) -> None:

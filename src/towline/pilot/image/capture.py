@@ -17,9 +17,9 @@ from towline.pilot.image.pagemap import Run
 from towline.pilot.image.parking import Parked
 from towline.pilot.image.pending import read_pending
 from towline.pilot.image.pids import MAX_PROCESSES, PidTable
-from towline.pilot.image.puppet import Call, Puppet
 from towline.pilot.image.records import OpenFile, Place, ProcessImage, ProcessState, RankImage, Timer
 from towline.pilot.image.refusals import Unsupported
+from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.parts import CannotCut
 
 _PORTABLE_REGISTERS = 0x2FF  # x87 to AVX-512, and the protection keys, which are left as the new host sets them
@@ -32,14 +32,14 @@ _SIGEV_SIGNAL, _SIGEV_NONE = 0, 1
 class Report:
     """What a parked process says of itself: `struct report` in native/image/internal.h."""
 
-    def __init__(self, puppet: Puppet) -> None:
-        with puppet.session():
-            self.address: int = struct.unpack("q", puppet.receive(8))[0]
-            *numbers, self._hidden = layout.REPORT.unpack(puppet.read(self.address, layout.REPORT.size))
+    def __init__(self, remote: RemoteProcess) -> None:
+        with remote.session():
+            self.address: int = struct.unpack("q", remote.receive(8))[0]
+            *numbers, self._hidden = layout.REPORT.unpack(remote.read(self.address, layout.REPORT.size))
             self.rank, self.resume, self.brk, self.vdso, self.registers, self.pending, self._channel, count = numbers
             if not 0 <= count <= layout.MAX_EXCLUDED:
                 raise CannotCut("a process has overwritten the memory of Towline's library. Check it for stray writes")
-            ranges = puppet.read(self.address + layout.REPORT.size, count * layout.RANGE.size)
+            ranges = remote.read(self.address + layout.REPORT.size, count * layout.RANGE.size)
         self.excluded: list[Run] = sorted(run for run in layout.RANGE.iter_unpack(ranges) if run[0])
 
     def __contains__(self, fd: object) -> bool:
@@ -51,7 +51,7 @@ class Report:
 
 @dataclass
 class CapturedProcess:
-    puppet: Puppet
+    remote: RemoteProcess
     space: AddressSpace
     state: ProcessState
 
@@ -84,7 +84,7 @@ class NodeAtCut:
         """The part that waits for the kernel or the process rather than the interpreter, and so suits many threads."""
         for pid in pids:
             self.smaps[pid] = procfs.read_smaps(pid)
-            self.reports[pid] = self.reports.get(pid) or Report(self.parked.puppets[pid])
+            self.reports[pid] = self.reports.get(pid) or Report(self.parked.remotes[pid])
 
 
 def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, node: NodeAtCut) -> None:
@@ -97,22 +97,22 @@ def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, no
         ids = map(pids.program_pid, (pid, found.parent, found.group, found.session))
         process = ProcessImage(**dict(zip(("pid", "parent", "group", "session"), ids, strict=True)), state=None)
         image.processes.append(process)
-        if pid not in parked.puppets:
+        if pid not in parked.remotes:
             process.wait_status = found.field(52)
             continue
-        puppet = parked.puppets[pid]
+        remote = parked.remotes[pid]
         try:
             if len(tree) > MAX_PROCESSES:
                 raise Unsupported(f"is one of more than {MAX_PROCESSES} processes of its rank. Start fewer at once")
             report = node.reports[pid]
             status = procfs.table(pid, "status")
-            node.isolation.check(pid, status, parked.puppets)
-            space = AddressSpace(puppet, node.smaps.pop(pid), report.vdso, report.excluded, node.mapped)
-            process.state = _capture_process(puppet, report, found, status, space, captured.files)
-            process.state.pending_infos = read_pending(puppet, _pending_signals(pid, report, found, status), pids)
+            node.isolation.check(pid, status, parked.remotes)
+            space = AddressSpace(remote, node.smaps.pop(pid), report.vdso, report.excluded, node.mapped)
+            process.state = _capture_process(remote, report, found, status, space, captured.files)
+            process.state.pending_infos = read_pending(remote, _pending_signals(pid, report, found, status), pids)
         except Unsupported as error:
             raise CannotCut(f"rank {captured.rank} ({procfs.name(pid)}) {error}", lasting=error.lasting) from None
-        captured.processes.append(CapturedProcess(puppet, space, process.state))
+        captured.processes.append(CapturedProcess(remote, space, process.state))
     try:
         captured.files.sockets.match()
         for file in captured.files.files:
@@ -129,14 +129,14 @@ def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, no
 
 
 def _capture_process(
-    puppet: Puppet,
+    remote: RemoteProcess,
     report: Report,
     found: procfs.Stat,
     status: dict[bytes, bytes],
     space: AddressSpace,
     files: OpenFiles,
 ) -> ProcessState:
-    pid = puppet.pid
+    pid = remote.pid
     if report.registers & ~_PORTABLE_REGISTERS:
         raise Unsupported("is using AMX or other registers that images do not hold. Turn them off in its libraries")
     if int(status[b"SigCgt"], 16) & _QUEUE_SIGNALS:
@@ -160,8 +160,8 @@ def _capture_process(
         umask=int(status[b"Umask"], 8),
         limits=limits,
         hard_limits=hard_limits,
-        timers=_capture_timers(puppet, report),
-        descriptors=files.note(puppet, report),
+        timers=_capture_timers(remote, report),
+        descriptors=files.note(remote, report),
         mappings=space.mappings,
     )
 
@@ -183,14 +183,14 @@ def _pending_signals(pid: int, report: Report, found: procfs.Stat, status: dict[
     return own | int(status[b"ShdPnd"], 16) & ~_IGNORED_SIGNALS
 
 
-def _capture_timers(puppet: Puppet, report: Report) -> list[Timer]:
+def _capture_timers(remote: RemoteProcess, report: Report) -> list[Timer]:
     timers = []
-    for number, signal_number, value, how, whom, clock in _TIMER.findall(procfs.read(puppet.pid, "timers")):
+    for number, signal_number, value, how, whom, clock in _TIMER.findall(procfs.read(remote.pid, "timers")):
         if whom == b"tid" or int(clock) < 0:
             raise Unsupported("has a timer that is tied to a thread or to processor time. Run without the profiler")
-        with puppet.session():
-            puppet.call(Call.TIMER_GETTIME, int(number), report.address)
-            setting = puppet.read(report.address, 32)
+        with remote.session():
+            remote.call(Call.TIMER_GETTIME, int(number), report.address)
+            setting = remote.read(report.address, 32)
         notify = _SIGEV_NONE if how == b"none" else _SIGEV_SIGNAL
         timers.append(
             Timer(

@@ -14,8 +14,8 @@ from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.packing import unpack
 from towline.pilot.image.page_table import RUN, counting_up, run_starts
-from towline.pilot.image.puppet import Call, Puppet
 from towline.pilot.image.records import CannotRestore, Memory, Pages, ProcessState
+from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.protocol.base import Digest
 from towline.store.api import Data
 
@@ -50,16 +50,16 @@ class Filling(Protocol):
         """Once every chunk is in."""
 
 
-def filling_for(puppet: Puppet, state: ProcessState, windows: Windows) -> Filling:
-    return _Encoded(puppet, state.memory, windows) if state.memory else _OfVersion4(puppet, state.pages)
+def filling_for(remote: RemoteProcess, state: ProcessState, windows: Windows) -> Filling:
+    return _Encoded(remote, state.memory, windows) if state.memory else _OfVersion4(remote, state.pages)
 
 
 class _Encoded:
-    def __init__(self, puppet: Puppet, memory: Memory, windows: Windows) -> None:
+    def __init__(self, remote: RemoteProcess, memory: Memory, windows: Windows) -> None:
         if any(not use.runs or len(use.runs) % RUN.itemsize for use in memory.chunks):
             raise CannotRestore("the checkpoint's map of pages is malformed")
         self.chunks = [use.chunk for use in memory.chunks]
-        self._puppet, self._windows, self._checksum = puppet, windows, memory.checksum
+        self._remote, self._windows, self._checksum = remote, windows, memory.checksum
         self._key = codec.Key(memory.key)
         runs = np.frombuffer(b"".join(use.runs for use in memory.chunks), RUN)
         self._addresses = counting_up(runs["address"], runs["count"], PAGE_BYTES)
@@ -86,9 +86,9 @@ class _Encoded:
         self._prints[part] = codec.decode(self._key, chunk, self._slots[part], window)
         starts = run_starts(np.diff(addresses) == PAGE_BYTES)
         lengths = np.diff(starts, append=len(addresses)) * PAGE_BYTES
-        with self._puppet.session():
-            self._puppet.post_many(Call.FILL, WINDOWS_FD, addresses[starts], lengths, offset + starts * PAGE_BYTES)
-            self._puppet.check()
+        with self._remote.session():
+            self._remote.post_many(Call.FILL, WINDOWS_FD, addresses[starts], lengths, offset + starts * PAGE_BYTES)
+            self._remote.check()
 
     def check(self) -> None:
         if codec.checksum(self.addresses().view(np.uint64), self._prints.take(self._order)) != self._checksum:
@@ -98,9 +98,9 @@ class _Encoded:
 class _OfVersion4:
     """Such an image has no checksum."""
 
-    def __init__(self, puppet: Puppet, pages: Sequence[Pages]) -> None:
+    def __init__(self, remote: RemoteProcess, pages: Sequence[Pages]) -> None:
         self.chunks = [each.chunk for each in pages]
-        self._puppet, self._pages = puppet, pages
+        self._remote, self._pages = remote, pages
 
     def addresses(self) -> npt.NDArray[np.int64]:
         starts, lengths = np.array([run for each in self._pages for run in each.runs], np.int64).reshape(-1, 2).T
@@ -109,11 +109,11 @@ class _OfVersion4:
     def fill(self, index: int, chunk: Data) -> None:
         runs = self._pages[index].runs
         view, offset = memoryview(unpack(chunk, sum(length for _, length in runs))), 0
-        with self._puppet.session():
+        with self._remote.session():
             for address, length in runs:
-                self._puppet.write(address, view[offset : offset + length])
+                self._remote.write(address, view[offset : offset + length])
                 offset += length
-            self._puppet.flush()
+            self._remote.flush()
 
     def check(self) -> None:
-        self._puppet.check()
+        self._remote.check()

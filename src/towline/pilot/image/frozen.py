@@ -70,7 +70,7 @@ class FrozenImages:
             copies.update(await self._copies.store(writer, outside))
 
         async def store_memory(process: CapturedProcess) -> None:
-            pid = process.puppet.pid
+            pid = process.remote.pid
             tables[pid] = await self._store_memory(writer, process, earlier.pop(pid, PageTable()))
 
         try:
@@ -106,10 +106,10 @@ class FrozenImages:
         self, writer: Writer, process: CapturedProcess, table: PageTable, some: codec.Table
     ) -> None:
         window = await self._turns.get()
-        if whole := self.buffers.get(process.puppet.pid):
+        if whole := self.buffers.get(process.remote.pid):
             parts = pages.from_buffer(whole, some)
         else:
-            parts = pages.through_window(process.puppet, process.space, window := window or Buffer(), some)
+            parts = pages.through_window(process.remote, process.space, window := window or Buffer(), some)
         chunks = pages.changed_chunks(self._stored.key, table, parts, len(some))
         while made := await self._run(lambda: next(chunks, None)):
             made[0].digest = await writer.put(made[1])

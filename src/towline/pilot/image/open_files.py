@@ -16,9 +16,9 @@ import msgspec
 from towline.pilot.image import event_files, procfs
 from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 from towline.pilot.image.paths import Roots
-from towline.pilot.image.puppet import Puppet
 from towline.pilot.image.records import Descriptor, Lock, OpenFile, Pipe, Place
 from towline.pilot.image.refusals import Unsupported
+from towline.pilot.image.remote_process import RemoteProcess
 from towline.pilot.image.sockets import Sockets
 
 Identity = tuple[int, int]  # device and inode
@@ -84,11 +84,11 @@ class OpenFiles:
                 self._spill(os.fsdecode(path), number)
         return names
 
-    def note(self, puppet: Puppet, hidden: Container[int]) -> list[Descriptor]:
-        return [self._note_one(puppet, fd) for fd in procfs.descriptors(puppet.pid) if fd not in hidden]
+    def note(self, remote: RemoteProcess, hidden: Container[int]) -> list[Descriptor]:
+        return [self._note_one(remote, fd) for fd in procfs.descriptors(remote.pid) if fd not in hidden]
 
-    def _note_one(self, puppet: Puppet, fd: int) -> Descriptor:
-        pid = puppet.pid
+    def _note_one(self, remote: RemoteProcess, fd: int) -> Descriptor:
+        pid = remote.pid
         found = os.stat(f"/proc/{pid}/fd/{fd}")
         info = procfs.read(pid, f"fdinfo/{fd}")
         _, offset, _, octal_flags = info.split(maxsplit=4)[:4]
@@ -97,13 +97,13 @@ class OpenFiles:
         index = next((index for *other, index in seen if procfs.same_open_file(pid, fd, *other)), len(self.files))
         if index == len(self.files):
             file = OpenFile(kind="path", flags=flags & ~os.O_CLOEXEC, offset=int(offset))
-            self._classify(file, puppet, fd, found, info)
+            self._classify(file, remote, fd, found, info)
             self.files.append(file)
             seen.append((pid, fd, index))
         return Descriptor(fd, index, bool(flags & os.O_CLOEXEC), self._locks(self.files[index], info))
 
-    def _classify(self, file: OpenFile, puppet: Puppet, fd: int, found: os.stat_result, info: bytes) -> None:
-        pid = puppet.pid
+    def _classify(self, file: OpenFile, remote: RemoteProcess, fd: int, found: os.stat_result, info: bytes) -> None:
+        pid = remote.pid
         path, handle = procfs.link(pid, f"fd/{fd}"), f"/proc/{pid}/fd/{fd}"
         place = self.roots.place(path)
         if file.flags & os.O_ASYNC:
@@ -136,16 +136,16 @@ class OpenFiles:
             file.kind = "epoll"
             file.watches = [(int(fd), int(events, 16), int(data, 16)) for fd, events, data in _WATCH.findall(info)]
         elif path == b"anon_inode:[timerfd]":
-            with puppet.session():
-                event_files.note_timer(file, puppet.borrow(fd))
+            with remote.session():
+                event_files.note_timer(file, remote.borrow(fd))
         elif path == b"anon_inode:inotify":
-            with puppet.session():
-                event_files.note_watches(file, puppet.borrow(fd), pid, self.roots)
+            with remote.session():
+                event_files.note_watches(file, remote.borrow(fd), pid, self.roots)
         elif path.startswith((b"anon_inode:[pidfd]", b"pidfd:")):
             file.kind, file.number = "pidfd", int(procfs.table(pid, f"fdinfo/{fd}")[b"Pid"])  # capture.py translates it
         elif stat.S_ISSOCK(found.st_mode):
-            with puppet.session():
-                file.kind, file.number = "socket", self.sockets.add(puppet.borrow(fd))
+            with remote.session():
+                file.kind, file.number = "socket", self.sockets.add(remote.borrow(fd))
             self._check_address(pid, self.sockets.ends[file.number].listens_at)
         else:
             kind = "the named pipe " if stat.S_ISFIFO(found.st_mode) else ""

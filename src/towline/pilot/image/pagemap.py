@@ -12,7 +12,7 @@ import numpy as np
 from towline.pilot.image import procfs
 from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.procfs import Region
-from towline.pilot.image.puppet import Call, Puppet
+from towline.pilot.image.remote_process import Call, RemoteProcess
 
 Run = tuple[int, int]  # address and length
 Stretch = tuple[int, int]  # start and end
@@ -41,10 +41,10 @@ def is_nearly_full(pagemap: int, region: Region) -> bool:
     return not _IS_GUARD_PAGE[os.pread(pagemap, 8, region.start // PAGE_BYTES * 8)[7]]
 
 
-def own_and_guard_pages(puppet: Puppet, pagemap: int, region: Region) -> tuple[list[Run], list[Run]]:
+def own_and_guard_pages(remote: RemoteProcess, pagemap: int, region: Region) -> tuple[list[Run], list[Run]]:
     own: list[Run] = []
     guards: list[Run] = []
-    for start, end in _stretches_in_use(puppet, pagemap, region):
+    for start, end in _stretches_in_use(remote, pagemap, region):
         for at in range(start, end, _STEP_BYTES):
             tops = os.pread(pagemap, min(end - at, _STEP_BYTES) // PAGE_BYTES * 8, at // PAGE_BYTES * 8)[7::8]
             own += _marked_runs(at, tops.translate(_IS_OWN_PAGE))
@@ -59,7 +59,7 @@ def _marked_runs(address: int, marks: bytes) -> list[Run]:
     return [(address + first * PAGE_BYTES, (end - first) * PAGE_BYTES) for first, end in spans]
 
 
-def _stretches_in_use(puppet: Puppet, pagemap: int, region: Region) -> list[Stretch]:
+def _stretches_in_use(remote: RemoteProcess, pagemap: int, region: Region) -> list[Stretch]:
     """Reading an entry for every page takes 6 s for 1 TiB."""
     unused_bytes = region.size_bytes - region.own_bytes
     if unused_bytes >= _STEP_BYTES:
@@ -67,25 +67,25 @@ def _stretches_in_use(puppet: Puppet, pagemap: int, region: Region) -> list[Stre
             return _scan(pagemap, region)
     if unused_bytes >= _WORTH_SPLITTING_BYTES:
         with contextlib.suppress(OSError):  # the process has too many mappings already
-            return _split(puppet, region)
+            return _split(remote, region)
     return [(region.start, region.end)]
 
 
-def _split(puppet: Puppet, region: Region) -> list[Stretch]:
+def _split(remote: RemoteProcess, region: Region) -> list[Stretch]:
     """smaps counts each mapping's pages and steps over what is empty. So a flag splits the mapping for a moment."""
     as_it_is, other = mmap.MADV_DODUMP, mmap.MADV_DONTDUMP
     if b"dd" in region.flags:
         as_it_is, other = other, as_it_is
     slice_bytes = -(-region.size_bytes // (_MOST_SLICES * _STEP_BYTES)) * _STEP_BYTES
-    with puppet.session():
+    with remote.session():
         try:
             # At round addresses, so that no huge page is split.
             for start in range(-(-region.start // slice_bytes) * slice_bytes, region.end, 2 * slice_bytes):
-                puppet.post(Call.MADVISE, start, min(slice_bytes, region.end - start), other)
-            puppet.check()
-            slices = procfs.regions(procfs.read_smaps(puppet.pid))
+                remote.post(Call.MADVISE, start, min(slice_bytes, region.end - start), other)
+            remote.check()
+            slices = procfs.regions(procfs.read_smaps(remote.pid))
         finally:
-            puppet.call(Call.MADVISE, region.start, region.size_bytes, as_it_is)
+            remote.call(Call.MADVISE, region.start, region.size_bytes, as_it_is)
     stretches = ((max(each.start, region.start), min(each.end, region.end)) for each in slices if each.own_bytes)
     return [(start, end) for start, end in stretches if start < end]
 

@@ -13,7 +13,7 @@ from towline.pilot.image.address_space import AddressSpace
 from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.page_table import Chunk, PageTable, run_starts
-from towline.pilot.image.puppet import Call, Puppet
+from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.parts import CannotCut
 from towline.store.api import Data
 
@@ -22,26 +22,26 @@ _SENT_AT_ONCE_BYTES = 4 << 20
 _numbering = threading.Lock()
 
 
-def copy_out(puppet: Puppet, space: AddressSpace, runs: Sequence[tuple[int, ...]], buffer: Buffer) -> None:
+def copy_out(remote: RemoteProcess, space: AddressSpace, runs: Sequence[tuple[int, ...]], buffer: Buffer) -> None:
     """The process does the copying, on its own core and with no right to trace. The runs land end to end."""
     size_bytes = sum(run[1] for run in runs)
     os.ftruncate(buffer.fd, max(os.fstat(buffer.fd).st_size, size_bytes))
     # The buffer is a file, and writing past `ulimit -f` would kill the process.
-    is_limited = 0 <= resource.prlimit(puppet.pid, resource.RLIMIT_FSIZE)[0] < size_bytes
-    with puppet.session():
-        fd, offset = puppet.give(buffer.fd), 0
+    is_limited = 0 <= resource.prlimit(remote.pid, resource.RLIMIT_FSIZE)[0] < size_bytes
+    with remote.session():
+        fd, offset = remote.give(buffer.fd), 0
         for mapping in space.unreadable:
-            puppet.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection | mmap.PROT_READ)
+            remote.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection | mmap.PROT_READ)
         for address, length, *_ in runs:
             if is_limited:
                 for at in range(0, length, _SENT_AT_ONCE_BYTES):
-                    os.pwrite(buffer.fd, puppet.read(address + at, min(_SENT_AT_ONCE_BYTES, length - at)), offset + at)
+                    os.pwrite(buffer.fd, remote.read(address + at, min(_SENT_AT_ONCE_BYTES, length - at)), offset + at)
             else:
-                puppet.post(Call.COPY, fd, address, length, offset)
+                remote.post(Call.COPY, fd, address, length, offset)
             offset += length
         for mapping in space.unreadable:
-            puppet.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection)
-        puppet.call(Call.CLOSE, fd)
+            remote.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection)
+        remote.call(Call.CLOSE, fd)
 
 
 def from_buffer(buffer: Buffer, pages: codec.Table) -> Iterator[tuple[Buffer, codec.Table]]:
@@ -50,7 +50,7 @@ def from_buffer(buffer: Buffer, pages: codec.Table) -> Iterator[tuple[Buffer, co
 
 
 def through_window(
-    puppet: Puppet, space: AddressSpace, window: Buffer, pages: codec.Table
+    remote: RemoteProcess, space: AddressSpace, window: Buffer, pages: codec.Table
 ) -> Iterator[tuple[Buffer, codec.Table]]:
     """For a process that is still parked, and copies a few pages at a time."""
     for first in range(0, len(pages), _WINDOW_PAGES):
@@ -58,7 +58,7 @@ def through_window(
         starts = run_starts(np.diff(part["address"]) == PAGE_BYTES)
         lengths = np.diff(starts, append=len(part)) * PAGE_BYTES
         try:
-            copy_out(puppet, space, list(zip(part["address"][starts].tolist(), lengths.tolist(), strict=True)), window)
+            copy_out(remote, space, list(zip(part["address"][starts].tolist(), lengths.tolist(), strict=True)), window)
         except OSError as error:
             raise CannotCut(f"a process could not be read: {error}") from error
         part["source"] = np.arange(len(part))

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from towline.host.clock import now_s
 from towline.pilot.image import layout, procfs
-from towline.pilot.image.puppet import Puppet
+from towline.pilot.image.remote_process import RemoteProcess
 from towline.pilot.parts import CannotCut
 
 _FIRST_RETRY_S, _LAST_RETRY_S = 0.001, 0.02
@@ -25,19 +25,20 @@ _LIMIT_WITHOUT_SHIM_S = 2.0
 
 @dataclass
 class Parked:
-    puppets: dict[int, Puppet] = field(default_factory=dict)
-    children: dict[int, list[int]] = field(default_factory=dict)  # of the keeper and of each puppet; some have ended
+    remotes: dict[int, RemoteProcess] = field(default_factory=dict)
+    # Of the keeper and of each parked process. Some have ended.
+    children: dict[int, list[int]] = field(default_factory=dict)
 
     def family(self, tops: Iterable[int]) -> list[int]:
         """Those of them and of their descendants that are alive."""
         tree = list(tops)
         for pid in tree:
             tree += self.children.get(pid, ())
-        return [pid for pid in tree if pid in self.puppets]
+        return [pid for pid in tree if pid in self.remotes]
 
     def release(self) -> None:
-        for puppet in self.puppets.values():
-            puppet.dismiss()
+        for remote in self.remotes.values():
+            remote.dismiss()
 
 
 async def park_all(run_dir: Path, keeper_pid: int, accounted_for: Callable[[Parked], bool]) -> Parked:
@@ -76,7 +77,7 @@ def _accept_all(listener: socket.socket, parked: Parked) -> None:
         while True:
             channel = listener.accept()[0]
             pid = struct.unpack("3i", channel.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
-            parked.puppets[pid] = Puppet(channel, pid)
+            parked.remotes[pid] = RemoteProcess(channel, pid)
             parked.children[pid] = procfs.children(pid)
 
 
@@ -84,7 +85,7 @@ def _find_running(keeper_pid: int, parked: Parked) -> list[int]:
     parked.children[keeper_pid] = procfs.children(keeper_pid)
     running = []
     for parent, children in parked.children.items():
-        for pid in [pid for pid in children if pid not in parked.puppets]:
+        for pid in [pid for pid in children if pid not in parked.remotes]:
             try:
                 if parent == keeper_pid or not procfs.stat(pid).ended:
                     running.append(pid)

@@ -12,7 +12,7 @@ from collections.abc import Iterator, Sequence
 
 from towline.pilot.image import layout
 from towline.pilot.image.pids import PidTable
-from towline.pilot.image.puppet import Call, Puppet
+from towline.pilot.image.remote_process import Call, RemoteProcess
 
 _INFO_BYTES = 128
 _HEAD = struct.Struct("iii4xi")  # of siginfo_t: the signal, errno, the code and the sender
@@ -20,26 +20,26 @@ _CODES_WITH_SENDER = (0, -1, -4, -6)  # SI_USER, SI_QUEUE, SI_ASYNCIO and SI_TKI
 
 
 @contextlib.contextmanager
-def _page(puppet: Puppet) -> Iterator[int]:
+def _page(remote: RemoteProcess) -> Iterator[int]:
     flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
-    with puppet.session():
-        address = puppet.call(Call.MMAP, 0, layout.PAGE_BYTES, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0)
+    with remote.session():
+        address = remote.call(Call.MMAP, 0, layout.PAGE_BYTES, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0)
         try:
             yield address
         finally:
-            puppet.call(Call.MUNMAP, address, layout.PAGE_BYTES)
+            remote.call(Call.MUNMAP, address, layout.PAGE_BYTES)
 
 
-def read_pending(puppet: Puppet, mask: int, pids: PidTable) -> list[bytes]:
+def read_pending(remote: RemoteProcess, mask: int, pids: PidTable) -> list[bytes]:
     """A siginfo_t for each signal of `mask`, with the sender's id as the program knows it."""
     infos: list[bytes] = []
     if mask:
-        with _page(puppet) as page:
-            wanted = puppet.write(page + _INFO_BYTES, struct.pack("Q16x", mask))  # and a time limit of zero
+        with _page(remote) as page:
+            wanted = remote.write(page + _INFO_BYTES, struct.pack("Q16x", mask))  # and a time limit of zero
             with contextlib.suppress(BlockingIOError):
-                while puppet.call(Call.RT_SIGTIMEDWAIT, wanted, page, wanted + 8, 8):
-                    infos.append(puppet.read(page, _INFO_BYTES))
-            _queue(puppet, page, infos)
+                while remote.call(Call.RT_SIGTIMEDWAIT, wanted, page, wanted + 8, 8):
+                    infos.append(remote.read(page, _INFO_BYTES))
+            _queue(remote, page, infos)
     return [_fix_sender(info, pids) for info in infos]
 
 
@@ -50,15 +50,15 @@ def _fix_sender(info: bytes, pids: PidTable) -> bytes:
     return _HEAD.pack(number, layout.SENDER_IS_FIXED, code, sender and pids.program_pid(sender)) + info[_HEAD.size :]
 
 
-def queue_pending(puppet: Puppet, infos: Sequence[bytes]) -> None:
+def queue_pending(remote: RemoteProcess, infos: Sequence[bytes]) -> None:
     if infos:
-        with _page(puppet) as page:
-            _queue(puppet, page, infos)
+        with _page(remote) as page:
+            _queue(remote, page, infos)
 
 
-def _queue(puppet: Puppet, page: int, infos: Sequence[bytes]) -> None:
+def _queue(remote: RemoteProcess, page: int, infos: Sequence[bytes]) -> None:
     # Only a thread that names itself may give any sender. The signal still goes to the whole process.
-    thread = puppet.call(Call.GETTID)
+    thread = remote.call(Call.GETTID)
     for info in infos:
-        puppet.post(Call.RT_SIGQUEUEINFO, thread, _HEAD.unpack_from(info)[0], puppet.write(page, info))
-    puppet.check()
+        remote.post(Call.RT_SIGQUEUEINFO, thread, _HEAD.unpack_from(info)[0], remote.write(page, info))
+    remote.check()

@@ -152,7 +152,7 @@ class Processes:
         try:
             await together(load_rank(rank, image) for rank, image in images.items())
         finally:
-            self._parked = Parked({p.pid: p for puppets in restoration.puppets for p in puppets.values()})
+            self._parked = Parked({p.pid: p for remotes in restoration.remotes for p in remotes.values()})
 
     def _adopt(self, rank: int, entry: _Rank) -> None:
         self._ranks[rank] = entry
@@ -201,7 +201,7 @@ class Processes:
     async def park(self) -> None:
         def accounted_for(parked: Parked) -> bool:
             self._keeper.catch_up()
-            return all(entry.ending.done() or entry.pid in parked.puppets for entry in self._ranks.values())
+            return all(entry.ending.done() or entry.pid in parked.remotes for entry in self._ranks.values())
 
         try:
             self._parked = await park_all(self._context.run_dir, self._keeper.pid, accounted_for)
@@ -237,7 +237,7 @@ class Processes:
             cpu_flags=entry.cpu_flags,
             restores=entry.pids.restores,
             keeper_pid=entry.pids.program_pid(self._keeper.pid),
-            exit_status=None if entry.pid in self._parked.puppets else entry.ending.result(),
+            exit_status=None if entry.pid in self._parked.remotes else entry.ending.result(),
             clocks_ns=entry.time.at(now),
         )
         files = OpenFiles(entry.stdio, self._roots, self._writable, self._context.data_dir)
@@ -247,11 +247,11 @@ class Processes:
         self, ranks: Sequence[CapturedRank], then: Callable[[CapturedRank], Awaitable[None]] | None = None
     ) -> None:
         parked = self._parked
-        tops = {rank: [entry.pid] if entry.pid in parked.puppets else [] for rank, entry in self._ranks.items()}
+        tops = {rank: [entry.pid] if entry.pid in parked.remotes else [] for rank, entry in self._ranks.items()}
         firsts = {entry.pid for entry in self._ranks.values()}
         reports = {}
         for orphan in (pid for pid in parked.children[self._keeper.pid] if pid not in firsts):
-            report = reports[orphan] = await self._run(Report, parked.puppets[orphan])
+            report = reports[orphan] = await self._run(Report, parked.remotes[orphan])
             if report.rank not in tops:
                 raise CannotCut(f"{procfs.name(orphan)} belongs to no rank. Leave TOWLINE_RANK as it is")
             tops[report.rank].append(orphan)
@@ -273,17 +273,17 @@ class Processes:
         filled: dict[int, Buffer] = {}
 
         async def fill(process: CapturedProcess, buffer: Buffer | None) -> None:
-            if buffer and buffer is not filled.get(process.puppet.pid):
-                await self._run(pages.copy_out, process.puppet, process.space, process.space.runs, buffer)
-                filled[process.puppet.pid] = buffer
+            if buffer and buffer is not filled.get(process.remote.pid):
+                await self._run(pages.copy_out, process.remote, process.space, process.space.runs, buffer)
+                filled[process.remote.pid] = buffer
 
         async def fill_early(rank: CapturedRank) -> None:
-            await together(fill(p, self._buffers.at_hand(p.puppet.pid, p.space.size_bytes)) for p in rank.processes)
+            await together(fill(p, self._buffers.at_hand(p.remote.pid, p.space.size_bytes)) for p in rank.processes)
 
         await self._capture(ranks, fill_early)
         processes = [process for rank in ranks for process in rank.processes]
-        buffers |= self._buffers.take({p.puppet.pid: p.space.size_bytes for p in processes})
-        await together(fill(process, buffers.get(process.puppet.pid)) for process in processes)
+        buffers |= self._buffers.take({p.remote.pid: p.space.size_bytes for p in processes})
+        await together(fill(process, buffers.get(process.remote.pid)) for process in processes)
 
     def _on_stored(self, frozen: FrozenImages) -> None:
         self._buffers.keep(frozen.buffers)

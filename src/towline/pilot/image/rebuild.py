@@ -17,8 +17,8 @@ from towline.pilot.image import layout, limits, procfs
 from towline.pilot.image.filling import Filling
 from towline.pilot.image.layout import SCRATCH_START
 from towline.pilot.image.pending import queue_pending
-from towline.pilot.image.puppet import Call, Puppet
 from towline.pilot.image.records import CannotRestore, Mapping, Place, ProcessImage, ProcessState, RankImage, Timer
+from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.reopen import open_despite_modes
 
 _MAP_FIXED_NOREPLACE, _MREMAP_TO = 0x100000, 3
@@ -38,90 +38,94 @@ def _vdso_offsets() -> list[int | None]:
     return [entry and entry - start for entry in entries]
 
 
-def clear(puppet: Puppet, image: RankImage) -> list[int]:
+def clear(remote: RemoteProcess, image: RankImage) -> list[int]:
     """Leaves nothing in the saved processes' way, and returns the entry points of this host's vDSO."""
     states = [process.state for process in image.processes if process.state]
     taken = {descriptor.number for state in states for descriptor in state.descriptors}
-    puppet.post(Call.MOVE_CHANNEL, next(fd for fd in range(3, len(taken) + 4) if fd not in taken))
-    puppet.post(Call.CLOSE, 1)
-    puppet.post(Call.CLOSE, 2)
+    remote.post(Call.MOVE_CHANNEL, next(fd for fd in range(3, len(taken) + 4) if fd not in taken))
+    remote.post(Call.CLOSE, 1)
+    remote.post(Call.CLOSE, 2)
     flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_FIXED_NOREPLACE
-    puppet.call(Call.MMAP, SCRATCH_START, layout.VDSO_START - SCRATCH_START, _READ_WRITE, flags, -1, 0)
-    parts = procfs.vdso_parts(puppet.pid)
+    remote.call(Call.MMAP, SCRATCH_START, layout.VDSO_START - SCRATCH_START, _READ_WRITE, flags, -1, 0)
+    parts = procfs.vdso_parts(remote.pid)
     shift = layout.VDSO_START - parts[0].start
     for part in parts:
-        puppet.post(Call.MREMAP, part.start, part.size_bytes, part.size_bytes, _MREMAP_TO, part.start + shift)
-    puppet.call(Call.MUNMAP, layout.RESTORER_END, layout.USER_SPACE_END - layout.RESTORER_END)
+        remote.post(Call.MREMAP, part.start, part.size_bytes, part.size_bytes, _MREMAP_TO, part.start + shift)
+    remote.call(Call.MUNMAP, layout.RESTORER_END, layout.USER_SPACE_END - layout.RESTORER_END)
     start = next(part.start for part in parts if part.path == b"[vdso]") + shift
     return [start + offset if offset else 0 for offset in _vdso_offsets()]
 
 
-def grow_tree(image: RankImage, puppets: dict[int, Puppet]) -> None:
-    """Forks the rank's other processes from its first, adding each to `puppets` by the id that the program knows."""
-    first = puppets[image.processes[0].pid]
+def grow_tree(image: RankImage, remotes: dict[int, RemoteProcess]) -> None:
+    """Forks the rank's other processes from its first, adding each to `remotes` by the id that the program knows."""
+    first = remotes[image.processes[0].pid]
     for process in image.processes[1:]:
-        parent = puppets.get(process.parent)
+        parent = remotes.get(process.parent)
         ours, theirs = socket.socketpair()
         with theirs:
             channel = (parent or first).give(theirs.fileno())
         pid = (parent or first).call(Call.FORK, channel, signal.SIGCHLD | (0 if parent else _CLONE_PARENT))
-        puppet = puppets[process.pid] = Puppet(ours, pid)
+        remote = remotes[process.pid] = RemoteProcess(ours, pid)
         if process.session == process.pid:
-            puppet.call(Call.SETSID)
-        elif process.group in puppets and os.getsid(puppets[process.group].pid) == os.getsid(pid):
-            puppet.call(Call.SETPGID, 0, puppets[process.group].pid)
+            remote.call(Call.SETSID)
+        elif process.group in remotes and os.getsid(remotes[process.group].pid) == os.getsid(pid):
+            remote.call(Call.SETPGID, 0, remotes[process.group].pid)
     for process in image.processes:
         if not process.state:
-            _end(puppets[process.pid], process)
+            _end(remotes[process.pid], process)
 
 
-def _end(puppet: Puppet, process: ProcessImage) -> None:
+def _end(remote: RemoteProcess, process: ProcessImage) -> None:
     if os.WIFSIGNALED(process.wait_status):
-        resource.prlimit(puppet.pid, resource.RLIMIT_CORE, (0, 0))
-        puppet.post(Call.RT_SIGPROCMASK, signal.SIG_SETMASK, puppet.write(SCRATCH_START, bytes(8)), 0, 8)
-        puppet.post(Call.KILL, puppet.pid, os.WTERMSIG(process.wait_status))
-    puppet.post(Call.EXIT_GROUP, os.WEXITSTATUS(process.wait_status))
-    puppet.flush()
-    puppet.dismiss()
+        resource.prlimit(remote.pid, resource.RLIMIT_CORE, (0, 0))
+        remote.post(Call.RT_SIGPROCMASK, signal.SIG_SETMASK, remote.write(SCRATCH_START, bytes(8)), 0, 8)
+        remote.post(Call.KILL, remote.pid, os.WTERMSIG(process.wait_status))
+    remote.post(Call.EXIT_GROUP, os.WEXITSTATUS(process.wait_status))
+    remote.flush()
+    remote.dismiss()
 
 
-def _give_as_first(puppet: Puppet, fd: int) -> None:
-    """Takes over `fd`. The puppet has no descriptors yet, so it becomes number 0 there."""
+def _give_as_first(remote: RemoteProcess, fd: int) -> None:
+    """Takes over `fd`. The remote process has no descriptors yet, so it becomes number 0 there."""
     try:
-        puppet.give(fd, 0)
+        remote.give(fd, 0)
     finally:
         os.close(fd)
 
 
 def map_memory(
-    puppet: Puppet, state: ProcessState, filling: Filling, locate: Callable[[Place], bytes], unnamed: Sequence[int]
+    remote: RemoteProcess,
+    state: ProcessState,
+    filling: Filling,
+    locate: Callable[[Place], bytes],
+    unnamed: Sequence[int],
 ) -> None:
-    held: tuple[Place, bool] | None = None  # what the puppet has open as number 0
+    held: tuple[Place, bool] | None = None  # what the remote process has open as number 0
     bounds = [(mapping.start, mapping.start + mapping.size_bytes) for mapping in state.mappings]
     stored_bytes = (np.diff(np.searchsorted(filling.addresses(), bounds))[:, 0] * layout.PAGE_BYTES).tolist()
     for mapping, filled_bytes in zip(state.mappings, stored_bytes, strict=True):
         place = (mapping.start, mapping.size_bytes, _READ_WRITE if mapping.filled else mapping.protection)
         flags = mapping.flags | _MAP_FIXED_NOREPLACE
         if mapping.unnamed is not None:
-            puppet.post(Call.MMAP, *place, flags, puppet.give(unnamed[mapping.unnamed], 0), mapping.offset)
+            remote.post(Call.MMAP, *place, flags, remote.give(unnamed[mapping.unnamed], 0), mapping.offset)
             held = None
         elif mapping.source:
             if held != (mapping.source, mapping.opened_for_writing):
                 held = (mapping.source, mapping.opened_for_writing)
                 opener = open_despite_modes if mapping.source.root else os.open
                 access = os.O_RDWR if mapping.opened_for_writing else os.O_RDONLY
-                _give_as_first(puppet, opener(locate(mapping.source), access))
-            puppet.post(Call.MMAP, *place, flags, 0, mapping.offset)
+                _give_as_first(remote, opener(locate(mapping.source), access))
+            remote.post(Call.MMAP, *place, flags, 0, mapping.offset)
         else:
-            puppet.post(Call.MMAP, *place, flags | mmap.MAP_ANONYMOUS, -1, 0)
+            remote.post(Call.MMAP, *place, flags | mmap.MAP_ANONYMOUS, -1, 0)
         advice = mapping.advice
         # Memory that is about to be filled anyway faults in several times faster as huge pages.
         if not (advice or mapping.source) and filled_bytes >= max(mapping.size_bytes * 0.9, 2 * _HUGE_PAGE_BYTES):
             advice = [mmap.MADV_HUGEPAGE] if _has_huge_pages() else []
         for kind in advice:
             if kind not in (mmap.MADV_HUGEPAGE, mmap.MADV_NOHUGEPAGE) or _has_huge_pages():
-                puppet.post(Call.MADVISE, mapping.start, mapping.size_bytes, kind)
-    puppet.check()
+                remote.post(Call.MADVISE, mapping.start, mapping.size_bytes, kind)
+    remote.check()
 
 
 @cache
@@ -129,63 +133,63 @@ def _has_huge_pages() -> bool:
     return os.path.exists("/sys/kernel/mm/transparent_hugepage")
 
 
-def change_directory(puppet: Puppet, path: bytes) -> None:
+def change_directory(remote: RemoteProcess, path: bytes) -> None:
     try:
         fd = open_despite_modes(path, os.O_PATH | os.O_DIRECTORY)
     except FileNotFoundError:
         raise CannotRestore(f"the job's current directory, {os.fsdecode(path)}, does not exist here") from None
-    _give_as_first(puppet, fd)
-    puppet.post(Call.FCHDIR, 0)
-    puppet.call(Call.CLOSE, 0)
+    _give_as_first(remote, fd)
+    remote.post(Call.FCHDIR, 0)
+    remote.call(Call.CLOSE, 0)
 
 
-def resume(puppet: Puppet, state: ProcessState, vdso: Sequence[int]) -> None:
-    """Returns once all threads are back. They stay parked until the puppet is dismissed."""
+def resume(remote: RemoteProcess, state: ProcessState, vdso: Sequence[int]) -> None:
+    """Returns once all threads are back. They stay parked until the remote process is dismissed."""
     for mapping in state.mappings:
         if mapping.filled and mapping.protection != _READ_WRITE:
-            puppet.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection)
+            remote.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection)
     for mapping in state.mappings:
-        _protect(puppet, mapping)
-    puppet.post(Call.UMASK, state.umask)
-    auxv = puppet.write(SCRATCH_START + layout.PAGE_BYTES, state.auxv)
+        _protect(remote, mapping)
+    remote.post(Call.UMASK, state.umask)
+    auxv = remote.write(SCRATCH_START + layout.PAGE_BYTES, state.auxv)
     addresses = struct.pack("12QIi", *state.layout, auxv, len(state.auxv), -1)
-    puppet.call(Call.PRCTL, _PR_SET_MM, _PR_SET_MM_MAP, puppet.write(SCRATCH_START, addresses), len(addresses))
+    remote.call(Call.PRCTL, _PR_SET_MM, _PR_SET_MM_MAP, remote.write(SCRATCH_START, addresses), len(addresses))
     for timer in state.timers:
-        _create_timer(puppet, timer)
+        _create_timer(remote, timer)
     handover = layout.HANDOVER.pack(*vdso, layout.RESTORER_START, layout.VDSO_START - layout.RESTORER_START)
-    puppet.post(Call.CALL, state.resume_address, puppet.write(SCRATCH_START, handover))
-    puppet.result()
+    remote.post(Call.CALL, state.resume_address, remote.write(SCRATCH_START, handover))
+    remote.result()
     for number in state.pending_signals:
-        os.kill(puppet.pid, number)
-    queue_pending(puppet, state.pending_infos)
-    limits.set_limits(puppet.pid, state)
+        os.kill(remote.pid, number)
+    queue_pending(remote, state.pending_infos)
+    limits.set_limits(remote.pid, state)
 
 
-def _protect(puppet: Puppet, mapping: Mapping) -> None:
+def _protect(remote: RemoteProcess, mapping: Mapping) -> None:
     if not (mapping.guards or mapping.sealed or mapping.lock is not None):
         return
-    puppet.check()  # so that the errors below are those of their own calls
+    remote.check()  # so that the errors below are those of their own calls
     for address, length in mapping.guards:
         try:
-            puppet.call(Call.MADVISE, address, length, _MADV_GUARD_INSTALL)
+            remote.call(Call.MADVISE, address, length, _MADV_GUARD_INSTALL)
         except OSError:  # a kernel before 6.13
-            puppet.call(Call.MPROTECT, address, length, 0)
+            remote.call(Call.MPROTECT, address, length, 0)
     with contextlib.suppress(OSError):  # this node may allow less; only speed depends on it
         if mapping.lock is not None:
-            puppet.call(Call.MLOCK2, mapping.start, mapping.size_bytes, mapping.lock)
+            remote.call(Call.MLOCK2, mapping.start, mapping.size_bytes, mapping.lock)
     with contextlib.suppress(OSError):  # a kernel before 6.10
         if mapping.sealed:
-            puppet.call(Call.MSEAL, mapping.start, mapping.size_bytes, 0)
+            remote.call(Call.MSEAL, mapping.start, mapping.size_bytes, 0)
 
 
-def _create_timer(puppet: Puppet, timer: Timer) -> None:
+def _create_timer(remote: RemoteProcess, timer: Timer) -> None:
     """The kernel numbers a process's timers in turn, so it is asked until it gives the number that the program has."""
-    event = puppet.write(SCRATCH_START, struct.pack("Qii48x", timer.value, timer.signal, timer.notify))
+    event = remote.write(SCRATCH_START, struct.pack("Qii48x", timer.value, timer.signal, timer.notify))
     answer = event + 64
     for _ in range(_MAX_TIMER_ID):
-        puppet.call(Call.TIMER_CREATE, timer.clock, event, answer)
-        if (number := struct.unpack("i", puppet.read(answer, 4))[0]) == timer.id:
-            puppet.call(Call.TIMER_SETTIME, number, 0, puppet.write(SCRATCH_START, timer.setting))
+        remote.call(Call.TIMER_CREATE, timer.clock, event, answer)
+        if (number := struct.unpack("i", remote.read(answer, 4))[0]) == timer.id:
+            remote.call(Call.TIMER_SETTIME, number, 0, remote.write(SCRATCH_START, timer.setting))
             return
-        puppet.post(Call.TIMER_DELETE, number)
+        remote.post(Call.TIMER_DELETE, number)
     raise CannotRestore(f"this kernel would not give a timer the number {timer.id}")

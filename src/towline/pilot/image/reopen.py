@@ -22,8 +22,8 @@ from typing import BinaryIO
 from towline.pilot.image import event_files, procfs
 from towline.pilot.image.layout import SCRATCH_START
 from towline.pilot.image.paths import Roots
-from towline.pilot.image.puppet import Call, Puppet
 from towline.pilot.image.records import CannotRestore, Descriptor, Lock, OpenFile, Pipe, RankImage
+from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.sockets import reconnect
 
 _ONLY_AT_FIRST_OPEN = os.O_CREAT | os.O_EXCL | os.O_TRUNC | os.O_TMPFILE | os.O_NOFOLLOW | os.O_ASYNC
@@ -33,17 +33,17 @@ _changing_modes = threading.Lock()  # or one thread would put back a mode that a
 
 def reopen_all(
     image: RankImage,
-    processes: Sequence[tuple[Puppet, Sequence[Descriptor]]],
+    processes: Sequence[tuple[RemoteProcess, Sequence[Descriptor]]],
     stdio: Sequence[int],
     roots: Roots,
     copies: Mapping[bytes, bytes],
     unnamed: Sequence[BinaryIO],
     host_pids: Mapping[int, int],
 ) -> None:
-    users: dict[int, list[tuple[Puppet, Descriptor]]] = {}
-    for puppet, descriptors in processes:
+    users: dict[int, list[tuple[RemoteProcess, Descriptor]]] = {}
+    for remote, descriptors in processes:
         for descriptor in descriptors:
-            users.setdefault(descriptor.file, []).append((puppet, descriptor))
+            users.setdefault(descriptor.file, []).append((remote, descriptor))
     with contextlib.ExitStack() as stack:
         pipes = [stack.enter_context(_refill(pipe)) for pipe in image.pipes]
         sockets = [stack.enter_context(end) for end in reconnect(image.sockets)]
@@ -66,37 +66,37 @@ def reopen_all(
                 holder = users[index][0][0].pid
                 fd = _open(file, path, stdio, host_pids.get(file.number, holder) if file.kind == "kernel" else holder)
             try:
-                for puppet, descriptor in users[index]:
-                    puppet.give(fd, descriptor.number, close_on_exec=descriptor.close_on_exec)
+                for remote, descriptor in users[index]:
+                    remote.give(fd, descriptor.number, close_on_exec=descriptor.close_on_exec)
             finally:
                 os.close(fd)
     for index, file in enumerate(image.files):
-        puppet, descriptor = users[index][0]
-        known = {known.number for owner, descriptors in processes if owner is puppet for known in descriptors}
+        remote, descriptor = users[index][0]
+        known = {known.number for owner, descriptors in processes if owner is remote for known in descriptors}
         for fd, events, data in (watch for watch in file.watches if watch[0] in known):
-            event = puppet.write(SCRATCH_START, struct.pack("=IQ", events, data))
-            puppet.call(Call.EPOLL_CTL, descriptor.number, _EPOLL_CTL_ADD, fd, event)
+            event = remote.write(SCRATCH_START, struct.pack("=IQ", events, data))
+            remote.call(Call.EPOLL_CTL, descriptor.number, _EPOLL_CTL_ADD, fd, event)
         if file.kind == "socket" and (address := image.sockets[file.number].listens_at) is not None:
-            _listen(puppet, descriptor.number, address)
+            _listen(remote, descriptor.number, address)
     # Last, since closing any descriptor of a file drops the process's POSIX locks on it.
-    for puppet, descriptors in processes:
+    for remote, descriptors in processes:
         for descriptor in descriptors:
             for lock in descriptor.locks:
-                _take(puppet, descriptor.number, lock)
+                _take(remote, descriptor.number, lock)
 
 
-def _listen(puppet: Puppet, fd: int, address: bytes) -> None:
+def _listen(remote: RemoteProcess, fd: int, address: bytes) -> None:
     """The process does it itself, since the path may lead through its descriptors or its current directory."""
-    at = puppet.write(SCRATCH_START, struct.pack("H", socket.AF_UNIX) + address + b"\0")
+    at = remote.write(SCRATCH_START, struct.pack("H", socket.AF_UNIX) + address + b"\0")
     if not address.startswith(b"\0"):
         with contextlib.suppress(FileNotFoundError):
-            if stat.S_ISSOCK(os.lstat(procfs.as_seen_by(puppet.pid, address)).st_mode):
-                puppet.call(Call.UNLINK, at + 2)  # left by an earlier incarnation on this node
+            if stat.S_ISSOCK(os.lstat(procfs.as_seen_by(remote.pid, address)).st_mode):
+                remote.call(Call.UNLINK, at + 2)  # left by an earlier incarnation on this node
     try:
-        puppet.call(Call.BIND, fd, at, 2 + len(address))
+        remote.call(Call.BIND, fd, at, 2 + len(address))
     except OSError as error:
         raise CannotRestore(f"the job cannot listen at {os.fsdecode(address)!r} again: {error.strerror}") from None
-    puppet.call(Call.LISTEN, fd, socket.SOMAXCONN)
+    remote.call(Call.LISTEN, fd, socket.SOMAXCONN)
 
 
 def _make_again(file: OpenFile, path: bytes, unnamed: Sequence[BinaryIO], stack: contextlib.ExitStack) -> bytes:
@@ -176,14 +176,14 @@ def _open(file: OpenFile, path: bytes, stdio: Sequence[int], pid: int) -> int:
     return fd
 
 
-def _take(puppet: Puppet, fd: int, lock: Lock) -> None:
+def _take(remote: RemoteProcess, fd: int, lock: Lock) -> None:
     try:
         if lock.kind == "FLOCK":
-            puppet.call(Call.FLOCK, fd, (fcntl.LOCK_EX if lock.exclusive else fcntl.LOCK_SH) | fcntl.LOCK_NB)
+            remote.call(Call.FLOCK, fd, (fcntl.LOCK_EX if lock.exclusive else fcntl.LOCK_SH) | fcntl.LOCK_NB)
         else:
             access = fcntl.F_WRLCK if lock.exclusive else fcntl.F_RDLCK
-            span = puppet.write(SCRATCH_START, struct.pack("hhqqi4x", access, os.SEEK_SET, lock.start, lock.length, 0))
-            puppet.call(Call.FCNTL, fd, fcntl.F_SETLK if lock.kind == "POSIX" else fcntl.F_OFD_SETLK, span)
+            span = remote.write(SCRATCH_START, struct.pack("hhqqi4x", access, os.SEEK_SET, lock.start, lock.length, 0))
+            remote.call(Call.FCNTL, fd, fcntl.F_SETLK if lock.kind == "POSIX" else fcntl.F_OFD_SETLK, span)
     except BlockingIOError:
-        path = os.fsdecode(procfs.link(puppet.pid, f"fd/{fd}"))
+        path = os.fsdecode(procfs.link(remote.pid, f"fd/{fd}"))
         raise CannotRestore(f"another process holds the job's lock on {path}") from None

@@ -23,8 +23,8 @@ from towline.pilot.image.keeper import Keeper
 from towline.pilot.image.node_objects import NodeObjects
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.pids import PidTable
-from towline.pilot.image.puppet import Call, Puppet
 from towline.pilot.image.records import CannotRestore, NodeImages, Place, ProcessState, RankImage, decode
+from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.reopen import reopen_all
 from towline.pilot.parts import NodeContext
 from towline.protocol.base import Digest
@@ -61,7 +61,7 @@ class Restored(NamedTuple):
 
 @dataclass
 class Restoration:
-    """One node's, with `puppets` for the caller to dismiss whether or not it succeeds."""
+    """One node's, with `remotes` for the caller to dismiss whether or not it succeeds."""
 
     context: NodeContext
     keeper: Keeper
@@ -69,7 +69,7 @@ class Restoration:
     copies: Copies
     objects: NodeObjects
     threads: Executor
-    puppets: list[dict[int, Puppet]] = field(default_factory=list)
+    remotes: list[dict[int, RemoteProcess]] = field(default_factory=list)
     _resumed_at: clocks.Readings | None = None  # the same for all ranks, so that those who shared a clock still do
     _windows: Windows = field(default_factory=Windows)
     _fetching: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_CHUNKS_AT_ONCE))
@@ -95,11 +95,11 @@ class Restoration:
                 str(layout.RESTORER), ["towline-restorer"], {}, Path("/"), [theirs.fileno(), *stdio[1:]], stack_bytes
             )
             on_error.pop_all()
-        puppets = {image.processes[0].pid: Puppet(ours, pid)}
-        self.puppets.append(puppets)
-        vdso = await self._run(rebuild.clear, puppets[image.processes[0].pid], image)
-        await self._run(rebuild.grow_tree, image, puppets)
-        restored = {puppet.pid: known for known, puppet in puppets.items()} | {self.keeper.pid: image.keeper_pid}
+        remotes = {image.processes[0].pid: RemoteProcess(ours, pid)}
+        self.remotes.append(remotes)
+        vdso = await self._run(rebuild.clear, remotes[image.processes[0].pid], image)
+        await self._run(rebuild.grow_tree, image, remotes)
+        restored = {remote.pid: known for known, remote in remotes.items()} | {self.keeper.pid: image.keeper_pid}
         pids = PidTable(image.restores + 1, restored)
         pids.publish(self.context.run_dir, rank)
 
@@ -107,15 +107,15 @@ class Restoration:
         copies = {copy.path: path for copy, path in zip(image.copies, found, strict=True)}
         with contextlib.ExitStack() as stack:
             unnamed = [await self._restore_unnamed(rank, image, number, stack) for number in range(len(image.unnamed))]
-            await together(self._restore_memory(puppets[known], states[known], copies, unnamed) for known in states)
-            descriptors = [(puppets[known], state.descriptors) for known, state in states.items()]
-            host_pids = {known: puppet.pid for known, puppet in puppets.items()}
+            await together(self._restore_memory(remotes[known], states[known], copies, unnamed) for known in states)
+            descriptors = [(remotes[known], state.descriptors) for known, state in states.items()]
+            host_pids = {known: remote.pid for known, remote in remotes.items()}
             await self._run(reopen_all, image, descriptors, stdio, self.roots, copies, unnamed, host_pids)
         self._resumed_at = self._resumed_at or clocks.read_host()
         time = clocks.RankClocks.going_on_from(image.clocks_ns, self._resumed_at)
         time.publish(self.context.run_dir, rank)
         for known, state in states.items():
-            await self._run(rebuild.resume, puppets[known], state, vdso)
+            await self._run(rebuild.resume, remotes[known], state, vdso)
         return Restored(pid, ending, pids, time)
 
     async def _restore_unnamed(self, rank: int, image: RankImage, number: int, stack: contextlib.ExitStack) -> BinaryIO:
@@ -135,22 +135,22 @@ class Restoration:
         return file
 
     async def _restore_memory(
-        self, puppet: Puppet, state: ProcessState, copies: dict[bytes, bytes], unnamed: Sequence[BinaryIO]
+        self, remote: RemoteProcess, state: ProcessState, copies: dict[bytes, bytes], unnamed: Sequence[BinaryIO]
     ) -> None:
         def locate(place: Place) -> bytes:
             return self.roots.path(place) if place.root else copies[place.path]
 
         for place in {mapping.source for mapping in state.mappings if mapping.source and mapping.source.root}:
             await self.roots.materialize(place)
-        limits.lift_for_restore(puppet.pid)
-        filling = await self._run(filling_for, puppet, state, self._windows)
-        await self._run(rebuild.map_memory, puppet, state, filling, locate, [file.fileno() for file in unnamed])
+        limits.lift_for_restore(remote.pid)
+        filling = await self._run(filling_for, remote, state, self._windows)
+        await self._run(rebuild.map_memory, remote, state, filling, locate, [file.fileno() for file in unnamed])
         if state.cwd_may_be_absent:
             await self._run(functools.partial(os.makedirs, state.cwd.path, exist_ok=True))
-        await self._run(rebuild.change_directory, puppet, self.roots.path(state.cwd))
-        await self._run(puppet.give, self._windows.buffer.fd, WINDOWS_FD)
+        await self._run(rebuild.change_directory, remote, self.roots.path(state.cwd))
+        await self._run(remote.give, self._windows.buffer.fd, WINDOWS_FD)
         await self._fill(filling)
-        puppet.post(Call.CLOSE, WINDOWS_FD)
+        remote.post(Call.CLOSE, WINDOWS_FD)
 
     async def _fill(self, filling: Filling) -> None:
         remaining, turns = enumerate(filling.chunks), asyncio.Semaphore(_FILLS_A_PROCESS)

@@ -1,10 +1,10 @@
-/* The board: memory that a proxy shares with every process of a job on its node. Mirrored in pilot/files/board.py.
+/* The file table: memory that a proxy shares with every process of a job on its node. Mirrored in pilot/files/file_table.py.
  *
  * It lists the job's files by inode, says what may be done to each without asking, and holds the log of what was done.
  * A change and its record are made under one lock, so the log has the kernel's order.
  * Locks nest as names, file, log. */
-#ifndef TOWLINE_BOARD_H
-#define TOWLINE_BOARD_H
+#ifndef TOWLINE_FILE_TABLE_H
+#define TOWLINE_FILE_TABLE_H
 #include <linux/filter.h>
 #include <stdatomic.h>
 #include <stddef.h>
@@ -64,7 +64,7 @@ struct filter {
     struct sock_filter code[FILTER_STEPS];
 };
 
-struct board {
+struct file_table {
     struct lock names, log_lock;
     _Atomic uint64_t log_head, log_tail, bell;
     _Atomic uint64_t token, token_uses;
@@ -80,12 +80,12 @@ struct board {
     struct filter filters[FILTERS];
     _Alignas(4096) char log[LOG_BYTES];
     struct entry entries[SLOTS];
-    /* The first release's library maps the board up to here. */
+    /* The first release's library maps the file table up to here. */
     struct attributes attributes[SLOTS];
     _Atomic uint64_t widenings; /* odd while the proxy has widened some modes, to reach a file that they forbid */
 };
-_Static_assert(sizeof(struct entry) == 128 && sizeof(struct attributes) == 64, "as in pilot/files/board.py");
-_Static_assert(offsetof(struct board, entries) == 12288 + 8 * MAX_NODES + LOG_BYTES, "as in the first release");
+_Static_assert(sizeof(struct entry) == 128 && sizeof(struct attributes) == 64, "as in pilot/files/file_table.py");
+_Static_assert(offsetof(struct file_table, entries) == 12288 + 8 * MAX_NODES + LOG_BYTES, "as in the first release");
 
 enum {
     UNLINKED_ID = 3, /* of the directory that gives a hidden link to each file that has no other */
@@ -106,11 +106,11 @@ struct new_times {
     int64_t atime_ns, mtime_ns;
 };
 
-int board_try_lock(struct lock *lock, int thread, int check_owner);
-struct entry *board_find(struct board *board, uint64_t device, uint64_t inode);
+int file_table_try_lock(struct lock *lock, int thread, int check_owner);
+struct entry *file_table_find(struct file_table *file_table, uint64_t device, uint64_t inode);
 /* These two need the lock on names. A new entry is found only once the caller has set its `inode`. */
-struct entry *board_add(struct board *board, uint64_t device, uint64_t inode, uint64_t id, uint64_t flags);
-void board_remove(struct board *board, struct entry *entry);
+struct entry *file_table_add(struct file_table *file_table, uint64_t device, uint64_t inode, uint64_t id, uint64_t flags);
+void file_table_remove(struct file_table *file_table, struct entry *entry);
 
 /* `number` in `base`, with no terminator; returns the end. */
 char *put_number(char *out, uint64_t number, int base);

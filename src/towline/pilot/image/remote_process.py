@@ -1,4 +1,4 @@
-"""The proxy's end of native/image/puppet.h: makes another process run system calls. Blocking, so for threads."""
+"""The proxy's end of native/image/remote_process.h: makes another process run system calls. Its calls block."""
 
 import contextlib
 import os
@@ -18,7 +18,7 @@ _RESULT = struct.Struct("q")
 
 
 class Call(IntEnum):
-    """x86-64 system calls, and below zero the puppet's own operations."""
+    """x86-64 system calls, and below zero the remote process's own operations."""
 
     FILL = -9  # only in a restorer, since a parked process may have the first release's C
     SHOW_FD = -8
@@ -61,7 +61,7 @@ class Call(IntEnum):
     MSEAL = 462
 
 
-class Puppet:
+class RemoteProcess:
     """Calls are posted in batches. An error shows at the next call that waits for its result."""
 
     def __init__(self, channel: socket.socket, pid: int) -> None:

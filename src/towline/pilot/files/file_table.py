@@ -1,4 +1,4 @@
-"""The proxy's side of the memory that it shares with a job's processes. Mirrors native/files/board.h."""
+"""The proxy's side of the memory that it shares with a job's processes. Mirrors native/files/file_table.h."""
 
 import asyncio
 import ctypes
@@ -47,11 +47,11 @@ class Bell(enum.IntEnum):
 
 @functools.cache
 def _library() -> ctypes.PyDLL:
-    library = ctypes.PyDLL(str(NATIVE_DIR / "libtowline-board.so"))
-    library.board_find.argtypes = [c_void_p, c_uint64, c_uint64]
-    library.board_add.argtypes = [c_void_p, c_uint64, c_uint64, c_uint64, c_uint64]
-    library.board_remove.argtypes = [c_void_p, c_void_p]
-    library.board_find.restype = library.board_add.restype = c_void_p
+    library = ctypes.PyDLL(str(NATIVE_DIR / "libtowline-file-table.so"))
+    library.file_table_find.argtypes = [c_void_p, c_uint64, c_uint64]
+    library.file_table_add.argtypes = [c_void_p, c_uint64, c_uint64, c_uint64, c_uint64]
+    library.file_table_remove.argtypes = [c_void_p, c_void_p]
+    library.file_table_find.restype = library.file_table_add.restype = c_void_p
     return library
 
 
@@ -61,7 +61,7 @@ class Lock(ctypes.Structure):
     _fields_ = (("owner", c_int32), ("wanted", c_int16), ("torn", c_int16))
 
     async def __aenter__(self) -> None:
-        try_lock, address, thread = _library().board_try_lock, ctypes.byref(self), threading.get_native_id()
+        try_lock, address, thread = _library().file_table_try_lock, ctypes.byref(self), threading.get_native_id()
         if try_lock(address, thread, 0):
             return
         self.wanted += 1
@@ -143,7 +143,7 @@ _ATTRIBUTES_AT: Final = _ENTRIES_AT + SLOTS * ctypes.sizeof(Entry)
 _WIDENINGS_AT: Final = _ATTRIBUTES_AT + SLOTS * ctypes.sizeof(Attributes)
 
 
-class Board:
+class FileTable:
     def __init__(self, path: Path, root: Path, epoch: int, *, alone: bool) -> None:
         fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
         try:
@@ -166,7 +166,7 @@ class Board:
             place.code[: place.length] = memoryview(code).cast("Q")
 
     def stamp(self) -> int:
-        """A number that no process of the job has seen on this board, or on one of an earlier epoch."""
+        """A number that no process of the job has seen on this file table, or on one of an earlier epoch."""
         self._stamp += 1
         return self._stamp
 
@@ -182,12 +182,12 @@ class Board:
         return (address - self.address - _ENTRIES_AT) // ctypes.sizeof(Entry)
 
     def find(self, device: int, inode: int) -> Entry | None:
-        address = _library().board_find(self.address, device, inode)
+        address = _library().file_table_find(self.address, device, inode)
         return self.entry(self._slot_at(address)) if address else None
 
     def add(self, status: os.stat_result, file_id: int, flags: int = 0) -> int:
         """Needs the lock on names. Returns the slot."""
-        slot = self._slot_at(_library().board_add(self.address, status.st_dev, status.st_ino, file_id, flags))
+        slot = self._slot_at(_library().file_table_add(self.address, status.st_dev, status.st_ino, file_id, flags))
         entry = self.entry(slot)
         entry.note(status)
         entry.version, entry.inode = self.stamp(), status.st_ino
@@ -195,7 +195,7 @@ class Board:
 
     def remove(self, slot: int) -> None:
         """Needs the lock on names, unless the inode still exists."""
-        _library().board_remove(self.address, self.address + _ENTRIES_AT + slot * ctypes.sizeof(Entry))
+        _library().file_table_remove(self.address, self.address + _ENTRIES_AT + slot * ctypes.sizeof(Entry))
 
     @property
     def has_records(self) -> bool:
@@ -216,5 +216,5 @@ class Board:
 
 
 def first_stamp(epoch: int) -> int:
-    """It must fit the board's 63 bits, and an epoch may be as large as the Unix time."""
+    """It must fit the file table's 63 bits, and an epoch may be as large as the Unix time."""
     return (epoch + 1) << 31

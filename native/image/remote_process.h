@@ -1,13 +1,13 @@
 /* Runs the system calls that the proxy sends, which leaves all decisions to pilot/image/. Both a parked process and
  * the restorer run it. It changes no memory but its own stack frame, so a process can be copied while it runs. */
-#ifndef TOWLINE_PUPPET_H
-#define TOWLINE_PUPPET_H
+#ifndef TOWLINE_REMOTE_PROCESS_H
+#define TOWLINE_REMOTE_PROCESS_H
 #include "syscall.h"
 #include <errno.h>
 #include <fcntl.h>
 #include <sys/socket.h>
 
-/* Mirrored in puppet.py. A number from 0 up is a system call. */
+/* Mirrored in remote_process.py. A number from 0 up is a system call. */
 enum { OP_FILL = -9, OP_SHOW_FD, OP_COPY, OP_FORK, OP_MOVE_CHANNEL, OP_TAKE_FD, OP_CALL, OP_RECEIVE, OP_SEND };
 struct op { long number, arg[6], wants_reply; };
 

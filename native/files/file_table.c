@@ -1,0 +1,55 @@
+/* The file table's locks and table. Ranks and their proxy both run this code. */
+#include "file_table.h"
+#include "image/syscall.h"
+#include <errno.h>
+#include <string.h>
+
+enum { PROBE_STEP = 648055 }; /* odd, and far from the runs of neighbouring inodes that file systems hand out */
+
+char *put_number(char *out, uint64_t number, int base) {
+    if (number >= (uint64_t)base) out = put_number(out, number / base, base);
+    *out = "0123456789abcdef"[number % base];
+    return out + 1;
+}
+
+static int is_dead(int thread) { /* a zombie has no working directory */
+    char path[32] = "/proc/", target[1];
+    strcpy(put_number(path + strlen(path), thread, 10), "/cwd");
+    return SYS(readlink, path, target, 1) == -ENOENT;
+}
+
+int file_table_try_lock(struct lock *lock, int thread, int check_owner) {
+    int owner = lock->owner;
+    if (owner && !(check_owner && is_dead(owner))) return 0;
+    if (!atomic_compare_exchange_strong(&lock->owner, &owner, thread)) return 0;
+    if (owner) lock->torn = 1;
+    return 1;
+}
+
+static struct entry *probe(struct file_table *file_table, uint64_t inode, uint64_t step) {
+    return &file_table->entries[(inode + step * PROBE_STEP) % SLOTS];
+}
+
+struct entry *file_table_find(struct file_table *file_table, uint64_t device, uint64_t inode) {
+    for (uint64_t step = 0; inode && step <= file_table->probes; step++) {
+        struct entry *entry = probe(file_table, inode, step);
+        if (entry->inode == inode && entry->device == device) return entry;
+    }
+    return 0;
+}
+
+struct entry *file_table_add(struct file_table *file_table, uint64_t device, uint64_t inode, uint64_t id, uint64_t flags) {
+    struct entry *entry = file_table_find(file_table, device, inode); /* a deleted outside file may have had this inode */
+    if (entry) file_table_remove(file_table, entry);
+    uint64_t step = 0;
+    while ((entry = probe(file_table, inode, step))->inode) step++;
+    if (step > file_table->probes) file_table->probes = step;
+    *entry = (struct entry){.device = device, .id = id, .flags = flags, .safe_cut = file_table->cut, .safe_to = INT64_MAX};
+    file_table->files++;
+    return entry;
+}
+
+void file_table_remove(struct file_table *file_table, struct entry *entry) {
+    entry->inode = 0;
+    file_table->files--;
+}
