@@ -10,9 +10,9 @@ import msgspec
 
 from towline.embedded import describe_local
 from towline.host.services import services
+from towline.host.tasks import Wakeup
 from towline.net.channel import Channel
 from towline.net.network import Network
-from towline.pilot.changes import Changes
 from towline.protocol.base import Incarnation
 from towline.protocol.deployment import Timing
 from towline.protocol.identity import Identity
@@ -82,7 +82,7 @@ class Rig:
         self.daemons = {}
         self.nodes = {}
         self.leasing = True
-        self._changes = Changes()
+        self._changes = Wakeup()
         self._listeners = []
         self._epochs = itertools.count(1)
         self.network = Network(self.home, Identity("proxy", "node", sites[0]))
@@ -132,7 +132,7 @@ class Rig:
 
         def handle(channel, message):
             nonlocal node
-            self._changes.announce()
+            self._changes.notify()
             if isinstance(message, Join):
                 node = self.nodes[message.pilot]
                 node.channel = channel

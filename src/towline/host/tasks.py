@@ -1,6 +1,7 @@
 """Bounded concurrency, and background tasks that end with their owner."""
 
 import asyncio
+import contextlib
 import itertools
 import logging
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Sequence
@@ -81,7 +82,7 @@ class Tasks:
             await asyncio.sleep(0)  # lets `_ended` run
 
 
-class Signal:
+class Wakeup:
     """Wakes all who wait for some condition, so that they look at it again."""
 
     def __init__(self) -> None:
@@ -94,6 +95,13 @@ class Signal:
     async def wait(self) -> None:
         await self._event.wait()
 
-    async def until(self, condition: Callable[[], object]) -> None:
-        while not condition():
-            await self._event.wait()
+    async def until(self, condition: Callable[[], object], wait_s: float | None = None) -> bool:
+        """False if `wait_s` passed first."""
+        if condition():
+            return True
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(wait_s):
+                while not condition():
+                    await self._event.wait()
+                return True
+        return bool(condition())

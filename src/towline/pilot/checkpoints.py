@@ -5,8 +5,7 @@ import logging
 from collections.abc import Callable
 
 from towline.host.clock import now_s
-from towline.host.tasks import cancel_all
-from towline.pilot.changes import Changes
+from towline.host.tasks import Wakeup, cancel_all
 from towline.pilot.cutter import Capture, Cutter
 from towline.pilot.parts import CannotCut
 from towline.protocol.orders import CutFailed, CutStored, Report, TakeCut, Unpark
@@ -18,7 +17,7 @@ TRIAL_AGAIN_S = 60.0
 
 
 class Checkpoints:
-    def __init__(self, cutter: Cutter, patience_s: float, changes: Changes, report: Callable[[Report], None]) -> None:
+    def __init__(self, cutter: Cutter, patience_s: float, changes: Wakeup, report: Callable[[Report], None]) -> None:
         self._cutter, self._patience_s = cutter, patience_s
         self._changes, self._report = changes, report
         self._ordered: TakeCut | None = None
@@ -37,7 +36,7 @@ class Checkpoints:
             self._ordered = order
             if order.whole:
                 self._cutter.start_afresh()
-        self._changes.announce()
+        self._changes.notify()
 
     def _waiting(self) -> TakeCut | None:
         return self._ordered if self._ordered and self._ordered.cut > self._answered else None
@@ -49,7 +48,7 @@ class Checkpoints:
     def plan_trials(self) -> None:
         """For processes that have just started. One trial is not enough: their set-up may take a while."""
         self._trials_s = [now_s() + delay_s for delay_s in TRIALS_AFTER_S]
-        self._changes.announce()
+        self._changes.notify()
 
     async def serve_orders(self) -> str:
         """Returns only with the reason why the job can never be checkpointed."""
@@ -84,7 +83,7 @@ class Checkpoints:
             return self._is_writing and self._ordered is not None and self._ordered.stay_parked
 
         taking = asyncio.ensure_future(self._take(order))
-        taking.add_done_callback(lambda _: self._changes.announce())
+        taking.add_done_callback(lambda _: self._changes.notify())
         try:
             await self._changes.until(lambda: taking.done() or is_overtaken())
         finally:
@@ -129,7 +128,7 @@ class Checkpoints:
     async def _store(self, capture: Capture, order: TakeCut) -> None:
         started_s = now_s()
         self._is_writing = True
-        self._changes.announce()
+        self._changes.notify()
         try:
             written = await self._cutter.store(capture, order.cut, order.copy_to, order.heirs, order.urgency)
         finally:

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from towline.host.backoff import growing_waits
 from towline.host.clock import Stopwatch, now_s
 from towline.pilot.files import merge
 from towline.pilot.gang import Gang
@@ -28,7 +29,6 @@ log = logging.getLogger(__name__)
 
 FINAL_CUT = 1 << 31
 _MOST_ALLOCATING_S = 2.0  # by which a cut may come late, so that its pause is shorter
-_FIRST_RETRY_S, _LAST_RETRY_S = 0.02, 1.0
 _REFUSALS = {FILES: "the restart set is not whole", FABRIC: "a rank has called MPI_Abort"}
 
 
@@ -85,7 +85,7 @@ class Cutter:
         give_up_s = now_s() + patience_s
         if final and not await self._store.all_answer(sorted(self._written_at)):  # no later cut could make up for it
             self.start_afresh()
-        for tries in itertools.count():
+        for backoff_s in growing_waits(growth=2):
             started_s = now_s()
             try:
                 async with self._turn, self._ended_on_refusal():
@@ -94,7 +94,6 @@ class Cutter:
                 if error.lasting or now_s() >= give_up_s:
                     raise
             # The ranks must get most of the time, or they would never reach a point where a cut is possible.
-            backoff_s = min(_FIRST_RETRY_S * 2 ** min(tries, 10), _LAST_RETRY_S)
             await asyncio.sleep(max(now_s() - started_s, backoff_s))
         raise AssertionError
 

@@ -1,10 +1,10 @@
 """The lead's hold on the nodes of its incarnation."""
 
 import asyncio
-import itertools
 import logging
 from typing import Any
 
+from towline.host.backoff import growing_waits
 from towline.host.clock import now_s
 from towline.host.tasks import together
 from towline.net.channel import Channel
@@ -13,8 +13,6 @@ from towline.pilot.parts import Peers
 from towline.protocol import gang
 
 log = logging.getLogger(__name__)
-
-_FIRST_RETRY_S, _LAST_RETRY_S = 0.02, 1.0
 
 
 class Follower:
@@ -27,13 +25,13 @@ class Follower:
         self.silent_since_s: float | None = None
 
     async def call(self, request: gang.Request, reply: Any) -> Any:
-        for tries in itertools.count():
+        for wait_s in growing_waits(growth=2):
             try:
                 answer = await (await self._connect()).call(request, reply)
             except OSError as error:
                 log.debug("node %d did not answer: %s", self._node, error)
                 self.silent_since_s = self.silent_since_s or now_s()
-                await asyncio.sleep(min(_FIRST_RETRY_S * 2 ** min(tries, 10), _LAST_RETRY_S))
+                await asyncio.sleep(wait_s)
             else:
                 self.silent_since_s = None
                 return answer

@@ -11,8 +11,7 @@ from collections.abc import Callable
 import msgspec
 
 from towline.host.clock import now_s
-from towline.host.tasks import Tasks, cancel_all
-from towline.pilot.changes import Changes
+from towline.host.tasks import Tasks, Wakeup, cancel_all
 from towline.pilot.checkpoints import Checkpoints
 from towline.pilot.cutter import FINAL_CUT, Cutter
 from towline.pilot.gang import Gang
@@ -49,7 +48,7 @@ class Lead:
         self._beat_s = min(1.0, self._timing.lease_s / 4)
         self._gang = Gang(own)
         self._cutter = Cutter(self._gang, store)
-        self._changes = Changes()
+        self._changes = Wakeup()
         self._checkpoints = Checkpoints(self._cutter, self._timing.lease_s, self._changes, report)
         self._states = [NodeState(version=-1) for _ in self._gang.nodes]
         self._failure: Failure | None = None
@@ -77,11 +76,11 @@ class Lead:
                 self._report(Signalled(incarnation=self._incarnation, count=self._gang.own.signals))
             case _:
                 self._checkpoints.order(order)
-        self._changes.announce()
+        self._changes.notify()
 
     def _fail(self, failure: Failure | None) -> None:
         self._failure = self._failure or failure
-        self._changes.announce()
+        self._changes.notify()
 
     async def _watch(self, node: int) -> None:
         while True:

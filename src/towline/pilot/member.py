@@ -13,12 +13,11 @@ import msgspec
 
 from towline.host.clock import Stopwatch, now_s
 from towline.host.cpu import missing_flags
-from towline.host.tasks import Tasks, together
+from towline.host.tasks import Tasks, Wakeup, together
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.arrivals import Arrivals
 from towline.pilot.bundles import unpack_bundle
-from towline.pilot.changes import Changes
 from towline.pilot.cores import CoreClaim
 from towline.pilot.directories import remove_tree
 from towline.pilot.fabric import Fabric
@@ -53,7 +52,7 @@ class Member:
         self.facts = {"job": launch.incarnation.job, "epoch": launch.incarnation.epoch}
         self._killing, self._cleanup = contextlib.AsyncExitStack(), contextlib.AsyncExitStack()
         self._tasks = Tasks(self.crash)
-        self._changes = Changes()
+        self._changes = Wakeup()
         self._state = NodeState()
         self._broken = False
         self._lease_until_s = 0.0
@@ -111,7 +110,7 @@ class Member:
         if not self._knows_its_start:
             self._knows_its_start = True
             self._reader.chunks.update(self._node_resources.prefetch.hand_over(launch.incarnation.job))
-            self._changes.announce()
+            self._changes.notify()
 
     def release_cores(self) -> None:
         self._claim.release()
@@ -119,7 +118,7 @@ class Member:
     def lease_until(self, instant_s: float) -> None:
         self._lease_until_s = max(self._lease_until_s, instant_s)
         self.context.page.lease_until(self._lease_until_s)
-        self._changes.announce()
+        self._changes.notify()
 
     def break_off(self, reason: str, cause: Literal["pilot", "network", "restore", "data"] = "pilot") -> None:
         """From here on this node helps with no cut and no exit."""
@@ -148,7 +147,7 @@ class Member:
     def _update(self, **changed: Any) -> None:
         if (state := msgspec.structs.replace(self._state, **changed)) != self._state:
             self._state = msgspec.structs.replace(state, version=state.version + 1)
-            self._changes.announce()
+            self._changes.notify()
 
     async def _serve_lead(self, node: int, link: Link) -> None:
         if node != 0:

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import msgspec
 
-from towline.pilot.changes import Changes
+from towline.host.tasks import Wakeup
 from towline.pilot.words import WordSearch
 from towline.protocol.base import Digest
 from towline.protocol.guests import home_of
@@ -123,7 +123,7 @@ class Output:
         self._on_error = on_error
         self._spools: dict[int, tuple[Spool, Spool]] = {}
         self._pipes: dict[int, Spool] = {}
-        self._grown = Changes()
+        self._grown = Wakeup()
 
     async def start(self, ranks: Iterable[int], saved: Sequence[Digest]) -> None:
         self._directory.mkdir()
@@ -169,7 +169,7 @@ class Output:
             self._pipes[fd].append(data)
         except OSError as error:
             self._on_error(f"output could not be kept in {self._directory}: {error.strerror}")
-        self._grown.announce()
+        self._grown.notify()
 
     def _close_pipe(self, fd: int) -> None:
         asyncio.get_running_loop().remove_reader(fd)

@@ -11,10 +11,10 @@ from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 
+from towline.host.tasks import Wakeup
 from towline.net.link import TAG_BYTES, Cipher, Link
 from towline.net.network import Network
 from towline.net.sockets import closed_on_error
-from towline.pilot.changes import Changes
 from towline.protocol.base import Endpoint, Incarnation, JobId
 from towline.protocol.gang import HEIR_PURPOSE, Greeting
 from towline.protocol.orders import Launch
@@ -52,7 +52,7 @@ async def _read_greeting(link: Link) -> Greeting:
 class Line:
     """Implements `Peers` for one incarnation."""
 
-    def __init__(self, network: Network, launch: Launch, node: int, changes: Changes) -> None:
+    def __init__(self, network: Network, launch: Launch, node: int, changes: Wakeup) -> None:
         self._network, self._launch, self._node, self._changes = network, launch, node, changes
         self._accepts: dict[str, Accept] = {}
 
@@ -72,7 +72,7 @@ class Line:
 
     def listen(self, purpose: str, accept: Accept) -> None:
         self._accepts[purpose] = accept
-        self._changes.announce()
+        self._changes.notify()
 
     def taker(self, greeting: Greeting, site: str) -> Accept | None:
         nodes = self._launch.nodes
@@ -84,7 +84,7 @@ class PeerConnections:
     def __init__(self, network: Network, inherit: Callable[[JobId, Link], Awaitable[None]] | None = None) -> None:
         self._network, self._inherit = network, inherit
         self._lines: dict[tuple[Incarnation, str], Line] = {}
-        self._changes = Changes()
+        self._changes = Wakeup()
 
     def open(self, launch: Launch, node: int) -> Line:
         line = self._lines[launch.incarnation, launch.early] = Line(self._network, launch, node, self._changes)

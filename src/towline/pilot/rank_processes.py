@@ -10,9 +10,8 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from towline.host.clock import now_s
-from towline.host.tasks import Tasks, together
+from towline.host.tasks import Tasks, Wakeup, together
 from towline.pilot import memory
-from towline.pilot.changes import Changes
 from towline.pilot.cores import CoreClaim
 from towline.pilot.environment import build_environment, find_executable, program_of
 from towline.pilot.fabric import Fabric, spawn_server
@@ -60,7 +59,7 @@ class RankProcesses:
         if self._spec.stdin:
             self._stdin = files.cwd / self._spec.stdin
         self._statuses: dict[int, asyncio.Future[int]] = {}
-        self._changes = Changes()
+        self._changes = Wakeup()
         self._tasks = Tasks(lambda error: context.break_off(f"spawned processes could not be served: {error!r}"))
         self._spawn_listener = spawn_server.listen(context.run_dir)
         self._tasks.start(spawn_server.serve(self._spawn_listener, self._spawn_guests))
@@ -176,7 +175,7 @@ class RankProcesses:
         pids, width = self.processes.pids(), self._spec.cores_per_rank
         for index, rank in enumerate(ranks):
             self._statuses[rank] = asyncio.ensure_future(self.processes.wait(rank))
-            self._statuses[rank].add_done_callback(lambda _: self._changes.announce())
+            self._statuses[rank].add_done_callback(lambda _: self._changes.notify())
             if is_guest(rank):
                 self._tasks.start(self._forget_when_ended(rank))
             if pid := pids.get(rank):

@@ -14,6 +14,12 @@ class Record(msgspec.Struct, kw_only=True):
     """Plain data. Subclasses may gain fields that have defaults without breaking older readers."""
 
 
+class Versioned(msgspec.Struct):
+    """The start of a stored record. It is decoded alone first, since the rest may be of a later release."""
+
+    version: int
+
+
 class Message(msgspec.Struct, kw_only=True, tag=True):
     """Something sent on a channel. Its class name is its tag on the wire."""
 

@@ -5,24 +5,20 @@ It is a file of the job's bundle, so an array stores it once and no status shows
 
 import msgspec
 
-from towline.protocol.base import Record, Refusal
+from towline.protocol.base import Refusal, Versioned
 
 SETTINGS_VERSION = 1
 SETTINGS_FILE = "settings.msgpack"
 
 
-class _Versioned(Record):
-    version: int
-
-
-class ProcessSettings(_Versioned):
+class ProcessSettings(Versioned):
     env: dict[bytes, bytes]  # `JobSpec.env` takes precedence
     umask: int
     soft_limits: dict[int, int]  # by RLIMIT number; -1 is no limit
 
 
 def decode_settings(data: bytes) -> ProcessSettings:
-    version = msgspec.msgpack.decode(data, type=_Versioned).version
+    version = msgspec.msgpack.decode(data, type=Versioned).version
     if version != SETTINGS_VERSION:
         raise Refusal(f"the job's settings have version {version}; this Towline reads {SETTINGS_VERSION}")
     return msgspec.msgpack.decode(data, type=ProcessSettings)

@@ -10,6 +10,7 @@ from typing import Annotated
 
 import msgspec
 
+from towline.protocol.base import Versioned
 from towline.scheduler.estimates import SAMPLES_KEPT
 from towline.scheduler.processors import Processors
 from towline.scheduler.sites import DAY_S, Site
@@ -43,11 +44,7 @@ class _Site(msgspec.Struct, kw_only=True):
     links_bytes_s: dict[str, Positive] = {}
 
 
-class _Versioned(msgspec.Struct):
-    version: int
-
-
-class _Experience(_Versioned):
+class _Experience(Versioned):
     sites: dict[str, _Site]
     recent_slots: dict[str, Amount]  # by user
 
@@ -101,7 +98,7 @@ def _decode(data: bytes) -> _Experience:
     if len(data) > MAX_EXPERIENCE_BYTES:
         raise ExperienceError(f"the scheduler's record is larger than {MAX_EXPERIENCE_BYTES} bytes")
     try:
-        found = msgspec.msgpack.decode(data, type=_Versioned).version
+        found = msgspec.msgpack.decode(data, type=Versioned).version
         if found != EXPERIENCE_VERSION:
             raise ExperienceError(
                 f"the scheduler's record has version {found}; this Towline reads {EXPERIENCE_VERSION}"

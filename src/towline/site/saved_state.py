@@ -7,7 +7,7 @@ import msgspec
 from blake3 import blake3
 
 from towline.host.disk import replace_file
-from towline.protocol.base import Endpoint, JobId, Record, Refusal
+from towline.protocol.base import Endpoint, JobId, Record, Refusal, Versioned
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.providers import PilotRequest
 
@@ -44,10 +44,6 @@ class Memory(Record):
     cpus: list[list[str]] = []  # the distinct sets of flags
 
 
-class _Versioned(Record):
-    version: int
-
-
 def encode_memory(memory: Memory) -> bytes:
     """The last field is a checksum of the others. A wrong term or epoch here would halt the coordinator."""
     fields = msgspec.json.encode(memory).removesuffix(b"}")
@@ -66,7 +62,7 @@ def decode_memory(data: bytes, source: str) -> Memory:
         raise Refusal(f"{source} is damaged (its checksum is wrong)", _DAMAGED)
     try:
         names = msgspec.json.decode(data, type=dict[str, msgspec.Raw]).keys()
-        version = msgspec.json.decode(data, type=_Versioned).version
+        version = msgspec.json.decode(data, type=Versioned).version
         if version != MEMORY_VERSION:
             raise Refusal(f"{source} has version {version}; this Towline reads {MEMORY_VERSION}")
         if not has_checksum and names - set(Memory.__struct_fields__):  # the first release wrote none

@@ -9,9 +9,8 @@ from dataclasses import dataclass
 
 import msgspec
 
-from towline.protocol.base import Digest
+from towline.protocol.base import Digest, Versioned
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
-from towline.store.versioned import Versioned
 
 MANIFEST_VERSION = 1
 MAX_PIECES = 256  # so a manifest holds up to 1 GiB

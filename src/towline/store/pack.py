@@ -22,11 +22,10 @@ from typing import Annotated, NamedTuple
 import msgspec
 from blake3 import blake3
 
-from towline.protocol.base import Digest
+from towline.protocol.base import Digest, Versioned
 from towline.protocol.store import Hold
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 from towline.store.pool import LEAST_POOLED_BYTES, borrow, whole_pages
-from towline.store.versioned import Versioned
 
 PACK_VERSION = 1
 MAX_PACK_BYTES = 1 << 30

@@ -4,13 +4,10 @@ from typing import TypeVar
 
 import msgspec
 
+from towline.protocol.base import Versioned
 from towline.store.api import Data, StoreError
 
 T = TypeVar("T")
-
-
-class Versioned(msgspec.Struct):
-    version: int
 
 
 def decode_versioned(data: Data, shape: type[T], version: int, *, name: str, it_has: str, oldest: int = 0) -> T:

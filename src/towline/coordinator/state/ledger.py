@@ -18,7 +18,7 @@ from towline.coordinator.state.records import (
     TrafficSample,
     Upload,
 )
-from towline.protocol.base import Refusal
+from towline.protocol.base import Refusal, Versioned
 from towline.protocol.jobs import JobSpec
 from towline.protocol.timeline import RunSpan
 
@@ -90,14 +90,10 @@ class Ledger:
         return changes
 
 
-class _Versioned(msgspec.Struct):
-    version: int
-
-
 def read_meta(records: Mapping[str, bytes | None]) -> Meta:
     if (stored := records.get(META_KEY)) is None:
         return Meta()
-    version = decode_record(META_KEY, stored, msgspec.msgpack.Decoder(_Versioned)).version
+    version = decode_record(META_KEY, stored, msgspec.msgpack.Decoder(Versioned)).version
     if version != RECORDS_VERSION:
         raise Refusal(f"the control store's records have version {version}; this Towline reads {RECORDS_VERSION}")
     return decode_record(META_KEY, stored, msgspec.msgpack.Decoder(Meta))

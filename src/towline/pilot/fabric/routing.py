@@ -12,6 +12,7 @@ import sys
 
 import msgspec
 
+from towline.host.backoff import growing_waits
 from towline.host.tasks import together
 from towline.net.link import Link
 from towline.net.sockets import favour_bursts
@@ -20,7 +21,6 @@ from towline.pilot.router import control
 from towline.protocol.base import Message
 
 _PURPOSE = "fabric-lane-{plane}"
-_FIRST_RETRY_S, _LAST_RETRY_S = 0.02, 1.0
 _ROOM_RETRY_S = 0.002
 _END_LIMIT_S = 1.0
 # Without these the allocator hands each packet's memory back to the kernel, and faults it in again for the next.
@@ -138,8 +138,7 @@ class Routing:
     async def _dial(self, plane: int, node: int, via: int) -> None:
         # Each trunk starts at a different gateway, so that those with few lanes are spread over them all.
         gateway = via + plane + node + self._context.node
-        delay_s = _FIRST_RETRY_S
-        while True:
+        for delay_s in growing_waits(growth=2):
             try:
                 link = await self._context.peers.dial(node, _PURPOSE.format(plane=plane), gateway)
             except OSError as error:
@@ -147,7 +146,6 @@ class Routing:
             else:
                 return await self._hand_over(self._outbound[plane], via, node, link)
             await asyncio.sleep(delay_s)
-            delay_s = min(2 * delay_s, _LAST_RETRY_S)
 
     async def _hand_over(self, half: _Half, via: int, node: int, link: Link) -> None:
         keys = (link.send_key, link.receive_key) if node in self._far else None

@@ -7,7 +7,7 @@ with it. A file that has been recalled is not claimed again: each write to it is
 import asyncio
 from collections import defaultdict
 
-from towline.host.tasks import Signal
+from towline.host.tasks import Wakeup
 from towline.pilot.files.changes import Claimed, Recalled, Released
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import FOREIGN, QUIET, SOLE
@@ -25,7 +25,7 @@ class Claims:
         self._own: set[int] = set()
         self._foreign: dict[int, set[int]] = defaultdict(set)  # by node
         self._releasing = asyncio.Lock()
-        self._released = Signal()
+        self._released = Wakeup()
 
     def on_written(self, file_id: int, appended: bool) -> None:
         """Comes in the drain that found the write, so the claim travels with it, and messages wait for both."""

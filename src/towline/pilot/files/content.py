@@ -8,7 +8,7 @@ import os
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
-from towline.host.tasks import Signal, Tasks
+from towline.host.tasks import Tasks, Wakeup
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.files.disk import read_at, write_at
@@ -43,7 +43,7 @@ class Content:
         self._numbers = itertools.count(UNASKED + 1)
         self._room = asyncio.Semaphore(_LOADS_AT_ONCE)
         self._room_to_serve = asyncio.Semaphore(_LOADS_AT_ONCE)
-        self._arrived = Signal()
+        self._arrived = Wakeup()
         self._loading: dict[int, asyncio.Task[None]] = {}  # by the number of the fetch
         self._channels: dict[int, Channel] = {}
         self._dialling: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)

@@ -4,7 +4,7 @@ import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable
 
-from towline.host.tasks import Signal, Tasks
+from towline.host.tasks import Tasks, Wakeup
 from towline.net.link import Link
 from towline.pilot.files.changes import (
     Change,
@@ -55,7 +55,7 @@ class Exchange:
         self._header.node = self.node
         self._unsettled: deque[int] = deque()  # the size of each batch
         self._sent = self._count_sent = self._unsettled_bytes = 0
-        self._progress = Signal()
+        self._progress = Wakeup()
         self._wires: dict[int, Wire] = {}
         self._hub: Hub | None = None
 

@@ -110,9 +110,8 @@ def _program(calls: set[Call], action: int) -> bytes:
     steps += [(_LOAD, 0, 0, _NUMBER_AT), (_IF_AT_LEAST, 0, 1, FIRST_X32_CALL), _end(_KILL)]
     for gap in absent_ranges():
         steps += [(_IF_AT_LEAST, 0, 2, gap.start), (_IF_AT_LEAST, 1, 0, gap.stop), _end(_ERROR | errno.ENOSYS)]
-    numbers_of: dict[tuple[_Step, ...], list[int]] = defaultdict(
-        list
-    )  # the file table has room for each case only once
+    # The file table has room for each case only once.
+    numbers_of: dict[tuple[_Step, ...], list[int]] = defaultdict(list)
     for number, case in cases.items():
         numbers_of[tuple(case)].append(number)
     for shared, numbers in numbers_of.items():

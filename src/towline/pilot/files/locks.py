@@ -12,7 +12,7 @@ import struct
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from towline.host.tasks import Signal, Tasks
+from towline.host.tasks import Tasks, Wakeup
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import UNLOCKED
 from towline.pilot.files.hub import Probe, Probed
@@ -36,7 +36,7 @@ class Locks:
         self._files: dict[int, _File] = defaultdict(_File)
         self._numbers = itertools.count()
         self._answers: dict[int, list[Probed]] = {}  # to this node's probes, until their lock has been taken
-        self._changed = Signal()
+        self._changed = Wakeup()
 
     def forget(self, file_id: int) -> None:
         self._files.pop(file_id, None)

@@ -44,9 +44,8 @@ def _free(file_id: int, slot: int, file_table: FileTable, root_fd: int) -> bool:
     try:
         if is_in_use(fd, fcntl.F_WRLCK) or file_table.entry(slot).lock.owner:
             return False
-        file_table.remove(
-            slot
-        )  # it needs no lock while the inode exists: no new file can take its place on the file table
+        # This needs no lock: while the inode exists, no new file can take its place in the table.
+        file_table.remove(slot)
         os.unlink(path, dir_fd=root_fd)
         return True
     finally:

@@ -10,7 +10,7 @@ import msgspec
 
 from towline.pilot.files.model import SCRATCH, SUBMITTER, TOPS, WORK
 from towline.pilot.files.mounts import SHOWN_ROOT
-from towline.protocol.base import Digest
+from towline.protocol.base import Digest, Versioned
 from towline.store.api import Reader, StoreError, Writer
 from towline.store.tree import (
     MAX_NAME_BYTES,
@@ -27,7 +27,7 @@ from towline.store.tree import (
     put_tree,
     read_tree,
 )
-from towline.store.versioned import Versioned, decode_versioned
+from towline.store.versioned import decode_versioned
 
 PART_VERSION = 4  # 3 lacked the top called "submitter", and the fields from `paths` on
 

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from towline.host.tasks import Signal, Tasks
+from towline.host.tasks import Tasks, Wakeup
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import Token
 from towline.pilot.files.hub import Grant, Want, Yield
@@ -20,7 +20,7 @@ class TokenHolder:
         self._header = replica.file_table.header
         self._asked = Token.NONE
         self._uses_when_promised: int | None = None
-        self._changed = Signal()
+        self._changed = Wakeup()
 
     async def acquire(self, token: Token) -> None:
         while self._header.token < token:

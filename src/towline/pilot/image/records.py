@@ -4,7 +4,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from towline.protocol.base import Digest, Record, Refusal
+from towline.protocol.base import Digest, Record, Refusal, Versioned
 
 # Version 5 only adds fields, each with a default that says what version 4 meant.
 IMAGE_VERSION = 5
@@ -188,16 +188,12 @@ class NodeImages(Record):
     ranks: dict[int, Digest]
 
 
-class _Versioned(Record):
-    version: int
-
-
 _Stored = TypeVar("_Stored", RankImage, NodeImages)
 
 
 def decode(payload: bytes, kind: type[_Stored]) -> _Stored:
     try:
-        version = msgspec.msgpack.decode(payload, type=_Versioned).version
+        version = msgspec.msgpack.decode(payload, type=Versioned).version
         if version not in _READABLE_VERSIONS:
             raise CannotRestore(
                 f"the checkpoint's process images have version {version}, and this Towline reads {IMAGE_VERSION}"

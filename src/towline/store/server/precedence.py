@@ -13,7 +13,7 @@ import math
 from collections import Counter, OrderedDict
 
 from towline.host.clock import now_s
-from towline.host.tasks import Signal
+from towline.host.tasks import Wakeup
 from towline.protocol.transfers import Urgency
 
 Rank = tuple[Urgency, float]  # with when its cut or copy was first seen; the lowest goes first
@@ -101,7 +101,7 @@ class RightOfWay:
     def __init__(self) -> None:
         self._busy_until_s = dict.fromkeys(Urgency, -math.inf)
         self._watchers: Counter[Urgency] = Counter()
-        self._changed = Signal()
+        self._changed = Wakeup()
         self._trickle = asyncio.Lock()
 
     def note(self, urgency: Urgency, for_s: float = _LINGER_S) -> None:

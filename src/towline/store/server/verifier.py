@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 
 from towline.host.clock import now_s
-from towline.host.tasks import Signal, together
+from towline.host.tasks import Wakeup, together
 from towline.protocol.base import Digest
 
 _READERS = 6  # for one request; twice as many in all, which leaves threads for other work
@@ -29,7 +29,7 @@ class Verifier:
     def __init__(self) -> None:
         self._readers = asyncio.Semaphore(2 * _READERS)
         self._under_way: list[_Work] = []
-        self._finished = Signal()
+        self._finished = Wakeup()
 
     def note_hashed(self, digests: Sequence[Digest]) -> None:
         """A copy has read them."""
