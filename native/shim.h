@@ -12,7 +12,7 @@
  * node. Mirrored in pilot/page.py. */
 struct node_page {
     _Alignas(64) _Atomic int64_t lease_until_ns; /* on CLOCK_BOOTTIME; the proxy writes it */
-    int64_t level;                               /* written before any process starts */
+    int64_t level; /* written before any process starts */
 };
 _Static_assert(offsetof(struct node_page, level) == 8, "pilot/page.py has the same layout");
 

@@ -14,7 +14,11 @@
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 /* The function that this library's own `name` hides. */
-#define NEXT(name) ({ static __typeof__(name) *next; next ? next : (next = dlsym(RTLD_NEXT, #name)); })
+#define NEXT(name) \
+    ({ \
+        static __typeof__(name) *next; \
+        next ? next : (next = dlsym(RTLD_NEXT, #name)); \
+    })
 
 /* process.c */
 

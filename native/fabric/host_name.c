@@ -1,4 +1,5 @@
-/* Each process of the job is a host of its own, called rank-N, or rank-N-M if it was spawned. Its children share that name.
+/* Each process of the job is a host of its own, called rank-N, or rank-N-M if it was spawned. Its children share that
+ * name.
  *
  * A move may separate any two ranks, so MPI is told that none shares a node, and programs that group ranks by name must
  * find the same. A file named after the host must also be found again after a move. */
@@ -44,7 +45,9 @@ EXPORT int gethostname(char *name, size_t room) {
     return -1;
 }
 
-EXPORT int __gethostname_chk(char *name, size_t room, size_t real_room) { return gethostname(name, MIN(room, real_room)); }
+EXPORT int __gethostname_chk(char *name, size_t room, size_t real_room) {
+    return gethostname(name, MIN(room, real_room));
+}
 
 static long open_name_as_file(int flags) {
     struct utsname system;
@@ -79,7 +82,8 @@ static const char *where_is(const char *name, char address[ADDRESS_BYTES]) {
     char path[128];
     unsigned rank, spawned;
     int end = 0;
-    if (!name || shim_level() < 1 || sscanf(name, "rank-%9u%n-%9u%n", &rank, &end, &spawned, &end) < 1 || name[end]) return name;
+    if (!name || shim_level() < 1 || sscanf(name, "rank-%9u%n-%9u%n", &rank, &end, &spawned, &end) < 1 || name[end])
+        return name;
     snprintf(path, sizeof path, "%s/addresses", shim_run_dir());
     shim_enter();
     long fd = SYS(open, path, O_RDONLY | O_CLOEXEC);
@@ -126,6 +130,7 @@ EXPORT int gethostbyname2_r(const char *name, int family, struct hostent *entry,
 
 EXPORT struct hostent *gethostbyname(const char *name) { return gethostbyname2(name, AF_INET); }
 
-EXPORT int gethostbyname_r(const char *name, struct hostent *entry, char *buffer, size_t room, struct hostent **found, int *cause) {
+EXPORT int gethostbyname_r(const char *name, struct hostent *entry, char *buffer, size_t room, struct hostent **found,
+                           int *cause) {
     return gethostbyname2_r(name, AF_INET, entry, buffer, room, found, cause);
 }

@@ -4,10 +4,12 @@
 
 /* Blocks come in powers of two, and are kept for reuse: fresh pages cost far more than copying a message. */
 enum { SMALLEST_SHIFT = 7, SLAB_BYTES = 64 << 10, KEPT_LARGE_BYTES = 32 << 20 };
-static struct block { struct block *next; } *free_blocks[64];
+static struct block { struct block *next; } * free_blocks[64];
 static size_t kept_large_bytes;
 
-static int shift_for(size_t size) { return size <= 1 << SMALLEST_SHIFT ? SMALLEST_SHIFT : 64 - __builtin_clzl(size - 1); }
+static int shift_for(size_t size) {
+    return size <= 1 << SMALLEST_SHIFT ? SMALLEST_SHIFT : 64 - __builtin_clzl(size - 1);
+}
 
 static void keep(void *block, int shift) {
     ((struct block *)block)->next = free_blocks[shift];

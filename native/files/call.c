@@ -31,7 +31,8 @@ static void unlock(struct lock *lock) { atomic_store_explicit(&lock->owner, 0, m
 void hold(struct call *call, struct lock *lock) {
     if (lock == call->held[0]) return;
     /* A handler that used a file would wait for its own thread, and death could part a change from its record. */
-    if (!call->held[0] && call->may_die) shim_hold_handlers();
+    if (!call->held[0] && call->may_die)
+        shim_hold_handlers();
     else if (!call->held[0])
         SYS(rt_sigprocmask, SIG_BLOCK, &(uint64_t){-1}, &call->signal_mask, sizeof call->signal_mask);
     acquire(call, lock);
@@ -42,8 +43,10 @@ static void release(struct call *call) {
     if (!call->held[0]) return;
     if (call->held[1]) unlock(call->held[1]);
     unlock(call->held[0]);
-    if (call->may_die) shim_release_handlers();
-    else SYS(rt_sigprocmask, SIG_SETMASK, &call->signal_mask, 0, sizeof call->signal_mask);
+    if (call->may_die)
+        shim_release_handlers();
+    else
+        SYS(rt_sigprocmask, SIG_SETMASK, &call->signal_mask, 0, sizeof call->signal_mask);
     call->held[0] = call->held[1] = 0, call->may_die = 0;
 }
 
@@ -67,7 +70,10 @@ static int64_t send_to_proxy(const struct request *request, const char *text, lo
 
 long give_to_proxy(int fd) {
     struct sockaddr_un proxy = {AF_UNIX, PROXY_PATH};
-    struct { struct cmsghdr header; int fd; } control = {{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS}, fd};
+    struct {
+        struct cmsghdr header;
+        int fd;
+    } control = {{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS}, fd};
     struct msghdr message = {&proxy, sizeof proxy, 0, 0, &control, sizeof control};
     long channel = SYS(socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC), error;
     while ((error = SYS(sendmsg, channel, &message, 0)) == -EINTR) continue;
@@ -115,8 +121,10 @@ long run(struct call *call, long (*handler)(struct call *)) {
         if (result == ASK) call->answer = call->path ? send_with_path(call) : send_to_proxy(&call->request, 0, 0);
         shim_leave();
         if (result == WAIT && interruptions != shim_interruptions()) return -EINTR;
-        if (result == WAIT) call->waits++, sleep_ns(wait_ns = wait_ns < LONGEST_WAIT_NS ? 2 * wait_ns : wait_ns);
-        else if (result != ASK && result != AGAIN) return result;
+        if (result == WAIT)
+            call->waits++, sleep_ns(wait_ns = wait_ns < LONGEST_WAIT_NS ? 2 * wait_ns : wait_ns);
+        else if (result != ASK && result != AGAIN)
+            return result;
     }
 }
 
@@ -161,7 +169,8 @@ static inline uint64_t put_in_log(uint64_t at, const void *data, size_t bytes) {
     if (bytes > room) {
         memcpy(file_table->log + at % LOG_BYTES, data, room);
         memcpy(file_table->log, (const char *)data + room, bytes - room);
-    } else if (bytes) memcpy(file_table->log + at % LOG_BYTES, data, bytes);
+    } else if (bytes)
+        memcpy(file_table->log + at % LOG_BYTES, data, bytes);
     return at + bytes;
 }
 
@@ -179,7 +188,8 @@ void record(struct call *call, struct entry *entry, struct record what, const ch
     __builtin_prefetch(file_table->log + (at + 256) % LOG_BYTES, 1);
     if (awaited) file_table->changes++;
     int urgent = awaited || at - file_table->log_tail > RING_ABOVE_BYTES;
-    if (file_table->bell >= (urgent ? BELL_IF_URGENT : BELL_ALWAYS)) call->ring |= atomic_exchange(&file_table->bell, BELL_OFF);
+    if (file_table->bell >= (urgent ? BELL_IF_URGENT : BELL_ALWAYS))
+        call->ring |= atomic_exchange(&file_table->bell, BELL_OFF);
 }
 
 struct entry *entry_of(const struct stat *status) {

@@ -1,8 +1,8 @@
 /* One system call of the program, on its way through this library.
  *
- * Outside streak.c a process keeps no state about its descriptors: each call looks its file up on the file table by inode.
- * So fork, vfork, exec, dup and a restore need no care. A handler makes one attempt, during which the thread is not
- * parked, and returns the call's result or one of the verdicts below. Locks are released after each attempt. */
+ * Outside streak.c a process keeps no state about its descriptors: each call looks its file up on the file table by
+ * inode. So fork, vfork, exec, dup and a restore need no care. A handler makes one attempt, during which the thread is
+ * not parked, and returns the call's result or one of the verdicts below. Locks are released after each attempt. */
 #ifndef TOWLINE_CALL_H
 #define TOWLINE_CALL_H
 #include "file_table.h"
@@ -21,15 +21,32 @@ enum { DEVICE_MINOR = 0xfffff }; /* that the job's files are shown on: the last 
 
 enum {
     PASS = -5000, /* not about the job's files: make the call as it is */
-    ASK,          /* put `request` to the proxy, then try again */
+    ASK, /* put `request` to the proxy, then try again */
     AGAIN,
     NEEDS_MAPPING, /* a call that `is_unmapped` has done nothing, since its path may lead elsewhere once mapped */
     WAIT /* sleep a little, then try again */
 };
 
 /* Mirrored in pilot/files/requests.py. */
-enum { RING, DRAIN, TOKEN, RECALL, FETCH, PRESERVE, LOCK, CLOSED, EXECUTE, WRITE_OUTSIDE, UNSEEN, UNSUPPORTED,
-       MAP, KILLED, READ_OUTSIDE, STUCK, UNWATCHED };
+enum {
+    RING,
+    DRAIN,
+    TOKEN,
+    RECALL,
+    FETCH,
+    PRESERVE,
+    LOCK,
+    CLOSED,
+    EXECUTE,
+    WRITE_OUTSIDE,
+    UNSEEN,
+    UNSUPPORTED,
+    MAP,
+    KILLED,
+    READ_OUTSIDE,
+    STUCK,
+    UNWATCHED
+};
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS };
 enum { RANK_GIVEN = 1, RANK_GIVEN_NO_FILE }; /* `to` of a request about a path; `from` is then the rank */
 enum { LOCK_EXCLUSIVE = 1, LOCK_WHOLE_FILE = 2 };
@@ -43,16 +60,16 @@ struct request {
 struct call {
     long number, arg[6];
     struct request request;
-    int64_t answer;   /* to `request`: 0 for none yet, minus an errno, or the value that it is good for */
-    int path_at;      /* the request also names this path, if there is one; "" stands for the descriptor itself */
+    int64_t answer; /* to `request`: 0 for none yet, minus an errno, or the value that it is good for */
+    int path_at; /* the request also names this path, if there is one; "" stands for the descriptor itself */
     const char *path;
     struct lock *held[2];
     struct entry *wrote; /* the file that the call wrote to, and up to where */
     int64_t end;
     uint64_t signal_mask, closed_id; /* closed_id: the call has finished this file, and only the proxy is waited for */
-    long result;                     /* of a call that has been made; or the number of a wait for a lock */
+    long result; /* of a call that has been made; or the number of a wait for a lock */
     int may_die; /* it only extends a file, which the proxy can make sense of if the process dies half way */
-    int is_unmapped;   /* its relative paths are tried as they are, which is right if they end in a mount */
+    int is_unmapped; /* its relative paths are tried as they are, which is right if they end in a mount */
     int opens_job_file; /* this has just been seen, so the file need not be looked at again */
     int cancels; /* it is a point at which a thread can be cancelled */
     int ring, raced, thread, waits, appended;

@@ -141,7 +141,8 @@ static long change(struct call *call, struct entry *entry, struct stat *status, 
     if (S_ISREG(status->st_mode) && !is_as_noted(entry, status) && !SYS(newfstatat, at, path, status, flags) &&
         !is_as_noted(entry, status))
         return need(call, (struct request){UNSEEN, entry->id});
-    if (kind == APPENDED && !file_table->alone && !(entry->flags & SOLE) && call->held[0] != &file_table->names) return AGAIN;
+    if (kind == APPENDED && !file_table->alone && !(entry->flags & SOLE) && call->held[0] != &file_table->names)
+        return AGAIN;
 
     int64_t from = size >= 0 ? size : kind == APPENDED ? entry->size : kind == WROTE ? offset_of(call) : 0;
     int64_t to = kind == RESIZED ? INT64_MAX : size >= 0 || kind == TOUCHED ? from : end_of(from, bytes_of(call));
@@ -158,8 +159,10 @@ static long change(struct call *call, struct entry *entry, struct stat *status, 
     note_status(entry, status);
     int64_t now_ns = time_of_change();
     note_modified(entry, now_ns);
-    if (size >= 0) record(call, entry, (struct record){kind, .a = from, .b = from, .time_ns = now_ns}, "", "");
-    else record_write(call, entry, kind, from, call->end = from + result, now_ns);
+    if (size >= 0)
+        record(call, entry, (struct record){kind, .a = from, .b = from, .time_ns = now_ns}, "", "");
+    else
+        record_write(call, entry, kind, from, call->end = from + result, now_ns);
     call->wrote = entry, call->appended = kind == APPENDED;
     return result;
 }
@@ -168,7 +171,8 @@ __attribute__((noinline)) long change_by_fd(struct call *call, int kind, int64_t
     struct stat status;
     int fd = call->arg[0];
     struct entry *entry = entry_of_fd(fd, &status);
-    if (!entry && kind == TOUCHED && S_ISDIR(status.st_mode)) return change_by_path(call, kind, fd, "", AT_EMPTY_PATH, -1);
+    if (!entry && kind == TOUCHED && S_ISDIR(status.st_mode))
+        return change_by_path(call, kind, fd, "", AT_EMPTY_PATH, -1);
     if (!entry) {
         if (!S_ISREG(status.st_mode) || !status.st_nlink) return PASS;
         shim_await_lease();

@@ -16,27 +16,110 @@
 enum { SYSCALL = 1000, GETCWD, FUTIMENS, FUTIMES, LUTIMES, FCHMODAT, FACCESSAT, POSIX_FALLOCATE, PREADV2, PWRITEV2 };
 enum { CANCELS = 1 << 16, VERSIONED = 1 << 17 }; /* a cancellation point; one whose first argument is to be dropped */
 
-#define SAME(name) {#name, SYS_##name}
-#define WAITS(name) {#name, SYS_##name | CANCELS}
-static const struct { const char *name; int32_t code; } functions[] = {
-    WAITS(open), WAITS(openat), WAITS(creat), WAITS(read), WAITS(write), WAITS(pread64), WAITS(pwrite64), WAITS(readv),
-    WAITS(writev), WAITS(preadv), WAITS(pwritev), WAITS(fcntl), WAITS(splice), WAITS(fsync), WAITS(fdatasync),
-    {"preadv2", PREADV2}, {"pwritev2", PWRITEV2}, {"__open64_nocancel", SYS_open}, {"__read_nocancel", SYS_read},
-    {"__write_nocancel", SYS_write}, {"__pread64_nocancel", SYS_pread64}, {"__close_nocancel", SYS_close}, SAME(close),
-    SAME(close_range), SAME(dup2), SAME(dup3), SAME(lseek), SAME(mmap), SAME(flock), SAME(ioctl), SAME(sendfile),
-    SAME(copy_file_range), SAME(truncate), SAME(ftruncate), SAME(fallocate), {"posix_fallocate", POSIX_FALLOCATE},
-    {"posix_fallocate64", POSIX_FALLOCATE}, SAME(chmod), SAME(fchmod), {"fchmodat", FCHMODAT}, SAME(utime),
-    SAME(utimes), SAME(utimensat), SAME(futimesat), {"futimens", FUTIMENS}, {"futimes", FUTIMES}, {"lutimes", LUTIMES},
-    SAME(setxattr), SAME(lsetxattr), SAME(fsetxattr), SAME(mkdir), SAME(mkdirat), SAME(mknodat), SAME(symlink),
-    SAME(symlinkat), SAME(link), SAME(linkat), SAME(unlink), SAME(unlinkat), SAME(rmdir), SAME(rename), SAME(renameat),
-    SAME(renameat2), SAME(stat), SAME(lstat), SAME(fstat), {"fstatat", SYS_newfstatat}, SAME(statx),
-    {"__xstat", SYS_stat | VERSIONED}, {"__lxstat", SYS_lstat | VERSIONED}, {"__fxstat", SYS_fstat | VERSIONED},
-    {"__fxstatat", SYS_newfstatat | VERSIONED}, SAME(readlink), SAME(readlinkat), {"getcwd", GETCWD}, SAME(getdents64),
-    SAME(execve), SAME(execveat), {"syscall", SYSCALL},
+#define SAME(name) \
+    { #name, SYS_##name }
+#define WAITS(name) \
+    { #name, SYS_##name | CANCELS }
+static const struct {
+    const char *name;
+    int32_t code;
+} functions[] = {
+    WAITS(open),
+    WAITS(openat),
+    WAITS(creat),
+    WAITS(read),
+    WAITS(write),
+    WAITS(pread64),
+    WAITS(pwrite64),
+    WAITS(readv),
+    WAITS(writev),
+    WAITS(preadv),
+    WAITS(pwritev),
+    WAITS(fcntl),
+    WAITS(splice),
+    WAITS(fsync),
+    WAITS(fdatasync),
+    {"preadv2", PREADV2},
+    {"pwritev2", PWRITEV2},
+    {"__open64_nocancel", SYS_open},
+    {"__read_nocancel", SYS_read},
+    {"__write_nocancel", SYS_write},
+    {"__pread64_nocancel", SYS_pread64},
+    {"__close_nocancel", SYS_close},
+    SAME(close),
+    SAME(close_range),
+    SAME(dup2),
+    SAME(dup3),
+    SAME(lseek),
+    SAME(mmap),
+    SAME(flock),
+    SAME(ioctl),
+    SAME(sendfile),
+    SAME(copy_file_range),
+    SAME(truncate),
+    SAME(ftruncate),
+    SAME(fallocate),
+    {"posix_fallocate", POSIX_FALLOCATE},
+    {"posix_fallocate64", POSIX_FALLOCATE},
+    SAME(chmod),
+    SAME(fchmod),
+    {"fchmodat", FCHMODAT},
+    SAME(utime),
+    SAME(utimes),
+    SAME(utimensat),
+    SAME(futimesat),
+    {"futimens", FUTIMENS},
+    {"futimes", FUTIMES},
+    {"lutimes", LUTIMES},
+    SAME(setxattr),
+    SAME(lsetxattr),
+    SAME(fsetxattr),
+    SAME(mkdir),
+    SAME(mkdirat),
+    SAME(mknodat),
+    SAME(symlink),
+    SAME(symlinkat),
+    SAME(link),
+    SAME(linkat),
+    SAME(unlink),
+    SAME(unlinkat),
+    SAME(rmdir),
+    SAME(rename),
+    SAME(renameat),
+    SAME(renameat2),
+    SAME(stat),
+    SAME(lstat),
+    SAME(fstat),
+    {"fstatat", SYS_newfstatat},
+    SAME(statx),
+    {"__xstat", SYS_stat | VERSIONED},
+    {"__lxstat", SYS_lstat | VERSIONED},
+    {"__fxstat", SYS_fstat | VERSIONED},
+    {"__fxstatat", SYS_newfstatat | VERSIONED},
+    SAME(readlink),
+    SAME(readlinkat),
+    {"getcwd", GETCWD},
+    SAME(getdents64),
+    SAME(execve),
+    SAME(execveat),
+    {"syscall", SYSCALL},
     /* Of these, only the paths matter. */
-    SAME(access), {"faccessat", FACCESSAT}, SAME(chdir), SAME(statfs), SAME(chown), SAME(lchown), SAME(fchownat),
-    SAME(getxattr), SAME(lgetxattr), SAME(listxattr), SAME(llistxattr), SAME(removexattr), SAME(lremovexattr),
-    SAME(inotify_add_watch), SAME(bind), WAITS(connect),
+    SAME(access),
+    {"faccessat", FACCESSAT},
+    SAME(chdir),
+    SAME(statfs),
+    SAME(chown),
+    SAME(lchown),
+    SAME(fchownat),
+    SAME(getxattr),
+    SAME(lgetxattr),
+    SAME(listxattr),
+    SAME(llistxattr),
+    SAME(removexattr),
+    SAME(lremovexattr),
+    SAME(inotify_add_watch),
+    SAME(bind),
+    WAITS(connect),
 };
 
 #define BECOMES(to, ...) (memcpy(a, (long[6]){__VA_ARGS__}, sizeof call->arg), call->number = SYS_##to)
@@ -75,25 +158,44 @@ static long close_around_root(struct call *call) {
 static long dispatch(struct call *call) {
     int first = call->arg[0], second = call->arg[1], third = call->arg[2];
     switch (call->number) {
-    case SYS_read: case SYS_pread64: case SYS_readv: case SYS_preadv: case SYS_preadv2: return run(call, on_read);
-    case SYS_write: case SYS_pwrite64: case SYS_writev: case SYS_pwritev: case SYS_pwritev2: return run_write(call);
-    case SYS_openat:
-        return third & (O_ACCMODE | O_CREAT | O_TRUNC) && !(third & O_PATH) ? run(call, on_open) : PASS;
-    case SYS_truncate: case SYS_ftruncate: case SYS_fallocate: return run(call, on_resize);
-    case SYS_chmod: case SYS_fchmod: case SYS_fchmodat:
-    case SYS_utime: case SYS_utimes: case SYS_utimensat: case SYS_futimesat: return run(call, on_touch);
-    case SYS_mkdirat: case SYS_symlinkat: case SYS_mknodat: return run(call, on_make);
+    case SYS_read:
+    case SYS_pread64:
+    case SYS_readv:
+    case SYS_preadv:
+    case SYS_preadv2: return run(call, on_read);
+    case SYS_write:
+    case SYS_pwrite64:
+    case SYS_writev:
+    case SYS_pwritev:
+    case SYS_pwritev2: return run_write(call);
+    case SYS_openat: return third & (O_ACCMODE | O_CREAT | O_TRUNC) && !(third & O_PATH) ? run(call, on_open) : PASS;
+    case SYS_truncate:
+    case SYS_ftruncate:
+    case SYS_fallocate: return run(call, on_resize);
+    case SYS_chmod:
+    case SYS_fchmod:
+    case SYS_fchmodat:
+    case SYS_utime:
+    case SYS_utimes:
+    case SYS_utimensat:
+    case SYS_futimesat: return run(call, on_touch);
+    case SYS_mkdirat:
+    case SYS_symlinkat:
+    case SYS_mknodat: return run(call, on_make);
     case SYS_linkat: return run(call, on_link);
     case SYS_unlinkat: return run(call, on_unlink);
     case SYS_renameat2: return run(call, on_rename);
-    case SYS_newfstatat: case SYS_statx: return run(call, on_stat);
+    case SYS_newfstatat:
+    case SYS_statx: return run(call, on_stat);
     case SYS_readlinkat: return run(call, on_readlink);
     case SYS_getdents64: return run(call, on_list);
     case SYS_getcwd: return run(call, on_getcwd);
-    case SYS_execve: case SYS_execveat: return run(call, on_execute);
+    case SYS_execve:
+    case SYS_execveat: return run(call, on_execute);
     case SYS_lseek: return third >= SEEK_END ? run(call, on_seek) : PASS;
     case SYS_mmap: return call->arg[3] & MAP_ANONYMOUS ? PASS : run(call, on_map);
-    case SYS_fsync: case SYS_fdatasync: return run(call, on_sync);
+    case SYS_fsync:
+    case SYS_fdatasync: return run(call, on_sync);
     case SYS_flock: return run(call, on_lock);
     case SYS_fcntl:
         if (second == F_SETFD && first == ROOT_FD) return 0;
@@ -102,10 +204,15 @@ static long dispatch(struct call *call) {
     case SYS_ioctl:
         if (second != (int)FICLONE && second != (int)FICLONERANGE && second != (int)FS_IOC_FIEMAP) return PASS;
         return run(call, on_bypass);
-    case SYS_sendfile: case SYS_copy_file_range: case SYS_splice:
-    case SYS_setxattr: case SYS_lsetxattr: case SYS_fsetxattr: return run(call, on_bypass);
+    case SYS_sendfile:
+    case SYS_copy_file_range:
+    case SYS_splice:
+    case SYS_setxattr:
+    case SYS_lsetxattr:
+    case SYS_fsetxattr: return run(call, on_bypass);
     case SYS_close: return first == ROOT_FD ? 0 : file_table->watching ? run(call, on_close) : PASS;
-    case SYS_dup2: case SYS_dup3: return second == ROOT_FD ? -EBUSY : file_table->watching ? run(call, on_close) : PASS;
+    case SYS_dup2:
+    case SYS_dup3: return second == ROOT_FD ? -EBUSY : file_table->watching ? run(call, on_close) : PASS;
     case SYS_close_range: return close_around_root(call);
     default: return PASS;
     }
@@ -146,7 +253,8 @@ static long make_path_call(struct call *call) {
 __attribute__((always_inline)) static inline long make_call(struct call *call, int cancels) {
     to_at_form(call);
     call->cancels = cancels != 0;
-    if (call->number == SYS_read || call->number == SYS_write) return make_mapped_call(call); /* in this frame, for speed */
+    if (call->number == SYS_read || call->number == SYS_write)
+        return make_mapped_call(call); /* in this frame, for speed */
     if (host_name_call && host_name_call(call->number, call->arg, &call->result)) return call->result;
     return with_mapped_paths(call, make_path_call);
 }
@@ -156,7 +264,8 @@ static long check_access(long at, long path, long mode, int flags) {
     struct stat status;
     long result = flags ? make_call(&(struct call){SYS_faccessat2, {at, path, mode, flags}}, 0) : -ENOSYS;
     if (result != -ENOSYS) return result;
-    if (flags & AT_SYMLINK_NOFOLLOW && !fstatat(at, (char *)path, &status, AT_SYMLINK_NOFOLLOW) && S_ISLNK(status.st_mode))
+    if (flags & AT_SYMLINK_NOFOLLOW && !fstatat(at, (char *)path, &status, AT_SYMLINK_NOFOLLOW) &&
+        S_ISLNK(status.st_mode))
         return 0;
     return make_call(&(struct call){SYS_faccessat, {at, path, mode}}, 0);
 }
@@ -173,8 +282,8 @@ static char *get_cwd(char *out, size_t room) {
 }
 
 /* `caller` is the return address, and `g` the last argument of syscall(). */
-__attribute__((used))
-static long from_libc(long a, long b, long c, long d, long e, long f, long code, long caller, long g) {
+__attribute__((used)) static long from_libc(long a, long b, long c, long d, long e, long f, long code, long caller,
+                                            long g) {
     struct call call = {code & (CANCELS - 1), {a, b, c, d, e, f}};
     struct stat status;
     struct timeval *times = (void *)b;
@@ -185,9 +294,11 @@ static long from_libc(long a, long b, long c, long d, long e, long f, long code,
     case FACCESSAT: return with_errno(check_access(a, b, c, d));
     case POSIX_FALLOCATE: return -make_call(&(struct call){SYS_fallocate, {a, 0, b, c}}, 0);
     case LUTIMES:
-        return utimensat(AT_FDCWD, (char *)a, !times ? NULL : (struct timespec[]){
-            {times[0].tv_sec, 1000 * times[0].tv_usec}, {times[1].tv_sec, 1000 * times[1].tv_usec}},
-            AT_SYMLINK_NOFOLLOW);
+        return utimensat(AT_FDCWD, (char *)a,
+                         !times ? NULL
+                                : (struct timespec[]){{times[0].tv_sec, 1000 * times[0].tv_usec},
+                                                      {times[1].tv_sec, 1000 * times[1].tv_usec}},
+                         AT_SYMLINK_NOFOLLOW);
     case FCHMODAT:
         if ((int)d && !fstatat(a, (char *)b, &status, d) && S_ISLNK(status.st_mode)) return with_errno(-EOPNOTSUPP);
         call.number = SYS_fchmodat;
@@ -227,7 +338,12 @@ static void *find_in_libc(const char *name) {
 
 static void patch_libc(void) {
     enum { COUNT = sizeof functions / sizeof *functions, PAGE = 4096 };
-    struct __attribute__((packed)) patch { uint8_t move_to_eax; int32_t code; uint8_t jump; int32_t distance; };
+    struct __attribute__((packed)) patch {
+        uint8_t move_to_eax;
+        int32_t code;
+        uint8_t jump;
+        int32_t distance;
+    };
     struct patch *at[COUNT];
     uintptr_t low = UINTPTR_MAX, high = 0;
     for (int i = 0; i < COUNT; i++) {
@@ -245,7 +361,8 @@ static void patch_libc(void) {
 
 static void join_node(void) {
     long fd = SYS(openat, ROOT_FD, ".board", O_RDWR | O_CLOEXEC);
-    long at = SYS(mmap, file_table, sizeof *file_table, PROT_READ | PROT_WRITE, MAP_SHARED | (file_table ? MAP_FIXED : 0), fd, 0);
+    long at = SYS(mmap, file_table, sizeof *file_table, PROT_READ | PROT_WRITE,
+                  MAP_SHARED | (file_table ? MAP_FIXED : 0), fd, 0);
     SYS(close, fd);
     if (at < 0) give_up("towline: this process has lost the job's directory, which was open as " ROOT_PATH "\n");
     file_table = (void *)at;

@@ -38,13 +38,16 @@ struct entry *file_table_find(struct file_table *file_table, uint64_t device, ui
     return 0;
 }
 
-struct entry *file_table_add(struct file_table *file_table, uint64_t device, uint64_t inode, uint64_t id, uint64_t flags) {
-    struct entry *entry = file_table_find(file_table, device, inode); /* a deleted outside file may have had this inode */
+struct entry *file_table_add(struct file_table *file_table, uint64_t device, uint64_t inode, uint64_t id,
+                             uint64_t flags) {
+    struct entry *entry =
+        file_table_find(file_table, device, inode); /* a deleted outside file may have had this inode */
     if (entry) file_table_remove(file_table, entry);
     uint64_t step = 0;
     while ((entry = probe(file_table, inode, step))->inode) step++;
     if (step > file_table->probes) file_table->probes = step;
-    *entry = (struct entry){.device = device, .id = id, .flags = flags, .safe_cut = file_table->cut, .safe_to = INT64_MAX};
+    *entry =
+        (struct entry){.device = device, .id = id, .flags = flags, .safe_cut = file_table->cut, .safe_to = INT64_MAX};
     file_table->files++;
     return entry;
 }

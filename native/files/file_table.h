@@ -1,4 +1,5 @@
-/* The file table: memory that a proxy shares with every process of a job on its node. Mirrored in pilot/files/file_table.py.
+/* The file table: memory that a proxy shares with every process of a job on its node. Mirrored in
+ * pilot/files/file_table.py.
  *
  * It lists the job's files by inode, says what may be done to each without asking, and holds the log of what was done.
  * A change and its record are made under one lock, so the log has the kernel's order.
@@ -16,20 +17,20 @@ enum { NO_TOKEN, SHARED_TOKEN, EXCLUSIVE_TOKEN };
 enum { USED = 1, USED_SHARED_MAPPING = 2 }; /* such a mapping can be made writable, which only the file's time shows */
 enum { BELL_OFF, BELL_IF_URGENT, BELL_ALWAYS };
 enum {
-    STALE = 1,   /* some of its content is not on this node */
+    STALE = 1, /* some of its content is not on this node */
     FOREIGN = 2, /* another node may have written to it without saying so yet */
-    QUIET = 4,   /* the other nodes know that of this one, so no message waits for a write */
-    SOLE = 8,    /* and this node may append without the token */
+    QUIET = 4, /* the other nodes know that of this one, so no message waits for a write */
+    SOLE = 8, /* and this node may append without the token */
     OUTSIDE = 16, /* not one of the job's files, but it has been judged */
     UNLOCKED = 32, /* no other node has a file lock on it, or can take one without asking this one */
-    MAPPED = 64,   /* other nodes' writes to it are brought here unasked */
+    MAPPED = 64, /* other nodes' writes to it are brought here unasked */
     WRITABLE = 128 /* though it is OUTSIDE */
 };
 
 struct lock {
-    _Atomic int32_t owner;  /* a thread id */
+    _Atomic int32_t owner; /* a thread id */
     _Atomic int16_t wanted; /* by the proxy, which goes first */
-    _Atomic int16_t torn;   /* an owner died, perhaps between a change and its record */
+    _Atomic int16_t torn; /* an owner died, perhaps between a change and its record */
 };
 
 struct entry {
@@ -37,22 +38,22 @@ struct entry {
     uint64_t device, id;
     struct lock lock;
     _Atomic uint64_t flags;
-    _Atomic int64_t version;              /* the proxy renews it before it applies another node's change */
-    _Atomic uint64_t present;             /* of a STALE file: blocks that are here, as first << 32 | end */
-    _Atomic uint64_t used;                /* through this library, so its access time proves nothing; USED_* */
-    int64_t size, mtime_ns;               /* after the last change that was seen */
+    _Atomic int64_t version; /* the proxy renews it before it applies another node's change */
+    _Atomic uint64_t present; /* of a STALE file: blocks that are here, as first << 32 | end */
+    _Atomic uint64_t used; /* through this library, so its access time proves nothing; USED_* */
+    int64_t size, mtime_ns; /* after the last change that was seen */
     int64_t safe_cut, safe_from, safe_to; /* a range that the cut `safe_cut` does not need */
-    int64_t lock_turn, lock_uses;         /* the stamp under which this node may take the file locks it has asked for */
-    int64_t unstamped;                    /* `mtime_ns` is from the clock, and the disk has another */
+    int64_t lock_turn, lock_uses; /* the stamp under which this node may take the file locks it has asked for */
+    int64_t unstamped; /* `mtime_ns` is from the clock, and the disk has another */
 };
 
 /* What stat shows in place of the disk's values. The first release's library, which a restored process may still run,
  * knows only `struct entry`, so these are a table of their own. */
 struct attributes {
     _Alignas(64) uint64_t id; /* if it is not the entry's, the rest is left over from another file */
-    int64_t noted_ns;         /* the entry's `mtime_ns` as of `mtime_ns` here; any other value there is a later write */
+    int64_t noted_ns; /* the entry's `mtime_ns` as of `mtime_ns` here; any other value there is a later write */
     int64_t atime_ns, mtime_ns, ctime_ns, btime_ns;
-    int64_t read_ns;  /* if not 0: the access time that a read on this node has given it */
+    int64_t read_ns; /* if not 0: the access time that a read on this node has given it */
     uint8_t nameless; /* its only link is the hidden one */
     /* On an unwatched node the disk's access time shows a raw read of missing content, unless one of these is set. */
     _Atomic uint8_t excused; /* this library has moved it */
@@ -71,7 +72,7 @@ struct file_table {
     _Atomic int64_t tenure, cut, epoch; /* no value recurs within a job; `cut` is 0 while none is being stored */
     _Atomic uint64_t next_id, files, probes, alone, watching;
     _Atomic uint64_t unwatched; /* some process can make raw writes that the proxy does not hear of */
-    _Atomic int64_t latest_ns;  /* every change from now on must get a later time */
+    _Atomic int64_t latest_ns; /* every change from now on must get a later time */
     _Atomic int64_t applying_from; /* if not 0: a file with a later version is part of a batch that is half applied */
     int64_t small_bytes; /* what is written below this offset of a file travels with the log */
     _Atomic uint64_t node, changes, batches_begun, batches_applied, changes_applied[MAX_NODES]; /* see stamp.h */
@@ -89,12 +90,13 @@ _Static_assert(offsetof(struct file_table, entries) == 12288 + 8 * MAX_NODES + L
 
 enum {
     UNLINKED_ID = 3, /* of the directory that gives a hidden link to each file that has no other */
-    ROOT_ID = 15     /* of the one that holds it, and the working and scratch directories; its entry is OUTSIDE */
+    ROOT_ID = 15 /* of the one that holds it, and the working and scratch directories; its entry is OUTSIDE */
 };
 
 enum { CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED };
 enum { TIMED = 0x100 }; /* in `kind`. Without it, as from the first release, `time_ns` is the file's mtime afterwards */
-struct record { /* followed by a name, and then by another, a link's target, the bytes that were written, or new_times */
+struct record { /* followed by a name, and then by another, a link's target, the bytes that were written, or new_times
+                 */
     uint16_t kind, first_bytes;
     uint32_t second_bytes;
     uint64_t id;
@@ -109,7 +111,8 @@ struct new_times {
 int file_table_try_lock(struct lock *lock, int thread, int check_owner);
 struct entry *file_table_find(struct file_table *file_table, uint64_t device, uint64_t inode);
 /* These two need the lock on names. A new entry is found only once the caller has set its `inode`. */
-struct entry *file_table_add(struct file_table *file_table, uint64_t device, uint64_t inode, uint64_t id, uint64_t flags);
+struct entry *file_table_add(struct file_table *file_table, uint64_t device, uint64_t inode, uint64_t id,
+                             uint64_t flags);
 void file_table_remove(struct file_table *file_table, struct entry *entry);
 
 /* `number` in `base`, with no terminator; returns the end. */

@@ -5,15 +5,17 @@
 
 enum { GUARDED = 800 }; /* the filters' error for a system call that Linux does not have */
 
-static long report_unwatched(struct call *call) { return consent(call, (struct request){UNWATCHED}, file_table->epoch); }
+static long report_unwatched(struct call *call) {
+    return consent(call, (struct request){UNWATCHED}, file_table->epoch);
+}
 
 /* A filter is inherited by children and through exec, but a restored process has none. */
 int raise_guard(void) {
     if (SYS(tuxcall) == -GUARDED) return 1;
     SYS(prctl, PR_SET_NO_NEW_PRIVS, 1);
     for (struct filter *filter = file_table->filters; filter < file_table->filters + FILTERS; filter++) {
-        long listener = SYS(seccomp, SECCOMP_SET_MODE_FILTER, filter->flags,
-                            &((struct sock_fprog){filter->length, filter->code}));
+        long listener =
+            SYS(seccomp, SECCOMP_SET_MODE_FILTER, filter->flags, &((struct sock_fprog){filter->length, filter->code}));
         if (listener < 0) continue;
         if (!(filter->flags & SECCOMP_FILTER_FLAG_NEW_LISTENER)) {
             file_table->unwatched = 1;

@@ -13,12 +13,12 @@ struct walk {
     long length;
     char *rest, *rest_start; /* what is left of the path. It lies at the end of a buffer, so links can go before it */
     char *out;
-    long room;                    /* of each of the three buffers */
-    const struct mount *mount;    /* that holds `shown` */
-    const struct mount *own_row;  /* of `shown` itself */
-    int differs;                  /* the kernel, given the path as it is, would have gone another way */
-    int reads;                    /* the call may list the directory where the walk ends */
-    int may_ask;                  /* about a path beside the mounts, which the job may have brought with its software */
+    long room; /* of each of the three buffers */
+    const struct mount *mount; /* that holds `shown` */
+    const struct mount *own_row; /* of `shown` itself */
+    int differs; /* the kernel, given the path as it is, would have gone another way */
+    int reads; /* the call may list the directory where the walk ends */
+    int may_ask; /* about a path beside the mounts, which the job may have brought with its software */
 };
 
 static int is_at(struct walk *walk, uint32_t kind) { return walk->own_row && walk->own_row->kind == kind; }
@@ -79,8 +79,10 @@ static void go_up(struct walk *walk) {
 static long follow_link(struct walk *walk, long length) {
     if (length >= walk->rest - walk->rest_start) return -ENAMETOOLONG;
     walk->rest = memcpy(walk->rest - length, walk->out, length);
-    if (*walk->rest == '/') move_to(walk, 0);
-    else go_up(walk);
+    if (*walk->rest == '/')
+        move_to(walk, 0);
+    else
+        go_up(walk);
     return 0;
 }
 

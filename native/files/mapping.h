@@ -6,16 +6,16 @@
 /* What a call does with the last component of its path. */
 enum use {
     FOLLOWS, /* a link there */
-    ENTERS,  /* the same, to make it the current directory */
-    LOOKS,   /* at the link itself, unless the path ends in a slash */
-    NAMES    /* it makes, moves or removes the name */
+    ENTERS, /* the same, to make it the current directory */
+    LOOKS, /* at the link itself, unless the path ends in a slash */
+    NAMES /* it makes, moves or removes the name */
 };
 
 enum mapped {
-    IN_MOUNT = 1,  /* the path leads into a mount. If not, it is this node's own */
+    IN_MOUNT = 1, /* the path leads into a mount. If not, it is this node's own */
     REWRITTEN = 2, /* the kernel would take it to the wrong place, so the call must use `out` */
-    RESOLVED = 4,  /* `out` holds an absolute path for it. That is valid on every node, so a cut may come at any time */
-    FETCHED = 8    /* it leads to what the job brought, which another node may not have fetched yet */
+    RESOLVED = 4, /* `out` holds an absolute path for it. That is valid on every node, so a cut may come at any time */
+    FETCHED = 8 /* it leads to what the job brought, which another node may not have fetched yet */
 };
 
 /* Returns the bits of `enum mapped`, -ENAMETOOLONG if the walk needs more than `room` bytes, or another error. */

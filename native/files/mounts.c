@@ -42,8 +42,10 @@ static const struct mount *find_row(const char *path, long length) {
         long order = memcmp(path, table + row->shown_at, length < row->shown_bytes ? length : row->shown_bytes);
         if (!order) order = length - row->shown_bytes;
         if (!order) return row;
-        if (order < 0) high = middle;
-        else low = middle + 1;
+        if (order < 0)
+            high = middle;
+        else
+            low = middle + 1;
     }
     return 0;
 }

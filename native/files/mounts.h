@@ -8,9 +8,9 @@ enum { MOUNTED, ON_THE_WAY, LINK_ON_THE_WAY, NODES_OWN };
 
 /* The file starts with a header. Inode numbers follow, then rows, and then their strings, each with a zero byte. */
 struct mounts_header {
-    uint32_t count;         /* rows that lead from a shown path to a real one, sorted by the shown one */
+    uint32_t count; /* rows that lead from a shown path to a real one, sorted by the shown one */
     uint32_t reverse_count; /* rows after those, whose `real` is a path as this node's kernel reports it */
-    uint64_t inode_count;   /* of the job's directories that lie in no mount, sorted */
+    uint64_t inode_count; /* of the job's directories that lie in no mount, sorted */
 };
 
 struct mount {

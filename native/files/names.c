@@ -14,9 +14,9 @@ enum { MAX_SYMLINKS = 40 };
 struct place {
     int at;
     const char *path, *name; /* the name may end in slashes */
-    struct entry *parent;    /* null outside the job's directory */
-    struct entry *entry;     /* null for nothing, and for a socket */
-    struct stat status;      /* st_mode is 0 if nothing is there */
+    struct entry *parent; /* null outside the job's directory */
+    struct entry *entry; /* null for nothing, and for a socket */
+    struct stat status; /* st_mode is 0 if nothing is there */
 };
 
 /* The entry of a directory in which the job may change `name`, or null. A job may remove $TMPDIR and make it again. */
@@ -73,8 +73,10 @@ static long create(struct call *call, struct place *place, uint64_t id, const ch
     long result = perform(call);
     if (result < 0) return result;
     struct stat *status = &place->status;
-    if (call->number == SYS_openat) SYS(fstat, result, status);
-    else SYS(newfstatat, place->at, place->path, status, AT_SYMLINK_NOFOLLOW);
+    if (call->number == SYS_openat)
+        SYS(fstat, result, status);
+    else
+        SYS(newfstatat, place->at, place->path, status, AT_SYMLINK_NOFOLLOW);
     struct entry *entry = file_table_add(file_table, status->st_dev, status->st_ino, id, 0);
     note_status(entry, status);
     struct record what = {CREATED, .a = place->parent->id, .b = status->st_mode, .time_ns = time_of_change()};
@@ -242,7 +244,7 @@ long on_rename(struct call *call) {
     if (!old.parent || !new.parent || !old.entry) return -EXDEV;
     if ((int)a[4] & ~RENAME_NOREPLACE) return -EINVAL;
     if (old.entry == new.entry) return perform(call);
-    struct record what = {RENAMED, .b = new.parent->id, .time_ns = time_of_change()};
+    struct record what = { RENAMED, .b = new.parent->id, .time_ns = time_of_change() };
     if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: displace(call, &new, what.time_ns))) return result;
     note_modified(new.parent, what.time_ns);
     record_naming(call, old.entry, what, &old, new.name);

@@ -27,27 +27,20 @@ static int find_path_arguments(const struct call *call, struct path_argument fou
         found[0] = (struct path_argument){0, 1, a[2] & O_NOFOLLOW ? LOOKS : FOLLOWS, !(a[2] & O_PATH)};
         if (a[2] & O_CREAT && a[2] & O_EXCL) found[0].use = NAMES;
         return 1;
-    case SYS_newfstatat: case SYS_utimensat: case SYS_faccessat2:
-        found[0] = (struct path_argument){0, 1, use_by_flags(a[3])};
-        return 1;
-    case SYS_fchownat: case SYS_execveat:
-        found[0] = (struct path_argument){0, 1, use_by_flags(a[4])};
-        return 1;
-    case SYS_statx:
-        found[0] = (struct path_argument){0, 1, use_by_flags(a[2])};
-        return 1;
-    case SYS_faccessat: case SYS_fchmodat: case SYS_futimesat:
-        found[0] = (struct path_argument){0, 1, FOLLOWS};
-        return 1;
-    case SYS_readlinkat:
-        found[0] = (struct path_argument){0, 1, LOOKS};
-        return 1;
-    case SYS_mkdirat: case SYS_mknodat: case SYS_unlinkat:
-        found[0] = (struct path_argument){0, 1, NAMES};
-        return 1;
-    case SYS_symlinkat:
-        found[0] = (struct path_argument){1, 2, NAMES};
-        return 1;
+    case SYS_newfstatat:
+    case SYS_utimensat:
+    case SYS_faccessat2: found[0] = (struct path_argument){0, 1, use_by_flags(a[3])}; return 1;
+    case SYS_fchownat:
+    case SYS_execveat: found[0] = (struct path_argument){0, 1, use_by_flags(a[4])}; return 1;
+    case SYS_statx: found[0] = (struct path_argument){0, 1, use_by_flags(a[2])}; return 1;
+    case SYS_faccessat:
+    case SYS_fchmodat:
+    case SYS_futimesat: found[0] = (struct path_argument){0, 1, FOLLOWS}; return 1;
+    case SYS_readlinkat: found[0] = (struct path_argument){0, 1, LOOKS}; return 1;
+    case SYS_mkdirat:
+    case SYS_mknodat:
+    case SYS_unlinkat: found[0] = (struct path_argument){0, 1, NAMES}; return 1;
+    case SYS_symlinkat: found[0] = (struct path_argument){1, 2, NAMES}; return 1;
     case SYS_linkat:
         found[0] = (struct path_argument){0, 1, a[4] & AT_SYMLINK_FOLLOW ? FOLLOWS : LOOKS};
         found[1] = (struct path_argument){2, 3, NAMES};
@@ -56,16 +49,24 @@ static int find_path_arguments(const struct call *call, struct path_argument fou
         found[0] = (struct path_argument){0, 1, NAMES};
         found[1] = (struct path_argument){2, 3, NAMES};
         return 2;
-    case SYS_access: case SYS_chmod: case SYS_chown: case SYS_truncate: case SYS_utime: case SYS_utimes:
-    case SYS_statfs: case SYS_execve: case SYS_getxattr: case SYS_setxattr: case SYS_listxattr: case SYS_removexattr:
-        found[0] = (struct path_argument){NO_DIRECTORY, 0, FOLLOWS};
-        return 1;
-    case SYS_lchown: case SYS_lgetxattr: case SYS_lsetxattr: case SYS_llistxattr: case SYS_lremovexattr:
-        found[0] = (struct path_argument){NO_DIRECTORY, 0, LOOKS};
-        return 1;
-    case SYS_chdir:
-        found[0] = (struct path_argument){NO_DIRECTORY, 0, ENTERS};
-        return 1;
+    case SYS_access:
+    case SYS_chmod:
+    case SYS_chown:
+    case SYS_truncate:
+    case SYS_utime:
+    case SYS_utimes:
+    case SYS_statfs:
+    case SYS_execve:
+    case SYS_getxattr:
+    case SYS_setxattr:
+    case SYS_listxattr:
+    case SYS_removexattr: found[0] = (struct path_argument){NO_DIRECTORY, 0, FOLLOWS}; return 1;
+    case SYS_lchown:
+    case SYS_lgetxattr:
+    case SYS_lsetxattr:
+    case SYS_llistxattr:
+    case SYS_lremovexattr: found[0] = (struct path_argument){NO_DIRECTORY, 0, LOOKS}; return 1;
+    case SYS_chdir: found[0] = (struct path_argument){NO_DIRECTORY, 0, ENTERS}; return 1;
     case SYS_inotify_add_watch:
         found[0] = (struct path_argument){NO_DIRECTORY, 1, a[2] & IN_DONT_FOLLOW ? LOOKS : FOLLOWS};
         return 1;
@@ -129,10 +130,14 @@ __attribute__((noinline)) static long map_arguments(struct call *call, long (*ma
         int at = arguments[i].directory == NO_DIRECTORY ? AT_FDCWD : call->arg[arguments[i].directory];
         const char *path = (char *)call->arg[arguments[i].path];
         mapped[i] = map_path_for(at, path, arguments[i].use, arguments[i].reads, real[i], room);
-        if (mapped[i] == -ENAMETOOLONG && room < PATH_MAX) error = AGAIN;
-        else if (mapped[i] == -ENAMETOOLONG && *path != '/') mapped[i] = 0; /* right as it is, short of odd links */
-        else if (mapped[i] < 0) error = mapped[i];
-        else is_fetched |= mapped[i] & FETCHED && call->number != SYS_execve; /* which fetches for itself */
+        if (mapped[i] == -ENAMETOOLONG && room < PATH_MAX)
+            error = AGAIN;
+        else if (mapped[i] == -ENAMETOOLONG && *path != '/')
+            mapped[i] = 0; /* right as it is, short of odd links */
+        else if (mapped[i] < 0)
+            error = mapped[i];
+        else
+            is_fetched |= mapped[i] & FETCHED && call->number != SYS_execve; /* which fetches for itself */
     }
     if (!is_fetched) shim_leave();
     for (int i = 0; i < count && !error; i++)
@@ -180,8 +185,13 @@ __attribute__((noinline)) static long try_unmapped(const struct call *call, long
         if (!make_relative(&attempt, arguments[i], paths[i])) return NEEDS_MAPPING;
     attempt.is_unmapped = 1;
     switch (call->number) {
-    case SYS_newfstatat: case SYS_statx: return !make(&attempt) && has_found_job_file(call) ? 0 : NEEDS_MAPPING;
-    case SYS_mkdirat: case SYS_mknodat: case SYS_symlinkat: case SYS_unlinkat: case SYS_renameat2: return make(&attempt);
+    case SYS_newfstatat:
+    case SYS_statx: return !make(&attempt) && has_found_job_file(call) ? 0 : NEEDS_MAPPING;
+    case SYS_mkdirat:
+    case SYS_mknodat:
+    case SYS_symlinkat:
+    case SYS_unlinkat:
+    case SYS_renameat2: return make(&attempt);
     case SYS_openat:
         if (call->arg[2] & (O_PATH | O_DIRECTORY)) return NEEDS_MAPPING;
         if (call->arg[2] & (O_ACCMODE | O_CREAT | O_TRUNC)) return make(&attempt);

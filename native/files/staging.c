@@ -38,14 +38,18 @@ int stage_files(int directory, struct staged *files, long count, const char *dat
 }
 
 /* Needs the lock on names. Returns the file's slot. */
-int place_staged(struct file_table *file_table, int directory, struct staged *file, int root, const char *path, int64_t version,
-                 int nameless) {
+int place_staged(struct file_table *file_table, int directory, struct staged *file, int root, const char *path,
+                 int64_t version, int nameless) {
     struct entry *entry = file_table_add(file_table, file->device, file->inode, file->id, 0);
     entry->size = file->bytes;
     entry->mtime_ns = file->on_disk_ns;
-    file_table->attributes[entry - file_table->entries] = (struct attributes){
-        .id = file->id, .noted_ns = file->on_disk_ns, .atime_ns = file->btime_ns, .btime_ns = file->btime_ns,
-        .mtime_ns = file->mtime_ns, .ctime_ns = file->mtime_ns, .nameless = nameless};
+    file_table->attributes[entry - file_table->entries] = (struct attributes){.id = file->id,
+                                                                              .noted_ns = file->on_disk_ns,
+                                                                              .atime_ns = file->btime_ns,
+                                                                              .btime_ns = file->btime_ns,
+                                                                              .mtime_ns = file->mtime_ns,
+                                                                              .ctime_ns = file->mtime_ns,
+                                                                              .nameless = nameless};
     entry->version = version;
     entry->inode = file->inode;
     char name[32];

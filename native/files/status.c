@@ -57,7 +57,9 @@ long on_stat(struct call *call) {
     if (entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
     if (await_batch(entry)) return AGAIN;
     if (S_ISREG(status->st_mode) && (result = mend_if_torn(call, entry, status->st_size))) return result;
-    if (extended) show_in_statx(entry, more);
-    else show_in_stat(entry, status);
+    if (extended)
+        show_in_statx(entry, more);
+    else
+        show_in_stat(entry, status);
     return 0;
 }

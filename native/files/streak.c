@@ -1,6 +1,7 @@
 /* A streak is a thread's run of writes to one descriptor, each appending or going on where the last one ended. Looking
- * at the file before and after each would cost more than a small write does, so a streak trusts the file table, and takes
- * times from the clock. The kernel is still asked for the offset, which any sharer of the descriptor may have moved. */
+ * at the file before and after each would cost more than a small write does, so a streak trusts the file table, and
+ * takes times from the clock. The kernel is still asked for the offset, which any sharer of the descriptor may have
+ * moved. */
 #include "data.h"
 
 enum { STREAKS = 8 };

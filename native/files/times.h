@@ -1,5 +1,5 @@
-/* The times that a job sees. They are kept on the file table, since the disk's own change when content arrives from another
- * node, and cannot all be set after a move. */
+/* The times that a job sees. They are kept on the file table, since the disk's own change when content arrives from
+ * another node, and cannot all be set after a move. */
 #ifndef TOWLINE_TIMES_H
 #define TOWLINE_TIMES_H
 #include "call.h"

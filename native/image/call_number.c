@@ -76,10 +76,10 @@ static const struct form {
 
 struct instruction {
     int length, opcode, effect;
-    int reg, rm;        /* rm is NOWHERE for an operand in memory */
-    int written;        /* a register, or NOWHERE */
-    int is_narrow;      /* it works on 8 or 16 bits */
-    int is_on_stack;    /* the operand in memory is at %rsp + displacement */
+    int reg, rm; /* rm is NOWHERE for an operand in memory */
+    int written; /* a register, or NOWHERE */
+    int is_narrow; /* it works on 8 or 16 bits */
+    int is_on_stack; /* the operand in memory is at %rsp + displacement */
     long displacement, immediate;
 };
 

@@ -85,7 +85,11 @@ EXPORT int system(const char *command) {
     return status;
 }
 
-static struct piped { struct piped *next; FILE *stream; pid_t pid; } *piped;
+static struct piped {
+    struct piped *next;
+    FILE *stream;
+    pid_t pid;
+} * piped;
 static pthread_mutex_t piped_lock = PTHREAD_MUTEX_INITIALIZER;
 
 EXPORT FILE *popen(const char *command, const char *mode) {

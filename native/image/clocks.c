@@ -14,8 +14,8 @@ static const char *const VDSO_NAMES[VDSO_CALLS] = {"__vdso_clock_gettime", "__vd
                                                    "__vdso_getcpu",        "__vdso_clock_getres", "__vdso_getrandom"};
 /* The rank's file in the run directory, which exists once the rank has been restored. */
 static struct {
-    long offsets_ns[CLOCKS];                /* the program's clock minus this host's */
-    long vdso_part_bytes[MAX_VDSO_PARTS];   /* the mappings of this kernel's vDSO, with the code last; then zeros */
+    long offsets_ns[CLOCKS]; /* the program's clock minus this host's */
+    long vdso_part_bytes[MAX_VDSO_PARTS]; /* the mappings of this kernel's vDSO, with the code last; then zeros */
 } rank_clocks;
 _Static_assert(sizeof rank_clocks == 14 * 8, "pilot/image/clocks.py has the same layout");
 
@@ -47,10 +47,12 @@ long host_ns(clockid_t clock) {
 
 /* A program that spins on a clock is nearly always inside the vDSO, where it cannot be parked. So it parks on
  * return. */
-#define THEN_PARK(call) ({ \
-    __auto_type result = (call); \
-    if (cut_deferred && !no_cut_depth) SYS(tgkill, SYS(getpid), SYS(gettid), SIG_PARK); \
-    result; })
+#define THEN_PARK(call) \
+    ({ \
+        __auto_type result = (call); \
+        if (cut_deferred && !no_cut_depth) SYS(tgkill, SYS(getpid), SYS(gettid), SIG_PARK); \
+        result; \
+    })
 EXPORT int clock_gettime(clockid_t clock, struct timespec *now) { return THEN_PARK(NEXT(clock_gettime)(clock, now)); }
 EXPORT int gettimeofday(struct timeval *now, void *zone) { return THEN_PARK(NEXT(gettimeofday)(now, zone)); }
 EXPORT time_t time(time_t *now) { return THEN_PARK(NEXT(time)(now)); }
@@ -109,7 +111,8 @@ static long relay(int which, long a, long b, long c) {
     return result;
 }
 
-#define RELAY(i) static long relay##i(long a, long b, long c) { return relay(i, a, b, c); }
+#define RELAY(i) \
+    static long relay##i(long a, long b, long c) { return relay(i, a, b, c); }
 RELAY(0)
 RELAY(1)
 RELAY(2)
@@ -122,8 +125,11 @@ static void install_relays(const long *entries) {
     void *relays[VDSO_CALLS] = {relay0, relay1, relay2, relay3, relay4, relay_getrandom};
     SYS(mprotect, report.vdso, vdso_length, PROT_READ | PROT_WRITE);
     for (int i = 0; i < VDSO_CALLS; i++) {
-        struct __attribute__((packed)) { short load_rax; void *target; short jump_rax; } jump = {
-            0xb848, relays[i], 0xe0ff};
+        struct __attribute__((packed)) {
+            short load_rax;
+            void *target;
+            short jump_rax;
+        } jump = {0xb848, relays[i], 0xe0ff};
         host_vdso[i] = entries[i];
         if (first_vdso[i]) memcpy((void *)first_vdso[i], &jump, sizeof jump);
     }

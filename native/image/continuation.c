@@ -25,7 +25,7 @@ __asm__(".text\n"
         ".cfi_startproc\n"
         ".cfi_def_cfa %rsp, 0\n"
         ".cfi_escape 0x10, 16, 2, 0x73, 48\n" /* the return address is at 48(%rbx) */
-        ".cfi_escape 0x10, 3, 2, 0x73, 56\n"  /* and %rbx at 56(%rbx) */
+        ".cfi_escape 0x10, 3, 2, 0x73, 56\n" /* and %rbx at 56(%rbx) */
         "    nop\n"
         "rest_of_call:\n"
         "    syscall\n"
@@ -63,20 +63,14 @@ _Static_assert(offsetof(struct interrupted_call, last_result) == 72, "rest_of_ca
 static struct call_shape shape_of(long number, const long *argument) {
     switch (number) {
     case SYS_close:
-    case SYS_rt_sigreturn:
-        return (struct call_shape){FINISHED};
-    case SYS_poll:
-        return (struct call_shape){MILLISECONDS, 2};
+    case SYS_rt_sigreturn: return (struct call_shape){FINISHED};
+    case SYS_poll: return (struct call_shape){MILLISECONDS, 2};
     case SYS_epoll_wait:
-    case SYS_epoll_pwait:
-        return (struct call_shape){MILLISECONDS, 3};
-    case SYS_nanosleep:
-        return (struct call_shape){DURATION, 0, .remainder_at = 1};
-    case SYS_rt_sigtimedwait:
-        return (struct call_shape){DURATION, 2};
+    case SYS_epoll_pwait: return (struct call_shape){MILLISECONDS, 3};
+    case SYS_nanosleep: return (struct call_shape){DURATION, 0, .remainder_at = 1};
+    case SYS_rt_sigtimedwait: return (struct call_shape){DURATION, 2};
     case SYS_semtimedop:
-    case SYS_epoll_pwait2:
-        return (struct call_shape){DURATION, 3};
+    case SYS_epoll_pwait2: return (struct call_shape){DURATION, 3};
     case SYS_clock_nanosleep:
         return (struct call_shape){argument[1] & TIMER_ABSTIME ? DEADLINE : DURATION, 2, .remainder_at = 3};
     case SYS_futex:
@@ -85,24 +79,17 @@ static struct call_shape shape_of(long number, const long *argument) {
     case SYS_read:
     case SYS_write:
     case SYS_sendto:
-    case SYS_recvfrom:
-        return (struct call_shape){BUFFER, 1};
-    case SYS_getrandom:
-        return (struct call_shape){BUFFER, 0};
+    case SYS_recvfrom: return (struct call_shape){BUFFER, 1};
+    case SYS_getrandom: return (struct call_shape){BUFFER, 0};
     case SYS_readv:
     case SYS_writev:
     case SYS_preadv2:
-    case SYS_pwritev2:
-        return (struct call_shape){VECTOR, 1};
+    case SYS_pwritev2: return (struct call_shape){VECTOR, 1};
     case SYS_sendmsg:
-    case SYS_recvmsg:
-        return (struct call_shape){MESSAGE, 1};
-    case SYS_sendfile:
-        return (struct call_shape){COUNT, 3};
-    case SYS_copy_file_range:
-        return (struct call_shape){COUNT, 4};
-    default:
-        return (struct call_shape){UNCHANGED};
+    case SYS_recvmsg: return (struct call_shape){MESSAGE, 1};
+    case SYS_sendfile: return (struct call_shape){COUNT, 3};
+    case SYS_copy_file_range: return (struct call_shape){COUNT, 4};
+    default: return (struct call_shape){UNCHANGED};
     }
 }
 
@@ -130,18 +117,14 @@ static int moves_everything(const struct interrupted_call *call) {
     case SYS_readv:
     case SYS_preadv2:
         return S_ISCHR(status.st_mode) && major(status.st_rdev) == MEMORY_DEVICES; /* /dev/zero and /dev/urandom */
-    case SYS_recvfrom:
-        return waits_for_all(argument[0], argument[3]) && !(argument[3] & MSG_PEEK);
+    case SYS_recvfrom: return waits_for_all(argument[0], argument[3]) && !(argument[3] & MSG_PEEK);
     case SYS_recvmsg:
         if (((struct msghdr *)argument[1])->msg_controllen) return 0;
         return waits_for_all(argument[0], argument[2]) && !(argument[2] & MSG_PEEK);
-    case SYS_sendfile:
-        return !S_ISFIFO(status.st_mode);
+    case SYS_sendfile: return !S_ISFIFO(status.st_mode);
     case SYS_getrandom:
-    case SYS_copy_file_range:
-        return 1;
-    default:
-        return !S_ISREG(status.st_mode); /* a short write to a file means that there is no more room */
+    case SYS_copy_file_range: return 1;
+    default: return !S_ISREG(status.st_mode); /* a short write to a file means that there is no more room */
     }
 }
 
@@ -223,9 +206,7 @@ static void ask_for_the_rest(const struct interrupted_call *call, struct continu
         if (left_ns < 0) left_ns = 0;
     }
     switch (call->shape.kind) {
-    case MILLISECONDS:
-        argument[at] = (left_ns + NS_PER_MS - 1) / NS_PER_MS;
-        break;
+    case MILLISECONDS: argument[at] = (left_ns + NS_PER_MS - 1) / NS_PER_MS; break;
     case DURATION:
     case DEADLINE:
         room->time = from_ns(left_ns);
@@ -236,9 +217,7 @@ static void ask_for_the_rest(const struct interrupted_call *call, struct continu
         argument[at + 1] -= call->done_bytes;
         if (call->number == SYS_sendto && call->done_bytes) argument[3] |= MSG_NOSIGNAL; /* as after any bytes */
         break;
-    case COUNT:
-        argument[at] -= call->done_bytes;
-        break;
+    case COUNT: argument[at] -= call->done_bytes; break;
     case VECTOR:
         argument[1] = (long)room->parts;
         argument[2] = leave_out_done_parts(call, room->parts);
@@ -272,18 +251,15 @@ static int is_marked(const greg_t *r, long mark) { return r[REG_RCX] == mark && 
 static int can_give_eintr(const greg_t *r) {
     int operation = (int)r[REG_RSI] & FUTEX_CMD_MASK;
     switch (r[REG_RAX]) {
-    case SYS_futex:
-        return operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET;
+    case SYS_futex: return operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET;
     case SYS_wait4:
     case SYS_waitid:
     case SYS_flock:
     case SYS_fcntl:
     case SYS_accept:
     case SYS_accept4:
-    case SYS_connect:
-        return 1;
-    default:
-        return shape_of(r[REG_RAX], (long[6]){0}).kind >= BUFFER && !S_ISREG(status_of(r[REG_RDI]).st_mode);
+    case SYS_connect: return 1;
+    default: return shape_of(r[REG_RAX], (long[6]){0}).kind >= BUFFER && !S_ISREG(status_of(r[REG_RDI]).st_mode);
     }
 }
 

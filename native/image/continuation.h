@@ -20,7 +20,7 @@ enum call_kind {
 
 struct call_shape {
     int kind;
-    int at;           /* the argument that `kind` describes */
+    int at; /* the argument that `kind` describes */
     int remainder_at; /* the argument through which the kernel says how much time was left, or 0 */
 };
 

@@ -17,7 +17,10 @@ static struct earlier_usage {
 static TLS struct thread_clocks earlier_in_thread;
 static TLS int earlier_thread_id;
 /* pthread_getcpuclockid names a thread by the id that libc has cached. */
-static struct { int cached_tid, host_tid; long offset_ns; } revived[MAX_REVIVED];
+static struct {
+    int cached_tid, host_tid;
+    long offset_ns;
+} revived[MAX_REVIVED];
 static _Atomic int revived_count;
 
 static int is_own_process(void) { return earlier.host_pid && earlier.host_pid == SYS(getpid); }

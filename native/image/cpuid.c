@@ -6,8 +6,9 @@
 
 enum { CPUID_OPCODE = 0xa20f, MASKED_WORDS = 6 };
 /* In the order of CPUID_WORDS in baseline.py. Registers count from EAX. */
-static const struct { unsigned leaf, subleaf, reg; } WORDS[MASKED_WORDS] = {
-    {1, 0, 2}, {7, 0, 1}, {7, 0, 2}, {7, 0, 3}, {7, 1, 0}, {0x80000001, 0, 2}};
+static const struct {
+    unsigned leaf, subleaf, reg;
+} WORDS[MASKED_WORDS] = {{1, 0, 2}, {7, 0, 1}, {7, 0, 2}, {7, 0, 3}, {7, 1, 0}, {0x80000001, 0, 2}};
 static unsigned hidden_bits[MASKED_WORDS];
 int cpuid_masked;
 

@@ -22,11 +22,13 @@ int is_monotonic_futex_wait(int operation) {
 static long with_errno(long result) { return result < 0 ? fail_with(-result) : result; }
 
 /* A host pid must not rest in a register at a cut. */
-#define WITH_HOST_PID(call) ({ \
-    unsigned long mask = block_signals(); \
-    long result = (call); \
-    restore_signals(mask); \
-    with_errno(result); })
+#define WITH_HOST_PID(call) \
+    ({ \
+        unsigned long mask = block_signals(); \
+        long result = (call); \
+        restore_signals(mask); \
+        with_errno(result); \
+    })
 
 EXPORT int pidfd_open(pid_t pid, unsigned flags) {
     return WITH_HOST_PID(raw_syscall(CALL_PIDFD_OPEN, host_pid(pid), flags, 0, 0, 0, 0));
@@ -62,66 +64,39 @@ EXPORT long wrapped_syscall(long number, long a, long b, long c, long d, long e,
     case SYS_futex:
         if (is_monotonic_futex_wait(b)) d = (long)host_deadline(CLOCK_MONOTONIC, (void *)d);
         return TIMED(d && ((int)b & FUTEX_CMD_MASK) == FUTEX_WAIT, pass_on(number, a, b, c, d, e, f));
-    case SYS_clock_nanosleep:
-        return with_errno(-clock_nanosleep(a, b, (void *)c, (void *)d));
-    case SYS_nanosleep:
-        return nanosleep((void *)a, (void *)b);
-    case SYS_poll:
-        return TIMED((int)c > 0, pass_on(number, a, b, c, d, e, f));
-    case SYS_clock_gettime:
-        return clock_gettime(a, (void *)b);
-    case SYS_getrusage:
-        return getrusage(a, (void *)b);
-    case SYS_times:
-        return times((void *)a);
-    case SYS_sysinfo:
-        return sysinfo((void *)a);
-    case SYS_timerfd_settime:
-        return timerfd_settime(a, b, (void *)c, (void *)d);
-    case SYS_sigaltstack:
-        return sigaltstack((void *)a, (void *)b);
-    case SYS_rt_sigprocmask:
-        return d == KERNEL_SIGSET_BYTES ? change_mask(a, (void *)b, (void *)c) : fail_with(EINVAL);
-    case SYS_prctl:
-        return prctl(a, b, c, d, e);
-    case SYS_getpid:
-        return getpid();
-    case SYS_getppid:
-        return getppid();
-    case SYS_gettid:
-        return gettid();
-    case SYS_getpgid:
-        return getpgid(a);
-    case SYS_getpgrp:
-        return getpgrp();
-    case SYS_getsid:
-        return getsid(a);
-    case SYS_setpgid:
-        return setpgid(a, b);
-    case SYS_setsid:
-        return setsid();
-    case SYS_sched_getaffinity: case SYS_sched_setaffinity: case SYS_sched_getattr: case SYS_sched_setattr:
-    case SYS_prlimit64:
-        return WITH_HOST_PID(raw_syscall(number, host_task(a), b, c, d, 0, 0));
-    case SYS_kill:
-        return kill(a, b);
-    case SYS_tkill:
-        return tgkill(getpid(), a, b);
-    case SYS_tgkill:
-        return tgkill(a, b, c);
-    case SYS_wait4:
-        return wait4(a, (void *)b, c, (void *)d);
-    case CALL_PIDFD_OPEN:
-        return pidfd_open(a, b);
-    case CALL_PIDFD_SEND_SIGNAL:
-        return pidfd_send_signal(a, b, (void *)c, d);
-    case SYS_msgget:
-        return msgget(a, b);
-    case SYS_semget:
-        return semget(a, b, c);
-    case SYS_shmget:
-        return shmget(a, b, c);
-    default:
-        return pass_on(number, a, b, c, d, e, f);
+    case SYS_clock_nanosleep: return with_errno(-clock_nanosleep(a, b, (void *)c, (void *)d));
+    case SYS_nanosleep: return nanosleep((void *)a, (void *)b);
+    case SYS_poll: return TIMED((int)c > 0, pass_on(number, a, b, c, d, e, f));
+    case SYS_clock_gettime: return clock_gettime(a, (void *)b);
+    case SYS_getrusage: return getrusage(a, (void *)b);
+    case SYS_times: return times((void *)a);
+    case SYS_sysinfo: return sysinfo((void *)a);
+    case SYS_timerfd_settime: return timerfd_settime(a, b, (void *)c, (void *)d);
+    case SYS_sigaltstack: return sigaltstack((void *)a, (void *)b);
+    case SYS_rt_sigprocmask: return d == KERNEL_SIGSET_BYTES ? change_mask(a, (void *)b, (void *)c) : fail_with(EINVAL);
+    case SYS_prctl: return prctl(a, b, c, d, e);
+    case SYS_getpid: return getpid();
+    case SYS_getppid: return getppid();
+    case SYS_gettid: return gettid();
+    case SYS_getpgid: return getpgid(a);
+    case SYS_getpgrp: return getpgrp();
+    case SYS_getsid: return getsid(a);
+    case SYS_setpgid: return setpgid(a, b);
+    case SYS_setsid: return setsid();
+    case SYS_sched_getaffinity:
+    case SYS_sched_setaffinity:
+    case SYS_sched_getattr:
+    case SYS_sched_setattr:
+    case SYS_prlimit64: return WITH_HOST_PID(raw_syscall(number, host_task(a), b, c, d, 0, 0));
+    case SYS_kill: return kill(a, b);
+    case SYS_tkill: return tgkill(getpid(), a, b);
+    case SYS_tgkill: return tgkill(a, b, c);
+    case SYS_wait4: return wait4(a, (void *)b, c, (void *)d);
+    case CALL_PIDFD_OPEN: return pidfd_open(a, b);
+    case CALL_PIDFD_SEND_SIGNAL: return pidfd_send_signal(a, b, (void *)c, d);
+    case SYS_msgget: return msgget(a, b);
+    case SYS_semget: return semget(a, b, c);
+    case SYS_shmget: return shmget(a, b, c);
+    default: return pass_on(number, a, b, c, d, e, f);
     }
 }

@@ -91,8 +91,10 @@ __attribute__((used)) static const char *name_for_loader(const char *name, void 
 static int show_path_of(int found, Dl_info *info) {
     static const char inputs[] = RUN_DIR "/root-job/submitter/";
     const char *name = found ? info->dli_fname : 0;
-    if (name && !strncmp(name, inputs, strlen(inputs))) info->dli_fname += strlen(inputs) - 1;
-    else if (name) info->dli_fname += shim_copies_prefix(name, strlen(name));
+    if (name && !strncmp(name, inputs, strlen(inputs)))
+        info->dli_fname += strlen(inputs) - 1;
+    else if (name)
+        info->dli_fname += shim_copies_prefix(name, strlen(name));
     return found;
 }
 

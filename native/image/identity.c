@@ -1,4 +1,5 @@
-/* A program that starts as the argument of a loader is shown, to itself and to `ps`, as if the kernel had started it. */
+/* A program that starts as the argument of a loader is shown, to itself and to `ps`, as if the kernel had started it.
+ */
 #include "software.h"
 #include <elf.h>
 #include <fcntl.h>
@@ -15,19 +16,40 @@ int is_loaders_argument(void) { return via_loader; }
 /* The kernel sets the bounds of the command line only together with the rest of the layout, which /proc/self/stat has.
  * Returns the command line's start, or null. */
 static char *read_layout(struct prctl_mm_map *layout) {
-    enum { START_CODE = 26, END_CODE, START_STACK, START_DATA = 45, END_DATA, START_BRK, ARG_START, ARG_END, ENV_START, ENV_END };
+    enum {
+        START_CODE = 26,
+        END_CODE,
+        START_STACK,
+        START_DATA = 45,
+        END_DATA,
+        START_BRK,
+        ARG_START,
+        ARG_END,
+        ENV_START,
+        ENV_END
+    };
     char text[1024];
     unsigned long field[ENV_END + 1] = {0};
     long length = read_file("/proc/self/stat", text, sizeof text);
     const char *at = length > 0 ? memrchr(text, ')', length) : 0;
     for (int number = 2; at && ++at < text + length && number <= ENV_END;)
-        if (*at == ' ') number++;
-        else if (*at >= '0' && *at <= '9') field[number] = 10 * field[number] + *at - '0';
+        if (*at == ' ')
+            number++;
+        else if (*at >= '0' && *at <= '9')
+            field[number] = 10 * field[number] + *at - '0';
     *layout = (struct prctl_mm_map){
-        .start_code = field[START_CODE], .end_code = field[END_CODE], .start_stack = field[START_STACK],
-        .start_data = field[START_DATA], .end_data = field[END_DATA], .start_brk = field[START_BRK], .brk = SYS(brk),
-        .arg_start = field[ARG_START], .arg_end = field[ARG_END], .env_start = field[ENV_START],
-        .env_end = field[ENV_END], .exe_fd = -1,
+        .start_code = field[START_CODE],
+        .end_code = field[END_CODE],
+        .start_stack = field[START_STACK],
+        .start_data = field[START_DATA],
+        .end_data = field[END_DATA],
+        .start_brk = field[START_BRK],
+        .brk = SYS(brk),
+        .arg_start = field[ARG_START],
+        .arg_end = field[ARG_END],
+        .env_start = field[ENV_START],
+        .env_end = field[ENV_END],
+        .exe_fd = -1,
     };
     return (char *)layout->arg_start;
 }
@@ -59,8 +81,10 @@ void set_up_identity(int argc, char **argv, char **env) {
     if (path && strlen(path) < sizeof program) strcpy(program, path);
     if (*program && !strncmp(program, RUN_DIR "/root-job/", sizeof RUN_DIR + 9)) /* in a job of the first release */
         strcat(strcpy(executable, "/dev/fd/800/"), program + sizeof RUN_DIR + 9);
-    else if (*program) strcpy(executable, program);
-    else if (SYS(readlink, "/proc/self/exe", executable, sizeof executable - 1) < 0) *executable = 0;
+    else if (*program)
+        strcpy(executable, program);
+    else if (SYS(readlink, "/proc/self/exe", executable, sizeof executable - 1) < 0)
+        *executable = 0;
     if (!(via_loader = *program && command)) return;
     SYS(prctl, PR_SET_NAME, command);
     set_executed_name(env, program);

@@ -14,15 +14,20 @@
 #include <unistd.h>
 
 #define TLS __thread __attribute__((tls_model("initial-exec")))
-#define BIT(signal) (1UL << ((signal) - 1))
+#define BIT(signal) (1UL << ((signal)-1))
 
 /* The definition that a wrapper hides. dlsym is not async-signal-safe, so all are looked up at the start. Where libc
  * has incompatible versions the right one is named, since dlsym found the oldest until glibc 2.36. */
-struct hidden_function { const char *name, *version; void *address, *padding; };
+struct hidden_function {
+    const char *name, *version;
+    void *address, *padding;
+};
 void *find_hidden(struct hidden_function *function);
-#define NEXT_AT(name, version) ({ \
-    __attribute__((section("hidden_functions"))) static struct hidden_function next = {#name, version}; \
-    (typeof(name) *)(next.address ?: find_hidden(&next)); })
+#define NEXT_AT(name, version) \
+    ({ \
+        __attribute__((section("hidden_functions"))) static struct hidden_function next = {#name, version}; \
+        (typeof(name) *)(next.address ?: find_hidden(&next)); \
+    })
 #define NEXT(name) NEXT_AT(name, 0)
 
 /* Ignored by default, so it cannot kill a process that is inside exec or has no shim. */
@@ -40,17 +45,24 @@ extern struct report {
     long scratch[4]; /* for the results of the proxy's system calls */
     long rank, resume, brk, vdso, registers_used, pending_signals, channel, excluded_count;
     unsigned char hidden_fds[MAX_HIDDEN_FD / 8];
-    struct range { _Atomic long start; long length; } excluded[MAX_EXCLUDED];
+    struct range {
+        _Atomic long start;
+        long length;
+    } excluded[MAX_EXCLUDED];
 } report;
 _Static_assert(offsetof(struct report, excluded) == 32 + 8 * 8 + 8192, "REPORT in pilot/image/layout.py is the same");
 
 /* What the proxy tells a restored process. Mirrored in layout.py. */
-struct handover { long vdso[VDSO_CALLS], restorer, restorer_length; };
+struct handover {
+    long vdso[VDSO_CALLS], restorer, restorer_length;
+};
 
 struct thread; /* in continuation.h */
 
 /* Where a processor puts each set of registers in a signal frame. */
-struct xsave_layout { unsigned offset[XSAVE_PARTS], size[XSAVE_PARTS]; };
+struct xsave_layout {
+    unsigned offset[XSAVE_PARTS], size[XSAVE_PARTS];
+};
 
 /* shim.c */
 extern TLS volatile int no_cut_depth, cut_deferred;
@@ -72,13 +84,15 @@ int is_readable(unsigned long address);
 
 /* continuation.c: what a wrapper knows of the call in progress and its registers do not say. Zeros: nothing. */
 extern TLS volatile struct wait_note { long began_ns, call_plus_one; } wait_note;
-#define TIMED(has_limit, call) ({ \
-    struct timespec began = {0}; \
-    if (has_limit) clock_gettime(CLOCK_MONOTONIC, &began); \
-    wait_note.began_ns = to_ns(&began); \
-    __auto_type outcome = (call); \
-    wait_note.began_ns = 0; \
-    outcome; })
+#define TIMED(has_limit, call) \
+    ({ \
+        struct timespec began = {0}; \
+        if (has_limit) clock_gettime(CLOCK_MONOTONIC, &began); \
+        wait_note.began_ns = to_ns(&began); \
+        __auto_type outcome = (call); \
+        wait_note.began_ns = 0; \
+        outcome; \
+    })
 
 /* direct_calls.c */
 int is_monotonic_futex_wait(int operation);
@@ -173,7 +187,7 @@ void set_up_clocks(void);
 void resume_clocks(const long *host_vdso);
 void resume_deadline(void);
 long clock_offset_ns(clockid_t clock); /* the program's clock minus this host's */
-long program_ns(clockid_t clock);      /* these two make a system call, and never park */
+long program_ns(clockid_t clock); /* these two make a system call, and never park */
 long kernel_ns(clockid_t clock);
 long host_ns(clockid_t clock);
 struct timespec to_host_time(clockid_t clock, const struct timespec *instant);
@@ -182,7 +196,10 @@ static inline long to_ns(const struct timespec *t) { return t->tv_sec * NS_PER_S
 static inline struct timespec from_ns(long ns) { return (struct timespec){ns / NS_PER_S, ns % NS_PER_S}; }
 
 /* cpu_time.c */
-struct thread_clocks { long cpu_ns; struct rusage usage; };
+struct thread_clocks {
+    long cpu_ns;
+    struct rusage usage;
+};
 long cpu_offset_ns(clockid_t *clock); /* also changes a restored thread's clock to the one that this kernel knows */
 void load_earlier_usage(void);
 void note_child_collected(int program_pid, struct rusage *usage);

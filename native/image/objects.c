@@ -24,14 +24,16 @@ static void note_object(const char *kind, const char *name) {
     SYS(close, SYS(open, path, O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
 }
 
-#define NOTED(kind, call) ({ \
-    char name[24]; \
-    shim_enter(); \
-    int id = (call); \
-    put_decimal(name, (unsigned)id); \
-    if (id >= 0) note_object(kind, name); \
-    shim_leave(); \
-    id; })
+#define NOTED(kind, call) \
+    ({ \
+        char name[24]; \
+        shim_enter(); \
+        int id = (call); \
+        put_decimal(name, (unsigned)id); \
+        if (id >= 0) note_object(kind, name); \
+        shim_leave(); \
+        id; \
+    })
 
 EXPORT int msgget(key_t key, int flags) { return NOTED("msg", NEXT(msgget)(key, flags)); }
 EXPORT int semget(key_t key, int count, int flags) { return NOTED("sem", NEXT(semget)(key, count, flags)); }

@@ -132,8 +132,10 @@ static void park(struct thread *self, const siginfo_t *info) {
     note_thread(self);
     do self->next = parked_threads;
     while ((self->next || may_lead) && !atomic_compare_exchange_weak(&parked_threads, &self->next, self));
-    if (self->next) wait_for_release(self);
-    else if (may_lead) lead(self);
+    if (self->next)
+        wait_for_release(self);
+    else if (may_lead)
+        lead(self);
     put_back_pending_signals(self);
 }
 

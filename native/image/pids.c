@@ -11,7 +11,12 @@
 #include <sys/wait.h>
 
 enum { HOST_PID_BITS = 22, NOBODY = 1 << HOST_PID_BITS, MAX_RESTORED = 1024 };
-static struct { int generation, count; struct { int program, host; } pair[MAX_RESTORED]; } table;
+static struct {
+    int generation, count;
+    struct {
+        int program, host;
+    } pair[MAX_RESTORED];
+} table;
 
 void load_pids(void) {
     char path[64] = RUN_DIR "/pids-", *end = path + strlen(path);
@@ -44,7 +49,13 @@ int has_other_pids(void) { return table.generation != 0; }
 int host_task(int id) { return host_pid(id) == NOBODY && !SYS(tgkill, SYS(getpid), id, 0) ? id : host_pid(id); }
 
 /* No handler of the program runs in between either, since one might leave by longjmp. */
-#define ATOMICALLY(call) ({ unsigned long mask = block_signals(); int result = (call); restore_signals(mask); result; })
+#define ATOMICALLY(call) \
+    ({ \
+        unsigned long mask = block_signals(); \
+        int result = (call); \
+        restore_signals(mask); \
+        result; \
+    })
 
 EXPORT pid_t getpid(void) { return ATOMICALLY(program_pid(SYS(getpid))); }
 EXPORT pid_t gettid(void) { return ATOMICALLY(program_pid(SYS(gettid))); }
@@ -72,7 +83,8 @@ AIMED(sched_getscheduler, 0, (pid_t id))
 AIMED(sched_setscheduler, 0, (pid_t id, int policy, const struct sched_param *settings), policy, settings)
 AIMED(sched_getparam, 0, (pid_t id, struct sched_param *settings), settings)
 AIMED(sched_setparam, 0, (pid_t id, const struct sched_param *settings), settings)
-AIMED(prlimit, 0, (pid_t id, enum __rlimit_resource limit, const struct rlimit *new, struct rlimit *old), limit, new, old)
+AIMED(prlimit, 0, (pid_t id, enum __rlimit_resource limit, const struct rlimit *new, struct rlimit *old), limit, new,
+      old)
 AIMED(prlimit64, 0, (pid_t id, enum __rlimit_resource limit, const struct rlimit64 *new, struct rlimit64 *old), limit,
       new, old)
 
@@ -118,8 +130,7 @@ EXPORT pid_t wait4(pid_t pid, int *status, int options, struct rusage *usage) {
     siginfo_t info = {0};
     idtype_t type = pid > 0 ? P_PID : pid == -1 ? P_ALL : P_PGID;
     if (await_child(type, pid ? abs(pid) : getpgrp(), &info, options | WEXITED, usage)) return -1;
-    if (status && info.si_pid)
-        switch (info.si_code) {
+    if (status && info.si_pid) switch (info.si_code) {
         case CLD_EXITED: *status = W_EXITCODE(info.si_status, 0); break;
         case CLD_KILLED: *status = info.si_status; break;
         case CLD_DUMPED: *status = info.si_status | WCOREFLAG; break;

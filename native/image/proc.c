@@ -39,8 +39,10 @@ static int append_translated(char out[LONGEST_PATH], const char *rest, int (*tra
         size_t length = strcspn(rest, "/");
         if (end + length + ID_DIGITS + 2 > out + LONGEST_PATH) return 0;
         int is_id = length && length <= ID_DIGITS && strspn(rest, "0123456789") == length && holds_ids(out, end);
-        if (is_id && atol(rest) <= INT_MAX) end = put_decimal(end, translate(atol(rest)));
-        else end = mempcpy(end, rest, length);
+        if (is_id && atol(rest) <= INT_MAX)
+            end = put_decimal(end, translate(atol(rest)));
+        else
+            end = mempcpy(end, rest, length);
         rest += length;
         if (*rest) *end++ = '/';
         rest += strspn(rest, "/");
@@ -59,7 +61,9 @@ static int to_host_path(int at, const char *path, char out[LONGEST_PATH]) {
 /* ---- files that hold ids ---- */
 
 /* Copies the id at `*text` to `out` as the program knows it. */
-static char *copy_id(const char **text, char *out) { return put_decimal(out, program_pid(strtol(*text, (char **)text, 10))); }
+static char *copy_id(const char **text, char *out) {
+    return put_decimal(out, program_pid(strtol(*text, (char **)text, 10)));
+}
 
 /* Its id, and after the name and the state those of its parent, group and session. */
 static char *translate_stat(const char *text, char *out) {
@@ -78,14 +82,17 @@ static char *translate_stat(const char *text, char *out) {
 /* A line of `status`, or all of `children`. */
 static char *translate_line(const char **text, char *out, int has_ids) {
     while (**text && **text != '\n')
-        if (has_ids && is_digit(**text)) out = copy_id(text, out);
-        else *out++ = *(*text)++;
+        if (has_ids && is_digit(**text))
+            out = copy_id(text, out);
+        else
+            *out++ = *(*text)++;
     if (**text) *out++ = *(*text)++;
     return out;
 }
 
 static char *translate_status(const char *text, char *out) {
-    static const char *const keys[] = {"Tgid:", "Pid:", "PPid:", "TracerPid:", "NStgid:", "NSpid:", "NSpgid:", "NSsid:"};
+    static const char *const keys[] = {
+        "Tgid:", "Pid:", "PPid:", "TracerPid:", "NStgid:", "NSpid:", "NSpgid:", "NSsid:"};
     while (*text) {
         int has_ids = 0;
         for (size_t i = 0; i < sizeof keys / sizeof *keys; i++) has_ids |= !strncmp(text, keys[i], strlen(keys[i]));
@@ -98,7 +105,8 @@ static char *translate_children(const char *text, char *out) { return translate_
 
 /* Makes `fd` a file in memory that holds the translated text. */
 static void translate_file(int fd, int flags, char *(*translate)(const char *, char *)) {
-    long room = SYS(mmap, 0, 8 * TEXT_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    long room =
+        SYS(mmap, 0, 8 * TEXT_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (room < 0) return;
     char *text = (char *)room, *translated = text + TEXT_BYTES;
     long length = 0, more, copy = SYS(memfd_create, "proc", MFD_CLOEXEC);
@@ -178,12 +186,16 @@ static int lists_ids(int fd) {
 /* Where a call has its path, or -1. One that is not first comes after a directory's descriptor. */
 static int path_index(long number) {
     switch (number) {
-    case SYS_openat: case SYS_newfstatat: case SYS_statx: case SYS_readlinkat: case SYS_faccessat: case SYS_faccessat2:
-        return 1;
-    case SYS_access: case SYS_chdir: case SYS_statfs:
-        return 0;
-    default:
-        return -1;
+    case SYS_openat:
+    case SYS_newfstatat:
+    case SYS_statx:
+    case SYS_readlinkat:
+    case SYS_faccessat:
+    case SYS_faccessat2: return 1;
+    case SYS_access:
+    case SYS_chdir:
+    case SYS_statfs: return 0;
+    default: return -1;
     }
 }
 
@@ -191,7 +203,8 @@ static long translate_call(long number, long *arguments, int index, long (*make)
     char path[LONGEST_PATH];
     long given = arguments[index], result = 0;
     if (!to_host_path(index ? arguments[0] : AT_FDCWD, (char *)given, path)) return SHIM_NOT_PROC;
-    if (number == SYS_readlinkat && (int)arguments[3] > 0) result = read_link(path, (char *)arguments[2], (int)arguments[3]);
+    if (number == SYS_readlinkat && (int)arguments[3] > 0)
+        result = read_link(path, (char *)arguments[2], (int)arguments[3]);
     if (result) return result;
     if (strstr(path, "/fd/") && !is_digit(path[6])) return SHIM_NOT_PROC;
     arguments[index] = (long)path;
@@ -211,8 +224,10 @@ long shim_proc_call(long number, long *arguments, long (*make)(void *), void *ca
     if (!is_exe && !(has_other_pids() && (path || number == SYS_getdents64))) return SHIM_NOT_PROC;
     long result = SHIM_NOT_PROC;
     shim_enter(); /* this node's ids must not rest in memory at a cut */
-    if (path) result = translate_call(number, arguments, index, make, call);
-    else if (lists_ids(arguments[0])) result = list_ids(arguments[0], (char *)arguments[1], arguments[2]);
+    if (path)
+        result = translate_call(number, arguments, index, make, call);
+    else if (lists_ids(arguments[0]))
+        result = list_ids(arguments[0], (char *)arguments[1], arguments[2]);
     shim_leave();
     return result;
 }

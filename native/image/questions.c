@@ -12,7 +12,8 @@ static void put_key(const char *const *words, char *out) {
     const unsigned __int128 prime = (unsigned __int128)1 << 88 | 0x13b;
     unsigned __int128 hash = (unsigned __int128)0x6c62272e07bb0142 << 64 | 0x62b821756295c58d;
     for (; *words; words++)
-        for (size_t i = 0, length = strlen(*words); i <= length; i++) hash = (hash ^ (unsigned char)(*words)[i]) * prime;
+        for (size_t i = 0, length = strlen(*words); i <= length; i++)
+            hash = (hash ^ (unsigned char)(*words)[i]) * prime;
     for (int i = 0; i < KEY_DIGITS; i++) out[i] = "0123456789abcdef"[hash >> 4 * i & 15];
     out[KEY_DIGITS] = 0;
 }
@@ -51,7 +52,8 @@ static long exchange(const char *const *words, const char *key, char *answer, lo
 }
 
 long ask_about_software(const char *const *words, enum kept kept, char *answer, long room) {
-    char name[sizeof ANSWERS + KEY_DIGITS] = ANSWERS, *key = name + strlen(ANSWERS);
+    char name[sizeof ANSWERS + KEY_DIGITS] = ANSWERS
+    , *key = name + strlen(ANSWERS);
     put_key(words, key);
     shim_enter();
     long length = read_kept(name, kept, answer, room) ?: exchange(words, key, answer, room);

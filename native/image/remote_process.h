@@ -9,7 +9,9 @@
 
 /* Mirrored in remote_process.py. A number from 0 up is a system call. */
 enum { OP_FILL = -9, OP_SHOW_FD, OP_COPY, OP_FORK, OP_MOVE_CHANNEL, OP_TAKE_FD, OP_CALL, OP_RECEIVE, OP_SEND };
-struct op { long number, arg[6], wants_reply; };
+struct op {
+    long number, arg[6], wants_reply;
+};
 
 /* Sends or receives exactly `length` bytes; false at the end of the stream or on an error. */
 static inline int transfer(long call, long fd, const void *data, long length) {
@@ -28,7 +30,10 @@ static inline long move_fd(long fd, long to, long flags) {
 /* Sends `fd`, or receives one. Returns its number here. */
 static inline long transfer_fd(long call, long channel, int fd) {
     char byte = 0;
-    struct { struct cmsghdr header; int fd; } control = {{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS}, fd};
+    struct {
+        struct cmsghdr header;
+        int fd;
+    } control = {{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS}, fd};
     struct iovec part = {&byte, 1};
     struct msghdr message = {0, 0, &part, 1, &control, sizeof control};
     long bytes = raw_syscall(call, channel, (long)&message, MSG_NOSIGNAL, 0, 0, 0);
@@ -56,10 +61,16 @@ static inline void serve(long channel) {
     struct op op;
     for (long error = 0, result, *a = op.arg; transfer(SYS_recvfrom, channel, &op, sizeof op);) {
         switch (result = 0, op.number) {
-        case OP_SEND: if (!transfer(SYS_sendto, channel, (void *)a[0], a[1])) return; break;
-        case OP_RECEIVE: if (!transfer(SYS_recvfrom, channel, (void *)a[0], a[1])) return; break;
+        case OP_SEND:
+            if (!transfer(SYS_sendto, channel, (void *)a[0], a[1])) return;
+            break;
+        case OP_RECEIVE:
+            if (!transfer(SYS_recvfrom, channel, (void *)a[0], a[1])) return;
+            break;
         case OP_CALL: ((void (*)(long, long))a[0])(a[1], channel); break;
-        case OP_SHOW_FD: if (transfer_fd(SYS_sendmsg, channel, a[0]) < 0) return; break;
+        case OP_SHOW_FD:
+            if (transfer_fd(SYS_sendmsg, channel, a[0]) < 0) return;
+            break;
         case OP_TAKE_FD: /* as number a[0], unless that is negative */
             result = transfer_fd(SYS_recvmsg, channel, -1);
             if (result >= 0 && a[0] >= 0) result = move_fd(result, a[0], a[1]);
@@ -68,8 +79,10 @@ static inline void serve(long channel) {
         case OP_FILL: result = fill(a[0], a[1], a[2], a[3]); break;
         case OP_COPY: result = copy_out(a[0], a[1], a[2], a[3]); break;
         case OP_FORK: /* the child goes on with descriptor a[0] as its channel */
-            if ((result = SYS(clone, a[1])) != 0) SYS(close, a[0]);
-            else op.wants_reply = 0, move_fd(a[0], channel, 0);
+            if ((result = SYS(clone, a[1])) != 0)
+                SYS(close, a[0]);
+            else
+                op.wants_reply = 0, move_fd(a[0], channel, 0);
             break;
         default: result = raw_syscall(op.number, a[0], a[1], a[2], a[3], a[4], a[5]);
         }

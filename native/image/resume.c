@@ -15,7 +15,10 @@ static struct xsave_layout layout_at_cut;
 static struct handover handover;
 static long channel;
 static _Atomic int reviving;
-static TLS struct { ucontext_t *volatile frame; struct xsave_layout layout; } returning;
+static TLS struct {
+    ucontext_t *volatile frame;
+    struct xsave_layout layout;
+} returning;
 
 static void note_xsave_layout(void) {
     for (unsigned part = 2, unused; part < XSAVE_PARTS; part++)

@@ -10,7 +10,9 @@
 
 enum { INTERVAL_TIMERS = 3, ASK_FOR_PERSONALITY = 0xffffffff, GET_MEMBARRIER_REGISTRATIONS = 1 << 9 };
 static struct {
-    struct { long word[4]; } actions[_NSIG];
+    struct {
+        long word[4];
+    } actions[_NSIG];
     struct itimerval interval_timers[INTERVAL_TIMERS];
     int is_subreaper;
     long huge_pages_off, membarriers;

@@ -73,8 +73,10 @@ int shim_hide_fd(int fd) {
     shim_enter();
     long high = SYS(fcntl, fd, F_DUPFD_CLOEXEC, FIRST_HIDDEN_FD);
     SYS(close, fd);
-    if (high >= MAX_HIDDEN_FD) SYS(close, high);
-    else if (high >= 0) __sync_fetch_and_or(&report.hidden_fds[high / 8], 1 << high % 8);
+    if (high >= MAX_HIDDEN_FD)
+        SYS(close, high);
+    else if (high >= 0)
+        __sync_fetch_and_or(&report.hidden_fds[high / 8], 1 << high % 8);
     shim_leave();
     return high >= 0 && high < MAX_HIDDEN_FD ? high : -1;
 }

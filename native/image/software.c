@@ -51,8 +51,10 @@ static long execute_as(char *answer, long bytes, char *const *argv, char *const 
     for (; *text; text += strlen(text) + 1) {
         size_t name = strcspn(text, "=") + 1;
         for (size_t i = 0; i < variables;)
-            if (strncmp(new_env[i], text, name)) i++;
-            else new_env[i] = new_env[--variables];
+            if (strncmp(new_env[i], text, name))
+                i++;
+            else
+                new_env[i] = new_env[--variables];
         if (text[name]) new_env[variables++] = text;
     }
     new_env[variables] = 0;
@@ -66,8 +68,15 @@ static long execute_as(char *answer, long bytes, char *const *argv, char *const 
 static long ask_and_execute(const char *path, const char *given, char *const *argv, char *const *env) {
     char answer[ANSWER_BYTES], *spare = answer + ANSWER_BYTES / 2; /* a child of posix_spawn has a small stack */
     const char *words[] = {
-        "exec", real_path(path, answer), path, given, argv && *argv ? *argv : given, current_directory(spare, PATH_MAX),
-        variable(env, "LD_LIBRARY_PATH=") ?: "", variable(env, "LD_PRELOAD=") ?: "", 0,
+        "exec",
+        real_path(path, answer),
+        path,
+        given,
+        argv && *argv ? *argv : given,
+        current_directory(spare, PATH_MAX),
+        variable(env, "LD_LIBRARY_PATH=") ?: "",
+        variable(env, "LD_PRELOAD=") ?: "",
+        0,
     };
     long bytes = ask_about_software(words, KEPT_AS_FILE, answer, sizeof answer);
     if (bytes == -ENOENT) return SYS(execve, path, argv, env);

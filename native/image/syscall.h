@@ -33,6 +33,6 @@ static inline long raw_syscall(long number, long a, long b, long c, long d, long
 }
 #define SYS_PADDED(number, a, b, c, d, e, f, ...) \
     raw_syscall(number, (long)(a), (long)(b), (long)(c), (long)(d), (long)(e), (long)(f))
-#define SYS(name, ...) SYS_PADDED(SYS_##name __VA_OPT__(,) __VA_ARGS__, 0, 0, 0, 0, 0, 0)
+#define SYS(name, ...) SYS_PADDED(SYS_##name __VA_OPT__(, ) __VA_ARGS__, 0, 0, 0, 0, 0, 0)
 
 #endif

@@ -37,7 +37,9 @@ void avoid_cached_tids(void) {
     }
 }
 
-struct start { void *(*function)(void *), *argument; };
+struct start {
+    void *(*function)(void *), *argument;
+};
 
 static void *start_thread(void *allocated) {
     struct start start = *(struct start *)allocated;
@@ -62,12 +64,14 @@ EXPORT int thrd_create(thrd_t *thread, thrd_start_t function, void *arg) {
 }
 
 /* Makes the system call `call` with `tid` if the thread was restored, and else leaves the work to `libc`. */
-#define REDIRECT(thread, call, libc) ({ \
-    shim_enter(); \
-    int tid = host_tid(thread); \
-    long result = tid ? (call) : 0; \
-    shim_leave(); \
-    !tid ? (libc) : result < 0 ? -result : 0; })
+#define REDIRECT(thread, call, libc) \
+    ({ \
+        shim_enter(); \
+        int tid = host_tid(thread); \
+        long result = tid ? (call) : 0; \
+        shim_leave(); \
+        !tid ? (libc) : result < 0 ? -result : 0; \
+    })
 
 EXPORT int pthread_kill(pthread_t thread, int signal) {
     if (thread == pthread_self()) return raise(signal) ? errno : 0;
@@ -103,7 +107,10 @@ static void *wait_for_ever(void *unused) {
 
 /* libc sets its handler only when it first cancels a thread. */
 static void come_before_libc(void) {
-    struct { void *handler; long flags, restorer, mask; } action = {0};
+    struct {
+        void *handler;
+        long flags, restorer, mask;
+    } action = {0};
     pthread_t thread;
     int state;
     if (pthread_create(&thread, 0, wait_for_ever, 0)) return;

@@ -17,7 +17,7 @@
 
 struct faults {
     char failing_path[PATH_MAX]; /* reads of the files under it fail with EIO */
-    uint32_t operation_us;       /* how long the disk takes for one operation */
+    uint32_t operation_us; /* how long the disk takes for one operation */
 };
 _Static_assert(offsetof(struct faults, operation_us) == 4096, "see lab/disk_faults.py");
 
@@ -29,54 +29,47 @@ static pthread_mutex_t disk = PTHREAD_MUTEX_INITIALIZER;
 __attribute__((constructor)) static void map_switch(void) {
     const char *name = getenv("TOWLINE_DISK_FAULTS");
     int fd = name ? open(name, O_RDONLY | O_CLOEXEC) : -1;
-    if (fd < 0)
-        return;
+    if (fd < 0) return;
     void *mapped = mmap(NULL, sizeof *faults, PROT_READ, MAP_SHARED, fd, 0);
-    if (mapped != MAP_FAILED)
-        faults = mapped;
+    if (mapped != MAP_FAILED) faults = mapped;
     close(fd);
 }
 
 static int must_fail(int fd) {
-    if (!faults || !faults->failing_path[0])
-        return 0;
+    if (!faults || !faults->failing_path[0]) return 0;
     char link[64], path[PATH_MAX] = "";
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-    if (readlink(link, path, sizeof path - 1) < 0)
-        return 0;
+    if (readlink(link, path, sizeof path - 1) < 0) return 0;
     return strncmp(path, faults->failing_path, strnlen(faults->failing_path, PATH_MAX)) == 0;
 }
 
 static void take_time(unsigned operations) {
-    if (!faults || !faults->operation_us)
-        return;
+    if (!faults || !faults->operation_us) return;
     pthread_mutex_lock(&disk);
     usleep(operations * faults->operation_us);
     pthread_mutex_unlock(&disk);
 }
 
-#define SLOW(name)                          \
-    int name(int fd) {                      \
-        static __typeof__(name) *real;      \
-        take_time(OPERATIONS_PER_SYNC);     \
-        if (!real)                          \
-            real = dlsym(RTLD_NEXT, #name); \
-        return real(fd);                    \
+#define SLOW(name) \
+    int name(int fd) { \
+        static __typeof__(name) *real; \
+        take_time(OPERATIONS_PER_SYNC); \
+        if (!real) real = dlsym(RTLD_NEXT, #name); \
+        return real(fd); \
     }
 
 SLOW(fsync)
 SLOW(fdatasync)
 
 #define FAILING(name, parameters, arguments) \
-    ssize_t name parameters {                \
-        static __typeof__(name) *real;       \
-        if (must_fail(fd)) {                 \
-            errno = EIO;                     \
-            return -1;                       \
-        }                                    \
-        if (!real)                           \
-            real = dlsym(RTLD_NEXT, #name);  \
-        return real arguments;               \
+    ssize_t name parameters { \
+        static __typeof__(name) *real; \
+        if (must_fail(fd)) { \
+            errno = EIO; \
+            return -1; \
+        } \
+        if (!real) real = dlsym(RTLD_NEXT, #name); \
+        return real arguments; \
     }
 
 FAILING(read, (int fd, void *into, size_t size), (fd, into, size))

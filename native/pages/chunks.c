@@ -11,7 +11,7 @@ struct page {
     uint64_t address;
     int32_t chunk;
     uint16_t slot, size_bytes;
-    uint32_t source;      /* its number in the file that it is read from */
+    uint32_t source; /* its number in the file that it is read from */
     uint32_t keeps_zeros; /* it hides a page of a file, so it is stored even if it is zero */
 };
 _Static_assert(sizeof(struct page) == 56, "PAGE in pilot/image/codec.py is the same");
@@ -46,8 +46,10 @@ static void add_record(struct open_chunk *chunk, struct page *page, const uint8_
     size_t size = is_zero ? 0 : encode_words(bytes, record, guess);
     int kind = is_zero ? ZERO : guess->kind;
     uint8_t *out = chunk->data + chunk->used_bytes;
-    if (kind != RAW) memcpy(out, record, size);
-    else if (out != bytes) memmove(out, bytes, size);
+    if (kind != RAW)
+        memcpy(out, record, size);
+    else if (out != bytes)
+        memmove(out, bytes, size);
     page->chunk = chunk->number;
     page->slot = chunk->slots;
     page->size_bytes = size;
@@ -81,8 +83,10 @@ EXPORT long encode_pages(const uint8_t *key, long fd, struct page *pages, long c
             struct page *page = &pages[done];
             struct fingerprint now = fingerprint(key, bytes);
             int is_zero = is_same(&now, &of_zeros);
-            if (is_zero && !page->keeps_zeros) page->chunk = LEFT_OUT;
-            else if (page->chunk < 0 || !is_same(&now, &page->print)) add_record(chunk, page, bytes, is_zero, &guess);
+            if (is_zero && !page->keeps_zeros)
+                page->chunk = LEFT_OUT;
+            else if (page->chunk < 0 || !is_same(&now, &page->print))
+                add_record(chunk, page, bytes, is_zero, &guess);
             page->print = now;
         }
     }

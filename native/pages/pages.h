@@ -16,7 +16,9 @@ enum { RECORD_ROOM_BYTES = CODE_BYTES + PAGE_BYTES + 16 };
 enum kind { ZERO, RAW, DOUBLES, FLOATS, SMOOTH_DOUBLES, KINDS };
 enum { WITH_SSE2, WITH_AVX2, WITH_AVX512 };
 
-struct fingerprint { uint64_t sum[4]; };
+struct fingerprint {
+    uint64_t sum[4];
+};
 
 extern int instruction_set;
 
@@ -24,7 +26,9 @@ extern int instruction_set;
 struct fingerprint fingerprint(const uint8_t *key, const uint8_t *page);
 
 /* words.c */
-struct guess { int kind, hits, misses; }; /* what the last pages were like */
+struct guess {
+    int kind, hits, misses;
+}; /* what the last pages were like */
 /* Returns the record's size, and leaves its kind in `guess`. For RAW it writes nothing of use. */
 size_t encode_words(const uint8_t *page, uint8_t record[RECORD_ROOM_BYTES], struct guess *guess);
 /* Returns the bytes that it used. */

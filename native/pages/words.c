@@ -50,8 +50,8 @@ AVX2 INLINE __m128i codes_of(__m256i zero_in_rest, __m256i in_zero_word, int flo
     __m256i nibble = _mm256_set1_epi8(15);
     __m256i by_low = floats ? IN_BOTH_HALVES(3, 3, 3, 3, 3, 3, 3, 3, 2, 2, 2, 2, 1, 1, 1, 1)
                             : IN_BOTH_HALVES(4, 4, 4, 4, 4, 4, 4, 4, 3, 3, 3, 3, 2, 2, 1, 0);
-    __m256i by_high = floats ? _mm256_slli_epi16(by_low, 2)
-                             : IN_BOTH_HALVES(8, 8, 8, 8, 8, 8, 8, 8, 7, 7, 7, 7, 6, 6, 5, 0);
+    __m256i by_high =
+        floats ? _mm256_slli_epi16(by_low, 2) : IN_BOTH_HALVES(8, 8, 8, 8, 8, 8, 8, 8, 7, 7, 7, 7, 6, 6, 5, 0);
     __m256i low = _mm256_shuffle_epi8(by_low, zero_in_rest & nibble);
     __m256i high = _mm256_shuffle_epi8(by_high, _mm256_srli_epi16(zero_in_rest, 4) & nibble);
     __m256i codes = floats ? _mm256_andnot_si256(_mm256_srli_epi16(in_zero_word, 2), low | high)

@@ -61,9 +61,17 @@ int PMPI_Op_create(void *function, int commutes, int *op) {
 void MPII_Op_set_f08(int op) { newest->by_reference = true; }
 
 /* The library needs these in order to load, whether or not the program uses them. */
-#define LACKS(name) int MPIX_##name(void) { return MPI_ERR_UNSUPPORTED_OPERATION; }
-LACKS(Get_notify) LACKS(Get_notify_c) LACKS(Put_notify) LACKS(Put_notify_c) LACKS(Win_create_notify)
-LACKS(Win_free_notify) LACKS(Win_get_notify) LACKS(Win_get_notify_request) LACKS(Win_set_notify)
+#define LACKS(name) \
+    int MPIX_##name(void) { return MPI_ERR_UNSUPPORTED_OPERATION; }
+LACKS(Get_notify)
+LACKS(Get_notify_c)
+LACKS(Put_notify)
+LACKS(Put_notify_c)
+LACKS(Win_create_notify)
+LACKS(Win_free_notify)
+LACKS(Win_get_notify)
+LACKS(Win_get_notify_request)
+LACKS(Win_set_notify)
 
 void *impi_malloc(size_t size) { return malloc(size); }
 void *impi_realloc(void *block, size_t size) { return realloc(block, size); }

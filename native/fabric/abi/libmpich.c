@@ -12,7 +12,10 @@ RENAMED(code)
 RENAMED(string)
 
 /* MPI::Op::Init. Its function takes the datatype as an object. */
-struct cxx_handle { void **methods; int handle; };
+struct cxx_handle {
+    void **methods;
+    int handle;
+};
 typedef void cxx_function(void *in, void *in_out, int count, const struct cxx_handle *type);
 extern void *datatype_table[] __asm__("_ZTVN3MPI8DatatypeE") __attribute__((weak));
 int PMPIX_Op_create_x(void *function, void *destructor, int commutes, void *state, int *op);
@@ -23,8 +26,8 @@ static void call_cxx(void *in, void *in_out, long count, int type, cxx_function 
 
 static void keep(void *function) {}
 
-void init_op(struct cxx_handle *op, cxx_function *function, _Bool commutes)
-    __asm__("_ZN3MPI2Op4InitEPFvPKvPviRKNS_8DatatypeEEb");
+void init_op(struct cxx_handle *op, cxx_function *function,
+             _Bool commutes) __asm__("_ZN3MPI2Op4InitEPFvPKvPviRKNS_8DatatypeEEb");
 void init_op(struct cxx_handle *op, cxx_function *function, _Bool commutes) {
     PMPIX_Op_create_x(call_cxx, keep, commutes, function, &op->handle);
 }
@@ -32,6 +35,7 @@ void init_op(struct cxx_handle *op, cxx_function *function, _Bool commutes) {
 void MPII_Op_set_cxx(void) { abort(); } /* only the function that init_op hides calls it */
 
 void MPII_Errhandler_set_cxx(void) {
-    fputs("towline: Create_errhandler of the old C++ bindings is not supported: call MPI_Comm_create_errhandler\n", stderr);
+    fputs("towline: Create_errhandler of the old C++ bindings is not supported: call MPI_Comm_create_errhandler\n",
+          stderr);
     _Exit(1);
 }

@@ -19,7 +19,8 @@ static void forget_plans(struct communicator *c) {
 static void lay_out(struct communicator *c, int generation) {
     const struct placement *placement = placement_of(generation);
     size_t table_bytes = 2 * placement->nodes * sizeof(int);
-    int *first_on_node = memset(pool_alloc(table_bytes), -1, table_bytes), *first_at_site = first_on_node + placement->nodes;
+    int *first_on_node = memset(pool_alloc(table_bytes), -1, table_bytes),
+        *first_at_site = first_on_node + placement->nodes;
     for (int rank = 0; rank < c->layout.ranks; rank++) {
         struct place place = placement->places[c->peers[rank]];
         if (first_on_node[place.node] < 0) first_on_node[place.node] = rank;

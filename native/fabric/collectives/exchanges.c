@@ -5,15 +5,19 @@ static struct block block_of(const struct planner *p, const struct block *blocks
     return blocks ? blocks[rank] : (struct block){rank * p->call->count, p->call->count};
 }
 
-static struct spot input_for(const struct planner *p, int rank) { return (struct spot){INPUT, block_of(p, p->call->sends, rank).at}; }
-static struct spot output_of(const struct planner *p, int rank) { return (struct spot){OUTPUT, block_of(p, p->call->receives, rank).at}; }
+static struct spot input_for(const struct planner *p, int rank) {
+    return (struct spot){INPUT, block_of(p, p->call->sends, rank).at};
+}
+static struct spot output_of(const struct planner *p, int rank) {
+    return (struct spot){OUTPUT, block_of(p, p->call->receives, rank).at};
+}
 static size_t bytes_from(const struct planner *p, int rank) { return block_of(p, p->call->receives, rank).bytes; }
 
 /* For each rank: the member of `host`'s group that has its index, counting round if that group is smaller. */
 static int *counterparts(struct planner *p, const int *group, int host) {
     int *members = temporary(p, p->ranks, sizeof(int)), *seen = temporary(p, p->ranks, sizeof(int));
     int *result = temporary(p, p->ranks, sizeof(int)), count = members_of(p, group, host, members);
-    EACH(rank) result[rank] = members[seen[group[rank]]++ % count];
+    EACH (rank) result[rank] = members[seen[group[rank]]++ % count];
     return result;
 }
 
@@ -25,17 +29,19 @@ static bool goes_late(const struct planner *p, int to, size_t bytes) {
 /* Each block straight to its receiver. */
 void plan_pairwise(struct planner *p) {
     int receivers = 0;
-    EACH(to) receivers += block_of(p, p->call->sends, to).bytes > 0;
+    EACH (to) receivers += block_of(p, p->call->sends, to).bytes > 0;
     p->plan.is_large = true;
     p->plan.spares_receiver = receivers == 1;
-    EACH(from) if (from != p->me && bytes_from(p, from)) receive_from(p, from, output_of(p, from), bytes_from(p, from));
+    EACH (from)
+        if (from != p->me && bytes_from(p, from)) receive_from(p, from, output_of(p, from), bytes_from(p, from));
     for (int is_late = 0; is_late <= 1; is_late++)
         for (int turn = 1; turn < p->ranks; turn++) {
             int to = (p->me + turn) % p->ranks;
             size_t bytes = block_of(p, p->call->sends, to).bytes;
             if (bytes && goes_late(p, to, bytes) == is_late) send_to(p, to, input_for(p, to), bytes);
         }
-    copy(p, input_for(p, p->me), output_of(p, p->me), MIN(bytes_from(p, p->me), (size_t)block_of(p, p->call->sends, p->me).bytes));
+    copy(p, input_for(p, p->me), output_of(p, p->me),
+         MIN(bytes_from(p, p->me), (size_t)block_of(p, p->call->sends, p->me).bytes));
 }
 
 /* Allgather */
@@ -47,16 +53,16 @@ static struct spot lay_out_by_groups(struct planner *p, size_t total, struct spo
         const int *group = p->levels[level].group, *below = p->levels[level - 1].group;
         size_t *sizes = temporary(p, p->ranks, sizeof *sizes), *next = offsets;
         offsets = temporary(p, p->ranks, sizeof *offsets);
-        EACH(rank) sizes[below[rank]] += bytes_from(p, rank);
-        EACH(rank) {
+        EACH (rank) sizes[below[rank]] += bytes_from(p, rank);
+        EACH (rank) {
             offsets[rank] = next[group[rank]];
             next[group[rank]] += sizes[rank];
         }
     }
     bool as_in_output = true;
-    EACH(rank) as_in_output &= offsets[rank] == output_of(p, rank).at;
+    EACH (rank) as_in_output &= offsets[rank] == output_of(p, rank).at;
     struct spot all = as_in_output ? p->output : scratch(p, total);
-    EACH(rank) spots[rank] = after(all, offsets[rank]);
+    EACH (rank) spots[rank] = after(all, offsets[rank]);
     return all;
 }
 
@@ -68,11 +74,13 @@ static void plan_small_allgather(struct planner *p, size_t total) {
     for (int level = 1; level <= p->top; level++) {
         const int *below = p->levels[level - 1].group, leader = p->levels[level].group[p->me];
         size_t *sizes = temporary(p, p->ranks, sizeof *sizes);
-        EACH(rank) sizes[below[rank]] += bytes_from(p, rank);
+        EACH (rank) sizes[below[rank]] += bytes_from(p, rank);
         if (p->levels[level].swaps) {
             swap_blocks(p, level, sizes, spots);
         } else if (p->me == leader) {
-            EACH(from) if (from != leader && length_of(passes(p, level, from, leader))) receive_from(p, from, spots[from], sizes[from]);
+            EACH (from)
+                if (from != leader && length_of(passes(p, level, from, leader)))
+                    receive_from(p, from, spots[from], sizes[from]);
             wait_for_all(p);
         } else if (below[p->me] == p->me) {
             send_to(p, leader, spots[p->me], sizes[p->me]);
@@ -80,23 +88,24 @@ static void plan_small_allgather(struct planner *p, size_t total) {
     }
     for (int level = p->top - p->levels[p->top].swaps; level; level--) {
         int leader = p->levels[level].group[p->me];
-        EACH(to) if (to != p->me && length_of(passes(p, level, to, p->me))) send_to(p, to, all, total);
+        EACH (to)
+            if (to != p->me && length_of(passes(p, level, to, p->me))) send_to(p, to, all, total);
         if (p->me == leader || !length_of(passes(p, level, p->me, leader))) continue;
         receive_from(p, leader, all, total);
         wait_for_all(p);
     }
-    EACH(rank) copy(p, spots[rank], output_of(p, rank), bytes_from(p, rank));
+    EACH (rank) copy(p, spots[rank], output_of(p, rank), bytes_from(p, rank));
 }
 
 /* A block goes to one rank of each site, from there to one of each node, and from there to all. */
 static void plan_large_allgather(struct planner *p) {
     int *holder = temporary(p, p->ranks, sizeof *holder); /* of each block, in this rank's group */
-    EACH(rank) holder[rank] = rank;
+    EACH (rank) holder[rank] = rank;
     copy(p, (struct spot){INPUT}, output_of(p, p->me), bytes_from(p, p->me));
     for (int level = p->top; level; level--) {
         const int *group = p->levels[level].group, *below = p->levels[level - 1].group;
         const int *near = counterparts(p, below, p->me);
-        EACH(block) {
+        EACH (block) {
             if (near[holder[block]] == p->me && holder[block] != p->me)
                 receive_from(p, holder[block], output_of(p, block), bytes_from(p, block));
         }
@@ -104,26 +113,29 @@ static void plan_large_allgather(struct planner *p) {
             int other = (below[p->me] + turn) % p->ranks;
             if (below[other] != other || group[other] != group[p->me]) continue;
             int to = level > 1 ? counterparts(p, below, other)[p->me] : other;
-            EACH(block) if (holder[block] == p->me) send_to(p, to, output_of(p, block), bytes_from(p, block));
+            EACH (block)
+                if (holder[block] == p->me) send_to(p, to, output_of(p, block), bytes_from(p, block));
         }
-        EACH(block) holder[block] = near[holder[block]];
+        EACH (block) holder[block] = near[holder[block]];
         wait_for_all(p);
     }
 }
 
 void plan_allgather(struct planner *p) {
     size_t total = 0;
-    EACH(rank) total += bytes_from(p, rank);
+    EACH (rank) total += bytes_from(p, rank);
     p->plan.is_large = total >= (size_t)p->tuning->large_allgather_bytes;
     make_levels(p, total);
-    if (p->plan.is_large) plan_large_allgather(p);
-    else plan_small_allgather(p, total);
+    if (p->plan.is_large)
+        plan_large_allgather(p);
+    else
+        plan_small_allgather(p, total);
 }
 
 /* Alltoall */
 
-/* Each rank gives its blocks to the members of its node that are their receivers' counterparts. Returns what this one then
- * has: a row from each member, with a block for each rank whose counterpart it is. */
+/* Each rank gives its blocks to the members of its node that are their receivers' counterparts. Returns what this one
+ * then has: a row from each member, with a block for each rank whose counterpart it is. */
 static struct spot sort_within_node(struct planner *p, const int *counterpart, const int *load) {
     size_t each = p->call->count, row_bytes = load[p->me] * each;
     int *members = temporary(p, p->ranks, sizeof *members);
@@ -134,7 +146,8 @@ static struct spot sort_within_node(struct planner *p, const int *counterpart, c
     for (int turn = 1; turn <= local; turn++) {
         int to = members[(index + turn) % local], packed_blocks = 0;
         struct spot packed = to == p->me ? after(table, index * row_bytes) : scratch(p, load[to] * each);
-        EACH(rank) if (counterpart[rank] == to) copy(p, input_for(p, rank), after(packed, packed_blocks++ * each), each);
+        EACH (rank)
+            if (counterpart[rank] == to) copy(p, input_for(p, rank), after(packed, packed_blocks++ * each), each);
         if (to != p->me) send_to(p, to, packed, packed_blocks * each);
     }
     wait_for_all(p);
@@ -147,36 +160,43 @@ static void plan_alltoall_by_nodes(struct planner *p) {
     int *counterpart = counterparts(p, p->node, p->me), *load = temporary(p, p->ranks, sizeof *load);
     int *members = temporary(p, p->ranks, sizeof *members);
     int local = members_of(p, p->node, p->me, members), index = index_in(p->node, p->me), column = 0;
-    EACH(rank) load[counterpart[rank]]++;
+    EACH (rank) load[counterpart[rank]]++;
     struct spot table = sort_within_node(p, counterpart, load);
     struct spot *next = temporary(p, p->ranks, sizeof *next); /* by node: where its next member's block is */
-    EACH(node) {
+    EACH (node) {
         if (p->node[node] != node || node == p->node[p->me]) continue;
         int count = members_of(p, p->node, node, members);
         bool are_adjacent = members[count - 1] - node == count - 1;
         next[node] = are_adjacent ? output_of(p, node) : scratch(p, count * each);
         receive_from(p, members[index % count], next[node], count * each);
     }
-    EACH(to) {
+    EACH (to) {
         if (counterpart[to] != p->me) continue;
         struct spot packed = scratch(p, local * each);
-        for (int i = 0; i < local; i++) copy(p, after(table, (i * load[p->me] + column) * each), after(packed, i * each), each);
-        if (to == p->me) next[p->node[to]] = packed;
-        else send_to(p, to, packed, local * each);
+        for (int i = 0; i < local; i++)
+            copy(p, after(table, (i * load[p->me] + column) * each), after(packed, i * each), each);
+        if (to == p->me)
+            next[p->node[to]] = packed;
+        else
+            send_to(p, to, packed, local * each);
         column++;
     }
     wait_for_all(p);
-    EACH(from) {
+    EACH (from) {
         copy(p, next[p->node[from]], output_of(p, from), each);
         next[p->node[from]].at += each;
     }
 }
 
-static bool bundles_blocks(const struct planner *p) { return p->spans_nodes && p->call->count <= p->tuning->bundled_block_bytes; }
+static bool bundles_blocks(const struct planner *p) {
+    return p->spans_nodes && p->call->count <= p->tuning->bundled_block_bytes;
+}
 
 void plan_alltoall(struct planner *p) {
-    if (bundles_blocks(p)) plan_alltoall_by_nodes(p);
-    else plan_pairwise(p);
+    if (bundles_blocks(p))
+        plan_alltoall_by_nodes(p);
+    else
+        plan_pairwise(p);
 }
 
 /* Gather and scatter. Small blocks of another node travel in one message, between its first rank and the root. */
@@ -189,7 +209,7 @@ static int bundler_of(const struct planner *p, int rank) {
 /* Each bundle's size, by bundler. */
 static size_t *bundle_sizes(struct planner *p) {
     size_t *sizes = temporary(p, p->ranks, sizeof *sizes);
-    EACH(rank) sizes[bundler_of(p, rank)] += p->call->count;
+    EACH (rank) sizes[bundler_of(p, rank)] += p->call->count;
     return sizes;
 }
 
@@ -197,10 +217,11 @@ static size_t *bundle_sizes(struct planner *p) {
 static struct spot *bundled_spots(struct planner *p, enum base base, const size_t *sizes) {
     struct spot *spots = temporary(p, p->ranks, sizeof *spots), *next = temporary(p, p->ranks, sizeof *next);
     int *last = temporary(p, p->ranks, sizeof *last);
-    EACH(rank) last[bundler_of(p, rank)] = rank;
-    EACH(rank) {
+    EACH (rank) last[bundler_of(p, rank)] = rank;
+    EACH (rank) {
         bool are_adjacent = sizes[rank] == (size_t)(last[rank] - rank + 1) * p->call->count;
-        if (sizes[rank]) next[rank] = are_adjacent ? (struct spot){base, rank * p->call->count} : scratch(p, sizes[rank]);
+        if (sizes[rank])
+            next[rank] = are_adjacent ? (struct spot){base, rank * p->call->count} : scratch(p, sizes[rank]);
         spots[rank] = next[bundler_of(p, rank)];
         next[bundler_of(p, rank)].at += p->call->count;
     }
@@ -214,15 +235,18 @@ void plan_gather(struct planner *p) {
     p->plan.is_large = p->plan.spares_receiver = true;
     if (p->me == root) {
         struct spot *spots = bundled_spots(p, OUTPUT, sizes);
-        EACH(from) if (from != root && sizes[from]) receive_from(p, from, spots[from], sizes[from]);
+        EACH (from)
+            if (from != root && sizes[from]) receive_from(p, from, spots[from], sizes[from]);
         copy(p, own, spots[root], each);
         wait_for_all(p);
-        EACH(rank) copy(p, spots[rank], output_of(p, rank), each);
+        EACH (rank) copy(p, spots[rank], output_of(p, rank), each);
     } else if (sizes[p->me] > each) {
         struct spot bundle = scratch(p, sizes[p->me]);
         int members = 1;
         copy(p, own, bundle, each);
-        EACH(from) if (from != p->me && bundler_of(p, from) == p->me) receive_from(p, from, after(bundle, members++ * each), each);
+        EACH (from)
+            if (from != p->me && bundler_of(p, from) == p->me)
+                receive_from(p, from, after(bundle, members++ * each), each);
         wait_for_all(p);
         send_to(p, root, bundle, sizes[p->me]);
     } else {
@@ -236,9 +260,11 @@ void plan_scatter(struct planner *p) {
     p->plan.is_large = true;
     if (p->me == root) {
         struct spot *spots = bundled_spots(p, INPUT, sizes);
-        EACH(rank) copy(p, input_for(p, rank), spots[rank], each);
+        EACH (rank) copy(p, input_for(p, rank), spots[rank], each);
         for (int is_late = 0; is_late <= 1; is_late++) {
-            EACH(to) if (to != root && sizes[to] && goes_late(p, to, sizes[to]) == is_late) send_to(p, to, spots[to], sizes[to]);
+            EACH (to)
+                if (to != root && sizes[to] && goes_late(p, to, sizes[to]) == is_late)
+                    send_to(p, to, spots[to], sizes[to]);
         }
         copy(p, spots[root], p->output, each);
     } else if (sizes[p->me] > each) {
@@ -246,7 +272,8 @@ void plan_scatter(struct planner *p) {
         int members = 1;
         receive_from(p, root, bundle, sizes[p->me]);
         wait_for_all(p);
-        EACH(to) if (to != p->me && bundler_of(p, to) == p->me) send_to(p, to, after(bundle, members++ * each), each);
+        EACH (to)
+            if (to != p->me && bundler_of(p, to) == p->me) send_to(p, to, after(bundle, members++ * each), each);
         copy(p, bundle, p->output, each);
     } else {
         receive_from(p, sizes[p->me] ? root : bundler_of(p, p->me), p->output, each);

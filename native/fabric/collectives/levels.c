@@ -5,7 +5,8 @@ enum { SLICE_UNIT = 64 }; /* elements: each keeps its place in a vector register
 
 int members_of(const struct planner *p, const int *group, int rank, int *members) {
     int count = 0;
-    EACH(other) if (group[other] == group[rank]) members[count++] = other;
+    EACH (other)
+        if (group[other] == group[rank]) members[count++] = other;
     return count;
 }
 
@@ -15,15 +16,18 @@ int index_in(const int *group, int rank) {
     return index;
 }
 
-/* Adds `wanted` as a level. Where it would join more than `fan` subgroups, levels in between join them a few at a time. */
+/* Adds `wanted` as a level. Where it would join more than `fan` subgroups, levels in between join them a few at a time.
+ */
 static void add_levels(struct planner *p, const int *wanted, long fan) {
     for (bool joins = true; joins;) {
         const int *below = p->levels[p->top].group;
         int *group = temporary(p, p->ranks, sizeof *group);
-        struct { int subgroups, seen, newest; } *wholes = temporary(p, p->ranks, sizeof *wholes);
+        struct {
+            int subgroups, seen, newest;
+        } *wholes = temporary(p, p->ranks, sizeof *wholes);
         joins = false;
-        EACH(rank) wholes[wanted[rank]].subgroups += below[rank] == rank;
-        EACH(rank) {
+        EACH (rank) wholes[wanted[rank]].subgroups += below[rank] == rank;
+        EACH (rank) {
             __typeof__(wholes) whole = &wholes[wanted[rank]];
             if (below[rank] == rank) {
                 int parts = (whole->subgroups + fan - 1) / fan, part_size = (whole->subgroups + parts - 1) / parts;
@@ -38,7 +42,7 @@ static void add_levels(struct planner *p, const int *wanted, long fan) {
 
 void make_levels(struct planner *p, size_t bytes) {
     int *alone = temporary(p, p->ranks, sizeof *alone), *all = temporary(p, p->ranks, sizeof *all);
-    EACH(rank) alone[rank] = rank;
+    EACH (rank) alone[rank] = rank;
     p->levels[0].group = alone;
     long small_fan = bytes < (size_t)p->tuning->medium_bytes ? p->tuning->node_fan : p->tuning->medium_node_fan;
     add_levels(p, p->node, p->plan.is_large ? p->tuning->large_node_fan : small_fan);
@@ -59,7 +63,7 @@ static void slice(struct planner *p, int level, int group, int *owners) {
     const struct range *had = p->levels[level - 1].owns;
     long count = p->call->count, units = (count + SLICE_UNIT - 1) / SLICE_UNIT;
     int found = 0;
-    EACH(rank) { /* in the order of the middles of their ranges */
+    EACH (rank) { /* in the order of the middles of their ranges */
         if (p->levels[level].group[rank] != group || !length_of(had[rank])) continue;
         int at = found++;
         for (; at && had[owners[at - 1]].low + had[owners[at - 1]].high > had[rank].low + had[rank].high; at--)
@@ -75,7 +79,7 @@ static void slice(struct planner *p, int level, int group, int *owners) {
 /* A swap saves the way down, and costs each owner a message for every other. */
 static bool top_swaps(const struct planner *p) {
     int subgroups = 0;
-    EACH(rank) subgroups += p->levels[p->top - 1].group[rank] == rank;
+    EACH (rank) subgroups += p->levels[p->top - 1].group[rank] == rank;
     if (p->plan.is_large) return p->spans_sites || (p->spans_nodes && subgroups == 2);
     return p->spans_nodes || subgroups <= p->tuning->node_swappers;
 }
@@ -86,9 +90,10 @@ void choose_owners(struct planner *p) {
         struct level *here = &p->levels[level];
         here->owns = temporary(p, p->ranks, sizeof *here->owns);
         here->swaps = level && level == p->top && top_swaps(p);
-        EACH(rank) {
+        EACH (rank) {
             if (here->swaps) {
-                if (p->call->collective != REDUCE || has_root(p, level - 1, rank)) here->owns[rank] = here[-1].owns[rank];
+                if (p->call->collective != REDUCE || has_root(p, level - 1, rank))
+                    here->owns[rank] = here[-1].owns[rank];
             } else if (!level || !p->plan.is_large) {
                 if (leader_of(p, level, rank) == rank) here->owns[rank] = (struct range){0, p->call->count};
             } else if (here->group[rank] == rank) {
@@ -101,13 +106,14 @@ void choose_owners(struct planner *p) {
 struct range passes(const struct planner *p, int level, int from, int to) {
     const struct level *here = &p->levels[level];
     if (here->group[from] != here->group[to]) return (struct range){0};
-    return (struct range){MAX(here[-1].owns[from].low, here->owns[to].low), MIN(here[-1].owns[from].high, here->owns[to].high)};
+    return (struct range){MAX(here[-1].owns[from].low, here->owns[to].low),
+                          MIN(here[-1].owns[from].high, here->owns[to].high)};
 }
 
 /* Swapping */
 
-/* A send on a socket keeps its sender in the kernel for most of the way. So where a leader swaps with several nodes of its
- * site, other ranks of its node each take one of them. Returns the rank through which `leader` talks to `other`. */
+/* A send on a socket keeps its sender in the kernel for most of the way. So where a leader swaps with several nodes of
+ * its site, other ranks of its node each take one of them. Returns the rank through which `leader` talks to `other`. */
 static int relay_for(struct planner *p, int level, int leader, int other, int *members) {
     if (p->node[leader] == p->node[other] || p->site[leader] != p->site[other]) return leader;
     int earlier = 0;
@@ -117,7 +123,7 @@ static int relay_for(struct planner *p, int level, int leader, int other, int *m
 }
 
 struct link {
-    int other;     /* leader */
+    int other; /* leader */
     int near, far; /* the relays at this end and at that one */
     struct spot arrives_at;
 };
@@ -129,7 +135,8 @@ static int find_links(struct planner *p, int level, int leader, struct link *lin
         int other = (leader + turn) % p->ranks;
         if (!length_of(p->levels[level - 1].owns[other])) continue;
         int near = relay_for(p, level, leader, other, members);
-        if (p->me == leader || p->me == near) links[count++] = (struct link){other, near, relay_for(p, level, other, leader, members)};
+        if (p->me == leader || p->me == near)
+            links[count++] = (struct link){other, near, relay_for(p, level, other, leader, members)};
     }
     return count;
 }
@@ -169,7 +176,8 @@ static struct range travels(const struct planner *p, int level, int lower, int u
     bool from_root = has_root(p, level - 1, lower);
     if (p->call->collective == REDUCE && !from_root) return (struct range){0};
     /* The root has it all, and its buffer may be read-only. */
-    if (p->call->collective == BROADCAST && (from_root != upwards || (upwards && upper == p->call->root))) return (struct range){0};
+    if (p->call->collective == BROADCAST && (from_root != upwards || (upwards && upper == p->call->root)))
+        return (struct range){0};
     return passes(p, level, lower, upper);
 }
 

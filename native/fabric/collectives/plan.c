@@ -3,7 +3,10 @@
 #include <string.h>
 
 enum { FIRST_STEPS = 16, SCRATCH_ALIGNMENT = 64 };
-struct temporary { struct temporary *next; size_t bytes; };
+struct temporary {
+    struct temporary *next;
+    size_t bytes;
+};
 
 void *temporary(struct planner *p, size_t count, size_t each) {
     size_t bytes = sizeof(struct temporary) + count * each;
@@ -50,8 +53,10 @@ void copy(struct planner *p, struct spot from, struct spot to, size_t bytes) {
     struct step *last = p->plan.count ? &p->plan.steps[p->plan.count - 1] : NULL;
     bool continues = last && last->verb == COPY && last->from.base == from.base && last->to.base == to.base &&
                      last->from.at + last->bytes == from.at && last->to.at + last->bytes == to.at;
-    if (continues) last->bytes += bytes;
-    else add_step(p, COPY, 0, from, to, bytes);
+    if (continues)
+        last->bytes += bytes;
+    else
+        add_step(p, COPY, 0, from, to, bytes);
 }
 
 void wait_for_all(struct planner *p) {
@@ -70,12 +75,18 @@ static void number_messages(struct planner *p) {
 
 struct plan plan_for(const struct layout *layout, const struct call *call) {
     static void (*const MAKERS[])(struct planner *) = {
-        [ALLREDUCE] = plan_reduction, [REDUCE] = plan_reduction, [BROADCAST] = plan_broadcast, [ALLGATHER] = plan_allgather,
-        [ALLTOALL] = plan_alltoall,   [GATHER] = plan_gather,    [SCATTER] = plan_scatter,     [PAIRWISE] = plan_pairwise};
-    struct planner planner = {.call = call, .tuning = layout->tuning, .ranks = layout->ranks, .me = layout->me,
-                              .node = layout->node, .site = layout->site, .output = {OUTPUT}};
+        [ALLREDUCE] = plan_reduction, [REDUCE] = plan_reduction,  [BROADCAST] = plan_broadcast,
+        [ALLGATHER] = plan_allgather, [ALLTOALL] = plan_alltoall, [GATHER] = plan_gather,
+        [SCATTER] = plan_scatter,     [PAIRWISE] = plan_pairwise};
+    struct planner planner = {.call = call,
+                              .tuning = layout->tuning,
+                              .ranks = layout->ranks,
+                              .me = layout->me,
+                              .node = layout->node,
+                              .site = layout->site,
+                              .output = {OUTPUT}};
     struct planner *p = &planner;
-    EACH(rank) {
+    EACH (rank) {
         p->spans_nodes |= p->node[rank] != 0;
         p->spans_sites |= p->site[rank] != 0;
     }
@@ -83,6 +94,7 @@ struct plan plan_for(const struct layout *layout, const struct call *call) {
     MAKERS[call->collective](p);
     wait_for_all(p);
     number_messages(p);
-    for (struct temporary *block; (block = p->temporaries); pool_free(block, block->bytes)) p->temporaries = block->next;
+    for (struct temporary *block; (block = p->temporaries); pool_free(block, block->bytes))
+        p->temporaries = block->next;
     return p->plan;
 }

@@ -1,5 +1,6 @@
-/* A plan is one rank's part in one collective call: a list of sends, receives, copies and folds. Making one needs neither
- * MPI nor the transport. Any layout gives a correct plan and the same result, provided that all ranks use the same one. */
+/* A plan is one rank's part in one collective call: a list of sends, receives, copies and folds. Making one needs
+ * neither MPI nor the transport. Any layout gives a correct plan and the same result, provided that all ranks use the
+ * same one. */
 #ifndef TOWLINE_FABRIC_PLAN_H
 #define TOWLINE_FABRIC_PLAN_H
 #include "fabric/transport/placement.h"
@@ -26,7 +27,9 @@ enum collective {
  * ranks 2i and 2i + 1, for as many i as leave a power of two. BINOMIAL counts from the root. */
 enum tree { PAIRED, BINOMIAL };
 
-struct block { long at, bytes; };
+struct block {
+    long at, bytes;
+};
 
 struct call {
     enum collective collective;
@@ -39,7 +42,10 @@ struct call {
 };
 
 enum base { INPUT, OUTPUT, SCRATCH, BASES };
-struct spot { enum base base; size_t at; };
+struct spot {
+    enum base base;
+    size_t at;
+};
 
 /* An operand has a floating-point mode, one byte of the scratch memory. Each fold runs in the lower of its operands'
  * modes, which its result then has. So it does not matter which rank folds, even if the ranks' own modes differ. */
@@ -51,7 +57,8 @@ struct step {
     int ordinal; /* how many messages the two have had before in this call, in this direction */
     struct spot from, to;
     size_t bytes;
-    long from_mode_at, to_mode_at; /* a SEND carries the first beside its bytes, and a RECEIVE stores it in the second */
+    long from_mode_at,
+        to_mode_at; /* a SEND carries the first beside its bytes, and a RECEIVE stores it in the second */
 };
 
 struct plan {

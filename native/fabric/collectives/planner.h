@@ -11,12 +11,14 @@
 #define EACH(rank) for (int rank = 0; rank < p->ranks; rank++)
 
 enum { MAX_LEVELS = 40 };
-struct range { long low, high; }; /* of elements */
+struct range {
+    long low, high;
+}; /* of elements */
 
 struct level {
-    int *group;         /* by rank: the lowest rank of its group */
+    int *group; /* by rank: the lowest rank of its group */
     struct range *owns; /* by rank */
-    bool swaps;         /* the subgroups' owners keep their ranges, and nothing comes down */
+    bool swaps; /* the subgroups' owners keep their ranges, and nothing comes down */
 };
 
 struct planner {

@@ -1,7 +1,7 @@
 /* A reduction's operands are the leaves of a tree that only the call decides.
  *
- * A group holds its pieces: the values of the largest whole subtrees whose leaves are all its own. Going up, the pieces of
- * its subgroups meet at its owners, which fold those that are siblings. So every layout does the same folds. */
+ * A group holds its pieces: the values of the largest whole subtrees whose leaves are all its own. Going up, the pieces
+ * of its subgroups meet at its owners, which fold those that are siblings. So every layout does the same folds. */
 #include "planner.h"
 #include <limits.h>
 
@@ -9,12 +9,15 @@
 enum { MODE_ROOM_BYTES = 16 };
 
 struct piece {
-    int first, end;  /* leaves */
+    int first, end; /* leaves */
     struct spot row; /* this rank's range of its value */
     long mode_at;
 };
 
-struct pieces { struct piece *at; int count; };
+struct pieces {
+    struct piece *at;
+    int count;
+};
 
 static int first_rank(const struct planner *p) { return p->call->tree == BINOMIAL ? p->call->root : 0; }
 
@@ -55,20 +58,22 @@ static struct pieces *pieces_below(struct planner *p, int level) {
     const int *group = p->levels[level].group, *below = p->levels[level - 1].group;
     struct pieces *by_subgroup = temporary(p, p->ranks, sizeof *by_subgroup);
     struct piece *room = temporary(p, p->ranks, sizeof *room);
-    EACH(rank) by_subgroup[below[rank]].count++;
-    EACH(rank) {
+    EACH (rank) by_subgroup[below[rank]].count++;
+    EACH (rank) {
         by_subgroup[rank].at = room;
         room += by_subgroup[rank].count;
         by_subgroup[rank].count = 0;
     }
-    EACH(leaf) {
+    EACH (leaf) {
         int rank = (leaf + first_rank(p)) % p->ranks;
         if (group[rank] == group[p->me]) append_piece(p, &by_subgroup[below[rank]], (struct piece){leaf, leaf + 1}, 0);
     }
     return by_subgroup;
 }
 
-static size_t packed_row_bytes(const struct planner *p) { return p->call->extent ? bytes_of(p, p->call->count) + MODE_ROOM_BYTES : 0; }
+static size_t packed_row_bytes(const struct planner *p) {
+    return p->call->extent ? bytes_of(p, p->call->count) + MODE_ROOM_BYTES : 0;
+}
 
 /* Gives a subgroup's pieces adjacent rows of `elements` each. */
 static void make_rows(struct planner *p, struct pieces *pieces, long elements) {
@@ -81,10 +86,11 @@ static void make_rows(struct planner *p, struct pieces *pieces, long elements) {
 }
 
 /* `range` is of the whole vector, and the two rows begin at `from_low` and `to_low` of that. */
-static void copy_pieces(struct planner *p, struct pieces from, long from_low, struct pieces to, long to_low, struct range range) {
+static void copy_pieces(struct planner *p, struct pieces from, long from_low, struct pieces to, long to_low,
+                        struct range range) {
     for (int i = 0; p->call->extent && length_of(range) && i < from.count; i++) {
-        copy(p, after(from.at[i].row, bytes_of(p, range.low - from_low)), after(to.at[i].row, bytes_of(p, range.low - to_low)),
-             bytes_of(p, length_of(range)));
+        copy(p, after(from.at[i].row, bytes_of(p, range.low - from_low)),
+             after(to.at[i].row, bytes_of(p, range.low - to_low)), bytes_of(p, length_of(range)));
         copy(p, (struct spot){SCRATCH, from.at[i].mode_at}, (struct spot){SCRATCH, to.at[i].mode_at}, 1);
     }
 }
@@ -116,7 +122,7 @@ static void pass_packed(struct planner *p, int level, struct pieces held, struct
     const struct level *here = &p->levels[level];
     size_t *sizes = temporary(p, p->ranks, sizeof *sizes);
     struct spot *spots = temporary(p, p->ranks, sizeof *spots);
-    EACH(subgroup) {
+    EACH (subgroup) {
         if (!by_subgroup[subgroup].count) continue;
         sizes[leader_of(p, level - 1, subgroup)] = by_subgroup[subgroup].count * packed_row_bytes(p);
         spots[leader_of(p, level - 1, subgroup)] = by_subgroup[subgroup].at->row;
@@ -126,7 +132,9 @@ static void pass_packed(struct planner *p, int level, struct pieces held, struct
     if (here->swaps && p->call->collective == ALLREDUCE) {
         swap_blocks(p, level, sizes, spots);
     } else if (length_of(here->owns[p->me])) {
-        EACH(from) if (from != p->me && length_of(passes(p, level, from, p->me))) receive_from(p, from, spots[from], sizes[from]);
+        EACH (from)
+            if (from != p->me && length_of(passes(p, level, from, p->me)))
+                receive_from(p, from, spots[from], sizes[from]);
     } else if (length_of(had)) {
         send_to(p, leader_of(p, level, p->me), spots[p->me], sizes[p->me]);
     }
@@ -137,20 +145,24 @@ static struct pieces fold_up(struct planner *p, int level, struct pieces held) {
     long elements = length_of(p->levels[level].owns[p->me]);
     int own_subgroup = p->levels[level - 1].group[p->me];
     struct pieces *by_subgroup = pieces_below(p, level);
-    EACH(subgroup) {
+    EACH (subgroup) {
         bool is_sent_packed = !p->plan.is_large && subgroup == own_subgroup;
         if (elements || is_sent_packed) make_rows(p, &by_subgroup[subgroup], elements ?: p->call->count);
     }
-    if (p->plan.is_large) pass_slices(p, level, held, by_subgroup);
-    else pass_packed(p, level, held, by_subgroup);
+    if (p->plan.is_large)
+        pass_slices(p, level, held, by_subgroup);
+    else
+        pass_packed(p, level, held, by_subgroup);
     struct pieces joined = {temporary(p, p->ranks, sizeof *joined.at)};
     if (!elements) return joined;
     wait_for_all(p);
     struct piece **by_leaf = temporary(p, p->ranks, sizeof *by_leaf);
-    EACH(subgroup) {
-        for (int i = 0; i < by_subgroup[subgroup].count; i++) by_leaf[by_subgroup[subgroup].at[i].first] = &by_subgroup[subgroup].at[i];
+    EACH (subgroup) {
+        for (int i = 0; i < by_subgroup[subgroup].count; i++)
+            by_leaf[by_subgroup[subgroup].at[i].first] = &by_subgroup[subgroup].at[i];
     }
-    EACH(leaf) if (by_leaf[leaf]) append_piece(p, &joined, *by_leaf[leaf], bytes_of(p, elements));
+    EACH (leaf)
+        if (by_leaf[leaf]) append_piece(p, &joined, *by_leaf[leaf], bytes_of(p, elements));
     return joined;
 }
 
@@ -163,6 +175,7 @@ void plan_reduction(struct planner *p) {
     struct pieces held = {&(struct piece){.row = {INPUT}, .mode_at = OWN_MODE_AT}, 1};
     for (int level = 1; level <= p->top; level++) held = fold_up(p, level, held);
     struct range owned = p->levels[p->top].owns[p->me];
-    if (length_of(owned)) copy(p, held.at->row, after(p->output, bytes_of(p, owned.low)), bytes_of(p, length_of(owned)));
+    if (length_of(owned))
+        copy(p, held.at->row, after(p->output, bytes_of(p, owned.low)), bytes_of(p, length_of(owned)));
     come_down(p);
 }

@@ -86,7 +86,8 @@ static bool all_have_ended(struct run *run) {
     bool all = true;
     run->awaited = NO_PEER;
     for (int at = run->first_awaited; at < run->next_step; at++)
-        if (steps[at].verb == RECEIVE && run->receipts[at].state == NOT_POSTED) parcel_prefetch(peers[steps[at].rank], steps[at].bytes);
+        if (steps[at].verb == RECEIVE && run->receipts[at].state == NOT_POSTED)
+            parcel_prefetch(peers[steps[at].rank], steps[at].bytes);
     for (int at = run->first_awaited; at < run->next_step; at++) {
         struct receipt *receipt = &run->receipts[at];
         if (steps[at].verb == RECEIVE && receipt->state < ENDED_UNSEEN) {
@@ -138,9 +139,13 @@ static bool all_hear_all(const struct call *call) {
     return call->collective == ALLREDUCE || call->collective == ALLGATHER || call->collective == ALLTOALL;
 }
 
-static bool all_hear_root(const struct call *call) { return call->collective == BROADCAST || call->collective == SCATTER; }
+static bool all_hear_root(const struct call *call) {
+    return call->collective == BROADCAST || call->collective == SCATTER;
+}
 
-static size_t memory_bytes(const struct plan *plan) { return plan->scratch_bytes + plan->count * sizeof(struct receipt); }
+static size_t memory_bytes(const struct plan *plan) {
+    return plan->scratch_bytes + plan->count * sizeof(struct receipt);
+}
 
 void run_begin(struct run *run) {
     struct communicator *c = run->communicator;

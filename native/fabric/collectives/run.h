@@ -9,18 +9,22 @@
 #include "fabric/transport/transport.h"
 #include "plan.h"
 
-/* Calls that do not block may overlap. What one has heard counts from this many calls later, and that call waits for it. */
+/* Calls that do not block may overlap. What one has heard counts from this many calls later, and that call waits for
+ * it. */
 enum { MOST_OVERLAPPING = 8, CACHED_PLANS = 64 };
 
 struct communicator {
     struct layout layout;
-    int *peers;       /* by rank */
+    int *peers; /* by rank */
     uint32_t context; /* the same on all its ranks, and unlike that of any other communicator which two of them share */
     bool modes_differ; /* a blocking call has shown that its ranks' floating-point modes do */
-    int generation;    /* of the placement that `layout` shows */
+    int generation; /* of the placement that `layout` shows */
     int agreed_generation;
     uint32_t calls_begun, calls_planned, unfinished_calls;
-    struct { bool is_running; int heard; } recent[MOST_OVERLAPPING]; /* by the calls' numbers */
+    struct {
+        bool is_running;
+        int heard;
+    } recent[MOST_OVERLAPPING]; /* by the calls' numbers */
     struct cached_plan *plans[CACHED_PLANS];
 };
 
@@ -38,7 +42,7 @@ struct run {
     bool blocks;
 
     bool too_long, too_short; /* some message was, for this rank's own arguments */
-    int awaited;              /* on other nodes: the one peer that it waits for, NO_PEER or ANY_PEER */
+    int awaited; /* on other nodes: the one peer that it waits for, NO_PEER or ANY_PEER */
 
     uint32_t number;
     struct cached_plan *plan;

@@ -14,14 +14,21 @@ __thread uint64_t last_peeked_tag;
 static ssize_t send_message(uint64_t flags, const void *buffer, size_t size, fi_addr_t to, uint64_t tag, uint64_t data,
                             void *context) {
     fabric_enter();
-    message_send(&(struct op){.context = context, .flags = flags | FI_SEND, .tag = tag, .data = data,
-                              .buffer = (char *)buffer, .room = size, .size = size, .peer = peer_at(to)});
+    message_send(&(struct op){.context = context,
+                              .flags = flags | FI_SEND,
+                              .tag = tag,
+                              .data = data,
+                              .buffer = (char *)buffer,
+                              .room = size,
+                              .size = size,
+                              .peer = peer_at(to)});
     note_send();
     fabric_leave();
     return 0;
 }
 
-static ssize_t receive_message(uint64_t flags, struct iovec into, fi_addr_t from, uint64_t tag, uint64_t ignore, void *context) {
+static ssize_t receive_message(uint64_t flags, struct iovec into, fi_addr_t from, uint64_t tag, uint64_t ignore,
+                               void *context) {
     fabric_enter();
     if (flags & FI_PEEK) {
         last_peeked_tag = tag;
@@ -31,8 +38,13 @@ static ssize_t receive_message(uint64_t flags, struct iovec into, fi_addr_t from
         flags |= WILDCARD;
         wildcard_hooks.posted(context);
     }
-    message_receive(&(struct op){.context = context, .flags = flags | FI_RECV, .tag = tag, .ignore = ignore,
-                                 .buffer = into.iov_base, .room = into.iov_len, .peer = peer_at(from)});
+    message_receive(&(struct op){.context = context,
+                                 .flags = flags | FI_RECV,
+                                 .tag = tag,
+                                 .ignore = ignore,
+                                 .buffer = into.iov_base,
+                                 .room = into.iov_len,
+                                 .peer = peer_at(from)});
     fabric_leave();
     return 0;
 }
@@ -53,7 +65,8 @@ static ssize_t read_completions(char *out, size_t room, bool errors) {
     for (struct op *op; count < room && (op = completion_peek()) && !!op->error == errors; completion_drop()) {
         size_t length = MIN(op->size, op->room);
         uint64_t flags = op->flags & ~(FI_COMPLETION | FI_PEEK | FI_CLAIM | FI_INJECT | WILDCARD);
-        struct fi_cq_err_entry entry = {op->context, flags, length, op->buffer, op->data, op->tag, op->size - length, op->error};
+        struct fi_cq_err_entry entry = {op->context,       flags,    length, op->buffer, op->data, op->tag,
+                                        op->size - length, op->error};
         memcpy(out + each * count++, &entry, each);
         if (op->flags & WILDCARD) wildcard_hooks.reported(op->context);
         if (op->error == FI_ENOMSG) continue;
@@ -70,10 +83,12 @@ static ssize_t read_completions(char *out, size_t room, bool errors) {
 
 /* A multi-receive buffer takes one message and is handed straight back, so only its first pages are ever touched. */
 static ssize_t untagged_recvmsg(struct fid_ep *ep, const struct fi_msg *message, uint64_t flags) {
-    return receive_message(FI_MSG | (flags & FI_MULTI_RECV), ONLY_PIECE(message), FI_ADDR_UNSPEC, 0, 0, message->context);
+    return receive_message(FI_MSG | (flags & FI_MULTI_RECV), ONLY_PIECE(message), FI_ADDR_UNSPEC, 0, 0,
+                           message->context);
 }
 
-static ssize_t untagged_send(struct fid_ep *ep, const void *bytes, size_t size, void *desc, fi_addr_t to, void *context) {
+static ssize_t untagged_send(struct fid_ep *ep, const void *bytes, size_t size, void *desc, fi_addr_t to,
+                             void *context) {
     return send_message(FI_MSG | FI_COMPLETION, bytes, size, to, 0, 0, context);
 }
 
@@ -96,8 +111,8 @@ static ssize_t tagged_send(struct fid_ep *ep, const void *bytes, size_t size, vo
     return send_message(TRACKED, bytes, size, to, tag, 0, context);
 }
 
-static ssize_t tagged_senddata(struct fid_ep *ep, const void *bytes, size_t size, void *desc, uint64_t data, fi_addr_t to,
-                               uint64_t tag, void *context) {
+static ssize_t tagged_senddata(struct fid_ep *ep, const void *bytes, size_t size, void *desc, uint64_t data,
+                               fi_addr_t to, uint64_t tag, void *context) {
     return send_message(TRACKED | FI_REMOTE_CQ_DATA, bytes, size, to, tag, data, context);
 }
 
@@ -111,11 +126,14 @@ static ssize_t tagged_inject(struct fid_ep *ep, const void *bytes, size_t size, 
     return send_message(FI_TAGGED, bytes, size, to, tag, 0, NULL);
 }
 
-static ssize_t tagged_injectdata(struct fid_ep *ep, const void *bytes, size_t size, uint64_t data, fi_addr_t to, uint64_t tag) {
+static ssize_t tagged_injectdata(struct fid_ep *ep, const void *bytes, size_t size, uint64_t data, fi_addr_t to,
+                                 uint64_t tag) {
     return send_message(FI_TAGGED | FI_REMOTE_CQ_DATA, bytes, size, to, tag, data, NULL);
 }
 
-static ssize_t read_successes(struct fid_cq *queue, void *out, size_t room) { return read_completions(out, room, false); }
+static ssize_t read_successes(struct fid_cq *queue, void *out, size_t room) {
+    return read_completions(out, room, false);
+}
 
 static ssize_t read_error(struct fid_cq *queue, struct fi_cq_err_entry *out, uint64_t flags) {
     return read_completions((char *)out, 1, true);
@@ -123,7 +141,7 @@ static ssize_t read_error(struct fid_cq *queue, struct fi_cq_err_entry *out, uin
 
 struct fi_ops_msg untagged_calls = {sizeof untagged_calls, .recvmsg = untagged_recvmsg, .send = untagged_send,
                                     .inject = untagged_inject};
-struct fi_ops_tagged tagged_calls = {sizeof tagged_calls, .recv = tagged_recv, .recvmsg = tagged_recvmsg, .send = tagged_send,
-                                     .senddata = tagged_senddata, .sendmsg = tagged_sendmsg, .inject = tagged_inject,
-                                     .injectdata = tagged_injectdata};
+struct fi_ops_tagged tagged_calls = {
+    sizeof tagged_calls,         .recv = tagged_recv,       .recvmsg = tagged_recvmsg, .send = tagged_send,
+    .senddata = tagged_senddata, .sendmsg = tagged_sendmsg, .inject = tagged_inject,   .injectdata = tagged_injectdata};
 struct fi_ops_cq completion_calls = {sizeof completion_calls, .read = read_successes, .readerr = read_error};

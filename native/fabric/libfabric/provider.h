@@ -9,9 +9,13 @@
 #include <rdma/fi_tagged.h>
 
 /* One of libfabric's tables of functions. */
-#define OPS(type, ...) &(struct type){sizeof(struct type), __VA_ARGS__}
+#define OPS(type, ...) \
+    &(struct type) { sizeof(struct type), __VA_ARGS__ }
 #define FID(class, on_close) \
-    {FI_CLASS_##class, NULL, OPS(fi_ops, .close = on_close, .bind = succeed, .control = succeed, .ops_open = unsupported)}
+    { \
+        FI_CLASS_##class, NULL, \
+            OPS(fi_ops, .close = on_close, .bind = succeed, .control = succeed, .ops_open = unsupported) \
+    }
 int succeed();
 int unsupported();
 

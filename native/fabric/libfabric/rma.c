@@ -1,18 +1,26 @@
 /* Reads, writes, registered memory, and the one counter of finished accesses.
  *
  * MPICH 5.0 can do without them, but it then overwrites the header of a long one-sided message that had to queue behind
- * another. Atomic operations are not offered, so it still carries those out itself, and reads their operands from here. */
+ * another. Atomic operations are not offered, so it still carries those out itself, and reads their operands from here.
+ */
 #include "provider.h"
 #include <stdlib.h>
 
 enum { MAX_QUEUED_COPIES = 1024 };
 
-static ssize_t begin_access(uint64_t flags, struct iovec here, fi_addr_t peer, uint64_t address, uint64_t key, void *context) {
+static ssize_t begin_access(uint64_t flags, struct iovec here, fi_addr_t peer, uint64_t address, uint64_t key,
+                            void *context) {
     fabric_enter();
     bool must_wait = flags & FI_INJECT && messages_copied() > MAX_QUEUED_COPIES;
     if (!must_wait) {
-        access_begin(&(struct op){.context = context, .flags = flags | FI_RMA, .tag = address, .data = key,
-                                  .buffer = here.iov_base, .room = here.iov_len, .size = here.iov_len, .peer = peer_at(peer)});
+        access_begin(&(struct op){.context = context,
+                                  .flags = flags | FI_RMA,
+                                  .tag = address,
+                                  .data = key,
+                                  .buffer = here.iov_base,
+                                  .room = here.iov_len,
+                                  .size = here.iov_len,
+                                  .peer = peer_at(peer)});
         note_send();
     }
     fabric_leave();
@@ -32,7 +40,8 @@ static ssize_t rma_writemsg(struct fid_ep *ep, const struct fi_msg_rma *message,
     return begin_described(FI_WRITE, message, flags);
 }
 
-static ssize_t rma_inject(struct fid_ep *ep, const void *bytes, size_t size, fi_addr_t to, uint64_t address, uint64_t key) {
+static ssize_t rma_inject(struct fid_ep *ep, const void *bytes, size_t size, fi_addr_t to, uint64_t address,
+                          uint64_t key) {
     return begin_access(FI_WRITE | FI_INJECT, (struct iovec){(void *)bytes, size}, to, address, key, NULL);
 }
 
@@ -64,6 +73,8 @@ static int await_counter(struct fid_cntr *counter, uint64_t wanted, int timeout_
     return accesses_finished() >= wanted ? 0 : -FI_ETIMEDOUT;
 }
 
-struct fi_ops_rma rma_calls = {sizeof rma_calls, .readmsg = rma_readmsg, .writemsg = rma_writemsg, .inject = rma_inject};
-struct fi_ops_mr region_calls = {sizeof region_calls, .reg = register_region, .regv = unsupported, .regattr = unsupported};
+struct fi_ops_rma rma_calls = {sizeof rma_calls, .readmsg = rma_readmsg, .writemsg = rma_writemsg,
+                               .inject = rma_inject};
+struct fi_ops_mr region_calls = {sizeof region_calls, .reg = register_region, .regv = unsupported,
+                                 .regattr = unsupported};
 struct fi_ops_cntr counter_calls = {sizeof counter_calls, .read = read_counter, .wait = await_counter};

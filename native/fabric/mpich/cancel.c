@@ -1,6 +1,7 @@
 /* MPICH 5.0 reports a receive from MPI_ANY_SOURCE as cancelled even if the provider has matched it, and the message is
  * lost. So such receives are listed here under their requests, and MPICH is asked to cancel one only once it is sure
- * not to match. Otherwise MPI_Cancel does nothing, and the receive completes with its message, as the standard allows. */
+ * not to match. Otherwise MPI_Cancel does nothing, and the receive completes with its message, as the standard allows.
+ */
 #include "fabric/libfabric/provider.h"
 #include "mpich.h"
 
@@ -13,7 +14,7 @@ struct wildcard {
 };
 
 static struct wildcard *wildcards, **wildcards_end = &wildcards; /* oldest first */
-static __thread struct wildcard **finder;                        /* null unless the thread is in a call below */
+static __thread struct wildcard **finder; /* null unless the thread is in a call below */
 static bool has_persistent_wildcards;
 
 static void on_posted(void *context) {

@@ -25,7 +25,8 @@ static int barrier(int comm, int *request) {
 
 static int broadcast(struct data data, int root, int comm, int *request) {
     BEGIN(comm, request);
-    if (!is_rank(layout, root) || !buffer_describe(&pending.out, data, 1) || !pending.out.total_bytes) return LEFT_TO_MPICH;
+    if (!is_rank(layout, root) || !buffer_describe(&pending.out, data, 1) || !pending.out.total_bytes)
+        return LEFT_TO_MPICH;
     *call = (struct call){BROADCAST, root, .extent = 1, .count = pending.out.total_bytes};
     buffer_stage(&pending.out, false);
     if (root == layout->me) buffer_pack_all(&pending.out, comm);
@@ -34,17 +35,22 @@ static int broadcast(struct data data, int root, int comm, int *request) {
     return pending_carry_out(&pending);
 }
 
-/* Reductions. A user's operation stays with MPICH: it may have effects, and placement would choose the rank that calls it. */
+/* Reductions. A user's operation stays with MPICH: it may have effects, and placement would choose the rank that calls
+ * it. */
 
-static int reduce(enum collective collective, const void *input, struct data output, int op, int root, int comm, int *request) {
+static int reduce(enum collective collective, const void *input, struct data output, int op, int root, int comm,
+                  int *request) {
     BEGIN(comm, request);
     bool has_output = collective == ALLREDUCE || root == layout->me;
-    if (!is_rank(layout, root) || output.count <= 0 || output.count > INT_MAX || pending.run.communicator->modes_differ) return LEFT_TO_MPICH;
-    if (!input || (has_output ? !output.start || output.start == MPI_IN_PLACE : input == MPI_IN_PLACE)) return LEFT_TO_MPICH;
+    if (!is_rank(layout, root) || output.count <= 0 || output.count > INT_MAX || pending.run.communicator->modes_differ)
+        return LEFT_TO_MPICH;
+    if (!input || (has_output ? !output.start || output.start == MPI_IN_PLACE : input == MPI_IN_PLACE))
+        return LEFT_TO_MPICH;
     if (!(pending.run.fold = fold_for(output.type, op))) return LEFT_TO_MPICH;
     *call = (struct call){collective, root, PAIRED, builtin_size(output.type), output.count};
     int power_of_two = 1 << (31 - __builtin_clz(layout->ranks));
-    if (collective == REDUCE && (call->count * call->extent <= LONGEST_BINOMIAL_BYTES || call->count < power_of_two)) call->tree = BINOMIAL;
+    if (collective == REDUCE && (call->count * call->extent <= LONGEST_BINOMIAL_BYTES || call->count < power_of_two))
+        call->tree = BINOMIAL;
     pending.run.input = input == MPI_IN_PLACE ? output.start : input;
     pending.run.output = output.start;
     pending.run.type = output.type;
@@ -90,7 +96,8 @@ static int alltoall(struct data in, struct data out, int comm, int *request) {
     BEGIN(comm, request);
     bool is_in_place = in.start == MPI_IN_PLACE;
     if (!buffer_describe(&pending.in, is_in_place ? out : in, layout->ranks)) return LEFT_TO_MPICH;
-    if (!buffer_describe(&pending.out, out, layout->ranks) || (!out.counts && !pending.out.total_bytes)) return LEFT_TO_MPICH;
+    if (!buffer_describe(&pending.out, out, layout->ranks) || (!out.counts && !pending.out.total_bytes))
+        return LEFT_TO_MPICH;
     stage_output(&pending);
     buffer_stage(&pending.in, is_in_place);
     buffer_pack_all(&pending.in, comm);
@@ -106,7 +113,8 @@ static int alltoall(struct data in, struct data out, int comm, int *request) {
     return pending_carry_out(&pending);
 }
 
-/* Describes a gather or a scatter: `own` is this rank's block, and `all` is the root's buffer. False to leave it to MPICH. */
+/* Describes a gather or a scatter: `own` is this rank's block, and `all` is the root's buffer. False to leave it to
+ * MPICH. */
 static bool describe_rooted(struct pending *pending, struct buffer *own, struct data own_data, struct buffer *all,
                             struct data all_data, int root) {
     const struct layout *layout = &pending->run.communicator->layout;
@@ -141,8 +149,10 @@ static int scatter(struct data in, struct data out, int root, int comm, int *req
         buffer_pack_all(&pending.in, comm);
         pending.run.input = pending.in.bytes;
     }
-    if (out.start == MPI_IN_PLACE) pending.run.output = pending.in.bytes + buffer_block(&pending.in, root).at;
-    else stage_output(&pending);
+    if (out.start == MPI_IN_PLACE)
+        pending.run.output = pending.in.bytes + buffer_block(&pending.in, root).at;
+    else
+        stage_output(&pending);
     call->collective = in.is_varied ? PAIRWISE : SCATTER;
     if (in.is_varied) {
         call->sends = pending_blocks(&pending, &pending.in, ALL_RANKS);
@@ -151,11 +161,16 @@ static int scatter(struct data in, struct data out, int root, int comm, int *req
     return pending_carry_out(&pending);
 }
 
-/* The calls themselves. T is the type of their counts, and R is the argument that holds the request, if there is one. */
+/* The calls themselves. T is the type of their counts, and R is the argument that holds the request, if there is one.
+ */
 
-#define PLAIN(T, start, count, type) (struct data){(void *)(start), type, (T)(count)}
+#define PLAIN(T, start, count, type) \
+    (struct data) { (void *)(start), type, (T)(count) }
 #define VARIED(T, start, counts, offsets, type) \
-    (struct data){(void *)(start), type, 0, (void *)(counts), (void *)(offsets), .is_varied = true, .has_wide_counts = sizeof(T) > sizeof(int)}
+    (struct data) { \
+        (void *)(start), type, 0, (void *)(counts), (void *)(offsets), .is_varied = true, \
+                                                                       .has_wide_counts = sizeof(T) > sizeof(int) \
+    }
 
 #define BCAST(T, R) broadcast(PLAIN(T, a, b, c), d, e, R(f))
 #define ALLREDUCE_CALL(T, R) reduce(ALLREDUCE, (void *)a, PLAIN(T, b, c, d), e, 0, f, R(g))
@@ -178,11 +193,11 @@ static int scatter(struct data in, struct data out, int root, int comm, int *req
     })
 #define BLOCKING(name, attempt) \
     REPLACES(name, ({ \
-        blocking_call_begins(); \
-        int error = OR_MPICH(name, attempt); \
-        blocking_call_ends(); \
-        error; \
-    }))
+                 blocking_call_begins(); \
+                 int error = OR_MPICH(name, attempt); \
+                 blocking_call_ends(); \
+                 error; \
+             }))
 #define IMMEDIATE(name, attempt) REPLACES(name, OR_MPICH(name, attempt))
 #define ALL_FORMS(name, immediate_name, attempt) \
     BLOCKING(name, attempt(int, NO_REQUEST)) \

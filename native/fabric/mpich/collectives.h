@@ -12,12 +12,13 @@ enum { LEFT_TO_MPICH = -1 };
 struct data {
     char *start;
     int type;
-    long count;                   /* of each block, unless it `is_varied` */
+    long count; /* of each block, unless it `is_varied` */
     const void *counts, *offsets; /* by rank */
     bool is_varied, has_wide_counts;
 };
 
-/* The same as blocks of plain bytes: in the program's memory if its type has no holes, and otherwise in a packed copy. */
+/* The same as blocks of plain bytes: in the program's memory if its type has no holes, and otherwise in a packed copy.
+ */
 struct buffer {
     struct data data;
     int blocks;
@@ -55,7 +56,7 @@ struct pending {
     struct run run;
     struct buffer in, out;
     struct block *sparse_blocks;
-    bool unpacks;      /* `out`, at the end */
+    bool unpacks; /* `out`, at the end */
     bool sizes_differ; /* between this rank's own arguments */
     int comm, *request_out, request, error;
 };

@@ -5,7 +5,13 @@
 
 enum { MPI_DATATYPE_NULL = 0x0c000000, MPI_SUM = 0x58000003, MPI_MAX = 0x58000001, MPI_MAXLOC = 0x5800000c };
 enum { MPI_DOUBLE = 0x4c00080b, MPI_DOUBLE_PRECISION = 0x4c00081f, MPI_REAL8 = 0x4c000829 };
-enum { MPI_FLOAT = 0x4c00040a, MPI_REAL = 0x4c00041c, MPI_REAL4 = 0x4c000427, MPI_INT = 0x4c000405, MPI_INTEGER = 0x4c00041b };
+enum {
+    MPI_FLOAT = 0x4c00040a,
+    MPI_REAL = 0x4c00041c,
+    MPI_REAL4 = 0x4c000427,
+    MPI_INT = 0x4c000405,
+    MPI_INTEGER = 0x4c00041b
+};
 
 void *allocate(size_t bytes) {
     void *memory = malloc(bytes ?: 1);
@@ -28,7 +34,9 @@ static bool measure_type(struct buffer *buffer) {
     if (type == MPI_DATATYPE_NULL || MPICH(MPI_Type_size_x, type, &buffer->type_bytes)) return false;
     MPICH(MPI_Type_get_extent_x, type, &lower, &buffer->type_extent);
     MPICH(MPI_Type_get_true_extent_x, type, &true_lower, &true_extent);
-    if (!buffer->type_bytes || true_lower || buffer->type_extent != buffer->type_bytes || true_extent != buffer->type_bytes) return true;
+    if (!buffer->type_bytes || true_lower || buffer->type_extent != buffer->type_bytes ||
+        true_extent != buffer->type_bytes)
+        return true;
     /* One without holes may still be out of order. */
     buffer->is_dense = !MPICH(MPIX_Type_iov_len, type, buffer->type_bytes, &pieces, &covered) && pieces == 1;
     return true;
@@ -51,7 +59,8 @@ bool buffer_describe(struct buffer *buffer, struct data data, int blocks) {
 
 struct block buffer_block(const struct buffer *buffer, int index) {
     if (buffer->varied) return buffer->varied[index];
-    if (buffer->data.is_varied) return (struct block){0, entry_of(&buffer->data, buffer->data.counts, index) * buffer->type_bytes};
+    if (buffer->data.is_varied)
+        return (struct block){0, entry_of(&buffer->data, buffer->data.counts, index) * buffer->type_bytes};
     return (struct block){index * buffer->block_bytes, buffer->block_bytes};
 }
 
@@ -62,7 +71,8 @@ void buffer_stage(struct buffer *buffer, bool always) {
     if (!buffer->data.is_varied) return;
     struct block *blocks = allocate(2 * buffer->blocks * sizeof *blocks), *given = blocks + buffer->blocks;
     for (long i = 0, packed_at = 0; i < buffer->blocks; i++) {
-        given[i] = (struct block){entry_of(&buffer->data, buffer->data.offsets, i) * buffer->type_extent, buffer_block(buffer, i).bytes};
+        given[i] = (struct block){entry_of(&buffer->data, buffer->data.offsets, i) * buffer->type_extent,
+                                  buffer_block(buffer, i).bytes};
         blocks[i] = (struct block){buffer->is_staged ? packed_at : given[i].at, given[i].bytes};
         packed_at += given[i].bytes;
     }
@@ -70,14 +80,15 @@ void buffer_stage(struct buffer *buffer, bool always) {
 }
 
 static char *given_block(const struct buffer *buffer, int index) {
-    return buffer->data.start + (buffer->varied ? buffer->varied[buffer->blocks + index].at : index * buffer->data.count * buffer->type_extent);
+    return buffer->data.start + (buffer->varied ? buffer->varied[buffer->blocks + index].at
+                                                : index * buffer->data.count * buffer->type_extent);
 }
 
 void buffer_pack(struct buffer *buffer, int index, int comm) {
     struct block block = buffer_block(buffer, index);
     if (!buffer->is_staged || !block.bytes) return;
-    MPICH(MPI_Pack_c, given_block(buffer, index), block.bytes / buffer->type_bytes, buffer->data.type, buffer->bytes + block.at,
-          block.bytes, &(long){0}, comm);
+    MPICH(MPI_Pack_c, given_block(buffer, index), block.bytes / buffer->type_bytes, buffer->data.type,
+          buffer->bytes + block.at, block.bytes, &(long){0}, comm);
 }
 
 void buffer_pack_all(struct buffer *buffer, int comm) {
@@ -88,8 +99,8 @@ void buffer_unpack_all(struct buffer *buffer) {
     for (int i = 0; buffer->is_staged && i < buffer->blocks; i++) {
         struct block block = buffer_block(buffer, i);
         if (!block.bytes) continue;
-        MPICH(MPI_Unpack_c, buffer->bytes + block.at, block.bytes, &(long){0}, given_block(buffer, i), block.bytes / buffer->type_bytes,
-              buffer->data.type, MPI_COMM_SELF);
+        MPICH(MPI_Unpack_c, buffer->bytes + block.at, block.bytes, &(long){0}, given_block(buffer, i),
+              block.bytes / buffer->type_bytes, buffer->data.type, MPI_COMM_SELF);
     }
 }
 
@@ -107,7 +118,8 @@ void buffer_free(struct buffer *buffer) {
     if (buffer->owns_type) MPICH(MPI_Type_free, &buffer->data.type);
 }
 
-/* Folds. The common sums are done here, since MPICH takes longer to check its arguments than a node takes to add them. */
+/* Folds. The common sums are done here, since MPICH takes longer to check its arguments than a node takes to add them.
+ */
 
 #define SUM_OF(name, T) \
     __attribute__((optimize("O3"))) static void name(const void *from, void *to, long count, int type, int op) { \
@@ -125,7 +137,8 @@ static void fold_in_mpich(const void *from, void *to, long count, int type, int 
     fabric_enter();
 }
 
-/* Every rank checks, or only those that fold would fail. A wrong pair is MPICH's to report, on the call's communicator. */
+/* Every rank checks, or only those that fold would fail. A wrong pair is MPICH's to report, on the call's communicator.
+ */
 static bool go_together(int type, int op) {
     enum { UNKNOWN, YES, NO };
     static _Atomic char verdicts[256][MPI_MAXLOC - MPI_MAX + 1];

@@ -3,7 +3,8 @@
  * channels, of which Towline has one, and it is skipped for all that descend from a world whose flag is clear.
  *
  * No setting clears that flag, so this does, in the one build of MPICH that Towline pins. It touches nothing unless the
- * memory looks as it does in that build. tests/fabric/test_as_under_mpiexec.py fails with any other that has the fault. */
+ * memory looks as it does in that build. tests/fabric/test_as_under_mpiexec.py fails with any other that has the fault.
+ */
 #include "mpich.h"
 
 /* `MPIR_Comm_builtin` from the start of libmpi.so.12, `sizeof(MPIR_Comm)`, and the offset of `vcis_enabled`. */

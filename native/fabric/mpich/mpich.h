@@ -3,7 +3,12 @@
 #define TOWLINE_FABRIC_MPICH_H
 #include "fabric/transport/transport.h"
 
-enum { MPI_COMM_WORLD = 0x44000000, MPI_COMM_SELF = 0x44000001, MPI_COMM_NULL = 0x04000000, MPIX_STREAM_NULL = 0x3c000000 };
+enum {
+    MPI_COMM_WORLD = 0x44000000,
+    MPI_COMM_SELF = 0x44000001,
+    MPI_COMM_NULL = 0x04000000,
+    MPIX_STREAM_NULL = 0x3c000000
+};
 enum { MPI_ANY_SOURCE = -2, MPI_COMM_TYPE_HW_UNGUIDED = 3, MPI_THREAD_MULTIPLE = 3 };
 
 /* Calls MPICH's own function, past any wrapper of this library. */
@@ -17,7 +22,8 @@ enum { MPI_ANY_SOURCE = -2, MPI_COMM_TYPE_HW_UNGUIDED = 3, MPI_THREAD_MULTIPLE =
 /* Every argument of a wrapped call fits a word, and passing on more than the caller gave does no harm. */
 #define ARGS(T) T a, T b, T c, T d, T e, T f, T g, T h, T i, T j, T k, T l
 /* Profilers and the Fortran bindings call PMPI_ directly, so each call is wrapped under both of its names. */
-#define BOTH_NAMES(wrap, name, ...) wrap(MPI_##name __VA_OPT__(,) __VA_ARGS__) wrap(PMPI_##name __VA_OPT__(,) __VA_ARGS__)
+#define BOTH_NAMES(wrap, name, ...) \
+    wrap(MPI_##name __VA_OPT__(, ) __VA_ARGS__) wrap(PMPI_##name __VA_OPT__(, ) __VA_ARGS__)
 
 /* Has `expression` take the place of a call. A profiler's MPI_ function must see it first, and then calls PMPI_. */
 #define REPLACES(name, expression) \

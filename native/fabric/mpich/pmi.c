@@ -51,8 +51,10 @@ static void answer_name_request(const char *verb, const char *request) {
     snprintf(path, sizeof path, "%s/.mpi-name-%016lx", scratch ? scratch : ".", hash);
     if (given) snprintf(port, sizeof port, "%.*s", (int)strcspn(given + 6, "\n"), given + 6);
     long result = given ? symlink(port, path) : *verb == 'u' ? unlink(path) : readlink(path, port, sizeof port - 1);
-    if (result < 0) ANSWER("cmd=%s_result rc=1 msg=name_is_%s\n", verb, given ? "taken" : "unknown");
-    else ANSWER("cmd=%s_result rc=0 port=%s\n", verb, *port ? port : "none");
+    if (result < 0)
+        ANSWER("cmd=%s_result rc=1 msg=name_is_%s\n", verb, given ? "taken" : "unknown");
+    else
+        ANSWER("cmd=%s_result rc=0 port=%s\n", verb, *port ? port : "none");
 }
 
 static void ask_to_spawn(int tries, const char *request, size_t length, char *verdict, size_t room) {
@@ -84,18 +86,30 @@ static void answer_spawn(const char *request, size_t length) {
 }
 
 static void answer_request(const char *request) {
-    if (IS("cmd=get ")) answer_get(after(request, " key="));
-    else if (IS("cmd=init ")) ANSWER("cmd=response_to_init rc=0 pmi_version=1 pmi_subversion=1\n");
-    else if (IS("cmd=get_maxes")) ANSWER("cmd=maxes rc=0 kvsname_max=256 keylen_max=64 vallen_max=1024\n");
-    else if (IS("cmd=get_appnum")) ANSWER("cmd=appnum rc=0 appnum=%s\n", getenv("TOWLINE_APPNUM"));
-    else if (IS("cmd=get_my_kvsname")) ANSWER("cmd=my_kvsname rc=0 kvsname=towline-%d\n", first_of_world());
-    else if (IS("cmd=get_universe_size")) ANSWER("cmd=universe_size rc=0 size=%s\n", variable("MPIEXEC_UNIVERSE_SIZE", "-1"));
-    else if (IS("cmd=put ")) ANSWER("cmd=put_result rc=0\n");
-    else if (IS("cmd=barrier_in")) ANSWER("cmd=barrier_out rc=0\n");
-    else if (IS("cmd=finalize")) ANSWER("cmd=finalize_ack rc=0\n");
-    else if (IS("cmd=publish_name")) answer_name_request("publish", request);
-    else if (IS("cmd=unpublish_name")) answer_name_request("unpublish", request);
-    else if (IS("cmd=lookup_name")) answer_name_request("lookup", request);
+    if (IS("cmd=get "))
+        answer_get(after(request, " key="));
+    else if (IS("cmd=init "))
+        ANSWER("cmd=response_to_init rc=0 pmi_version=1 pmi_subversion=1\n");
+    else if (IS("cmd=get_maxes"))
+        ANSWER("cmd=maxes rc=0 kvsname_max=256 keylen_max=64 vallen_max=1024\n");
+    else if (IS("cmd=get_appnum"))
+        ANSWER("cmd=appnum rc=0 appnum=%s\n", getenv("TOWLINE_APPNUM"));
+    else if (IS("cmd=get_my_kvsname"))
+        ANSWER("cmd=my_kvsname rc=0 kvsname=towline-%d\n", first_of_world());
+    else if (IS("cmd=get_universe_size"))
+        ANSWER("cmd=universe_size rc=0 size=%s\n", variable("MPIEXEC_UNIVERSE_SIZE", "-1"));
+    else if (IS("cmd=put "))
+        ANSWER("cmd=put_result rc=0\n");
+    else if (IS("cmd=barrier_in"))
+        ANSWER("cmd=barrier_out rc=0\n");
+    else if (IS("cmd=finalize"))
+        ANSWER("cmd=finalize_ack rc=0\n");
+    else if (IS("cmd=publish_name"))
+        answer_name_request("publish", request);
+    else if (IS("cmd=unpublish_name"))
+        answer_name_request("unpublish", request);
+    else if (IS("cmd=lookup_name"))
+        answer_name_request("lookup", request);
     else if (IS("cmd=abort")) {
         int code = atoi(after(request, "exitcode="));
         shim_enter(); /* an image taken now would forget the abort */
@@ -108,8 +122,10 @@ EXPORT ssize_t write(int fd, const void *bytes, size_t length) {
     if (fd != PMI_FD) return NEXT(write)(fd, bytes, length);
     char request[MAX_LINE_BYTES] = "";
     memcpy(request, bytes, MIN(length, sizeof request - 1));
-    if (IS("mcmd=spawn")) answer_spawn(bytes, length);
-    else answer_request(request);
+    if (IS("mcmd=spawn"))
+        answer_spawn(bytes, length);
+    else
+        answer_request(request);
     return length;
 }
 
@@ -138,7 +154,8 @@ void slab_is_done(void) {
 }
 
 EXPORT int shm_open(const char *name, int flags, mode_t mode) {
-    if (strncmp(name, "/mpich_", 7) || !is_in_mpich(__builtin_return_address(0))) return NEXT(shm_open)(name, flags, mode);
+    if (strncmp(name, "/mpich_", 7) || !is_in_mpich(__builtin_return_address(0)))
+        return NEXT(shm_open)(name, flags, mode);
     slab_is_done();
     shim_enter();
     long fd = SYS(memfd_create, "slab", MFD_CLOEXEC);

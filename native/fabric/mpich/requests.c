@@ -16,7 +16,10 @@ static bool is_started;
 static bool world_modes_differ; /* when MPI started, as where only one of a job's programs flushes to zero */
 static _Atomic int requests_under_way;
 static int attribute_key, quiet_self;
-static struct known { int comm; struct communicator *state; } known[KNOWN_COMMUNICATORS]; /* saves asking MPICH */
+static struct known {
+    int comm;
+    struct communicator *state;
+} known[KNOWN_COMMUNICATORS]; /* saves asking MPICH */
 
 static struct known *known_entry(int comm) { return &known[(comm ^ comm >> 26) % (unsigned)KNOWN_COMMUNICATORS]; }
 
@@ -39,7 +42,8 @@ static int *world_ranks_of(int comm, int ranks) {
     MPICH(MPI_Comm_group, comm, &group);
     MPICH(MPI_Comm_group, MPI_COMM_WORLD, &world);
     MPICH(MPI_Group_size, group, &members); /* fewer where threads are ranks */
-    bool all_have_one = members == ranks && !MPICH(MPI_Group_translate_ranks, group, ranks, numbers + ranks, world, numbers);
+    bool all_have_one =
+        members == ranks && !MPICH(MPI_Group_translate_ranks, group, ranks, numbers + ranks, world, numbers);
     MPICH(MPI_Group_free, &group);
     MPICH(MPI_Group_free, &world);
     for (int rank = 0; all_have_one && rank < ranks; rank++) all_have_one = numbers[rank] != MPI_UNDEFINED;
@@ -106,12 +110,12 @@ static void finish_calls_on(const int *comm) {
 
 #define FREES(name) \
     REPLACES(name, ({ \
-        blocking_call_begins(); \
-        finish_calls_on((int *)a); \
-        int error = MPICH(MPI_##name, a); \
-        blocking_call_ends(); \
-        error; \
-    }))
+                 blocking_call_begins(); \
+                 finish_calls_on((int *)a); \
+                 int error = MPICH(MPI_##name, a); \
+                 blocking_call_ends(); \
+                 error; \
+             }))
 FREES(Comm_free)
 FREES(Comm_disconnect)
 
@@ -128,7 +132,9 @@ void collectives_start(void) {
     fabric_leave();
     if (!placement) return;
     /* All ranks have the placement of the newest epoch in which one has come here. */
-    struct { uint64_t epoch, keeps_mpichs; } ours = {placement->epoch, chooses_mpichs_algorithms()}, highest;
+    struct {
+        uint64_t epoch, keeps_mpichs;
+    } ours = {placement->epoch, chooses_mpichs_algorithms()}, highest;
     MPICH(MPI_Allreduce, &ours, &highest, 2, MPI_UINT64_T, MPI_OP_MAX, MPI_COMM_WORLD);
     if (highest.keeps_mpichs) return;
     fabric_enter();
@@ -172,7 +178,9 @@ bool pending_begin(struct pending *pending, int comm, int *request) {
 const struct block *pending_blocks(struct pending *pending, const struct buffer *buffer, int rank) {
     if (buffer->varied) return buffer->varied;
     int ranks = pending->run.communicator->layout.ranks;
-    if (!pending->sparse_blocks) pending->sparse_blocks = memset(allocate(2 * ranks * sizeof(struct block)), 0, 2 * ranks * sizeof(struct block));
+    if (!pending->sparse_blocks)
+        pending->sparse_blocks =
+            memset(allocate(2 * ranks * sizeof(struct block)), 0, 2 * ranks * sizeof(struct block));
     if (rank == ALL_RANKS) return pending->sparse_blocks + ranks; /* a buffer that only the root has */
     pending->sparse_blocks[rank].bytes = buffer->total_bytes;
     return pending->sparse_blocks;

@@ -15,12 +15,16 @@ static struct atomic arrived;
 static bool is_listening;
 
 static void listen_again(void) {
-    message_receive(&(struct op){.flags = FI_MSG | FI_RECV, .buffer = (char *)&arrived, .room = sizeof arrived, .peer = ANY_PEER});
+    message_receive(
+        &(struct op){.flags = FI_MSG | FI_RECV, .buffer = (char *)&arrived, .room = sizeof arrived, .peer = ANY_PEER});
 }
 
 static void send_atomic(int peer, struct atomic message) {
-    message_send(&(struct op){.flags = FI_MSG | FI_SEND, .buffer = (char *)&message, .room = sizeof message,
-                              .size = sizeof message, .peer = peer});
+    message_send(&(struct op){.flags = FI_MSG | FI_SEND,
+                              .buffer = (char *)&message,
+                              .room = sizeof message,
+                              .size = sizeof message,
+                              .peer = peer});
 }
 
 /* Returns the old value. */
@@ -67,50 +71,59 @@ void serve_atomic(int peer) {
 /* The rest fits libfabric's tables of calls to the functions above. */
 
 static ssize_t compare_and_write(struct fid_ep *ep, const void *operand, size_t count, void *desc, const void *compared,
-                                 void *compared_desc, void *old, void *old_desc, fi_addr_t to, uint64_t address, uint64_t key,
-                                 enum fi_datatype type, enum fi_op operation, void *context) {
+                                 void *compared_desc, void *old, void *old_desc, fi_addr_t to, uint64_t address,
+                                 uint64_t key, enum fi_datatype type, enum fi_op operation, void *context) {
     struct atomic request = {operation, type == FI_UINT32 || type == FI_INT32 ? 4 : 8, address, key};
     memcpy(&request.operand, operand, request.width);
     if (compared) memcpy(&request.compared, compared, request.width);
     fabric_enter();
-    request.ticket = ticket_for(op_copy(&(struct op){.kind = UNTAGGED, .context = context, .flags = FI_ATOMIC, .buffer = old,
-                                                     .size = request.width, .peer = peer_at(to)}));
+    request.ticket = ticket_for(op_copy(&(struct op){.kind = UNTAGGED,
+                                                     .context = context,
+                                                     .flags = FI_ATOMIC,
+                                                     .buffer = old,
+                                                     .size = request.width,
+                                                     .peer = peer_at(to)}));
     send_atomic(peer_at(to), request);
     note_send();
     fabric_leave();
     return 0;
 }
 
-static ssize_t fetch_and_write(struct fid_ep *ep, const void *operand, size_t count, void *desc, void *old, void *old_desc,
-                               fi_addr_t to, uint64_t address, uint64_t key, enum fi_datatype type, enum fi_op operation,
-                               void *context) {
-    return compare_and_write(ep, operand, count, NULL, NULL, NULL, old, NULL, to, address, key, type, operation, context);
+static ssize_t fetch_and_write(struct fid_ep *ep, const void *operand, size_t count, void *desc, void *old,
+                               void *old_desc, fi_addr_t to, uint64_t address, uint64_t key, enum fi_datatype type,
+                               enum fi_op operation, void *context) {
+    return compare_and_write(ep, operand, count, NULL, NULL, NULL, old, NULL, to, address, key, type, operation,
+                             context);
 }
 
-static ssize_t only_write(struct fid_ep *ep, const void *operand, size_t count, void *desc, fi_addr_t to, uint64_t address,
-                          uint64_t key, enum fi_datatype type, enum fi_op operation, void *context) {
+static ssize_t only_write(struct fid_ep *ep, const void *operand, size_t count, void *desc, fi_addr_t to,
+                          uint64_t address, uint64_t key, enum fi_datatype type, enum fi_op operation, void *context) {
     return fetch_and_write(ep, operand, count, NULL, NULL, NULL, to, address, key, type, operation, context);
 }
 
-static struct fi_msg_rma describe(const struct iovec *here, fi_addr_t peer, const struct fi_rma_iov *there, void *context) {
-    return (struct fi_msg_rma){here, .iov_count = 1, .addr = peer, .rma_iov = there, .rma_iov_count = 1, .context = context};
+static struct fi_msg_rma describe(const struct iovec *here, fi_addr_t peer, const struct fi_rma_iov *there,
+                                  void *context) {
+    return (struct fi_msg_rma){
+        here, .iov_count = 1, .addr = peer, .rma_iov = there, .rma_iov_count = 1, .context = context};
 }
 
 static ssize_t read_memory(struct fid_ep *ep, void *into, size_t size, void *desc, fi_addr_t from, uint64_t address,
                            uint64_t key, void *context) {
-    struct fi_msg_rma access = describe(&(struct iovec){into, size}, from, &(struct fi_rma_iov){address, size, key}, context);
+    struct fi_msg_rma access =
+        describe(&(struct iovec){into, size}, from, &(struct fi_rma_iov){address, size, key}, context);
     return rma_calls.readmsg(ep, &access, FI_COMPLETION);
 }
 
-static ssize_t write_memory(struct fid_ep *ep, const void *bytes, size_t size, void *desc, fi_addr_t to, uint64_t address,
-                            uint64_t key, void *context) {
+static ssize_t write_memory(struct fid_ep *ep, const void *bytes, size_t size, void *desc, fi_addr_t to,
+                            uint64_t address, uint64_t key, void *context) {
     struct iovec here = {(void *)bytes, size};
     struct fi_msg_rma access = describe(&here, to, &(struct fi_rma_iov){address, size, key}, context);
     return rma_calls.writemsg(ep, &access, FI_COMPLETION);
 }
 
 static int register_described(fid_t domain, const struct fi_mr_attr *region, uint64_t flags, struct fid_mr **out) {
-    return region_calls.reg(domain, region->mr_iov->iov_base, region->mr_iov->iov_len, region->access, 0, 0, flags, out, NULL);
+    return region_calls.reg(domain, region->mr_iov->iov_base, region->mr_iov->iov_len, region->access, 0, 0, flags, out,
+                            NULL);
 }
 
 void offer_accesses(struct fid_domain *domain) { domain->mr->regattr = register_described; }

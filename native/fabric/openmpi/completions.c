@@ -1,4 +1,5 @@
-/* Sorts the transport's completions into Open MPI's two queues. Some of its waits poll only one, so each advances both. */
+/* Sorts the transport's completions into Open MPI's two queues. Some of its waits poll only one, so each advances both.
+ */
 #include "fabric/transport/messages.h"
 #include "openmpi.h"
 
@@ -34,8 +35,14 @@ static ssize_t read_messages(char *out, size_t room, bool errors) {
     while (count < room && messages.head && !!messages.head->error == errors) {
         struct op *op = pull(&messages, &messages.head);
         size_t length = MIN(op->size, op->room);
-        struct fi_cq_err_entry entry = {op->context, op->flags & ~(FI_COMPLETION | FI_PEEK | FI_CLAIM), length, op->buffer,
-                                        op->data, op->tag, op->size - length, op->error};
+        struct fi_cq_err_entry entry = {op->context,
+                                        op->flags & ~(FI_COMPLETION | FI_PEEK | FI_CLAIM),
+                                        length,
+                                        op->buffer,
+                                        op->data,
+                                        op->tag,
+                                        op->size - length,
+                                        op->error};
         memcpy(out + each * count++, &entry, each);
         bool is_message = op->flags & FI_RECV && op->error != FI_ENOMSG;
         if (op->error != FI_ENOMSG) note_completion(is_message);

@@ -31,7 +31,7 @@ static struct published {
     struct published *next;
     char *key;
     struct value value;
-} *published;
+} * published;
 static int starts;
 
 static int setting(const char *name) { return atoi(getenv(name) ?: "0"); }
@@ -44,7 +44,9 @@ static void *copy(const void *bytes, size_t size) {
 }
 
 static struct value number(int type, int value) { return (struct value){type, {value}}; }
-static struct value bytes(const void *start, size_t size) { return (struct value){BYTES, {.bytes = copy(start, size), size}}; }
+static struct value bytes(const void *start, size_t size) {
+    return (struct value){BYTES, {.bytes = copy(start, size), size}};
+}
 
 static struct value text(const char *format, int value) {
     char line[64];
@@ -78,7 +80,8 @@ static struct value published_by(int32_t rank, const char *key) {
 /* Its type is 0 if there is none. */
 static struct value look_up(int rank, const char *key) {
 #define IS(name) !strcmp(key, "pmix." name)
-    if (IS("job.size") || IS("univ.size") || IS("max.size") || IS("num.nodes")) return number(UINT32, setting("PMI_SIZE"));
+    if (IS("job.size") || IS("univ.size") || IS("max.size") || IS("num.nodes"))
+        return number(UINT32, setting("PMI_SIZE"));
     if (IS("lrank") || IS("nrank")) return number(UINT16, 0);
     if (IS("local.size")) return number(UINT32, 1);
     if (IS("nodeid")) return number(UINT32, rank);
@@ -145,16 +148,32 @@ CALL(Deregister_event_handler, size_t handler, void (*done)(int, void *), void *
     return 0;
 }
 
-#define ANSWERS(name, status) CALL(name, void) { return status; }
-ANSWERS(Commit, 0) ANSWERS(Fence, 0) ANSWERS(Store_internal, 0)
+#define ANSWERS(name, status) \
+    CALL(name, void) { return status; }
+ANSWERS(Commit, 0)
+ANSWERS(Fence, 0)
+ANSWERS(Store_internal, 0)
 
 #define LACKS(name) ANSWERS(name, NOT_SUPPORTED)
-LACKS(Disconnect) LACKS(Log_nb) LACKS(Job_control_nb) LACKS(Query_info_nb) LACKS(Query_info) LACKS(Notify_event)
-LACKS(Load_topology) LACKS(Get_cpuset) LACKS(Compute_distances) LACKS(Unpublish)
+LACKS(Disconnect)
+LACKS(Log_nb)
+LACKS(Job_control_nb)
+LACKS(Query_info_nb)
+LACKS(Query_info)
+LACKS(Notify_event)
+LACKS(Load_topology)
+LACKS(Get_cpuset)
+LACKS(Compute_distances)
+LACKS(Unpublish)
 
 #define REFUSES(name) \
     CALL(name, void) { \
-        complain("with Open MPI, a job cannot spawn, connect, publish names or use sessions. Build the program with MPICH"); \
+        complain("with Open MPI, a job cannot spawn, connect, publish names or use sessions. Build the program with " \
+                 "MPICH"); \
         return NOT_SUPPORTED; \
     }
-REFUSES(Spawn) REFUSES(Connect) REFUSES(Publish) REFUSES(Lookup) REFUSES(Group_construct)
+REFUSES(Spawn)
+REFUSES(Connect)
+REFUSES(Publish)
+REFUSES(Lookup)
+REFUSES(Group_construct)

@@ -15,8 +15,10 @@ static int open_endpoint(struct fid_domain *domain, struct fi_info *info, struct
     int error = plain.endpoint(domain, info, out, context);
     if (error) return error;
     *out = memcpy(&endpoints[is_for_accesses], *out, sizeof **out);
-    if (is_for_accesses) open_accesses(*out);
-    else watch_acknowledgements(*out);
+    if (is_for_accesses)
+        open_accesses(*out);
+    else
+        watch_acknowledgements(*out);
     return 0;
 }
 
@@ -32,8 +34,8 @@ EXPORT int fi_fabric(struct fi_fabric_attr *attributes, struct fid_fabric **out,
     return 0;
 }
 
-EXPORT int fi_getinfo(uint32_t version, const char *host, const char *service, uint64_t flags, const struct fi_info *hints,
-                      struct fi_info **out) {
+EXPORT int fi_getinfo(uint32_t version, const char *host, const char *service, uint64_t flags,
+                      const struct fi_info *hints, struct fi_info **out) {
     uint64_t wanted = hints ? hints->caps : 0;
     int error = describe_provider(version, wanted & ~FI_ATOMIC, out);
     if (error) return error;

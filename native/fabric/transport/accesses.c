@@ -21,9 +21,12 @@ static void finish_access(struct op *access) {
 }
 
 void access_begin(const struct op *access) {
-    if (!access->size) finish_access(op_copy(access));
-    else if (access->flags & FI_READ) send_now(access, READ, false);
-    else send_now(access, WRITE, access->flags & FI_INJECT);
+    if (!access->size)
+        finish_access(op_copy(access));
+    else if (access->flags & FI_READ)
+        send_now(access, READ, false);
+    else
+        send_now(access, WRITE, access->flags & FI_INJECT);
 }
 
 static bool lies_in_region(const struct frame *frame) {

@@ -85,8 +85,10 @@ static void open_in_job(void) {
 void transport_open(void) {
     if (!node) {
         self_id = own_id();
-        if (is_alone()) open_alone();
-        else open_in_job();
+        if (is_alone())
+            open_alone();
+        else
+            open_in_job();
         messages_open();
     }
     times_open++;
@@ -118,7 +120,10 @@ void hint_to_proxy(const char *word) {
 static void empty_doorbell(void) {
     for (;;) {
         int32_t peer;
-        union { struct cmsghdr header; char room[CMSG_SPACE(sizeof(int))]; } control;
+        union {
+            struct cmsghdr header;
+            char room[CMSG_SPACE(sizeof(int))];
+        } control;
         struct msghdr message = {NULL, 0, &(struct iovec){&peer, sizeof peer}, 1, &control, sizeof control};
         long length = SYS(recvmsg, doorbell, &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
         if (length < 0) return;

@@ -23,9 +23,10 @@ struct carrier {
     bool (*may_sleep)(struct pollfd *watched, int *count);
 };
 
-extern const struct carrier node_carrier;   /* rings.c: a shared ring to a process on this node */
+extern const struct carrier node_carrier; /* rings.c: a shared ring to a process on this node */
 extern const struct carrier router_carrier; /* rings.c: a ring to this node's router, and one back */
-extern const struct carrier socket_carrier; /* sockets.c: a socket to a rank at this site, which the proxy has connected */
+extern const struct carrier
+    socket_carrier; /* sockets.c: a socket to a rank at this site, which the proxy has connected */
 
 /* carriers.c */
 struct parcel_ring {
@@ -36,12 +37,12 @@ struct parcel_ring {
 
 extern struct route {
     const struct carrier *carrier; /* that writes to this peer */
-    struct mailbox *mailbox;       /* null for a peer on another node */
-    uint64_t consumed;             /* of its ring, when last read: the line is busy, so read it rarely */
-    int socket;                    /* 0 if there is none, and -1 if it has broken */
+    struct mailbox *mailbox; /* null for a peer on another node */
+    uint64_t consumed; /* of its ring, when last read: the line is busy, so read it rarely */
+    int socket; /* 0 if there is none, and -1 if it has broken */
     bool reads_socket, may_have_spill;
     struct parcel_ring parcels_in, parcels_out;
-} *routes;
+} * routes;
 extern struct node *node;
 extern struct mailbox *own;
 extern int self_id, ranks_on_node;
@@ -68,7 +69,8 @@ void record_read(const struct record *record, size_t room);
 /* `fd` has come from the proxy. */
 void socket_adopt(int peer, int fd);
 void sockets_may_have_spills(void);
-/* A stream moves to a socket at a mark in the stream. Its writer then calls `socket_take`, and its reader `socket_follows`. */
+/* A stream moves to a socket at a mark in the stream. Its writer then calls `socket_take`, and its reader
+ * `socket_follows`. */
 bool socket_is_offered(int peer);
 void socket_take(int peer, uint64_t epoch);
 void socket_follows(int peer, uint64_t epoch);

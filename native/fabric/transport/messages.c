@@ -16,7 +16,9 @@ void messages_open(void) {
     for (int peer = 0; peer < node->ranks + spawned_met; peer++) messages_meet(peer);
 }
 
-struct op *op_copy(const struct op *op) { return memcpy(pool_alloc(sizeof *op), op, sizeof *op); }
+struct op *op_copy(const struct op *op) {
+    return memcpy(pool_alloc(sizeof *op), op, sizeof *op);
+}
 
 void op_own_buffer(struct op *op) {
     op->buffer = pool_alloc(op->size);
@@ -31,10 +33,14 @@ void op_release_buffer(struct op *op) {
 
 void op_complete(struct op *op) {
     if (op->flags & IS_PARCEL) parcel_ends(op);
-    if ((op->flags & (FI_COMPLETION | IS_PARCEL)) == FI_COMPLETION) push(&completed, op);
-    else pool_free(op, sizeof *op);
+    if ((op->flags & (FI_COMPLETION | IS_PARCEL)) == FI_COMPLETION)
+        push(&completed, op);
+    else
+        pool_free(op, sizeof *op);
 }
 
-struct op *completion_peek(void) { return completed.head; }
+struct op *completion_peek(void) {
+    return completed.head;
+}
 
 void completion_drop(void) { pool_free(pull(&completed, &completed.head), sizeof(struct op)); }

@@ -14,7 +14,20 @@
 #include <string.h>
 
 /* Of a frame, and of the op that it belongs to. A job of level 0 knows only those up to STAMP. */
-enum kind { EAGER, UNTAGGED, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP, WRITE, READ, /* never sent: */ REGION, WHOLE };
+enum kind {
+    EAGER,
+    UNTAGGED,
+    OFFER,
+    TAKE,
+    DATA,
+    CREDIT,
+    SOCKET_FOLLOWS,
+    STAMP,
+    WRITE,
+    READ,
+    /* never sent: */ REGION,
+    WHOLE
+};
 enum { OVERHEAD_BYTES = 256 }; /* charged for each message, so that empty ones are bounded too */
 enum { LENT_TICKET_BITS = 17 };
 #define NOTHING_TO_SEND UINT64_MAX /* as the `data` of a TAKE */
@@ -32,7 +45,9 @@ struct frame {
 };
 _Static_assert(sizeof(struct frame) == 40, "checkpoints hold frames");
 
-struct queue { struct op *head, **tail; };
+struct queue {
+    struct op *head, **tail;
+};
 
 struct cursor { /* the frame that is passing */
     struct frame frame;
@@ -48,12 +63,12 @@ extern struct peer {
     int next_busy;
     int64_t credit, bulk_credit; /* ours, for sending */
     int64_t window, owed, bulk_owed;
-    int64_t unmatched, small_offers;   /* of its messages here */
+    int64_t unmatched, small_offers; /* of its messages here */
     int64_t fewest_unmatched, held_ns; /* while it has small offers */
-    struct queue unconfirmed_writes;   /* ours, oldest first */
-    uint64_t writes_owed;              /* of its writes, carried out and not yet confirmed */
-    struct files_stamp stamp;          /* the last that it was sent */
-} *peers;
+    struct queue unconfirmed_writes; /* ours, oldest first */
+    uint64_t writes_owed; /* of its writes, carried out and not yet confirmed */
+    struct files_stamp stamp; /* the last that it was sent */
+} * peers;
 extern struct limits limits;
 
 static inline void push(struct queue *queue, struct op *op) {

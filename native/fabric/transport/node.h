@@ -14,9 +14,9 @@ struct limits {
     int64_t first_window_bytes; /* what a peer may send unasked, before its window has grown */
     int64_t max_window_bytes;
     int64_t growth_bytes; /* by which all of a rank's windows together may grow */
-    int64_t bulk_bytes;   /* asked-for data in flight from one peer */
-    int64_t small_bytes;  /* programs count on messages up to this size being buffered */
-    int64_t stuck_ns;     /* when a sender of those has been held back for so long, a rank makes room... */
+    int64_t bulk_bytes; /* asked-for data in flight from one peer */
+    int64_t small_bytes; /* programs count on messages up to this size being buffered */
+    int64_t stuck_ns; /* when a sender of those has been held back for so long, a rank makes room... */
     int64_t relief_bytes; /* ...for this much more than the last time */
     int64_t busy_patience; /* a rank that is receiving other messages waits so many times as long */
 };
@@ -43,18 +43,19 @@ struct record {
     char bytes[];
 };
 
-/* The node's ranks take turns at the rings from FROM_NODE on. Two that share one pass its counter's line between them. */
+/* The node's ranks take turns at the rings from FROM_NODE on. Two that share one pass its counter's line between them.
+ */
 enum { TO_ROUTER, FROM_ROUTER, FROM_NODE = FROM_ROUTER + MAX_PLANES, NODE_RINGS = 8, RINGS = FROM_NODE + NODE_RINGS };
 enum phase { BEFORE_MPI, IN_MPI, AFTER_MPI, ENDED /* only a spawned process, and the proxy writes it */ };
 
 struct mailbox {
-    OWN_LINE _Atomic uint64_t sleeps;  /* whoever clears it rings the rank's doorbell */
-    _Atomic uint64_t notices;          /* counts sockets sent to the doorbell, and spills written */
+    OWN_LINE _Atomic uint64_t sleeps; /* whoever clears it rings the rank's doorbell */
+    _Atomic uint64_t notices; /* counts sockets sent to the doorbell, and spills written */
     _Atomic uint64_t router_wants_room[MAX_PLANES];
     OWN_LINE uint64_t phase;
     uint64_t exchanges, waited_ns;
     uint64_t plane; /* the one that reads TO_ROUTER */
-    int64_t pid;    /* the kernel's, in a job of level 1 or more. It lies in what was padding */
+    int64_t pid; /* the kernel's, in a job of level 1 or more. It lies in what was padding */
     struct ring {
         OWN_LINE _Atomic uint64_t reserved;
         OWN_LINE _Atomic uint64_t consumed;
@@ -62,7 +63,7 @@ struct mailbox {
     struct traffic {
         uint64_t sent_bytes;
         uint64_t routed_records; /* to and from the router */
-    } peers[];                   /* by rank, with the processes that it has spawned */
+    } peers[]; /* by rank, with the processes that it has spawned */
 };
 
 /* Python addresses these in 64-bit words. */

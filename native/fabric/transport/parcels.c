@@ -4,21 +4,29 @@
  * message in the pair's stream. Its tag is unique, so it does not matter which of two arrives first. At a cut the proxy
  * saves what is in these rings with the streams' bytes.
  *
- * A large parcel within a node is lent: its OFFER has its address, and the receiver copies it from there in one go. Where
- * the kernel refuses that, it is asked for as usual. Mirrored in pilot/fabric/parcel_rings.py. */
+ * A large parcel within a node is lent: its OFFER has its address, and the receiver copies it from there in one go.
+ * Where the kernel refuses that, it is asked for as usual. Mirrored in pilot/fabric/parcel_rings.py. */
 #include "messages.h"
 #include <errno.h>
 #include <sys/prctl.h>
 
-enum { PARCEL_RING_BYTES = 4096, COUNTER_BYTES = 128, LINE_BYTES = 64, FILLER = UINT32_MAX /* the peer of a record that only ends a lap */ };
+enum {
+    PARCEL_RING_BYTES = 4096,
+    COUNTER_BYTES = 128,
+    LINE_BYTES = 64,
+    FILLER = UINT32_MAX /* the peer of a record that only ends a lap */
+};
 
 /* The file has the rings, by receiver and then by sender, and after them a counter of consumed bytes for each. */
 static char *parcel_file;
 static size_t parcel_file_bytes;
 static bool may_borrow;
 
-struct parcel_header { uint64_t tag, note; };
-_Static_assert(sizeof(struct record) + sizeof(struct parcel_header) + SMALL_PARCEL_BYTES <= PARCEL_RING_BYTES / 2, "one always fits");
+struct parcel_header {
+    uint64_t tag, note;
+};
+_Static_assert(sizeof(struct record) + sizeof(struct parcel_header) + SMALL_PARCEL_BYTES <= PARCEL_RING_BYTES / 2,
+               "one always fits");
 
 void parcels_reset(void) {
     if (parcel_file) {
@@ -41,12 +49,16 @@ void parcels_reset(void) {
         if (is_remote(rank)) continue;
         size_t in = node->mailbox_of[self_id] * ranks_on_node + node->mailbox_of[rank];
         size_t out = node->mailbox_of[rank] * ranks_on_node + node->mailbox_of[self_id];
-        routes[rank].parcels_in = (struct parcel_ring){parcel_file + in * PARCEL_RING_BYTES, (void *)(counters + in * COUNTER_BYTES)};
-        routes[rank].parcels_out = (struct parcel_ring){parcel_file + out * PARCEL_RING_BYTES, (void *)(counters + out * COUNTER_BYTES)};
+        routes[rank].parcels_in =
+            (struct parcel_ring){parcel_file + in * PARCEL_RING_BYTES, (void *)(counters + in * COUNTER_BYTES)};
+        routes[rank].parcels_out =
+            (struct parcel_ring){parcel_file + out * PARCEL_RING_BYTES, (void *)(counters + out * COUNTER_BYTES)};
     }
 }
 
-static struct record *parcel_record(const struct parcel_ring *ring) { return (void *)(ring->bytes + ring->position % PARCEL_RING_BYTES); }
+static struct record *parcel_record(const struct parcel_ring *ring) {
+    return (void *)(ring->bytes + ring->position % PARCEL_RING_BYTES);
+}
 
 /* Sending */
 
@@ -59,7 +71,8 @@ static void publish(struct parcel_ring *ring, uint32_t id, size_t length) {
 }
 
 static bool put_in_ring(struct parcel_ring *ring, const struct parcel *parcel, uint64_t note) {
-    size_t length = sizeof(struct parcel_header) + parcel->size, rest = PARCEL_RING_BYTES - ring->position % PARCEL_RING_BYTES;
+    size_t length = sizeof(struct parcel_header) + parcel->size,
+           rest = PARCEL_RING_BYTES - ring->position % PARCEL_RING_BYTES;
     size_t needed = record_span(length) + (record_span(length) > rest ? rest : 0);
     if (ring->position + needed > ring->consumed_seen + PARCEL_RING_BYTES) ring->consumed_seen = *ring->consumed;
     if (ring->position + needed > ring->consumed_seen + PARCEL_RING_BYTES) return false;
@@ -73,13 +86,19 @@ static bool put_in_ring(struct parcel_ring *ring, const struct parcel *parcel, u
 
 static struct op op_for(const struct parcel *parcel, uint64_t flags) {
     parcel->receipt->state = UNDER_WAY;
-    return (struct op){.context = parcel->receipt, .flags = flags | IS_PARCEL | FI_TAGGED | FI_COMPLETION, .tag = parcel->tag,
-                       .buffer = parcel->buffer, .room = parcel->size, .size = parcel->size, .peer = parcel->peer};
+    return (struct op){.context = parcel->receipt,
+                       .flags = flags | IS_PARCEL | FI_TAGGED | FI_COMPLETION,
+                       .tag = parcel->tag,
+                       .buffer = parcel->buffer,
+                       .room = parcel->size,
+                       .size = parcel->size,
+                       .peer = parcel->peer};
 }
 
 void parcel_send(const struct parcel *parcel, uint64_t note, bool may_lend) {
     struct route *route = &routes[parcel->peer];
-    if (route->parcels_out.bytes && parcel->size <= SMALL_PARCEL_BYTES && put_in_ring(&route->parcels_out, parcel, note)) {
+    if (route->parcels_out.bytes && parcel->size <= SMALL_PARCEL_BYTES &&
+        put_in_ring(&route->parcels_out, parcel, note)) {
         parcel->receipt->state = ENDED_UNSEEN;
         own->peers[parcel->peer].sent_bytes += parcel->size;
         ring_doorbell(&route->mailbox->sleeps, !node->own_cores, "bell.", parcel->peer);
@@ -96,7 +115,8 @@ void parcel_send(const struct parcel *parcel, uint64_t note, bool may_lend) {
 
 void parcel_record_read(const struct record *record, size_t room) {
     const struct parcel_header *header = (const void *)record->bytes;
-    if (room < sizeof *record || record->length > room - sizeof *record || record->length < sizeof *header || record->peer >= node->ranks)
+    if (room < sizeof *record || record->length > room - sizeof *record || record->length < sizeof *header ||
+        record->peer >= node->ranks)
         die("a damaged record has come from another rank");
     whole_parcel_arrives(record->peer, header->tag, header->note, header + 1, record->length - sizeof *header);
 }
@@ -104,10 +124,12 @@ void parcel_record_read(const struct record *record, size_t room) {
 /* Reads up to the parcel that is `wanted`, which may be null. The others join those that came in the stream. */
 static bool read_ring(struct parcel_ring *ring, const struct parcel *wanted) {
     bool any = false;
-    for (struct record *record; ring->bytes && (record = parcel_record(ring))->stamp == (ring->position ^ node->salt);) {
+    for (struct record *record;
+         ring->bytes && (record = parcel_record(ring))->stamp == (ring->position ^ node->salt);) {
         const struct parcel_header *header = (void *)record->bytes;
         size_t size = record->length - sizeof *header;
-        bool is_wanted = wanted && record->peer != FILLER && header->tag == wanted->tag && size <= MIN(wanted->size, SMALL_PARCEL_BYTES);
+        bool is_wanted = wanted && record->peer != FILLER && header->tag == wanted->tag &&
+                         size <= MIN(wanted->size, SMALL_PARCEL_BYTES);
         if (is_wanted) {
             if (size) memcpy(wanted->buffer, header + 1, size);
             *wanted->receipt = (struct receipt){header->note, size, ENDED_UNSEEN};
@@ -134,7 +156,8 @@ void parcel_prefetch(int peer, size_t size) {
     const struct record *record = parcel_record(ring);
     size_t span = record_span(sizeof(struct parcel_header) + size);
     __builtin_prefetch(record);
-    if (span == LINE_BYTES || record->stamp != (ring->position ^ node->salt)) return; /* or its writer would lose the lines */
+    if (span == LINE_BYTES || record->stamp != (ring->position ^ node->salt))
+        return; /* or its writer would lose the lines */
     for (size_t at = LINE_BYTES; at < span; at += LINE_BYTES) __builtin_prefetch((char *)record + at);
 }
 
@@ -155,7 +178,8 @@ bool parcel_borrow(struct op *offer) {
     struct mailbox *lender = routes[offer->peer].mailbox; /* null if a move has come between */
     if (!offer->lent_at || !lender || !lender->pid || !may_borrow) return false;
     size_t size = MIN(offer->size, offer->room);
-    long length = SYS(process_vm_readv, lender->pid, &((struct iovec){offer->buffer, size}), 1, &((struct iovec){offer->lent_at, size}), 1, 0);
+    long length = SYS(process_vm_readv, lender->pid, &((struct iovec){offer->buffer, size}), 1,
+                      &((struct iovec){offer->lent_at, size}), 1, 0);
     if (length == -EPERM || length == -ENOSYS) may_borrow = false;
     return length == (long)size;
 }

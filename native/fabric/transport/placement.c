@@ -1,7 +1,10 @@
 #include "carriers.h"
 #include <string.h>
 
-static struct history { struct history *older; struct placement *placement; } *newest_placement;
+static struct history {
+    struct history *older;
+    struct placement *placement;
+} * newest_placement;
 static int placement_count;
 
 static bool is_sound_placement(const struct placement *placement, size_t size) {
@@ -35,5 +38,6 @@ const struct placement *placement_of(int generation) {
 
 void count_generations_from(uint64_t epoch) {
     placement_count = 0;
-    for (struct history *entry = newest_placement; entry && entry->placement->epoch >= epoch; entry = entry->older) placement_count++;
+    for (struct history *entry = newest_placement; entry && entry->placement->epoch >= epoch; entry = entry->older)
+        placement_count++;
 }

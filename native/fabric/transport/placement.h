@@ -1,26 +1,28 @@
-/* The file `fabric.placement`: where each rank is in this incarnation, and what the proxy has chosen for collectives and
- * sockets. Mirrored in pilot/fabric/placement.py. A job of level 0 has none. */
+/* The file `fabric.placement`: where each rank is in this incarnation, and what the proxy has chosen for collectives
+ * and sockets. Mirrored in pilot/fabric/placement.py. A job of level 0 has none. */
 #ifndef TOWLINE_FABRIC_PLACEMENT_H
 #define TOWLINE_FABRIC_PLACEMENT_H
 #include "fabric/fabric.h"
 
 /* The same on all nodes. */
 struct tuning {
-    int64_t node_fan, site_fan;      /* how many subgroups one leader serves, with small vectors */
-    int64_t medium_node_fan;         /* the same for a vector... */
-    int64_t medium_bytes;            /* ...of at least this size */
-    int64_t large_node_fan;          /* how many subgroups of a node share out a large vector at a time */
-    int64_t node_swappers;           /* up to so many leaders on one node swap their vectors */
-    int64_t slice_bytes;             /* the least that is worth an owner of its own */
-    int64_t large_allgather_bytes;   /* in all */
-    int64_t bundled_block_bytes;     /* blocks up to this size travel between nodes in bundles */
-    int64_t lent_bytes;              /* a parcel of this size in a node is read straight from its sender's memory */
-    int64_t light_spin_ns;           /* how long a rank with a core of its own polls while the routers have little to do, */
-    int64_t light_bytes;             /* which is while it has passed them fewer bytes than this in each recent exchange */
-    int64_t records_before_socket;   /* through the routers, after which a rank asks for a socket to that peer */
+    int64_t node_fan, site_fan; /* how many subgroups one leader serves, with small vectors */
+    int64_t medium_node_fan; /* the same for a vector... */
+    int64_t medium_bytes; /* ...of at least this size */
+    int64_t large_node_fan; /* how many subgroups of a node share out a large vector at a time */
+    int64_t node_swappers; /* up to so many leaders on one node swap their vectors */
+    int64_t slice_bytes; /* the least that is worth an owner of its own */
+    int64_t large_allgather_bytes; /* in all */
+    int64_t bundled_block_bytes; /* blocks up to this size travel between nodes in bundles */
+    int64_t lent_bytes; /* a parcel of this size in a node is read straight from its sender's memory */
+    int64_t light_spin_ns; /* how long a rank with a core of its own polls while the routers have little to do, */
+    int64_t light_bytes; /* which is while it has passed them fewer bytes than this in each recent exchange */
+    int64_t records_before_socket; /* through the routers, after which a rank asks for a socket to that peer */
 };
 
-struct place { int32_t node, site; }; /* both below `nodes` */
+struct place {
+    int32_t node, site;
+}; /* both below `nodes` */
 
 struct placement {
     uint64_t epoch;

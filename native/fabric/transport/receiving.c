@@ -132,9 +132,15 @@ void messages_relieve(void) {
 
 /* Returns the op that takes the frame's bytes. If it has none, the op may have been freed already. */
 static struct op *message_begins(int index, const struct frame *frame) {
-    uint64_t flags = (frame->has_data ? FI_REMOTE_CQ_DATA : 0) | (frame->is_parcel ? IS_PARCEL : 0) | (frame->kind == UNTAGGED ? 0 : FI_TAGGED);
-    struct op *message = op_copy(&(struct op){.flags = flags, .tag = frame->tag, .data = frame->data, .size = frame->size,
-                                              .ticket = frame->ticket, .peer = index, .kind = frame->kind});
+    uint64_t flags = (frame->has_data ? FI_REMOTE_CQ_DATA : 0) | (frame->is_parcel ? IS_PARCEL : 0) |
+                     (frame->kind == UNTAGGED ? 0 : FI_TAGGED);
+    struct op *message = op_copy(&(struct op){.flags = flags,
+                                              .tag = frame->tag,
+                                              .data = frame->data,
+                                              .size = frame->size,
+                                              .ticket = frame->ticket,
+                                              .peer = index,
+                                              .kind = frame->kind});
     if (frame->is_lent) {
         message->lent_at = (char *)(frame->ticket >> LENT_TICKET_BITS);
         message->ticket %= 1 << LENT_TICKET_BITS;
@@ -150,8 +156,10 @@ static struct op *message_begins(int index, const struct frame *frame) {
         pool_free(receive, sizeof *receive);
         return message;
     }
-    if (frame->kind != OFFER) op_own_buffer(message);
-    else if (widened && is_small_offer(message)) buffer_offer(message);
+    if (frame->kind != OFFER)
+        op_own_buffer(message);
+    else if (widened && is_small_offer(message))
+        buffer_offer(message);
     push(unexpected_like(message), message);
     return message;
 }
@@ -194,9 +202,7 @@ static void frame_begins(int index) {
         peer->bulk_credit += frame->data;
         writes_confirmed(index, frame->size);
         break;
-    case SOCKET_FOLLOWS:
-        socket_follows(index, frame->data);
-        break;
+    case SOCKET_FOLLOWS: socket_follows(index, frame->data); break;
     case STAMP:
         if (files_await) files_await((struct files_stamp){frame->tag, frame->data, frame->size, frame->ticket});
         break;
@@ -204,8 +210,10 @@ static void frame_begins(int index) {
         ticket_end(frame->ticket);
         op->kind = DATA;
         op->ticket = frame->data;
-        if (op->size && frame->data != NOTHING_TO_SEND) send_later(op);
-        else op_complete(op);
+        if (op->size && frame->data != NOTHING_TO_SEND)
+            send_later(op);
+        else
+            op_complete(op);
         break;
     case DATA:
         if (op->moved + frame->length == op->size) ticket_end(frame->ticket);
@@ -213,11 +221,8 @@ static void frame_begins(int index) {
         peer->in.op = op;
         break;
     case WRITE:
-    case READ:
-        peer->in.op = access_arrives(index, frame);
-        break;
-    default:
-        peer->in.op = message_begins(index, frame);
+    case READ: peer->in.op = access_arrives(index, frame); break;
+    default: peer->in.op = message_begins(index, frame);
     }
 }
 

@@ -42,8 +42,10 @@ bool replay_records(struct sockaddr_un path) {
     if (!file) return false;
     for (size_t at = 0; at < size;) {
         struct record *record = (void *)(file + at);
-        if (size - at >= sizeof *record && record->stamp == SAVED_AS_PARCEL) parcel_record_read(record, size - at);
-        else record_read(record, size - at);
+        if (size - at >= sizeof *record && record->stamp == SAVED_AS_PARCEL)
+            parcel_record_read(record, size - at);
+        else
+            record_read(record, size - at);
         at += record_span(record->length);
     }
     SYS(munmap, file, size);

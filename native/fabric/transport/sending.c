@@ -32,7 +32,8 @@ static bool spend(int64_t *credit, size_t length) {
 static bool start_control_frame(int index) {
     struct peer *peer = &peers[index];
     if (owes_credit(peer)) {
-        peer->out = (struct cursor){{.kind = CREDIT, .tag = peer->owed, .data = peer->bulk_owed, .size = peer->writes_owed}};
+        peer->out =
+            (struct cursor){{.kind = CREDIT, .tag = peer->owed, .data = peer->bulk_owed, .size = peer->writes_owed}};
         peer->owed = peer->bulk_owed = peer->writes_owed = peer->owes_now = 0;
         return true;
     }
@@ -55,7 +56,11 @@ static bool start_frame(int index) {
     struct peer *peer = &peers[index];
     struct op *op = peer->sends.head;
     if (!op) return false;
-    struct frame frame = {op->tag, op->data, op->size, op->ticket, .has_data = !!(op->flags & FI_REMOTE_CQ_DATA),
+    struct frame frame = {op->tag,
+                          op->data,
+                          op->size,
+                          op->ticket,
+                          .has_data = !!(op->flags & FI_REMOTE_CQ_DATA),
                           .is_parcel = !!(op->flags & IS_PARCEL)};
     switch (op->kind) {
     case EAGER:
@@ -64,7 +69,8 @@ static bool start_frame(int index) {
         } else if (op->flags & FI_COMPLETION) {
             op->kind = OFFER;
             frame.ticket = ticket_for(op);
-            frame.is_lent = op->lent_at && (uintptr_t)op->lent_at < MAX_MESSAGE_BYTES && frame.ticket < 1 << LENT_TICKET_BITS;
+            frame.is_lent =
+                op->lent_at && (uintptr_t)op->lent_at < MAX_MESSAGE_BYTES && frame.ticket < 1 << LENT_TICKET_BITS;
             if (frame.is_lent) frame.ticket |= (uintptr_t)op->lent_at << LENT_TICKET_BITS;
         } else { /* the MPI library's acknowledgements, whose receives are posted */
             peer->credit -= op->size + OVERHEAD_BYTES;
@@ -83,8 +89,7 @@ static bool start_frame(int index) {
         frame.length = MIN(op->size - op->moved, (size_t)limits.bulk_bytes / PIECES_PER_BULK_WINDOW);
         if (!spend(&peer->bulk_credit, frame.length)) return false;
         break;
-    case READ:
-        frame.ticket = ticket_for(op);
+    case READ: frame.ticket = ticket_for(op);
     }
     frame.kind = op->kind;
     peer->out = (struct cursor){frame, 0, pull(&peer->sends, &peer->sends.head)};
@@ -100,8 +105,10 @@ static void end_frame(int index) {
     if (op->moved < op->size) return push(&peer->sends, op); /* at the back: smaller messages pass */
     queued_copies -= op->owns_buffer;
     op_release_buffer(op);
-    if (op->kind == WRITE) push(&peer->unconfirmed_writes, op);
-    else op_complete(op);
+    if (op->kind == WRITE)
+        push(&peer->unconfirmed_writes, op);
+    else
+        op_complete(op);
 }
 
 /* Writes what it can. True if anything moved. */

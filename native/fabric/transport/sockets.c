@@ -73,8 +73,10 @@ static bool socket_read(int peer) {
     struct iovec into = stream_destination(peer);
     if (into.iov_len < sizeof staging) into = (struct iovec){staging, sizeof staging};
     long length = SYS(recvfrom, routes[peer].socket, into.iov_base, into.iov_len, MSG_DONTWAIT);
-    if (length > 0) stream_read(peer, into.iov_base, length);
-    else if (length != -EAGAIN) socket_failed(peer);
+    if (length > 0)
+        stream_read(peer, into.iov_base, length);
+    else if (length != -EAGAIN)
+        socket_failed(peer);
     return length > 0;
 }
 
@@ -84,7 +86,8 @@ static bool sockets_read(int awaited_peer) {
     for (int i = 0; i < polled_count; i++) any |= replay_spill(polled_peers[i]);
     if (awaited_peer == NO_PEER) return any;
     if (awaited_peer != ANY_PEER)
-        return (routes[awaited_peer].reads_socket && routes[awaited_peer].socket > 0 && socket_read(awaited_peer)) || any;
+        return (routes[awaited_peer].reads_socket && routes[awaited_peer].socket > 0 && socket_read(awaited_peer)) ||
+               any;
     if (polled_count == 1) return socket_read(polled_peers[0]) || any;
     if (SYS(poll, polled, polled_count, 0) <= 0) return any;
     for (int i = 0; i < polled_count; i++)

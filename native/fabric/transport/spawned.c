@@ -3,7 +3,10 @@
 #include "carriers.h"
 
 enum { BUCKETS = 2 * MAX_SPAWNED_MET };
-static struct spawned { int id; struct mailbox *mailbox; } spawned[MAX_SPAWNED_MET];
+static struct spawned {
+    int id;
+    struct mailbox *mailbox;
+} spawned[MAX_SPAWNED_MET];
 static uint16_t buckets[BUCKETS]; /* an index of `spawned`, plus one */
 static size_t mailbox_bytes;
 int spawned_met;
@@ -16,7 +19,8 @@ int peer_of(int id) {
     unsigned at = (id * 2654435761U >> 8) % BUCKETS;
     while (buckets[at] && spawned[buckets[at] - 1].id != id) at = (at + 1) % BUCKETS;
     if (!buckets[at]) {
-        if (spawned_met == MAX_SPAWNED_MET) die("one process may be connected to at most 16,384 spawned ones in its life");
+        if (spawned_met == MAX_SPAWNED_MET)
+            die("one process may be connected to at most 16,384 spawned ones in its life");
         spawned[spawned_met].id = id;
         buckets[at] = ++spawned_met;
         route_reset(node->ranks + spawned_met - 1);

@@ -2,7 +2,10 @@
 #include "messages.h"
 
 enum { FIRST_SLOTS = 16 };
-static struct slot { struct op *op; size_t next_free; } *slots;
+static struct slot {
+    struct op *op;
+    size_t next_free;
+} * slots;
 static size_t slot_count, first_free;
 
 static void add_slots(void) {
@@ -24,7 +27,9 @@ uint64_t ticket_for(struct op *op) {
     return ticket;
 }
 
-struct op *ticket_holder(uint64_t ticket) { return ticket < slot_count ? slots[ticket].op : NULL; }
+struct op *ticket_holder(uint64_t ticket) {
+    return ticket < slot_count ? slots[ticket].op : NULL;
+}
 
 void ticket_end(uint64_t ticket) {
     slots[ticket] = (struct slot){NULL, first_free};

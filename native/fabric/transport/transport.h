@@ -18,7 +18,7 @@ struct op {
     bool owns_buffer, matched;
     size_t moved;
     uint64_t ticket; /* the op at the other end */
-    char *lent_at;   /* where its sender keeps the bytes, if they may be read from there */
+    char *lent_at; /* where its sender keeps the bytes, if they may be read from there */
     struct op *next;
 };
 
@@ -57,8 +57,8 @@ void accesses_restart_count(void);
 /* True if accesses have changed this process's memory since the last call. */
 bool accesses_have_delivered(void);
 
-/* parcels.c. A parcel is a message between two ranks that the MPI library never sees. No two that are under way between a
- * pair may have the same tag. Only in a job of level 1 or more. */
+/* parcels.c. A parcel is a message between two ranks that the MPI library never sees. No two that are under way between
+ * a pair may have the same tag. Only in a job of level 1 or more. */
 enum { SMALL_PARCEL_BYTES = 2000 };
 
 struct receipt {
@@ -92,7 +92,8 @@ bool progress_for(int peer);
 void note_send(void);
 /* `crossings`: how often a message crossed between two processes for it. 0 for a send, and 2 for a request's answer. */
 void note_completion(int crossings);
-/* Put these around an MPI call that blocks, since only there may `progress` sleep. They nest, and need no fabric_enter. */
+/* Put these around an MPI call that blocks, since only there may `progress` sleep. They nest, and need no fabric_enter.
+ */
 void blocking_call_begins(void);
 void blocking_call_ends(void);
 

@@ -13,14 +13,14 @@ static __thread struct {
     int blocking_calls; /* that it is inside */
     bool counted;
     unsigned empty_polls;
-    int64_t idle_since_ns;    /* 0 outside a blocking call */
+    int64_t idle_since_ns; /* 0 outside a blocking call */
     int64_t counted_until_ns; /* of its present wait. 0 if it is not waiting */
 } thread;
 static int threads;
 
 /* An exchange is a send and then a wait for a message. The scheduler charges each with a crossing between sites. */
 static bool has_sent;
-static int crossings;      /* of the exchange that is under way. 0 until something has come */
+static int crossings; /* of the exchange that is under way. 0 until something has come */
 static uint64_t exchanges; /* not yet in the mailbox */
 
 static int64_t routed_bytes; /* halved at each exchange */
@@ -79,7 +79,8 @@ void blocking_call_ends(void) {
 /* MPICH yields after every poll of some waits, which adds a system call to each message's latency. */
 EXPORT int sched_yield(void) { return thread.blocking_calls && threads == 1 ? 0 : SYS(sched_yield); }
 
-/* Across sites a rank sleeps early, to leave its core to the routers. But waking takes longer than they need for a small message. */
+/* Across sites a rank sleeps early, to leave its core to the routers. But waking takes longer than they need for a
+ * small message. */
 static int64_t spin_ns(void) {
     const struct placement *now = placement_of(newest_generation());
     bool is_light = now && node->own_cores && routed_bytes < now->tuning.light_bytes;
@@ -107,8 +108,10 @@ static void idle(void) {
 void progress(void) {
     bool moved = carriers_read(ANY_PEER);
     messages_relieve();
-    if (messages_write() || moved) end_idling();
-    else idle();
+    if (messages_write() || moved)
+        end_idling();
+    else
+        idle();
 }
 
 bool progress_for(int peer) {
