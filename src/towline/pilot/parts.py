@@ -88,7 +88,7 @@ class Part(Protocol):
     def rank_setup(self, rank: int) -> RankSetup: ...
 
     def standing(self) -> str:
-        """While parked: a word on this node's state, for `may_cut`."""
+        """Called while the ranks are parked. The lead passes all nodes' answers to `may_cut`."""
 
     def may_cut(self, standings: Sequence[str]) -> bool: ...
 

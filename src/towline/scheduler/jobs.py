@@ -120,7 +120,7 @@ class Stay:
     started_s: float = math.inf
     site: Site | None = None  # None if it spans
     leave_at_s: float = math.inf  # from then on it may leave, ahead of a wall limit
-    thrift_spent_s: float = 0.0  # in all its moves that saved slots and no time
+    thrift_spent_s: float = 0.0  # run time given up so far, in moves made to save slots or money
 
 
 @dataclass(eq=False, slots=True)

@@ -75,7 +75,8 @@ class Sender:
         self._copy_bytes = min(self._copy_bytes + _COPY_SHARE * len(body), _MOST_COPY_BYTES)
         packet = _Packet(body)
         self._assign(packet, now_s)
-        for lane in self.lanes:  # a shunned lane can only clear its name with a real packet, so it gets a copy
+        # A lane that was found slow gets no packets, and would never be measured again. So it gets a spare copy.
+        for lane in self.lanes:
             if not lane.flight and now_s - lane.active_at_s > _REMEASURE_S:
                 lane.carry(packet, now_s)
                 break
