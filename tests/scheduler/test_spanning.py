@@ -87,3 +87,12 @@ def test_a_spanning_job_waits_for_a_store_server_to_restart_and_leaves_one_that_
     bench.wait(2)
     bench.tell(bench.running("c", "spare"))
     assert job.claim and {each.name for each in job.claim.gang.sites} == {"a", "c"}
+
+
+@pytest.mark.parametrize("uplink_bytes_s", [None, 1e9])
+def test_a_bandwidth_that_is_only_guessed_keeps_no_job_from_spanning(uplink_bytes_s):
+    bench = Bench(a=site(uplink_bytes_s=uplink_bytes_s), b=site())
+    bench.grant(bench.submit("1", 2, max_slowdown=2))
+    bench.tell(events.JobStarted(job="1"))
+    stops = only(StopJob, bench.tell(profiled(exchanges_per_s=1, sent_bytes_s=40e9)))
+    assert bool(stops) == bool(uplink_bytes_s)

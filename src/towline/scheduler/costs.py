@@ -139,6 +139,7 @@ def slowdown(job: Job, sites: dict[Site, int]) -> float:
     by_bandwidth = [
         load / max(link.bytes_s - link.messages_bytes_s + own.get(link, 0.0), link.bytes_s / 4)
         for link, load in link_loads(job, sites).items()
+        if not link.is_guessed  # a spanning job's copies are not timed, so nothing might ever correct the guess
     ]
     computing_share = job.measured.computing_share or 1.0
     by_latency = 1 + computing_share * _latency_share(job, sites)

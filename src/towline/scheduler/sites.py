@@ -178,6 +178,7 @@ class Link:
     rtt_s: float
     stated_bytes_s: float | None
     bytes_s: float = GUESSED_BYTES_S  # as believed
+    is_guessed: bool = True  # it has no stated bandwidth, and no link has been measured
     bandwidth: Bandwidth = field(default_factory=lambda: Bandwidth(LINK_SAMPLES))
     urgent_bytes: float = 0.0  # of the copies under way that are not periodic
     periodic_copies: dict[Cut, float] = field(default_factory=dict)  # and the bytes of each that is

@@ -67,8 +67,10 @@ def believe_storage(state: State) -> None:
 def believe_links(state: State) -> None:
     """Likewise a link that has carried nothing. An uplink is taken to carry no more than it has been seen to."""
     links = [link for site in state.sites.values() for link in site.links.values()]
-    best_bytes_s = max((link.bandwidth.bytes_s for link in links), default=0.0) or GUESSED_BYTES_S
+    measured_bytes_s = max((link.bandwidth.bytes_s for link in links), default=0.0)
+    best_bytes_s = measured_bytes_s or GUESSED_BYTES_S
     for link in links:
+        link.is_guessed = not (link.stated_bytes_s or measured_bytes_s)
         back = link.target.links[link.source].bandwidth
         guess_bytes_s = link.stated_bytes_s or max(back.bytes_s or best_bytes_s, link.bandwidth.least_bytes_s)
         link.bytes_s = min(link.bandwidth.bytes_s or guess_bytes_s, link.stated_bytes_s or math.inf)
