@@ -75,3 +75,11 @@ def test_the_budget_counts_workers_that_never_join(fails_over):
         orders += bench.wait(10)
     assert not launched_s and 5 < paid_s / 3600 <= 10
     assert "budget" in bench.scheduler.reason("1")
+
+
+def test_a_job_keeps_spanning_while_a_short_pool_is_tried_again():
+    clusters = [traces.site(name, 8, wall_s=100 * HOUR_S, wait_s=(HOUR_S, HOUR_S)) for name in "ab"]
+    chatty = member(1, 64, 12 * HOUR_S, exchanges_per_step=12)
+    outcome = simulate(trace([short_pool(), *clusters], [chatty], horizon_s=240 * HOUR_S), timeline=True)
+    assert outcome.ended_wrongly == [] and outcome.summary.makespan_s > 26 * HOUR_S
+    assert [run.end for run in outcome.timeline.runs] == ["exited"]

@@ -14,6 +14,7 @@ LONGEST_BELIEF_S = 86400.0
 class Grants:
     def __init__(self, guessed_wait_s: float | None, is_pool: bool, patience_s: float) -> None:
         self.most_nodes = math.inf
+        self.last_full_nodes = math.inf  # kept while the site is tried again, until it does grant more
         self._patience_s = patience_s
         # A batch queue may just be slow, so it is not judged before it has granted something.
         self._growing_s = guessed_wait_s or 0.0
@@ -28,6 +29,8 @@ class Grants:
             self._growing_s, self._is_known = max(self._growing_s, wait_s), True
         if running_nodes > self.most_nodes:
             self.most_nodes, self._times_full = math.inf, 0
+        if running_nodes > self.last_full_nodes:
+            self.last_full_nodes = math.inf
 
     def review(self, now_s: float, running_nodes: int, asked_nodes: int, starves_a_job: bool) -> None:
         """`asked_nodes`: how many it would run if it granted all that is wanted and has been asked for."""
@@ -43,4 +46,5 @@ class Grants:
             self._stuck_since_s = now_s
         elif now_s - self._stuck_since_s > patience_s:
             self.most_nodes, self._full_since_s = self._peak_nodes, now_s
+            self.last_full_nodes = self._peak_nodes
             self._times_full += 1

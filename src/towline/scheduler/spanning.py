@@ -58,8 +58,16 @@ def is_worth_spanning(job: Job, sites: dict[Site, int], now_s: float) -> bool:
 
 def is_regretted(job: Job, sites: dict[Site, int], now_s: float) -> bool:
     """Whether the job's own profile has shown that it should not have been started across these sites."""
+    if not is_acceptable(job, sites):
+        return True
     waited_s = max(job.stay.placed_s - job.wait.since_s, 0.0)
-    return not is_acceptable(job, sites) or _cost(job, sites) > REGRET * worst_slowdown(job, waited_s, now_s)
+    return _cost(job, sites) > REGRET * worst_slowdown(job, waited_s, now_s) and not _fits_only_short_sites(job)
+
+
+def _fits_only_short_sites(job: Job) -> bool:
+    """Whether each site that could hold the job granted too little for it last time, and is being tried again."""
+    holders = [site for site, ranks in job.per_node.items() if site.open and site.node_limit * ranks >= job.spec.ranks]
+    return bool(holders) and all(site.grants.last_full_nodes * job.per_node[site] < job.spec.ranks for site in holders)
 
 
 def splits(ranks: int, room: dict[Site, int]) -> list[dict[Site, int]]:
