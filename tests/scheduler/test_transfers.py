@@ -99,6 +99,23 @@ def test_a_cut_at_a_lost_site_is_waited_for_no_longer_than_it_is_worth():
     assert len(only(PlaceJob, bench.orders)) == 2
 
 
+@pytest.mark.parametrize("is_filled", [False, True])
+def test_a_job_waits_for_slots_at_its_own_site_only_if_other_jobs_have_left_room(is_filled):
+    links = {"uplink_bytes_s": 1e8, "storage_bytes_s": 1e10}
+    bench = Bench(a=site(node_limit=1, **links), b=site(node_limit=1, preemptions_per_pilot_hour=1, **links))
+    bench.tell(bench.running("a", "1"))
+    bench.submit("1", 1, state_bytes=10 * GB)
+    bench.tell(events.JobStarted(job="1"))
+    store_cuts(bench, 100)
+    orders = lose(bench, "1")
+    if is_filled:
+        bench.submit("2", 1, sites=["a"], priority=1)
+        bench.tell(bench.running("a", "successor"), events.JobStarted(job="2"))
+    cut = only(CopyCut, bench.orders)[-1].cut
+    orders += bench.tell(events.CutCommitted(job="1", cut=cut, sites=["a", "b"]), bench.running("b", "idle"))
+    assert [order.shares[0].pilot for order in only(PlaceJob, orders + bench.wait(1))] == ["idle"] * is_filled
+
+
 def test_the_next_slots_are_announced_before_the_cut_counts_and_are_those_placed():
     bench = slow_links()
     bench.tell(bench.running("c", "next"), events.SiteChanged(site="a", reachable=True, drained=True))

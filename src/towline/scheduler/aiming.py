@@ -51,12 +51,21 @@ def slots_wanted_back(state: State, seekers: list[Job]) -> Counter[Site]:
     return wanted
 
 
+def _has_room_for(job: Job, home: Site) -> bool:
+    """Under its node limit. However quick its queue, a site that other jobs have filled has no slots to come."""
+    if job.gang or home.slot_limit - home.running_slots + home.free_slots >= job.slots:
+        return True
+    taken_slots = sum(pilot.slots - pilot.free_slots for pilot in home.running.values() if not pilot.retiring)
+    return home.slot_limit - taken_slots >= job.slots
+
+
 def worse_than_waiting(state: State, job: Job, wanted_back: Counter[Site]) -> list[Site]:
     """Sites where it would cause a second pass over a link: to restore there, or for a move back."""
     home = job.stay.site
     if home is None or not job.can_use(home) or job.wait.displaced_why or must_span(job):
         return []
     is_quick = home.waits.typical_s < costs.usual_move_s(job) and state.now_s >= home.retry_at_s
+    is_quick = is_quick and _has_room_for(job, home)
     is_due = home.on_demand or is_quick or home.free_slots >= job.slots or state.has_ripe_request(home)
     if not is_due or costs.copy_s(job, home) < SHORT_S or not ((fresh := is_fresh(state, job)) or job.cuts.held):
         return []
