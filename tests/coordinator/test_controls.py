@@ -119,3 +119,23 @@ def test_a_held_job_that_is_stopped_early_is_saving_until_its_cut_counts():
     assert scene.status(job).saving and "held by" not in scene.status(job).reason
     scene.until(lambda: not scene.status(job).saving, limit_s=100)
     assert saved_steps(scene, job) == scene.gangs[-1].steps
+
+
+@pytest.mark.parametrize("action", ["checkpoint", "hold"])
+def test_work_that_is_lost_before_it_is_saved_is_reported(action):
+    scene = Scene("ab", compute="b")
+    job = running(scene)
+    scene.faults.strike("rank_killed", "b", 0)
+    assert scene.ask(api.Steer(action=action, ids=[job]))[0].saving
+    scene.until(lambda: not scene.status(job).saving, limit_s=100)
+    assert scene.status(job).failed_saves == 1
+
+
+def test_a_checkpoint_that_is_asked_for_while_the_ranks_are_parked_to_stop_does_not_fail():
+    scene = Scene("ab", compute="b")
+    job = running(scene)
+    scene.ask(api.Steer(action="hold", ids=[job]))
+    while (status := scene.status(job)).state != "queued" or status.saving:
+        scene.ask(api.Steer(action="checkpoint", ids=[job]))
+        scene.wait(0.5)
+    assert saved_steps(scene, job) == scene.gangs[-1].steps and not status.failed_saves

@@ -190,7 +190,10 @@ class Client:
         return [job for request in requests for job in self._call(request, list[JobId])]
 
     def checkpoint(self, ids: Sequence[JobId], on_trouble: OnTrouble | None = None) -> list[JobStatus]:
-        """Returns once a checkpoint counts that holds all their work so far. `on_trouble` hears why one is late."""
+        """Returns once a checkpoint counts that holds all their work so far. `on_trouble` hears why one is late.
+
+        Raises Refusal, once the others are saved, if a job lost that work first. So does `hold`.
+        """
         return self._until(self._steer("checkpoint", ids), lambda job: not job.saving, on_trouble)
 
     def hold(self, ids: Sequence[JobId], on_trouble: OnTrouble | None = None) -> list[JobStatus]:
@@ -226,6 +229,11 @@ class Client:
                     on_trouble(job)
             if len(done) == len(jobs):
                 break
+        if lost := [job.id for job in jobs if done[job.id].failed_saves > job.failed_saves]:
+            raise Refusal(
+                f"job {', '.join(lost)} stopped before its newest work could be saved, and will do that work again."
+                " `towline history` says why"
+            )
         return [done[job.id] for job in jobs]
 
     def rerun(

@@ -130,6 +130,7 @@ class JobStatus(Record):
     saved_s: float = 0.0  # about how much of the run time its newest checkpoint holds
     running_since_at: float | None = None  # since when it has been adding to that
     saving: bool = False  # a checkpoint that a user asked for has yet to count
+    failed_saves: int = 0  # how many of those were given up, because the work was lost before it counted
     held: bool = False
     slowdown: float | None = None  # while it spans sites: how many times as long its steps are measured to take
     lead: Endpoint | None = None  # the proxy to ask for live output, while there is one

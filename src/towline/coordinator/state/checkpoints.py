@@ -268,6 +268,7 @@ class Checkpoints:
         job.checkpoints = [*job.checkpoints[1 - MAX_HISTORY :], status]
         context.promise(job.id)
         job.strikes = job.excuses = job.setbacks = 0
+        run.counted_cut = candidate.cut
         if candidate.cut >= job.wanted_cut:
             job.wanted_cut = 0
         run.counted_at = [*run.counted_at[1 - MAX_HISTORY :], context.unix_s]

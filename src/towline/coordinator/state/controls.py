@@ -67,7 +67,7 @@ class Controls:
         elif job.ending:
             return  # no such cut will come: the output has the work, and the job ends when that counts
         elif active is None:
-            job.wanted_cut = job.candidates[-1].cut if job.candidates else 0
+            job.settle_for_newest_cut()
             context.save(job)
         elif active.run.asked_cut == active.run.answered_cut and context.now_s >= active.ask_again_s:
             active.ask_again_s = context.now_s + context.repeat_s / 4

@@ -55,6 +55,7 @@ class Run(Record, omit_defaults=True):
     first_cut_after_loss: int = 0  # the first that was asked for once one was known to be lost
     unpark_cut: int = 0  # an Unpark to repeat until a later cut is answered
     stored_cut: int = 0
+    counted_cut: int = 0
     stored_root: Digest | None = None  # later cuts may name its chunks without writing them again
     stored_sites: list[str] = []
     signalled: int = 0  # how many of the job's signals its ranks are known to have had
@@ -65,6 +66,10 @@ class Run(Record, omit_defaults=True):
     @property
     def is_live(self) -> bool:
         return self.phase in ("starting", "running")
+
+    def stood_still_since(self, cut: int) -> bool:
+        """Whether its ranks have done no work that this cut lacks."""
+        return self.started_at is None or (self.stay_parked and self.unpark_cut < cut == self.asked_cut)
 
     @property
     def sites(self) -> dict[str, int]:
@@ -154,6 +159,7 @@ class Job(Record, omit_defaults=True):
     priority: int | None = None  # in place of its spec's, which stays as it was submitted
     held_by: str | None = None
     wanted_cut: int = 0  # a user waits for this cut of its newest incarnation, or a later one, to count
+    failed_saves: int = 0  # how often the work that a user was waiting to have saved was lost first
     run_s: float = 0.0  # over all its incarnations; counted only if it has a limit
     epochs_before: int = 0  # those of the job from whose checkpoint it goes on
     signals: list[int] = []
@@ -166,6 +172,12 @@ class Job(Record, omit_defaults=True):
     @property
     def holds_slots(self) -> bool:
         return self.run is not None and self.run.phase != "gone"
+
+    def settle_for_newest_cut(self) -> None:
+        """The wanted cut will never come, since the ranks are gone. The newest one left may hold all their work."""
+        if self.run and self.wanted_cut:
+            self.wanted_cut = self.candidates[-1].cut if self.candidates else 0
+            self.failed_saves += not self.run.stood_still_since(self.wanted_cut or self.run.counted_cut)
 
 
 class Submission(Record):

@@ -88,6 +88,7 @@ class Runs:
             raise AssertionError(f"the placement of job {job.id} does not cover each rank once")
         if job.run is None and not job.epochs_before:
             job.cpu_flags, job.level = order.cpu_flags, LEVEL
+        job.settle_for_newest_cut()
         resume, job.wanted_cut = job.kept[-1] if job.kept else None, 0
         epoch = next_epoch(context.ledger, job)
         run = job.run = Run(incarnation=Incarnation(job.id, epoch), nodes=nodes, placed_at=context.unix_s)

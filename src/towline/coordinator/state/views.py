@@ -89,6 +89,7 @@ class Views:
             partial=job.output is not None and job.outcome != "completed",
             checkpoint=self._replication.stored(job.kept[-1].root) if job.kept else None,
             saving=job.wanted_cut > 0 and not (job.outcome or job.halting),
+            failed_saves=job.failed_saves,
             held=job.held_by is not None and job.outcome is None,
             slowdown=self._context.scheduler.slowdown(job.id),
             time_s=spec.time_s,
