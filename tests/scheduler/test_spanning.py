@@ -96,3 +96,16 @@ def test_a_bandwidth_that_is_only_guessed_keeps_no_job_from_spanning(uplink_byte
     bench.tell(events.JobStarted(job="1"))
     stops = only(StopJob, bench.tell(profiled(exchanges_per_s=1, sent_bytes_s=40e9)))
     assert bool(stops) == bool(uplink_bytes_s)
+
+
+def test_a_spanning_job_does_not_leave_for_like_sites_that_it_has_not_tried():
+    bench = Bench(a=site(), b=site(), c=site())
+    bench.tell(bench.running("a", "x"), bench.running("b", "y"))
+    bench.submit("1", 2)
+    bench.tell(events.JobStarted(job="1"))
+    bench.wait(3600)
+    bench.tell(profiled(exchanges_per_s=10, computing_share=0.75))
+    job = bench.scheduler.state.jobs["1"]
+    job.measured.slowdowns[frozenset(job.gang.sites)] *= 1.15  # as after an outage
+    bench.tell(bench.running("c", "z"))
+    assert job.claim is None and job.phase == "running"

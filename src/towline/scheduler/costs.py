@@ -135,6 +135,10 @@ def slowdown(job: Job, sites: dict[Site, int]) -> float:
         return 1.0
     if job.measured.slowdowns and (measured := job.measured.slowdowns.get(frozenset(sites))):
         return measured
+    return _estimated_slowdown(job, sites)
+
+
+def _estimated_slowdown(job: Job, sites: dict[Site, int]) -> float:
     own = job.gang.link_loads if job.gang else {}
     by_bandwidth = [
         load / max(link.bytes_s - link.messages_bytes_s + own.get(link, 0.0), link.bytes_s / 4)
@@ -230,6 +234,19 @@ def fetch_s(job: Job, sites: dict[Site, int]) -> float:
         for site, ranks in sites.items()
         if site not in holders
     )
+
+
+def gain(job: Job, gang: Gang, better: Gang, now_s: float) -> float:
+    """How much more `better` is worth than `gang`, as a share.
+
+    Two spans are compared by their estimates. A measurement includes every outage and busy neighbour that the job has
+    met, so beside one, any span that has not been tried would look better.
+    """
+    ratio = worth(job, better, now_s) / worth(job, gang, now_s)
+    if len(gang.sites) > 1 and len(better.sites) > 1:
+        ratio *= slowdown(job, better.sites) / _estimated_slowdown(job, better.sites)
+        ratio /= slowdown(job, gang.sites) / _estimated_slowdown(job, gang.sites)
+    return ratio - 1
 
 
 def worth(job: Job, gang: Gang, now_s: float) -> float:

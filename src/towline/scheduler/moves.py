@@ -152,7 +152,7 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
     better = room.best()
     if better is None:
         return False
-    gain = costs.worth(job, better, now_s) / costs.worth(job, gang, now_s) - 1
+    gain = costs.gain(job, gang, better, now_s)
     stay_s = min(likely_stay_s(job, now_s), better.deadline_s - now_s)
     least_gain = LEAST_GAIN if len(gang.sites) > 1 else min(thrift / 2, LEAST_GAIN)
     longer_by_s = PAYBACK * cost_s if is_leaving_soon else max(PAYBACK * cost_s, (better.deadline_s - now_s) / 3)
