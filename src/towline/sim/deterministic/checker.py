@@ -83,6 +83,11 @@ class Checker:
             actors.append(gang)
         require(self._is_current(gang) and gang is actors[-1], f"{gang.launch.incarnation} acted after its lease")
 
+    def holders(self) -> dict[Digest, list[str]]:
+        """The sites whose copies count, for each root that is needed."""
+        history = self._commits.history
+        return {root: history.holders.get(root, []) for _, root in history.needed()}
+
     def swept(self, site: str, deleted: set[Digest]) -> None:
         stores, history = self._stores, self._commits.history
         for name, root in history.needed():

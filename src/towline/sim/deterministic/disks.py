@@ -88,6 +88,8 @@ class Disk:
 
     def leftovers(self) -> list[str]:
         """Packs in which the index has no chunk."""
+        if not self._blobs:  # a wiped disk has no index until its server starts
+            return []
         used = {
             blob.partition("@")[0] for (blob,) in self.database.execute("SELECT blob FROM chunks WHERE blob NOT NULL")
         }

@@ -97,7 +97,7 @@ class Stores:
             for site in world.deployment.storage_sites
         }
         self.destroyed: dict[Digest, set[str]] = {}  # chunks that a fault took from a disk, and at which sites
-        self.vanished: set[Digest] = set()  # those whose last copy it took; they may be written again
+        self.vanished: set[Digest] = set()  # those whose last copy that counts it took; they may be written again
 
     def chunks_at(self, site: str) -> set[Digest]:
         return {chunk for server in self.servers[site] for chunk in server.disk.chunks}
@@ -143,3 +143,11 @@ class Stores:
         if gone := chunks - self.chunks_at(site):
             self._kernel.note(site, f"deleted {' '.join(sorted(chunk[:6] for chunk in gone))}")
             self._kernel.watch(self._world.checker.swept, site, gone)
+            self._note_vanished(gone)
+
+    def _note_vanished(self, collected: set[Digest]) -> None:
+        """A copy that does not count may be collected after faults have destroyed all those that do."""
+        for root, holders in self._world.checker.holders().items():
+            for chunk in collected.intersection(self.missing(root)) if holders else ():
+                if self.destroyed.get(chunk, set()).issuperset(holders):
+                    self.vanished.add(chunk)
