@@ -66,11 +66,70 @@ The first model of leaking priorities was itself wrong. It held every copy to 90
 - Weighting periodic cuts twice as much by a member's lag: 37.7 and 38.4 h on `modest_io`, against 35.7 and 35.0. Members that are ahead
   then go uncut until one loss makes them last. At 0.4 times: 35.5 and 35.4. Leaving for wall limits sooner or later changed nothing.
 
+## `short_pool`: a guess that nothing corrected
+
+It took 151 h before the planner and 192 h after. The planner was the wrong suspect. Hours, with the trace's own seed:
+
+| Commit | Told the bandwidths | Makespan | Pool slot-hours |
+|---|---|---|---|
+| `7cae9f2` | Yes | 152.7 | 8,300 |
+| `649fcdd`, where the simulator stopped telling them, before the planner | No | 180.0 | 59,400 |
+| `319339c`, the planner | No | 191.8 | 68,200 |
+| `c2dafb6` | Yes | 150.6 | 3,000 |
+| `c2dafb6` with the first fix below | No | 160.0 | 5,000 |
+
+Every member there spans, and only copies from one site are timed. So every link stayed at the first guess of 1 GB/s, against real ones of
+2.5 to 10. At that guess the best pair of sites was predicted to slow steps 2.01 times, where it slows them 1.2 times. Three sites spread the
+messages over more links and were predicted at 1.60, by their latency. Members kept moving there, and had 96 incarnations against 59.
+
+- **A guessed bandwidth no longer enters the predicted slowdown.** Timing a spanning job's copies was the alternative, and was not built: their
+  parts cross several links beside the job's messages, so a sample says little of any one. The guess still limits spanning by choice.
+- **A job keeps spanning while a short site is tried again.** After a day the pool is believed whole again, so the job seemed to have a
+  choice, "proved too slow", and queued for hours for the slots that it had given up. After the first fix, this one changes nothing on
+  seed 1 or the trace's own. A job that really is slowed over twice still met the fault, and is now a test.
+
+Seeds 1 to 5 now take 150.5, 152.3, 160.6, 162.7 and 153.3 h, against 184 to 212. Seed 4 still uses 51,000 pool slot-hours, for a cause
+that was not looked for.
+
+## A member that waited beside an idle pilot
+
+One real run with preemptions had a member wait 42 s for slots, and kept no history. A rerun of that seed showed a wait of 28 s:
+
+1. The member left Kestrel for a fresh pilot at Marlin, which was preempted during the copy.
+2. Another member took its place at Kestrel, which was then at its node limit.
+3. A new pilot started at Marlin within a second, and stood idle for 25 s, until it was released.
+
+A job that has just stopped keeps off riskier sites for four times the cost of a move, if slots are due at its own. They counted as due
+because Kestrel's queue is quick, although it had no room. Provisioning saw the idle pilot and asked for no other. This reading comes from the
+logs and the code, and a test with the same state fails without the fix. That the wait of 42 s had the same cause is likely, and not proven.
+The simulator does not show it: 40 seeds lose a mean of 68.7 s with or without the first version of the fix.
+
+That version asked for room wherever slots counted as due, at pools and behind ripe requests too. `ensemble` then took 32.15, 32.17 and
+31.99 h, against 32.13, 32.04 and 31.96. That may be noise, but it was worse three times in three, and a large site that is full soon has
+room again. So only a quick batch queue is asked for room. With that, the first two of those seeds and seed 1 of `modest_io` and
+`fragmented` give the same figures as before.
+
+Seconds lost by `ensemble.py --preemptions 60 --sleep --stock-steps 150`, one run each. The machine was busy, and busiest for `e28670a`.
+
+| | Seed 5 | Seed 6 | Most that a member waited for slots |
+|---|---|---|---|
+| `e28670a` | 97.2 | 103.6 | 3.8 |
+| `c2dafb6` | 58.9 | 55.8 | 28.1 |
+| The first version | 40.8 | Not run | 1.4 |
+| The fix as it stands | 51.8 | 63.7 | 2.4 |
+
+A seed fixes the luck of each request, and not which member meets it. So runs differ widely, and these do not show that the fix shortens
+the mean. An earlier pair of seed 5 gave about 88 s, against about 80 s for `e28670a`, both corrected by hand for a badly timed
+baseline. An earlier run of seed 6 gave 57.1 s.
+
 ## Open
 
 - `login_node` averages 72 h over five seeds, where the two that it was tuned on gave 65 to 69, and the prototype 67.
-- `short_pool` took 151 h before the planner (one seed) and takes 184 to 212 h now, at a lower goodput. The cause was not looked for.
-- In one real run with preemptions a member waited 42 s for slots. The run kept no history, and 25 simulated seeds show nothing like it.
+- With preemptions the small ensemble loses 0.53 and 0.61 of what `e28670a` does, and the target is half. In both runs of seed 6 above,
+  the last member spent 38 or 39 s stopping and redoing work, and stayed at the pool through five or six unwarned losses.
+- A job may still wait up to four times the cost of a move for a full pool, beside idle slots elsewhere.
+- The simulator's check for idle slots counts a wait only if it is seen at two looks, `patience_s` apart, on a pilot with most of its life left.
+- The simulator's profiles have no computing share, so it never tests the measured slowdown, only the predicted one.
 
 ## Spanning
 
