@@ -4,6 +4,7 @@ import pytest
 
 from tests.support.scene import Scene
 from towline.protocol import api
+from towline.sim.deterministic import stores
 from towline.sim.deterministic.world import TIMING
 
 
@@ -68,3 +69,21 @@ def test_the_older_checkpoint_makes_room_only_while_the_newest_is_safe_and_nobod
     scene.wait(40)
     assert scene.record(job).kept == ([older, newest] if obstacle else [newest])
     scene.settle()
+
+
+def test_a_copy_that_arrives_during_a_collection_is_not_taken_for_damaged(monkeypatch):
+    answer_at_once = stores._WatchedRequests._answer
+
+    async def answer_late(service, peer, request, chunks):
+        answer = await answer_at_once(service, peer, request, chunks)
+        if isinstance(request, stores.MarkRoots):
+            await stores.pause(service._server.host, 2.0)
+        return answer
+
+    monkeypatch.setattr(stores._WatchedRequests, "_answer", answer_late)
+    scene = Scene("abc", compute="b")
+    scene.copy_s, scene.marking_rates = 1.5, [10.0]
+    jobs = [scene.submit(steps=150, checkpoint_every_s=2) for _ in range(3)]
+    while any(scene.status(job).state != "completed" for job in jobs):
+        assert not any("repairing" in problem(scene, site) for site in "abc")
+        scene.wait(0.2)

@@ -29,6 +29,7 @@ class Storage:
     replaced_at_s: float | None = None  # a disk has come back empty or older, and no audit has seen all of it since
     lost_copies: bool = False  # since repair last had nothing to do
     doubtful: set[Digest] = field(default_factory=set)  # roots with a part that is out of reach here
+    arrived: set[Digest] = field(default_factory=set)  # found whole here since the last collection began
     measured_since_s: float = float("-inf")  # `usage` shows the effect of a collection that began then
     # These are set by `room.py`.
     needs_room: bool = False  # the next collection cannot wait
@@ -170,6 +171,8 @@ class Replication:
 
     def record(self, copying: Copying) -> None:
         """Notes where the root has been found whole."""
+        for site in copying.done:
+            self.storage[site].arrived.add(copying.root)
         self._copies.put(copying.root, Copies(sites=list(dict.fromkeys(copying.done + self.holders(copying.root)))))
 
     def copied(self, ticket: int, error: StoreError | None) -> None:

@@ -129,7 +129,11 @@ class StoreMaintenance:
     def _take_verdicts(self, site: str, result: Collected) -> None:
         context, replication = self._context, self._replication
         for root in result.incomplete:
-            if site in (holders := replication.holders(root)):
+            if root in replication.storage[site].arrived:  # the store may have looked while the copy was under way
+                self._chores[site].audit_at_s = min(
+                    self._chores[site].audit_at_s, context.now_s + context.timing.lease_s
+                )
+            elif site in (holders := replication.holders(root)):
                 context.instruct(Log("storage", f"the copy of {root[:12]} at {site} is damaged or gone"))
                 holders.remove(site)
                 replication.storage[site].lost_copies = True
@@ -211,6 +215,7 @@ class StoreMaintenance:
             if ready and (wanted or storage.needs_room):
                 chores.collecting_since_s, chores.garbage_marks = now_s, context.garbage_marks
                 chores.auditing, storage.needs_room = audit, False
+                storage.arrived.clear()
                 if audit:
                     leases = len(context.ledger.copies) / ROOTS_PER_AUDIT_LEASE
                     chores.audit_at_s = now_s + min(max(leases, LEAST_AUDIT_LEASES), MOST_AUDIT_LEASES) * lease_s
