@@ -1,5 +1,6 @@
 import asyncio
 import itertools
+import os
 import random
 import re
 import shutil
@@ -339,6 +340,7 @@ async def test_calls_to_etcd_do_not_depend_on_the_wall_clock(tmp_path, monkeypat
         assert await etcd.retry(etcd.barrier, 10)
         (process,) = [child for child in psutil.Process().children() if child.cwd() == str(tmp_path)]
         process.suspend()
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOWAIT)  # its threads stop one by one
         with pytest.raises(EtcdError):
             await etcd.head()
 
