@@ -38,8 +38,9 @@ class Disks:
             with contextlib.suppress(FileNotFoundError):  # it is being wiped
                 self._indexes.append(_copy_of_index(store / "index.sqlite", scratch / store.name))
                 self._stores.append(store)
-                for path in store.glob("chunks/*/*"):
-                    self._files[path.name.partition(".")[0]].append(path)
+                for directory, _, names in os.walk(store / "chunks"):  # which goes on if one of packs is removed
+                    for name in names:
+                        self._files[name.partition(".")[0]].append(Path(directory, name))
 
     def close(self):
         for index in self._indexes:

@@ -55,8 +55,11 @@ class _Steering:
         users.collect(key, remove=True)
 
     def _steer(self, action, name):
-        asked_s = now_s()
-        [job] = self._users.insist(action, name, lambda client: getattr(client, action)([self._users.ids[name]]))
+        def ask(client):
+            """A request that was refused promised nothing, so only the last try is judged."""
+            return now_s(), getattr(client, action)([self._users.ids[name]])
+
+        asked_s, [job] = self._users.insist(action, name, ask)
         facts = {"state": job.state, "partial": job.partial, "reason": job.reason}
         self._recorder.add("steered", job=name, action=action, asked_s=asked_s, **facts)
         if job.snapshot and action != "release":
