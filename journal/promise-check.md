@@ -146,6 +146,22 @@ were read lacked the site that had written packs, with no fault there. The audit
 deleted it. Looking again after any miss would have hidden a copy that really comes late. So the auditor looks again only for a chunk that the
 *first* index had, in a pack that has since gone, and counts how often. The 28 labs after that followed a chunk 4 times, and reported no such breach.
 
+### The repeat, at `81ba66a`
+
+The counts are in `docs/performance/faults.md`.
+
+| Finding | Outcome |
+|---|---|
+| `checkpoint` still reported success if the job restarted from an older checkpoint meanwhile. No fault was needed: quotas were full, and the scheduler moved the job by choice. | Fixed: it fails with the cause. |
+| A spanning job was moved 10 times in 42 losses of a daemon, where the first release moved it never. Several moves stood still for 12 s. A first fix, for a site with no writable store, changed nothing: one of two servers was down. | Fixed: a slowdown that was measured during the outage had been compared with another span's estimate. The judge reported no breach here; only the count of processes showed it. |
+| The simulation's checker read the index of a wiped disk (13 seeds of 9,000). It also missed that a chunk was destroyed, when faults took every copy that counts and a cached one was collected later (2 seeds). | Both mended. The second excuse needs a fault at every holder, and the 40 broken builds are still caught. In both seeds the cached chunks might have saved the data; that is not promised. |
+| Five more roots were "whole at one site", in two looks. All lacked a chunk other than the root, at a site with packs. | `Path.glob` raises when a directory goes away under it, and the auditor took that for a wiped disk and kept half a listing. The mechanism was reproduced, but those two looks cannot be repeated. So some of the 17 earlier reports may have had this cause too. |
+
+The checker's rules were changed after a report three times: twice for the auditor, and once to owe no work to a request during which the
+program itself failed. Nobody else has reviewed those three changes. Since a request can now be refused, only its last try is judged.
+
+### Tests that their authors changed
+
 | Changed test | Verdict |
 |---|---|
 | A root that is lost for good now keeps what it may have named | The rule was reversed on purpose. Stricter: newer garbage must still go, also after a restart. |
@@ -155,6 +171,9 @@ deleted it. Looking again after any miss would have hidden a copy that really co
 | Random file operations at three sites: replaced by random programs | As strict: fewer restarts for each seed, but four seeds, and nodes are killed. |
 | Reading ahead: a copy is now ordered | Weaker alone, since it no longer shows that the next node read anything. The tests of early launches do. |
 | Simulation: no garbage is looked for once a needed manifest has vanished; any quota excuses the loss of an older checkpoint | Weaker than the manual. Both excuses were narrowed. |
+| The shown slowdown against the program's own: now a benchmark | Weaker, though it was timed. No test now checks what real ranks report. |
+| The broken build that matches the newest message; the tests' hold file; the tutorial's wording | As strict. |
+| The Slurm cluster has SMT, counts memory, and accepts any job | Stricter. |
 
 ## Changes to other fault tests
 
