@@ -39,7 +39,8 @@ def main():
     parser.add_argument("--rtt-ms", type=float, default=20)
     args = parser.parse_args()
     link_bytes_s, towline = args.link_mb_s * 1e6, Path(sys.executable).with_name("towline")
-    sites = [site("kestrel"), site("marlin"), site("desk", uplink_bytes_s=link_bytes_s)]
+    sites = [site(name, uplink_bytes_s=2e9) for name in ("kestrel", "marlin")]
+    sites.append(site("desk", uplink_bytes_s=link_bytes_s))
     with tempfile.TemporaryDirectory() as name:
         top = Path(name)
         (top / "in").mkdir()
