@@ -175,3 +175,9 @@ def test_the_limit_of_a_lone_member_is_its_wait_its_run_and_its_forced_copies():
 def test_the_limits_that_the_docs_give(name, hours):
     whole = load_trace(Path(__file__).parents[2] / f"benchmarks/traces/{name}.json")
     assert limit_of(whole, 1, Costs()).limit_s / HOUR_S == pytest.approx(hours, abs=0.06)
+
+
+def test_the_timeline_says_why_a_member_failed():
+    members = [member(1, 8, 100), member(2, 8, 100, fails_after_run_s=50), member(3, 8000, 100, unplaceable=True)]
+    fine, failed, refused = simulate(trace([site("a", 4)], members), timeline=True).timeline.jobs
+    assert (fine.reason, failed.reason) == (None, "the program failed") and "can never fit" in refused.reason

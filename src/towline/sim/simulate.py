@@ -189,6 +189,7 @@ def _timeline(world: World, driver: Driver, links: list[LinkTraffic], policy: st
                 state="running" if job.run and job.ended_s is None else job.state,
                 submitted_s=job.member.submit_s,
                 ended_s=job.ended_s,
+                reason=job.failure,
             )
             for job in jobs
         ],

@@ -108,7 +108,7 @@ class Driver:
             case instructions.StopJob():
                 self._runs.stop(job, order.why)
             case instructions.RefuseJob():
-                self._runs.end(job, "failed")
+                self._runs.end(job, "failed", order.reason)
 
     def _send(self, site: str, action: Callable[[], None]) -> None:
         """An order dies with the leader that gave it."""

@@ -80,6 +80,7 @@ class Job:
     exited: bool = False
     first_start_s: float | None = None
     ended_s: float | None = None
+    failure: str | None = None  # why it failed
     run: Run | None = None
     spans: list[RunSpan] = field(default_factory=list)
     cuts_taken: int = 0

@@ -333,7 +333,7 @@ class Runs:
 
         def heard() -> None:
             if job.run is run and not run.stopping:
-                self.end(job, "failed" if fails else "completed")
+                self.end(job, "failed" if fails else "completed", "the program failed" if fails else None)
             else:
                 job.exited = False  # the exit of an epoch that was given up does not count
 
@@ -353,8 +353,9 @@ class Runs:
                 Flow({world.storage[home]: 1.0}, job.member.output_bytes, on_done=stored, urgency=Urgency.RESTART)
             )
 
-    def end(self, job: Job, state: JobState) -> None:
+    def end(self, job: Job, state: JobState, failure: str | None = None) -> None:
         if job.ended_s is None:
+            job.failure = failure
             job.state, job.ended_s, job.exited = state, self._clock.now_s, True
             job.note_time(self._clock.now_s)
             self._stores.drop_uncommitted(job)
