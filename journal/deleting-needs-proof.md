@@ -63,3 +63,11 @@ fit, not when that cut is due.
 
 Holding a cut back until there is room was the first design. But the scheduler would then wait for that answer while a deadline passed. A cut that
 does not fit is refused at once instead. The size is a guess, up to four times too high for a first cut, so a refusal is never final.
+
+## A verdict that is out of date
+
+A real ensemble with no disk fault logged "damaged or gone" three times, each within 0.2 s of a checkpoint counting. A collection had looked
+at the target while the copy was under way, the copy had then counted, and the verdict struck it off. Repair made it again, so nothing was
+lost. The simulation missed it, since its stores pause before they mark and answer at once. Leaving copies under way out of the list would
+let collection delete their parts. Instead the coordinator ignores a verdict on a root that was found whole there after the collection
+began, and audits the site again within a lease.

@@ -137,3 +137,18 @@ The old estimate took the rank with most exchanges, which is an idle output serv
 4 times too high or 140 times too low. A virtual clock in every message would be exact, but changes the frames of running jobs. Instead
 the slowdown is the elapsed time over the computing time of the rank that waits least. Ranks that take turns anyway would look slowed
 by that, so the ratio at one site is divided out where it is known, and otherwise it is capped by what the links could have caused.
+
+Comparing that measurement with an estimate was a mistake. Under faults, a spanning job moved 11 times in 42 losses of a daemon, and stood
+still for 11 s where it needed a store server that was down. Each outage had raised its measured slowdown, so any untried pair of sites
+looked better, until that was measured too.
+
+| Change | Moves |
+|---|---|
+| Wait `patience_s` before leaving storage that takes no cuts. A wrong guess: with one server of two down, the site stays writable. It is kept for sites with one. | 6 in 19 losses |
+| Compare two spans by their estimates alone | 0 in 28 |
+
+## `mixed`
+
+It takes 79.3 h (76.6 to 81.5, five seeds), where `e28670a` took 70.9. The two are not alike: that scheduler was told the bandwidths, and its
+simulator charged less. The last members wait 29 h for their first slot, and goodput fell from 0.795 to 0.696. Members also wait 1.9 h
+in all for an idle link. The cause has not been found. A run takes ten minutes.
