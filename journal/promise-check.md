@@ -173,6 +173,7 @@ program itself failed. Nobody else has reviewed those three changes. Since a req
 | Simulation: no garbage is looked for once a needed manifest has vanished; any quota excuses the loss of an older checkpoint | Weaker than the manual. Both excuses were narrowed. |
 | The shown slowdown against the program's own: now a benchmark | Weaker, though it was timed. No test now checks what real ranks report. |
 | The broken build that matches the newest message; the tests' hold file; the tutorial's wording | As strict. |
+| etcd's calls and the wall clock: the stop is waited for | As strict. |
 | The Slurm cluster has SMT, counts memory, and accepts any job | Stricter. |
 
 ## Changes to other fault tests
