@@ -12,6 +12,7 @@ import pytest
 from tests.support.stores import Stores
 from towline.coordinator.control import mirrored
 from towline.coordinator.control.api import Deposed
+from towline.coordinator.control.mirror import ask_lineage
 from towline.coordinator.control.mirrored import MirroredStore
 from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.state.ledger import META_KEY, encode
@@ -93,6 +94,10 @@ async def test_a_site_that_is_rolled_back_whole_cannot_outgrow_what_was_replicat
 
     store = MirroredStore(SqliteStore(own_site[0]), stores.network("coordinator", "a"))
     await (await store.campaign()).replicated()
+    # That waited for one witness only. With an empty mirror at each site, no term below could begin.
+    for server in store._servers:
+        while not (await ask_lineage(server)).revision:
+            await asyncio.sleep(0.05)
     store = await restart(store, shutil.copytree)
     term = await store.campaign()
     await term.replicated()
