@@ -21,11 +21,11 @@ from pathlib import Path
 import psutil
 import uvloop
 
+from tests.stub_ranks.rig import StubRig, describe_stubs
 from towline.host.daemon import raise_file_limit
 from towline.protocol import api
 from towline.protocol.deployment import Timing
 from towline.protocol.jobs import JobStatus, StoryLine
-from towline.sim.stubs.rig import StubRig, describe_stubs
 
 NODES = {f"site{index}": 304 if index < 4 else 296 for index in range(8)}
 USERS, MEMBERS, GANGS, RANKS = 50, 3300, 300, 512

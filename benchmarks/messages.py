@@ -85,7 +85,7 @@ def throughput(args):
 
 
 def _stream(bench):
-    modules, watch_s = {"router": "towline.pilot.router", "gateway": "towline.site.gateway"}, 2
+    modules, watch_s = {"router": "towline.pilot.fabric.router", "gateway": "towline.site.gateway"}, 2
     process = _once_warm(bench.start_towline("stream", watch_s + 2))
     watched = {name: _lab_processes(bench.lab, module) for name, module in modules.items()}
     before = {name: _cpu_s(processes) for name, processes in watched.items()}

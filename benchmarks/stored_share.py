@@ -39,11 +39,11 @@ async def measure(directory, args):
         run = rig.launch(spec, nodes := await rig.add_nodes("a"))
         await run.report(Started)
         await asyncio.sleep(args.after)
-        keeper = next(
-            each for each in psutil.Process(nodes[0].process.pid).children() if "keeper" in str(each.cmdline())
+        rank_parent = next(
+            each for each in psutil.Process(nodes[0].process.pid).children() if "rank_parent" in str(each.cmdline())
         )
         for number in range(1, CUTS + 1):
-            resident, before = sum(resident_bytes(rank.pid) for rank in keeper.children()), stored_bytes(directory)
+            resident, before = sum(resident_bytes(rank.pid) for rank in rank_parent.children()), stored_bytes(directory)
             await run.cut()
             share, whole = (
                 (stored_bytes(directory) - before) / resident,

@@ -22,7 +22,7 @@
 
 /* process.c */
 
-/* A process's id is its rank, or for one that MPI_Comm_spawn started, a number as in protocol/guests.py. */
+/* A process's id is its rank, or for one that MPI_Comm_spawn started, a number as in protocol/spawned.py. */
 enum { FIRST_SPAWNED_ID = 1 << 30, SPAWNED_PER_RANK = 1 << 13 };
 /* The rank that is this process, or that it descends from. They are always on one node. */
 static inline int rank_of(int id) { return id < FIRST_SPAWNED_ID ? id : (id - FIRST_SPAWNED_ID) / SPAWNED_PER_RANK; }

@@ -116,7 +116,7 @@ long run(struct call *call, long (*handler)(struct call *)) {
         call->thread = 0; /* a restore changes it */
         long result = handler(call);
         release(call);
-        if (call->ring && send_to_proxy(&(struct request){RING}, 0, 0)) file_table->bell = BELL_ALWAYS;
+        if (call->ring && send_to_proxy(&(struct request){RING}, 0, 0)) file_table->doorbell = DOORBELL_ALWAYS;
         call->ring = 0;
         if (result == ASK) call->answer = call->path ? send_with_path(call) : send_to_proxy(&call->request, 0, 0);
         shim_leave();
@@ -188,8 +188,8 @@ void record(struct call *call, struct entry *entry, struct record what, const ch
     __builtin_prefetch(file_table->log + (at + 256) % LOG_BYTES, 1);
     if (awaited) file_table->changes++;
     int urgent = awaited || at - file_table->log_tail > RING_ABOVE_BYTES;
-    if (file_table->bell >= (urgent ? BELL_IF_URGENT : BELL_ALWAYS))
-        call->ring |= atomic_exchange(&file_table->bell, BELL_OFF);
+    if (file_table->doorbell >= (urgent ? DOORBELL_IF_URGENT : DOORBELL_ALWAYS))
+        call->ring |= atomic_exchange(&file_table->doorbell, DOORBELL_OFF);
 }
 
 struct entry *entry_of(const struct stat *status) {

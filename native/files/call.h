@@ -1,6 +1,6 @@
 /* One system call of the program, on its way through this library.
  *
- * Outside streak.c a process keeps no state about its descriptors: each call looks its file up on the file table by
+ * Outside write_runs.c a process keeps no state about its descriptors: each call looks its file up on the file table by
  * inode. So fork, vfork, exec, dup and a restore need no care. A handler makes one attempt, during which the thread is
  * not parked, and returns the call's result or one of the verdicts below. Locks are released after each attempt. */
 #ifndef TOWLINE_CALL_H
@@ -111,7 +111,7 @@ long change_by_path(struct call *call, int kind, int at, const char *path, int f
 long on_read(struct call *), on_resize(struct call *), on_touch(struct call *);
 long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *), on_close(struct call *);
 long on_sync(struct call *), report_closed(struct call *);
-/* streak.c */
+/* write_runs.c */
 void forget_descriptors(void), note_own_pid(void);
 long run_write(struct call *call);
 /* names.c */

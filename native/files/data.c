@@ -60,7 +60,7 @@ long on_seek(struct call *call) {
     return make_present(call, entry, (int)call->arg[2] == SEEK_END ? -1 : 0, INT64_MAX) ?: perform(call);
 }
 
-/* Sets the file's time on the disk to the one that the job was shown during a run of fast writes (streak.c). */
+/* Sets the file's time on the disk to the one that the job was shown during a run of fast writes (write_runs.c). */
 static void stamp_disk(struct entry *entry, int at, const char *path, int flags) {
     struct timespec times[] = {{0, UTIME_OMIT}, timespec_of(entry->mtime_ns)};
     struct stat status;

@@ -1,4 +1,4 @@
-/* The range of a read or a write, for data.c and streak.c. */
+/* The range of a read or a write, for data.c and write_runs.c. */
 #ifndef TOWLINE_DATA_H
 #define TOWLINE_DATA_H
 #include "times.h"

@@ -15,7 +15,7 @@ enum { SLOTS = 1 << 20, MAX_FILES = 750000, LOG_BYTES = 8 << 20, BLOCK_BYTES = 1
 enum { FILTERS = 2, FILTER_STEPS = 254 };
 enum { NO_TOKEN, SHARED_TOKEN, EXCLUSIVE_TOKEN };
 enum { USED = 1, USED_SHARED_MAPPING = 2 }; /* such a mapping can be made writable, which only the file's time shows */
-enum { BELL_OFF, BELL_IF_URGENT, BELL_ALWAYS };
+enum { DOORBELL_OFF, DOORBELL_IF_URGENT, DOORBELL_ALWAYS };
 enum {
     STALE = 1, /* some of its content is not on this node */
     FOREIGN = 2, /* another node may have written to it without saying so yet */
@@ -67,9 +67,9 @@ struct filter {
 
 struct file_table {
     struct lock names, log_lock;
-    _Atomic uint64_t log_head, log_tail, bell;
+    _Atomic uint64_t log_head, log_tail, doorbell;
     _Atomic uint64_t token, token_uses;
-    _Atomic int64_t tenure, cut, epoch; /* no value recurs within a job; `cut` is 0 while none is being stored */
+    _Atomic int64_t token_grants, cut, epoch; /* no value recurs within a job; `cut` is 0 while none is being stored */
     _Atomic uint64_t next_id, files, probes, alone, watching;
     _Atomic uint64_t unwatched; /* some process can make raw writes that the proxy does not hear of */
     _Atomic int64_t latest_ns; /* every change from now on must get a later time */

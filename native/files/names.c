@@ -60,7 +60,7 @@ static uint64_t fresh_id(void) { return hash_name(file_table->next_id++, "") >> 
 /* While the token is shared no name is removed, and all nodes that create one name must arrive at one file. */
 static uint64_t id_for(struct place *place) {
     if (file_table->token == EXCLUSIVE_TOKEN) return fresh_id();
-    uint64_t seed = hash_name(file_table->tenure, "") ^ place->parent->id;
+    uint64_t seed = hash_name(file_table->token_grants, "") ^ place->parent->id;
     /* Unmixed, as in the first release, directories with neighbouring ids give one id to "a" and "b". */
     if (shim_level() > 0) seed = hash_name(seed, "");
     return hash_name(seed, place->name) >> 1;

@@ -10,6 +10,9 @@ import textwrap
 import msgspec
 import pytest
 
+from tests.simulation import shared_files
+from tests.simulation.breach import Breach
+from tests.simulation.world import World
 from tests.support.scene import ADMIN, Scene
 from towline.coordinator import leader
 from towline.coordinator.state.agents import Agents
@@ -18,18 +21,15 @@ from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.runs import Runs
 from towline.coordinator.state.submissions import Submissions
-from towline.pilot.cutter import Cutter
-from towline.pilot.lead import Lead
-from towline.pilot.member import Member
-from towline.pilot.node_cut import NodeCut
-from towline.pilot.proxy import Proxy
-from towline.pilot.uplink import Uplink
+from towline.pilot.lead.cutter import Cutter
+from towline.pilot.lead.lead import Lead
+from towline.pilot.node.cut import NodeCut
+from towline.pilot.node.incarnation import NodeIncarnation
+from towline.pilot.proxy.proxy import Proxy
+from towline.pilot.proxy.uplink import Uplink
 from towline.protocol.api import GetJobs
 from towline.protocol.jobs import Stored
 from towline.protocol.store import Keep
-from towline.sim.deterministic import shared_files
-from towline.sim.deterministic.breach import Breach
-from towline.sim.deterministic.world import World
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.collection import Collector
 from towline.store.server.fence import Fence
@@ -98,7 +98,7 @@ def running(ranks=8, steps=60, **options):
 
 
 def nodes_of(scene, job):
-    return [tenant.node for tenant in scene.gangs[-1].tenants.values()]
+    return [hosted.node for hosted in scene.gangs[-1].hosted_launches.values()]
 
 
 def a_wide_job_restarts():
@@ -143,8 +143,8 @@ def a_rank_is_killed_as_a_cut_begins():
 def a_proxy_thaws_as_it_begins_to_store():
     scene, job = running(ranks=2, steps=100, sites="ab", compute="b", max_nodes_per_pilot=1)
     (node,) = nodes_of(scene, job)
-    (tenant,) = node._proxy._tenants.values()
-    cutter, store = tenant.lead._cutter, tenant.lead._cutter.store
+    (hosted,) = node._proxy._hosted.values()
+    cutter, store = hosted.lead._cutter, hosted.lead._cutter.store
 
     async def freeze_and_store(*args):
         """Before the first write, so that every write of this cut is late."""
@@ -284,7 +284,7 @@ BROKEN_BUILDS = {
         "reached no disk",
     ),
     "restores no messages": (
-        edited(Member, "_start_parts", "saved.get(FABRIC)", "None"),
+        edited(NodeIncarnation, "_start_parts", "saved.get(FABRIC)", "None"),
         a_wide_job_restarts,
         "messages that were in flight",
     ),
@@ -372,7 +372,7 @@ def test_the_checker_catches_a_build_that_counts_a_cut_of_an_older_epoch(monkeyp
     scene.wait(90)
     scene.faults.strike("storage_full", "a", 70)
     scene.until(lambda: scene.record(job).candidates)
-    scene.find_leader(None).state.ledger.jobs[job].candidates[0].copy_to = ["b", "a"]
+    scene.find_leader(None).state.tables.jobs[job].candidates[0].copy_to = ["b", "a"]
     scene.kill_pilots()
     with pytest.raises(Breach, match="older epoch"):
         scene.settle()

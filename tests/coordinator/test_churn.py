@@ -10,10 +10,10 @@ from pathlib import Path
 
 import pytest
 
+from tests.stub_ranks.rig import StubRig, describe_stubs
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Timing
 from towline.protocol.jobs import ENDED
-from towline.sim.stubs.rig import StubRig, describe_stubs
 
 ROUNDS = int(os.environ.get("TOWLINE_CHURN_ROUNDS", "1"))
 FAULTS = ("kill", "freeze", "empty disk", "older disk", "store", "gateway")

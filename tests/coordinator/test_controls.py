@@ -2,9 +2,9 @@
 
 import pytest
 
+from tests.simulation.users import User, Wish
 from tests.support.scene import Scene
 from towline.protocol import api
-from towline.sim.deterministic.users import User, Wish
 
 
 def running(scene, **wish):

@@ -7,13 +7,13 @@ import signal
 
 import pytest
 
+from tests.stub_ranks.rig import StubRig, describe_stubs
 from towline.coordinator.state.committed_statuses import WITHHELD
 from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Timing
 from towline.protocol.jobs import ENDED, JobStatus, StoryLine
 from towline.protocol.timeline import Timeline
-from towline.sim.stubs.rig import StubRig, describe_stubs
 
 LONE = "coordinator-a-0"
 TIMING = Timing(lease_s=8.0, patience_s=40.0)

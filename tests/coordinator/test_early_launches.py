@@ -5,11 +5,11 @@ import contextlib
 
 import pytest
 
+from tests.simulation.breach import Breach
 from tests.support.scene import Scene
 from towline.coordinator.state.early_launches import EarlyLaunches
-from towline.pilot.member import Member
+from towline.pilot.node.incarnation import NodeIncarnation
 from towline.protocol.jobs import Stored
-from towline.sim.deterministic.breach import Breach
 from towline.store.admin import StoreAdmin
 from towline.store.api import StoreError
 
@@ -28,7 +28,11 @@ def filled_before_its_cut_counts():
 
     def is_filled():
         gang = scene.gangs[-1]
-        return gang.launch.early and len(gang.tenants) == 2 and all(each.ranks for each in gang.tenants.values())
+        return (
+            gang.launch.early
+            and len(gang.hosted_launches) == 2
+            and all(each.ranks for each in gang.hosted_launches.values())
+        )
 
     scene.until(is_filled, limit_s=60)
     record, early = scene.record(job), scene.gangs[-1]
@@ -105,11 +109,11 @@ def test_the_checker_catches_a_build_that_runs_them_whatever_counted(monkeypatch
 
 
 def test_the_checker_catches_a_build_that_leases_them_early(monkeypatch):
-    def resume_as(self, launch, *, awaits_copy, real=Member.resume_as):
+    def resume_as(self, launch, *, awaits_copy, real=NodeIncarnation.resume_as):
         real(self, launch, awaits_copy=awaits_copy)
         if launch.early:
             self.lease_until(1e9)
 
-    monkeypatch.setattr(Member, "resume_as", resume_as)
+    monkeypatch.setattr(NodeIncarnation, "resume_as", resume_as)
     with pytest.raises(Breach, match="leased out of its time"):
         filled_before_its_cut_counts()

@@ -2,11 +2,11 @@
 
 import pytest
 
+from tests.simulation.world import TIMING
 from tests.support.scene import Scene
 from towline.coordinator.state import runs
 from towline.protocol import api
 from towline.protocol.levels import FIRST_LEVEL
-from towline.sim.deterministic.world import TIMING
 
 
 def steps_in(scene, root):
@@ -54,8 +54,8 @@ def test_a_cancel_just_after_a_failure_uses_no_retry_and_keeps_the_files():
     scene = Scene()
     job = scene.submit(fails_at=12, retries=1)
     scene.until(lambda: scene.record(job).ending, step_s=0.001)
-    for tenant in scene.gangs[-1].tenants.values():
-        tenant.node.host.freeze(3)
+    for hosted in scene.gangs[-1].hosted_launches.values():
+        hosted.node.host.freeze(3)
     scene.users[0].cancel(job)
     scene.settle()
     status = scene.status(job)

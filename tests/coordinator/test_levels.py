@@ -1,22 +1,22 @@
 """Jobs and pilots of different releases."""
 
+from tests.simulation import nodes
 from tests.support.scene import Scene
 from towline.coordinator.state import launches, runs
-from towline.pilot import member
+from towline.pilot.node.incarnation import NodeIncarnation
 from towline.pilot.page import NodePage
 from towline.protocol import api
 from towline.protocol.levels import FIRST_LEVEL, LEVEL
-from towline.sim.deterministic import nodes
 
 
 def test_a_job_keeps_the_level_of_its_first_launch(monkeypatch):
-    levels, start = {}, member.Member.__init__
+    levels, start = {}, NodeIncarnation.__init__
 
     def note_level(self, node_resources, launch, *rest):
         levels[launch.incarnation.job, launch.incarnation.epoch] = launch.level
         start(self, node_resources, launch, *rest)
 
-    monkeypatch.setattr(member.Member, "__init__", note_level)
+    monkeypatch.setattr(NodeIncarnation, "__init__", note_level)
     scene = Scene()
     with monkeypatch.context() as older:
         older.setattr(runs, "LEVEL", FIRST_LEVEL)

@@ -15,8 +15,8 @@ from towline.coordinator.control.api import Deposed
 from towline.coordinator.control.mirror import ask_lineage
 from towline.coordinator.control.mirrored import MirroredStore
 from towline.coordinator.control.sqlite import SqliteStore
-from towline.coordinator.state.ledger import META_KEY, encode
 from towline.coordinator.state.records import Meta
+from towline.coordinator.state.tables import META_KEY, encode
 from towline.protocol.mirror import MirrorPage, ReadMirror
 from towline.store.fleet import Fleet
 

@@ -2,11 +2,11 @@
 
 import pytest
 
+from tests.simulation.users import Wish
 from tests.support.scene import Scene
 from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
-from towline.sim.deterministic.users import Wish
 
 
 @pytest.mark.parametrize("fails_at", [-1, 50])

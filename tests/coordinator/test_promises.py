@@ -5,14 +5,14 @@ import re
 
 import pytest
 
+from tests.simulation import parts, ranks
+from tests.simulation.disks import Disk
+from tests.simulation.rank_processes import RankProcesses
+from tests.simulation.world import TIMING
 from tests.support.scene import Scene
 from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Timing
-from towline.sim.deterministic import parts, ranks
-from towline.sim.deterministic.disks import Disk
-from towline.sim.deterministic.rank_processes import RankProcesses
-from towline.sim.deterministic.world import TIMING
 from towline.site.leases import Leases
 from towline.store.api import StoreError
 from towline.store.server.forwarding import Forwarder
@@ -178,7 +178,7 @@ def test_the_next_epoch_waits_out_the_lease_of_a_pilot_that_outlives_its_kill():
     job = scene.submit()
     scene.until_checkpoints(job, 1)
     queue, began_s = scene.queues[scene.site_of(job)], scene.kernel.now_s
-    (allocation,) = [each for each in queue.running if any(node.tenants for node in each.nodes)]
+    (allocation,) = [each for each in queue.running if any(node.hosted_launches for node in each.nodes)]
     queue.kill(allocation, "expired", linger_s=60)
     for node in allocation.nodes:
         node.freeze(40)

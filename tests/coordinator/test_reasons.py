@@ -2,17 +2,17 @@
 
 import pytest
 
+from tests.simulation.world import TIMING
 from tests.support.scene import Scene
 from towline.protocol import api
-from towline.sim.deterministic.world import TIMING
 from towline.site.saved_state import Memory
 
 
 def break_each_incarnation(scene, how):
     for gang in scene.gangs[-1:]:
-        for tenant in gang.tenants.values():
-            if tenant.alive and gang.steps and (hosted := tenant.node._proxy._tenants.get(gang.launch.incarnation)):
-                tenant.node.host.after(0.0, how, hosted.member)
+        for hosted in gang.hosted_launches.values():
+            if hosted.alive and gang.steps and (hosted := hosted.node._proxy._hosted.get(gang.launch.incarnation)):
+                hosted.node.host.after(0.0, how, hosted.on_node)
 
 
 def test_a_part_that_keeps_failing_on_healthy_pilots_fails_the_job_with_the_cause():

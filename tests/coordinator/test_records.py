@@ -15,8 +15,8 @@ from towline.coordinator.control.api import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, D
 from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.metrics import exposition
 from towline.coordinator.state import story
-from towline.coordinator.state.ledger import Ledger
 from towline.coordinator.state.records import Job
+from towline.coordinator.state.tables import Tables
 from towline.protocol import api
 from towline.protocol.api import MAX_JOBS_PER_REQUEST
 from towline.protocol.base import Refusal
@@ -67,7 +67,7 @@ async def test_unknown_versions_are_refused(tmp_path):
         await store.campaign()
     await store.close()
     with pytest.raises(Refusal, match="version 99"):
-        Ledger({"meta": msgspec.msgpack.encode({"version": 99, "revision": "of another shape"})})
+        Tables({"meta": msgspec.msgpack.encode({"version": 99, "revision": "of another shape"})})
 
 
 def test_what_is_committed_loads_back_as_what_was_in_memory():
@@ -75,9 +75,9 @@ def test_what_is_committed_loads_back_as_what_was_in_memory():
     scene.submit(ranks=6), scene.submit(fails_at=9, retries=1)
     for _ in range(150):
         scene.wait(0.7)
-        live = scene.find_leader(None).state.ledger
-        scene.until(lambda live=live: not live.changed_rows and Ledger(scene.control.records).meta == live.meta)
-        loaded = Ledger(scene.control.records)
+        live = scene.find_leader(None).state.tables
+        scene.until(lambda live=live: not live.changed_rows and Tables(scene.control.records).meta == live.meta)
+        loaded = Tables(scene.control.records)
         for table in ("jobs", "specs", "stories", "spans", "submissions", "uploads", "copies", "past_pilots", "sites"):
             assert getattr(loaded, table) == getattr(live, table)
 
@@ -92,18 +92,18 @@ def test_damaged_records_are_refused_or_load_and_never_hang():
         value[draw.randrange(len(value))] = draw.randrange(256)
         records[key] = bytes(value[: draw.choice([None, draw.randrange(len(value))])])
         try:
-            Ledger(records)
+            Tables(records)
         except Refusal:
             refused += 1
     assert refused > 1000
 
 
 def test_a_long_story_keeps_its_start_and_its_end():
-    ledger, job = Ledger({}), Job(id="1", user="ann", submitted_at=0, submission="")
+    tables, job = Tables({}), Job(id="1", user="ann", submitted_at=0, submission="")
     for number in range(5000):
-        story.append_line(ledger, job, StoryLine(at=number, kind="line", text=str(number)))
-    lines = story.read_story(ledger, job)
-    assert sorted(ledger.stories) == sorted(story.page_keys(job))
+        story.append_line(tables, job, StoryLine(at=number, kind="line", text=str(number)))
+    lines = story.read_story(tables, job)
+    assert sorted(tables.stories) == sorted(story.page_keys(job))
     assert (lines[0].text, lines[-1].text) == ("0", "4999")
     assert lines[story.PAGE_LINES].text == f"{5000 - len(lines) + 1} older lines are left out"
 

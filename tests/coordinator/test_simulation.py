@@ -10,7 +10,7 @@ import pytest
 def simulate(*arguments, **environment):
     """Through the command, so that it replays a seed that fails here."""
     env = {name: value for name, value in os.environ.items() if name != "PYTHONHASHSEED"} | environment
-    command = [sys.executable, "-m", "towline.sim.deterministic", *map(str, arguments)]
+    command = [sys.executable, "-m", "tests.simulation", *map(str, arguments)]
     result = subprocess.run(command, env=env, capture_output=True, text=True, timeout=600)
     assert result.returncode == 0, result.stdout[-2000:] + result.stderr[-2000:]
     return result.stdout

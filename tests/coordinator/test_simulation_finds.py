@@ -5,14 +5,14 @@ import signal
 
 import pytest
 
+from tests.simulation import parts
+from tests.simulation.replicas import ControlStore
+from tests.simulation.world import TIMING
 from tests.support.scene import Scene
 from towline.coordinator.state import epochs
-from towline.coordinator.state.ledger import read_meta
-from towline.pilot.cutter import Cutter
+from towline.coordinator.state.tables import read_meta
+from towline.pilot.lead.cutter import Cutter
 from towline.protocol.orders import Broken
-from towline.sim.deterministic import parts
-from towline.sim.deterministic.replicas import ControlStore
-from towline.sim.deterministic.world import TIMING
 from towline.site.saved_state import Memory
 from towline.store.api import StoreError, digest_of
 from towline.store.server.blobs import DiskBlobs
@@ -26,8 +26,8 @@ def test_a_slow_cut_with_nothing_new_to_put_does_not_stop_the_scheduler(monkeypa
     scene = Scene("ab", compute="b", kind="on_demand")
     job = scene.submit(steps=100)
     scene.until_checkpoints(job, 1)
-    (tenant,) = scene.gangs[0].tenants.values()
-    scene.until(lambda: tenant.parked, step_s=0.001)
+    (hosted,) = scene.gangs[0].hosted_launches.values()
+    scene.until(lambda: hosted.parked, step_s=0.001)
     scene.faults.strike("storage_down", "b", 4.5)
     scene.until_checkpoints(job, 3)
     scene.submit()
@@ -69,8 +69,8 @@ def test_a_job_goes_on_after_the_commit_that_stopped_it_is_lost_with_the_disk():
     scene.faults.strike("storage_down", "a", 20)
     scene.wait(5)
     disk = ControlStore(scene.control.term, scene.control.records)
-    (tenant,) = scene.gangs[0].tenants.values()
-    tenant.node.signal_a_rank(signal.SIGKILL)
+    (hosted,) = scene.gangs[0].hosted_launches.values()
+    hosted.node.signal_a_rank(signal.SIGKILL)
     scene.until(lambda: not scene.record(job).holds_slots, limit_s=10)
     (replica,) = scene.replicas
     replica.host.crash()

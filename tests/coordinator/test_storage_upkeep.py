@@ -2,10 +2,10 @@
 
 import pytest
 
+from tests.simulation import stores
+from tests.simulation.world import TIMING
 from tests.support.scene import Scene
 from towline.protocol import api
-from towline.sim.deterministic import stores
-from towline.sim.deterministic.world import TIMING
 
 
 def problem(scene, site):

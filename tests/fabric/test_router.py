@@ -8,11 +8,11 @@ from collections import deque
 
 import pytest
 
-from towline.pilot.router.inbound import Deliveries
-from towline.pilot.router.node_file import Limits, NodeFile
-from towline.pilot.router.packets import NUMBER
-from towline.pilot.router.trunk import Lane, Receiver, Sender
-from towline.pilot.router.wire import MAX_FRAME_BYTES, Wire
+from towline.pilot.fabric.router.inbound import Deliveries
+from towline.pilot.fabric.router.node_file import Limits, NodeFile
+from towline.pilot.fabric.router.ordered_stream import Lane, Receiver, Sender
+from towline.pilot.fabric.router.packets import NUMBER
+from towline.pilot.fabric.router.wire import MAX_FRAME_BYTES, Wire
 
 KEYS = (bytes(32), bytes([1]) * 32)
 
@@ -69,72 +69,72 @@ class SimulatedTrunk:
 
 @pytest.mark.parametrize("seed", range(25))
 def test_each_packet_arrives_once_and_in_order_whatever_the_lanes_do(seed):
-    chance, trunk, sent = random.Random(seed), SimulatedTrunk([]), []
+    chance, ordered_stream, sent = random.Random(seed), SimulatedTrunk([]), []
     for _ in range(1500):
-        lanes, roll = list(trunk.paths), chance.random()
+        lanes, roll = list(ordered_stream.paths), chance.random()
         if roll < 0.02:
-            trunk.open(chance.randint(1, 30))
+            ordered_stream.open(chance.randint(1, 30))
         elif roll < 0.035 and lanes:
-            trunk.lose(chance.choice(lanes))
+            ordered_stream.lose(chance.choice(lanes))
         elif roll < 0.05 and lanes:
-            trunk.paths[chance.choice(lanes)]["delay_ms"] = chance.choice([1, 10, 300])
+            ordered_stream.paths[chance.choice(lanes)]["delay_ms"] = chance.choice([1, 10, 300])
         elif roll < 0.5:
             sent.append(chance.randbytes(chance.randrange(40)))
-            trunk.send(sent[-1])
-        trunk.tick()
-        assert trunk.sender.pending >= 0
-        assert trunk.sender.pending or len(trunk.got) == len(sent), "a cut relies on this"
-    trunk.open(5)
+            ordered_stream.send(sent[-1])
+        ordered_stream.tick()
+        assert ordered_stream.sender.pending >= 0
+        assert ordered_stream.sender.pending or len(ordered_stream.got) == len(sent), "a cut relies on this"
+    ordered_stream.open(5)
     for _ in range(1000):
-        trunk.tick()
-    assert trunk.got == sent
-    assert trunk.sender.pending == trunk.sender.pending_bytes == 0
+        ordered_stream.tick()
+    assert ordered_stream.got == sent
+    assert ordered_stream.sender.pending == ordered_stream.sender.pending_bytes == 0
 
 
 def test_a_slow_lane_is_avoided_and_used_again_when_it_recovers():
-    trunk = SimulatedTrunk([10] * 4)
-    assert [trunk.step() for _ in range(10)] == [10] * 10
-    assert trunk.carried == 80, "healthy lanes need no copies"
-    lane, path = next(iter(trunk.paths.items()))
+    ordered_stream = SimulatedTrunk([10] * 4)
+    assert [ordered_stream.step() for _ in range(10)] == [10] * 10
+    assert ordered_stream.carried == 80, "healthy lanes need no copies"
+    lane, path = next(iter(ordered_stream.paths.items()))
     path["delay_ms"] = 400
-    assert trunk.step() < 70
-    assert [trunk.step() for _ in range(40)] == [10] * 40
+    assert ordered_stream.step() < 70
+    assert [ordered_stream.step() for _ in range(40)] == [10] * 40
     path["delay_ms"] = 10
     for _ in range(30):
-        trunk.step()
+        ordered_stream.step()
     before = lane.acknowledged
     for _ in range(10):
-        trunk.step()
+        ordered_stream.step()
     assert lane.acknowledged - before >= 15
 
 
 def test_a_new_lane_is_loaded_only_as_it_proves_itself():
-    trunk = SimulatedTrunk([10])
+    ordered_stream = SimulatedTrunk([10])
     for _ in range(5):
-        trunk.step(packets=30)
-    trunk.open(10)
-    new, carried = list(trunk.paths)[1], []
+        ordered_stream.step(packets=30)
+    ordered_stream.open(10)
+    new, carried = list(ordered_stream.paths)[1], []
     for _ in range(12):
         before = new.acknowledged
-        trunk.step(packets=30)
+        ordered_stream.step(packets=30)
         carried.append(new.acknowledged - before)
     assert max(carried[:2]) <= 3 and carried[-1] >= 12
 
 
 def test_lanes_that_lag_under_load_draw_few_copies():
-    trunk = SimulatedTrunk([10] * 3)
+    ordered_stream = SimulatedTrunk([10] * 3)
     for step in range(60):
-        for index, path in enumerate(trunk.paths.values()):
+        for index, path in enumerate(ordered_stream.paths.values()):
             path["delay_ms"] = 10 if index == step % 3 else 60
-        trunk.step(packets=60)
-    assert trunk.carried < 1.12 * trunk.sender.sent
+        ordered_stream.step(packets=60)
+    assert ordered_stream.carried < 1.12 * ordered_stream.sender.sent
 
 
 def test_an_acknowledgement_of_what_was_never_sent_is_refused():
-    trunk = SimulatedTrunk([1])
-    trunk.send(b"x")
+    ordered_stream = SimulatedTrunk([1])
+    ordered_stream.send(b"x")
     with pytest.raises(ConnectionError):
-        trunk.sender.acknowledge(next(iter(trunk.paths)), 2, 0.0)
+        ordered_stream.sender.acknowledge(next(iter(ordered_stream.paths)), 2, 0.0)
 
 
 @contextlib.contextmanager

@@ -17,8 +17,8 @@ from tests.support.mesh import Mesh, spec_of
 from tests.support.rig import Rig
 from towline.pilot.fabric import Fabric
 from towline.pilot.fabric.spawn_request import MAX_REQUEST_BYTES, CannotSpawn, Command, parse
-from towline.protocol.guests import GUESTS_PER_RANK
 from towline.protocol.orders import Exited, Started
+from towline.protocol.spawned import SPAWNS_PER_RANK
 
 PRELUDE = """
 import os, sys
@@ -130,17 +130,17 @@ async def test_a_step_cannot_spawn(tmp_path):
 async def test_no_number_is_used_twice_in_a_job(tmp_path):
     async with Mesh(tmp_path, spec_of(2, "true"), [("a", [0, 1])]) as mesh:
         fabric, used = mesh.fabrics[0], set()
-        for _ in range(GUESTS_PER_RANK // 8):
-            for guest in fabric.add_guests(0, 8):
-                used.add(guest)
-                fabric.remove_guest(guest)
+        for _ in range(SPAWNS_PER_RANK // 8):
+            for spawned_id in fabric.add_spawned(0, 8):
+                used.add(spawned_id)
+                fabric.remove_spawned(spawned_id)
         with pytest.raises(CannotSpawn, match="at most 8,192") as refusal:
-            fabric.add_guests(0, 1)
+            fabric.add_spawned(0, 1)
         assert not refusal.value.may_pass
-        assert len(used | set(fabric.add_guests(1, 1))) == GUESTS_PER_RANK + 1
+        assert len(used | set(fabric.add_spawned(1, 1))) == SPAWNS_PER_RANK + 1
 
 
-def test_one_process_tells_apart_as_many_guests_as_it_may_meet_and_then_says_so(tmp_path):
+def test_one_process_tells_apart_as_many_spawned_as_it_may_meet_and_then_says_so(tmp_path):
     (source := tmp_path / "meet.c").write_text(r"""#include "fabric/transport/spawned.c"
 #include <assert.h>
 #include <stdio.h>
@@ -174,7 +174,7 @@ async def test_mailboxes_never_outgrow_a_small_dev_shm(tmp_path, monkeypatch):
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback((other := Fabric(replace(mesh.contexts[0], run_dir=run_dir))).close)
             await other.start([saved])
-            return other.guests(), sum(file.stat().st_size for file in run_dir.glob("mailbox.*"))
+            return other.spawned(), sum(file.stat().st_size for file in run_dir.glob("mailbox.*"))
 
     async def same(payload, _=()):
         return payload
@@ -183,16 +183,16 @@ async def test_mailboxes_never_outgrow_a_small_dev_shm(tmp_path, monkeypatch):
     store = SimpleNamespace(put_manifest=same, get_manifest=same)
     async with Mesh(tmp_path, spec_of(1, "true"), [("a", [0])], store) as mesh:
         fabric = mesh.fabrics[0]
-        first, *others = fabric.add_guests(0, 10)
+        first, *others = fabric.add_spawned(0, 10)
         for count, may_pass in (1, True), (11, False):
             with pytest.raises(CannotSpawn, match="/dev/shm has room for the messages of only 10") as refusal:
-                fabric.add_guests(0, count)
+                fabric.add_spawned(0, count)
             assert refusal.value.may_pass == may_pass
-        fabric.remove_guest(first)
-        others += fabric.add_guests(0, 1)
+        fabric.remove_spawned(first)
+        others += fabric.add_spawned(0, 1)
         saved = await (await fabric.freeze()).store(store)
-        guests, size_bytes = await restored(56 << 20)
-        assert guests == others
+        spawned, size_bytes = await restored(56 << 20)
+        assert spawned == others
         assert size_bytes < 10 * (13 << 20)
         with pytest.raises(RuntimeError, match="/dev/shm has room"):
             await restored(512 << 10)

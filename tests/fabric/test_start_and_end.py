@@ -52,7 +52,7 @@ async def test_abort_names_the_rank_and_the_code(tmp_path, programs, code):
         fabric = mesh.fabrics[0]
         assert fabric.rank_exited(1) == f"called MPI_Abort with code {code}"
         assert await fabric.aborted == (1, code)
-        assert not fabric.may_cut([each.standing() for each in mesh.fabrics])
+        assert not fabric.may_cut([each.cut_status() for each in mesh.fabrics])
 
 
 async def test_an_exit_without_finalize_is_noticed_behind_a_script(tmp_path, programs):

@@ -13,9 +13,9 @@ from pathlib import Path
 from tests.support.memory_store import MemoryStore
 from towline.host.native import NATIVE_DIR
 from towline.net.link import Link
+from towline.pilot.contracts import NodeContext
 from towline.pilot.files import Workspace, merge
 from towline.pilot.page import NodePage
-from towline.pilot.parts import NodeContext
 from towline.protocol.base import Endpoint, Incarnation
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobSpec, Program

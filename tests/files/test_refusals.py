@@ -11,8 +11,8 @@ import pytest
 
 from tests.support.lab import wait_until
 from tests.support.rig import Rig
+from towline.pilot.contracts import CannotCut
 from towline.pilot.files.file_table import MAX_FILES
-from towline.pilot.parts import CannotCut
 from towline.protocol.orders import Exited
 
 

@@ -30,7 +30,7 @@ class Watched:
             space.pass_over()
 
     def is_whole(self):
-        return self.job.spaces[0].may_cut([space.standing() for space in self.job.spaces])
+        return self.job.spaces[0].may_cut([space.cut_status() for space in self.job.spaces])
 
 
 @pytest.fixture

@@ -1,4 +1,4 @@
-"""A run of writes takes a short cut (native/files/streak.c), which nothing may be able to tell."""
+"""A run of writes takes a short cut (native/files/write_runs.c), which nothing may be able to tell."""
 
 import os
 from pathlib import Path

@@ -11,9 +11,9 @@ from pathlib import Path
 import pytest
 
 from tests.support.rig import Rig
+from towline.pilot.contracts import CannotCut
 from towline.pilot.files import filters, unwatched
 from towline.pilot.files.unobserved import reads_by_itself
-from towline.pilot.parts import CannotCut
 from towline.protocol.orders import Exited, Started
 
 new_kernel = pytest.mark.skipif(not filters.can_notify(), reason="needs Linux 5.8")

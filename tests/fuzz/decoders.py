@@ -24,23 +24,23 @@ from towline.coordinator.control import checksum, lineage
 from towline.coordinator.control.etcd import client as etcd
 from towline.coordinator.control.etcd.salvage import ReplicaDisk, Salvage
 from towline.coordinator.state import records
-from towline.coordinator.state.ledger import Ledger
+from towline.coordinator.state.tables import Tables
 from towline.embedded import describe_local
 from towline.host import elf
 from towline.host.home import Home
 from towline.net import credentials, handshake, revocation
 from towline.net.channel import Channel
 from towline.net.link import TAG_BYTES, Cipher, Link
+from towline.pilot.contracts import CannotCut
 from towline.pilot.fabric import in_flight, spawn_request
+from towline.pilot.fabric.router import node_file, packets, wire
 from towline.pilot.files import file_table, snapshot, unobserved
 from towline.pilot.files import requests as file_requests
 from towline.pilot.files.errors import Unseen
 from towline.pilot.image import capture, layout, packing
 from towline.pilot.image import records as images
 from towline.pilot.image.remote_process import RemoteProcess
-from towline.pilot.parts import CannotCut
-from towline.pilot.router import node_file, packets, wire
-from towline.pilot.uplink import Uplink
+from towline.pilot.proxy.uplink import Uplink
 from towline.programs import glibc
 from towline.protocol import api, pilot, providers, site
 from towline.protocol import store as requests
@@ -169,7 +169,7 @@ def coordinator_records():
     rows = [records.Meta(), records.Job(id="1", user="u", submitted_at=0, submission="", run=run), launch.spec]
 
     def read(data):
-        return Ledger({keys[sum(data[:1]) % len(keys)]: data[1:]})
+        return Tables({keys[sum(data[:1]) % len(keys)]: data[1:]})
 
     return Decoder(read, Refusal, [bytes([at]) + encode(row) for at, row in enumerate(rows)])
 
@@ -327,7 +327,7 @@ def store_requests():
 @decoder
 def process_images():
     image = images.RankImage(
-        version=images.IMAGE_VERSION, cpu_flags=["avx"], restores=1, keeper_pid=2, exit_status=0, unnamed=[["ab"]]
+        version=images.IMAGE_VERSION, cpu_flags=["avx"], restores=1, rank_parent_pid=2, exit_status=0, unnamed=[["ab"]]
     )
     return Decoder(lambda data: images.decode(data, images.RankImage), images.CannotRestore, [encode(image)])
 

@@ -10,10 +10,10 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from tests.support.memory_store import MemoryStore
-from towline.pilot.environment import build_environment
+from towline.pilot.contracts import NodeContext, Stdio
 from towline.pilot.image import Processes
+from towline.pilot.node.environment import build_environment
 from towline.pilot.page import NodePage
-from towline.pilot.parts import NodeContext, Stdio
 from towline.protocol.base import Incarnation
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.levels import LEVEL

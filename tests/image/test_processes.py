@@ -14,8 +14,8 @@ WAIT = "until [ -e go ]; do sleep 0.02; done"
 
 
 def processes_of(job):
-    keeper = psutil.Process(job.processes.pids()[0]).parent()
-    return [keeper, *keeper.children(recursive=True)]
+    rank_parent = psutil.Process(job.processes.pids()[0]).parent()
+    return [rank_parent, *rank_parent.children(recursive=True)]
 
 
 def signal_everything(job):
@@ -121,14 +121,14 @@ asyncio.run(main())
 def test_ranks_die_with_a_killed_proxy(tmp_path, pytestconfig):
     with subprocess.Popen([sys.executable, "-c", PROXY, tmp_path], stdout=-1, cwd=pytestconfig.rootpath) as proxy:
         run_dir = proxy.stdout.readline().strip()
-        _keeper, *ranks = psutil.Process(proxy.pid).children(recursive=True)
+        _rank_parent, *ranks = psutil.Process(proxy.pid).children(recursive=True)
         proxy.kill()
     subprocess.run(["rm", "-r", run_dir], check=True)
     assert len(ranks) == 3
     assert psutil.wait_procs(ranks, timeout=30)[1] == []
 
 
-async def test_a_killed_keeper_breaks_the_incarnation_off(job):
+async def test_a_killed_rank_parent_breaks_the_incarnation_off(job):
     await job.start("sleep", "100")
     processes_of(job)[0].kill()
     await job.output(status=-9)

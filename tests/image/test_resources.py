@@ -9,9 +9,9 @@ import textwrap
 import pytest
 
 from tests.image.node import build
+from towline.pilot.contracts import CannotCut
 from towline.pilot.image import address_space, capture, parking, refusals, sockets
 from towline.pilot.image.records import CannotRestore
-from towline.pilot.parts import CannotCut
 
 PREAMBLE = "import ctypes, fcntl, mmap, os, select, signal, socket, subprocess, sys, tempfile, threading, time\n"
 PAUSE = (

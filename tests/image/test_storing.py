@@ -10,11 +10,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from towline.pilot.contracts import CannotCut
 from towline.pilot.image import buffers
 from towline.pilot.image.packing import unpack
 from towline.pilot.image.page_table import RUN
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, RankImage, decode
-from towline.pilot.parts import CannotCut
 
 MB = 1 << 20
 ARRAYS = """
@@ -150,7 +150,7 @@ def test_an_unknown_version_is_refused():
 
 
 VALID = msgspec.msgpack.encode(
-    RankImage(version=IMAGE_VERSION, cpu_flags=["avx"], restores=1, keeper_pid=2, exit_status=0, unnamed=[["ab"]])
+    RankImage(version=IMAGE_VERSION, cpu_flags=["avx"], restores=1, rank_parent_pid=2, exit_status=0, unnamed=[["ab"]])
 )
 
 

@@ -12,10 +12,10 @@ from towline.store.admin import site_usage
 
 
 def rank_processes(nodes):
-    """The children of the proxies' keepers."""
+    """The children of the proxies' rank parents."""
     children = (child for node in nodes for child in psutil.Process(node.process.pid).children())
-    keepers = (child for child in children if "keeper" in " ".join(child.cmdline()))
-    return {rank.pid for keeper in keepers for rank in keeper.children()}
+    rank_parents = (child for child in children if "rank_parent" in " ".join(child.cmdline()))
+    return {rank.pid for rank_parent in rank_parents for rank in rank_parent.children()}
 
 
 async def until(condition):

@@ -7,10 +7,10 @@ import sys
 
 import pytest
 
-from towline.pilot import cores
-from towline.pilot.cores import CoreClaim
 from towline.pilot.directories import HeldDirectory, account_directory
-from towline.pilot.verdict import Ending, Loss, judge
+from towline.pilot.node import cores
+from towline.pilot.node.cores import CoreClaim
+from towline.pilot.node.verdict import Ending, Loss, judge
 from towline.protocol.base import Refusal
 
 

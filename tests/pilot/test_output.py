@@ -4,9 +4,9 @@ import random
 import pytest
 
 from tests.support.memory_store import MemoryStore
-from towline.pilot import output as output_module
-from towline.pilot.node_cut import CountingWriter
-from towline.pilot.output import Output
+from towline.pilot.node import output as output_module
+from towline.pilot.node.cut import CountingWriter
+from towline.pilot.node.output import Output
 from towline.protocol.base import Incarnation
 from towline.protocol.snapshot import Follow
 

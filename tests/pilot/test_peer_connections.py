@@ -8,8 +8,8 @@ from towline.embedded import describe_local
 from towline.net.channel import Channel
 from towline.net.link import TAG_BYTES, Cipher, Link
 from towline.net.network import Network
-from towline.pilot import peer_connections
-from towline.pilot.peer_connections import GREETING_BYTES, PeerConnections
+from towline.pilot.node import peer_connections
+from towline.pilot.node.peer_connections import GREETING_BYTES, PeerConnections
 from towline.protocol.base import Endpoint, Incarnation
 from towline.protocol.gang import Search
 from towline.protocol.identity import Identity

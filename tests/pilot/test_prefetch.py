@@ -5,8 +5,8 @@ import sys
 
 import pytest
 
-from towline.pilot.arrivals import Arrivals
-from towline.pilot.prefetch import PrimedReader
+from towline.pilot.node.arrivals import Arrivals
+from towline.pilot.node.prefetch import PrimedReader
 from towline.protocol.base import Endpoint
 from towline.protocol.orders import Exited, Started
 
@@ -28,21 +28,21 @@ def stored_bytes(rig, site):
 @pytest.mark.parametrize("guess", ["right", "wrong", "dead"])
 async def test_a_move_is_right_whatever_became_of_the_guess(two_sites, tmp_path, guess):
     rig = two_sites
-    source, heir, other = await rig.add_nodes("a", "b", "b")
+    source, next_node, other = await rig.add_nodes("a", "b", "b")
     (gates := tmp_path / "gates").mkdir()
     spec = await rig.spec(1, sys.executable, "-c", HOLD, str(gates), env={"TOWLINE_WRITABLE": str(gates)})
     run = rig.launch(spec, [source])
     await run.report(Started)
     while not (gates / "ready").exists():
         await asyncio.sleep(0.05)
-    endpoint = Endpoint("b", "unix:run/nobody") if guess == "dead" else heir.joins[0].info.endpoint
-    checkpoint = await run.cut(stay_parked=True, copy_to=["a", "b"], heirs=[endpoint])
+    endpoint = Endpoint("b", "unix:run/nobody") if guess == "dead" else next_node.joins[0].info.endpoint
+    checkpoint = await run.cut(stay_parked=True, copy_to=["a", "b"], next_nodes=[endpoint])
     async with asyncio.timeout(60):
         while stored_bytes(rig, "b") < 64 << 20:
             await asyncio.sleep(0.1)
     await run.stop()
     (gates / "go").touch()
-    exited = await rig.launch(spec, [heir if guess == "right" else other], checkpoint).report(Exited)
+    exited = await rig.launch(spec, [next_node if guess == "right" else other], checkpoint).report(Exited)
     assert await rig.printed(exited) == "True\n"
 
 

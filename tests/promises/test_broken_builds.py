@@ -46,11 +46,11 @@ def isolate_its_pilot(stage):
 BROKEN = {
     "records are forgotten": (
         *(1, "acknowledged, but is not listed", NARROW, restart_the_coordinator),
-        *("src/towline/coordinator/state/ledger.py", "self._tables.get(name)", "None"),
+        *("src/towline/coordinator/state/tables.py", "self._tables.get(name)", "None"),
     ),
     "part of a gang starts": (
         *(2, "started in a gang of only", WIDE, leave_alone),
-        *("src/towline/pilot/rank_processes.py", "await together(map(self._spawn, ranks))"),
+        *("src/towline/pilot/node/rank_processes.py", "await together(map(self._spawn, ranks))"),
         "await asyncio.sleep(3600 * self._context.node); await together(map(self._spawn, ranks))",
     ),
     "a receive takes the newest message that fits": (

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.support.scheduling import Bench, only, site
-from towline.pilot.profile import profile_of
+from towline.pilot.lead.profile import profile_of
 from towline.protocol.base import Incarnation
 from towline.protocol.gang import Usage
 from towline.protocol.orders import Profile

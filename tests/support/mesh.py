@@ -14,11 +14,11 @@ from types import SimpleNamespace
 
 from towline.host.clock import now_s
 from towline.net.link import Link
-from towline.pilot.environment import build_environment, program_of
+from towline.pilot.contracts import CannotCut, NodeContext, Stdio
 from towline.pilot.fabric import Fabric
 from towline.pilot.image import Processes
+from towline.pilot.node.environment import build_environment, program_of
 from towline.pilot.page import NodePage
-from towline.pilot.parts import CannotCut, NodeContext, Stdio
 from towline.protocol.base import Endpoint, Incarnation
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobSpec, Program

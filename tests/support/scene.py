@@ -2,6 +2,8 @@
 
 import atexit
 
+from tests.simulation.users import User, Wish
+from tests.simulation.world import TIMING, World, store_configs
 from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import (
@@ -13,8 +15,6 @@ from towline.protocol.deployment import (
 )
 from towline.protocol.identity import Identity
 from towline.protocol.providers import LocalConfig
-from towline.sim.deterministic.users import User, Wish
-from towline.sim.deterministic.world import TIMING, World, store_configs
 
 ADMIN = Identity("admin", "admin")
 _open_scenes = []

@@ -1,5 +1,5 @@
 /* The file `fabric.node`, shared by the ranks of one node, their proxy and its router. The proxy lays it out and
- * chooses every limit in it. Mirrored in pilot/router/node_file.py. Restored processes of every
+ * chooses every limit in it. Mirrored in pilot/fabric/router/node_file.py. Restored processes of every
  * release map it, so it must not change: new shared state goes into new files. */
 #ifndef TOWLINE_FABRIC_NODE_H
 #define TOWLINE_FABRIC_NODE_H

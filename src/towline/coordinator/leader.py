@@ -37,7 +37,7 @@ class Leader:
         self.agents: dict[str, Channel] = {}  # the one connection of each site
         self.next_term_above = 0
         self._state = state
-        self._revision, self._promised = state.ledger.meta.revision, state.ledger.meta.promised  # as committed
+        self._revision, self._promised = state.tables.meta.revision, state.tables.meta.promised  # as committed
         self._has_promised = asyncio.Event()
         self._replication: set[asyncio.Future[None]] = set()
         self._stores = StoreErrands(StoreAdmin(network, term.number, lambda: self._revision), self)
@@ -130,7 +130,7 @@ class Leader:
             await self.committed()
 
     async def wait_for_room(self) -> None:
-        while self._state.ledger.changed_rows > MAX_UNSEALED_ROWS:
+        while self._state.tables.changed_rows > MAX_UNSEALED_ROWS:
             await self.committed()
 
     async def submitted(self, ticket: int) -> list[JobId]:

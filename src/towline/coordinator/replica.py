@@ -213,7 +213,7 @@ async def _await_stop(leader: Leader, names: list[str]) -> None:
     """A cancelled job's ranks are usually dead by the time that its user hears back."""
     until_s = now_s() + CANCEL_WAIT_S
     while now_s() < until_s:
-        jobs = leader.read(lambda state: state.ledger.jobs)
+        jobs = leader.read(lambda state: state.tables.jobs)
         names = [name for name in names if name in jobs and jobs[name].holds_slots]
         if not names:
             return

@@ -95,8 +95,8 @@ def stop(home: Home) -> bool:
 def _supervise(home: Home, chosen: Sequence[Service], temporary: bool) -> None:
     running: dict[int, Service] = {}
     due_s = dict.fromkeys(chosen, 0.0)
-    heard, bell = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
-    signal.set_wakeup_fd(bell)
+    heard, doorbell = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+    signal.set_wakeup_fd(doorbell)
     for signum in (signal.SIGTERM, signal.SIGINT, signal.SIGCHLD):
         signal.signal(signum, lambda *_: None)
     # A batch system sends SIGTERM to every process. `run` then needs its deployment, to bring the job's files back.

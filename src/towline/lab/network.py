@@ -108,7 +108,7 @@ class Port:
             self._switch.run("ip", [_route(self.address, self._device)])
             self._set_forwarding(True)
 
-    def shun(self, addresses: list[str], on: bool) -> None:
+    def block(self, addresses: list[str], on: bool) -> None:
         """While it is on, nothing that this machine sends reaches those."""
         self.namespace.run("ip", [f"route {'replace' if on else 'del'} blackhole {each}" for each in addresses])
 

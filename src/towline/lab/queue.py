@@ -212,16 +212,16 @@ class Queue:
         """Its agent would simply tell it to exit. So it is cut off from the agents, and from nothing else."""
         agents = [each for each in self._machines.by_name.values() if each.name.startswith(f"agent-{self.site.name}-")]
 
-        def shun(on: bool) -> None:
+        def block(on: bool) -> None:
             for these, those in ((agents, pilot.machines), (pilot.machines, agents)):
                 for machine in these:
-                    machine.port.shun([other.port.address for other in those], on)
+                    machine.port.block([other.port.address for other in those], on)
 
         def finish() -> None:
             self._clear_nodes(pilot)
-            shun(on=False)
+            block(on=False)
 
-        shun(on=True)
+        block(on=True)
         self._record.at(self._record.now_s + pilot.outlives_kill_s, finish)
 
     def _clear_nodes(self, pilot: QueuedPilot) -> None:

@@ -14,7 +14,7 @@ from towline.net.link import Link
 from towline.net.race import first_success
 
 _LEAST_STAGGER_S, _MOST_STAGGER_S = 0.25, 1.0
-_SHUN_S = 5.0
+_AVOID_S = 5.0
 H = TypeVar("H", bound=Hashable)
 
 
@@ -22,11 +22,11 @@ class Hops(Generic[H]):
     def __init__(self, call: Callable[[H], Awaitable[Callee]]) -> None:
         self._call = call
         self._usual_s = 0.0  # how long a gateway takes to answer
-        self._shunned_until_s: dict[H, float] = {}
+        self._avoided_until_s: dict[H, float] = {}
 
     async def relay(self, hops: Sequence[H], request: Request) -> Link:
         """Tries them in order, but last those that have lately let us down."""
-        left = sorted(hops, key=lambda hop: self._shunned_until_s.get(hop, 0.0) > now_s())
+        left = sorted(hops, key=lambda hop: self._avoided_until_s.get(hop, 0.0) > now_s())
         while True:
             stagger_s = min(max(4 * self._usual_s, _LEAST_STAGGER_S), _MOST_STAGGER_S)
             attempts = [functools.partial(self._wake, hop) for hop in left]
@@ -34,15 +34,15 @@ class Hops(Generic[H]):
                 hop, callee = await first_success(attempts, stagger_s, lambda late: late[1].close())
             except OSError as error:
                 raise ConnectionError(f"none of {len(hops)} gateways answers; the last said: {error}") from None
-            self._shun(left[: left.index(hop)])
-            self._shunned_until_s.pop(hop, None)
+            self._avoid(left[: left.index(hop)])
+            self._avoided_until_s.pop(hop, None)
             left.remove(hop)
             try:
                 return await callee.ask(request)
             except Unreachable:
                 raise
             except BaseException as error:
-                self._shun([hop])
+                self._avoid([hop])
                 if not (left and isinstance(error, OSError)):
                     raise
 
@@ -52,5 +52,5 @@ class Hops(Generic[H]):
         self._usual_s += (now_s() - started_s - self._usual_s) / 4
         return hop, callee
 
-    def _shun(self, hops: Sequence[H]) -> None:
-        self._shunned_until_s.update(dict.fromkeys(hops, now_s() + _SHUN_S))
+    def _avoid(self, hops: Sequence[H]) -> None:
+        self._avoided_until_s.update(dict.fromkeys(hops, now_s() + _AVOID_S))

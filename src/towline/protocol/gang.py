@@ -5,6 +5,8 @@ gives a repeated call the same answer. `attempt` counts the lead's tries at a cu
 older one, and a step of an attempt that has ended is refused.
 """
 
+from msgspec import field
+
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, Record
 from towline.protocol.snapshot import Follow, Phase
 from towline.protocol.transfers import Urgency
@@ -13,7 +15,7 @@ PASSING = "passing"  # the codes with which a node refuses a step of a cut
 LASTING = "lasting"
 NO_ROOM = "no_room"
 PURPOSE = "lead"
-HEIR_PURPOSE = "heir"  # the one purpose for which a proxy outside the incarnation is called
+PREFETCH_PURPOSE = "heir"  # the one purpose for which a proxy outside the incarnation is called
 
 
 class Greeting(Record):
@@ -93,15 +95,15 @@ class CatchUp(Message):
 
 
 class Park(Message):
-    """-> Standing. `final`: kill what still runs, and cut only the files and the output."""
+    """-> CutStatus. `final`: kill what still runs, and cut only the files and the output."""
 
     attempt: int
     final: bool = False
     whole: bool = False  # name no chunk that an earlier cut put, without putting it again
 
 
-class Standing(Record):
-    parts: dict[str, str]  # by name: the part's word for `may_cut`
+class CutStatus(Record):
+    parts: dict[str, str]  # by name: the part's answer for `may_cut`
     at_marker: bool  # the node's processes have not run since one of them wrote the restart marker
 
 
@@ -130,12 +132,12 @@ class Store(Message):
     attempt: int
     cut: int
     copy_to: list[str]
-    heirs: list[Endpoint] = []
+    next_nodes: list[Endpoint] = field(default=[], name="heirs")
     urgency: Urgency = Urgency.PERIODIC
 
 
 class Coming(Message):
-    """From any node to its heir: this chunk is being written at that site."""
+    """From any node to the next node: this chunk is being written at that site."""
 
     chunk: Digest
     site: str

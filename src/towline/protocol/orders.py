@@ -6,6 +6,8 @@ A proxy and an agent keep an incarnation's newest reports, and send them again a
 
 from typing import Literal
 
+from msgspec import field
+
 from towline.protocol.base import Digest, Endpoint, Incarnation, Message, PilotId, Record
 from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.levels import FIRST_LEVEL
@@ -62,7 +64,8 @@ class TakeCut(Message):
     copy_to: list[str] = []  # the sites that will be asked to hold it, so that copying can start early
     stay_parked: bool = False  # for a move: the ranks stay still until Stop or Unpark
     whole: bool = False  # an earlier cut is stuck or lost, so name no chunk of this incarnation without putting it
-    heirs: list[Endpoint] = []  # for a move: the proxy that each node's ranks are to go to
+    # For a move: the proxy that each node's ranks are to go to.
+    next_nodes: list[Endpoint] = field(default=[], name="heirs")
     urgency: Urgency = Urgency.PERIODIC
 
 

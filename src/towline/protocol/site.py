@@ -6,6 +6,8 @@ SiteOrders. An agent remembers the highest term that it has seen, and each job's
 
 from typing import Literal
 
+from msgspec import field
+
 from towline.protocol.base import Endpoint, Incarnation, JobId, Message, PilotId, Record
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.orders import Order, Report
@@ -111,9 +113,9 @@ class Watch(Message):
 
 
 class AgentView(Record):
-    """Of two agents that act, the one with the later `reign` goes on."""
+    """Of two agents that act, the one with the higher `takeovers` goes on."""
 
     acting: bool
-    reign: int
+    takeovers: int = field(name="reign")
     stamp: str = ""
     memory: bytes | None = None  # what the acting agent last saved, unless the caller has seen it

@@ -10,4 +10,4 @@ class Urgency(enum.IntEnum):
     RESTART = 1  # a job or a person stands still until the data has arrived
     MOVE = 2  # a planned move
     PERIODIC = 3  # periodic cuts and their copies
-    UPKEEP = 4  # repair
+    REPAIR = 4

@@ -66,11 +66,11 @@ def worse_than_waiting(state: State, job: Job, wanted_back: Counter[Site]) -> li
         return []
     is_quick = home.waits.typical_s < costs.usual_move_s(job) and state.now_s >= home.retry_at_s
     is_quick = is_quick and _has_room_for(job, home)
-    is_due = home.on_demand or is_quick or home.free_slots >= job.slots or state.has_ripe_request(home)
+    is_due = home.on_demand or is_quick or home.free_slots >= job.slots or state.has_blocked_request(home)
     if not is_due or costs.copy_s(job, home) < SHORT_S or not ((fresh := is_fresh(state, job)) or job.cuts.held):
         return []
-    thrift, held_at = costs.thrift(job, state.now_s), holders(job)
-    own = costs.site_overhead(job, home) + home.on_demand * thrift
+    slack_share, held_at = costs.slack_share(job, state.now_s), holders(job)
+    own = costs.site_overhead(job, home) + home.on_demand * slack_share
     return [
         site
         for site in job.per_node
@@ -78,6 +78,6 @@ def worse_than_waiting(state: State, job: Job, wanted_back: Counter[Site]) -> li
         and (
             (held_at and site not in held_at)
             or site.free_slots - wanted_back[site] < job.slots
-            or (fresh and costs.site_overhead(job, site) + site.on_demand * thrift > own)
+            or (fresh and costs.site_overhead(job, site) + site.on_demand * slack_share > own)
         )
     ]

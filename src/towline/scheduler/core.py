@@ -5,9 +5,9 @@ import math
 from towline.protocol.base import JobId, PilotId
 from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
 from towline.scheduler import admission, bottlenecks, crowding, experience, explain, launching, moves, queue, sharing
+from towline.scheduler.event_handlers import EventHandlers
 from towline.scheduler.events import Event, JobSubmitted
 from towline.scheduler.instructions import Instruction
-from towline.scheduler.ledger import Ledger
 from towline.scheduler.placement import Placement
 from towline.scheduler.provisioning import Provisioning
 from towline.scheduler.state import State
@@ -41,7 +41,7 @@ class Scheduler:
         self.state.shares = shares or {}
         self.state.copies = min(self.state.copies, self.most_copies)
         self._transfers = Transfers(self.state)
-        self._ledger = Ledger(self.state, self._transfers)
+        self._handlers = EventHandlers(self.state, self._transfers)
         self.placement = self.placement_type(self.state)
         self.provisioning = self.provisioning_type(self.state, pilot_prefix)
         self._placed_s = self._provisioned_s = self._ticked_s = -math.inf
@@ -50,7 +50,7 @@ class Scheduler:
     def tell(self, now_s: float, event: Event) -> None:
         """Takes note of an event. It is cheap: tell a whole batch, then call `decide`."""
         self.state.advance(now_s)
-        self._ledger.enter(event)
+        self._handlers.enter(event)
 
     def decide(self, now_s: float) -> list[Instruction]:
         """What to do now, in order. Call it after events, and at `wake_at_s`."""

@@ -19,9 +19,9 @@ LATENCY_S = 0.25  # of a store or a copy, however small
 SPARE_LIFE = 0.02  # of a pilot's, at most, is kept in hand for a change of leader
 LONGEST_INTERVAL_S = 3600.0
 STORES_PER_INTERVAL = 8  # a job is not being stored for more of its time than one part in this
-THRIFT = 0.1  # the share of its time that a job with time in hand may lose to save slots or money
-BUDGETED_THRIFT = 0.01  # and one without, where paid slots will run out
-HURRIED_THRIFT = 0.001  # and where they will not
+SLACK_SHARE = 0.1  # the share of its time that a job with time in hand may lose to save slots or money
+BUDGETED_SLACK_SHARE = 0.01  # and one without, where paid slots will run out
+HURRIED_SLACK_SHARE = 0.001  # and where they will not
 LONGEST_REFILL_S = 600.0  # a slower site has spare requests in its queue
 UNWRITABLE_WORTH = 0.5
 WORST_LUCK = 4.0  # the unluckiest member of a large ensemble loses this many half-intervals more than the average
@@ -214,11 +214,11 @@ def site_overhead(job: Job, site: Site) -> float:
     return moving + _risk(job, sites, pilots * site.losses.per_s, pilots * site.surprises.per_s)
 
 
-def thrift(job: Job, now_s: float) -> float:
+def slack_share(job: Job, now_s: float) -> float:
     """The share of its time that the job may lose to keep off paid slots, or to let a pilot be released."""
     if job.has_time_in_hand(now_s):
-        return THRIFT
-    return BUDGETED_THRIFT if any(site.config.budget_slot_hours for site in job.per_node) else HURRIED_THRIFT
+        return SLACK_SHARE
+    return BUDGETED_SLACK_SHARE if any(site.config.budget_slot_hours for site in job.per_node) else HURRIED_SLACK_SHARE
 
 
 def fetch_s(job: Job, sites: dict[Site, int]) -> float:
@@ -257,5 +257,5 @@ def worth(job: Job, gang: Gang, now_s: float) -> float:
     overhead = (fetch_s(job, gang.sites) + (one_move_s if life_s < left_s else 0.0)) / stay_s
     overhead += risk(job, gang)
     paid = sum(ranks for site, ranks in gang.sites.items() if site.on_demand) / job.spec.ranks
-    value = (1 - paid * thrift(job, now_s)) / (slowdown(job, gang.sites) * (1 + overhead))
+    value = (1 - paid * slack_share(job, now_s)) / (slowdown(job, gang.sites) * (1 + overhead))
     return value if all(site.storage.writable for site in gang.sites) else value * UNWRITABLE_WORTH

@@ -29,7 +29,7 @@ def expected_wait_s(state: State, site: Site) -> float:
     if state.now_s < site.retry_at_s or site.problem or site.refusals > 1:
         return math.inf
     room = site.node_limit - sum(pilot.node_count for pilot in site.running.values() if not pilot.retiring)
-    is_at_hand = state.has_ripe_request(site) and not 0 < room < site.ripe_nodes
+    is_at_hand = state.has_blocked_request(site) and not 0 < room < site.due_nodes
     return 0.0 if is_at_hand else max(site.waits.typical_s, site.dry_s)
 
 
@@ -191,7 +191,7 @@ class Demand:
             return
         own = job.gang.main_site
         stays_s = job.stay.leave_at_s - state.now_s
-        if state.has_ripe_request(own) or len(job.gang.sites) > 1:
+        if state.has_blocked_request(own) or len(job.gang.sites) > 1:
             return
         for site in self._sites:
             is_due = stays_s < min(site.waits.long_s + state.tick_s, job.left_s(state.now_s))
@@ -213,10 +213,10 @@ class Demand:
         if not here and all(site.on_demand >= first.on_demand and self._overhead(job, site) >= own for site in fitting):
             self._at_their_best.add(kind)
             return
-        thrift = costs.thrift(job, now_s)
+        slack_share = costs.slack_share(job, now_s)
 
         def loss(site: Site) -> float:
-            return self._overhead(job, site) + site.on_demand * thrift
+            return self._overhead(job, site) + site.on_demand * slack_share
 
         def gain_s(site: Site) -> float:
             left_then_s = job.left_s(now_s) - site.waits.typical_s
@@ -225,7 +225,7 @@ class Demand:
             if here:
                 return math.inf
             gain, stay_s = loss(first) - loss(site), min(likely_stay_s(job, now_s), left_then_s, site.life_s)
-            return gain * stay_s if gain > 1.5 * min(thrift / 2, LEAST_GAIN) else 0.0
+            return gain * stay_s if gain > 1.5 * min(slack_share / 2, LEAST_GAIN) else 0.0
 
         best = max((site for site in fitting if here or site is not first), key=gain_s, default=None)
         if best and gain_s(best) > ASK_PAYBACK * costs.usual_move_s(job):

@@ -97,7 +97,7 @@ class User:
 
 @dataclass(eq=False, slots=True)
 class Wait:
-    """A job's standing in the queue. Placement and provisioning keep it."""
+    """A job's place in the queue. Placement and provisioning keep it."""
 
     since_s: float
     reserved_s: float | None = None  # from then on, smaller jobs only borrow the slots that it needs
@@ -120,7 +120,7 @@ class Stay:
     started_s: float = math.inf
     site: Site | None = None  # None if it spans
     leave_at_s: float = math.inf  # from then on it may leave, ahead of a wall limit
-    thrift_spent_s: float = 0.0  # run time given up so far, in moves made to save slots or money
+    slack_spent_s: float = 0.0  # run time given up so far, in moves made to save slots or money
 
 
 @dataclass(eq=False, slots=True)

@@ -130,14 +130,14 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
     left_s = job.left_s(now_s)
     if left_s < PAYBACK * cost_s or any(_storage_may_be_restarting(state, site) for site in gang.sites):
         return False
-    thrift = costs.thrift(job, now_s)
-    can_spend = job.stay.thrift_spent_s + cost_s <= thrift * job.done_s(now_s) or job.has_time_in_hand(now_s)
+    slack_share = costs.slack_share(job, now_s)
+    can_spend = job.stay.slack_spent_s + cost_s <= slack_share * job.done_s(now_s) or job.has_time_in_hand(now_s)
     is_leaving_soon = job.stay.leave_at_s - now_s < state.timing.idle_pilot_s
     expiring = [
         pilot
         for pilot in (gang.pilots if can_spend or is_leaving_soon else ())
         if pilot.deadline_s - now_s < min(left_s, _successor_lead_s(job, pilot))
-        and not state.has_ripe_request(pilot.site)
+        and not state.has_blocked_request(pilot.site)
     ]
     is_paid = any(site.on_demand for site in gang.sites)
     has_settled = now_s - job.stay.placed_s > queue.turn_s(job) + state.timing.idle_pilot_s
@@ -154,7 +154,7 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
         return False
     gain = costs.gain(job, gang, better, now_s)
     stay_s = min(likely_stay_s(job, now_s), better.deadline_s - now_s)
-    least_gain = LEAST_GAIN if len(gang.sites) > 1 else min(thrift / 2, LEAST_GAIN)
+    least_gain = LEAST_GAIN if len(gang.sites) > 1 else min(slack_share / 2, LEAST_GAIN)
     longer_by_s = PAYBACK * cost_s if is_leaving_soon else max(PAYBACK * cost_s, (better.deadline_s - now_s) / 3)
     # None of the next three rules may make a move that another would undo.
     is_to_paid = any(site.on_demand for site in better.sites)
@@ -164,12 +164,12 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
     would_stay = usable_s > min(left_s, 2 * state.timing.idle_pilot_s)
     if expiring and is_due and better.deadline_s >= gang.deadline_s + longer_by_s:
         why = "a pilot with more time had started"
-        job.stay.thrift_spent_s += cost_s * min((gang.deadline_s - now_s) / gang.main_site.life_s, 1.0)
+        job.stay.slack_spent_s += cost_s * min((gang.deadline_s - now_s) / gang.main_site.life_s, 1.0)
     elif gain > least_gain and gain * stay_s > PAYBACK * cost_s and would_stay:
         why = "it could run at one site" if len(gang.sites) > len(better.sites) == 1 else "better slots were free"
     elif sparse and gain > -least_gain / 2 and stay_s > 4 * queue.turn_s(job) and _packs_tighter(sparse, better):
         why = "its pilot was mostly idle"
-        job.stay.thrift_spent_s += cost_s
+        job.stay.slack_spent_s += cost_s
     else:
         return False
     state.depart(job, why, optional=True)

@@ -71,7 +71,7 @@ class Placement:
         self._reserved = {job: None for job in reserved if job.wait.reserved_s is not None and not job.claim}
 
         lines = [deque(queue.queue_of(user, state.now_s)) for user in users if user.seekers]
-        next_up = [(sharing.standing(state, jobs[0]), min(job.order for job in jobs), jobs) for jobs in lines]
+        next_up = [(sharing.share_rank(state, jobs[0]), min(job.order for job in jobs), jobs) for jobs in lines]
         heapq.heapify(next_up)
         passed_over: list[Job] = []
         served = 0
@@ -82,7 +82,7 @@ class Placement:
             if self._serve(jobs[0].user, jobs, passed_over):
                 served += 1
                 if jobs:
-                    heapq.heappush(next_up, (sharing.standing(state, jobs[0]), order, jobs))
+                    heapq.heappush(next_up, (sharing.share_rank(state, jobs[0]), order, jobs))
         self.span_leftovers(passed_over)
         self._trade_while_queueing()
         return True

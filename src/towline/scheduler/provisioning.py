@@ -81,7 +81,7 @@ class Provisioning:
     def _watch_queue(self, site: Site, refresh: bool) -> None:
         now_s = self._state.now_s
         room = site.node_limit - site.running_nodes
-        site.dry_s, ripe_sizes = 0.0, []
+        site.dry_s, due_sizes = 0.0, []
         for pilot in site.queued.values():
             if pilot.is_probe:
                 continue
@@ -90,15 +90,15 @@ class Provisioning:
                 if pilot.blocked_s is None:
                     pilot.blocked_s = now_s
                 if now_s - pilot.requested_s > site.waits.typical_s:
-                    ripe_sizes.append(pilot.node_count)
+                    due_sizes.append(pilot.node_count)
                 continue
             if pilot.fits_since_s is None:
                 pilot.fits_since_s = now_s
             if now_s - pilot.fits_since_s > self._state.timing.lease_s:
                 pilot.blocked_s = None  # it has not started, so it was the site's queue that held it after all
             site.dry_s = max(site.dry_s, now_s - max(pilot.fits_since_s, site.last_start_s))
-        if ripe_sizes:
-            site.blocked_at_s, site.ripe_nodes = now_s, min(ripe_sizes)
+        if due_sizes:
+            site.blocked_at_s, site.due_nodes = now_s, min(due_sizes)
         if refresh:
             site.waits.update(wait_s for p in site.queued.values() if (wait_s := p.known_wait_s(now_s)) > 0)
 
@@ -139,8 +139,8 @@ class Provisioning:
         missing = math.ceil(need.missing_slots / site.config.slots_per_node)
         if not 0 < missing <= room:
             return []
-        ripe_by_s = self._state.now_s - site.waits.typical_s
-        sizes = {request.node_count for request in site.queued.values() if request.requested_s < ripe_by_s}
+        due_by_s = self._state.now_s - site.waits.typical_s
+        sizes = {request.node_count for request in site.queued.values() if request.requested_s < due_by_s}
         for count, freed in enumerate(itertools.accumulate(pilot.node_count for pilot in idle), start=1):
             if any(max(room + 1, freed + missing) <= size <= room + freed for size in sizes):
                 return idle[:count]
@@ -184,9 +184,9 @@ class Provisioning:
             sizing.is_slow(self._state, site) and not short
         ):  # large requests cannot fill the room that a small pilot leaves
             large_ones = [pilot for pilot in queued if pilot.node_count > size]
-            ripe_s = self._state.now_s - site.waits.typical_s / 2
-            ripe_nodes = sum(p.node_count for p in queued if p.node_count <= size and p.requested_s < ripe_s)
-            if ripe_nodes >= STANDING_QUEUE * site.node_limit / 2:  # a crash of a large one would hit many jobs
+            due_s = self._state.now_s - site.waits.typical_s / 2
+            due_nodes = sum(p.node_count for p in queued if p.node_count <= size and p.requested_s < due_s)
+            if due_nodes >= STANDING_QUEUE * site.node_limit / 2:  # a crash of a large one would hit many jobs
                 self._cancel_surplus(large_ones, 0, 0, size, largest)
             else:
                 self._cancel_surplus(large_ones, queue_nodes, tolerated, size, largest)

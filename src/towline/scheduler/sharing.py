@@ -34,7 +34,7 @@ def is_within_share(state: State, user: User) -> bool:
     return max(user.slots, state.recent_slots.get(user.name, 0.0)) < user.due_slots
 
 
-def standing(state: State, job: Job) -> tuple[bool, int, float]:
+def share_rank(state: State, job: Job) -> tuple[bool, int, float]:
     """The least goes first."""
     is_within = is_within_share(state, job.user)
     return (not is_within, -job.spec.priority * is_within, job.user.slots / job.user.weight)
@@ -42,7 +42,7 @@ def standing(state: State, job: Job) -> tuple[bool, int, float]:
 
 def goes_before(state: State, job: Job, other: Job) -> bool:
     """By share or by priority, and not just by the slots held at the moment. An overdue job yields to none."""
-    return state.now_s < other.wait.overdue_at_s and standing(state, job)[:2] < standing(state, other)[:2]
+    return state.now_s < other.wait.overdue_at_s and share_rank(state, job)[:2] < share_rank(state, other)[:2]
 
 
 def outranked(state: State, job: Job) -> Iterator[Job]:

@@ -125,7 +125,7 @@ class Site:
         self.last_start_s = -math.inf
         self.dry_s = 0.0  # how long no pilot has started, although a request had room to
         self.blocked_at_s = -math.inf  # when a request that had waited long enough was last held by our own limit
-        self.ripe_nodes = 0  # the smallest such request
+        self.due_nodes = 0  # the smallest such request
         self.overshot_at_s = -math.inf  # when its queue last started a request beyond that limit
 
         preemptions_s = (config.preemptions_per_pilot_hour or 0.0) / 3600

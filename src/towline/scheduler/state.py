@@ -63,7 +63,7 @@ class State:
                 site.losses.expose(elapsed_s * len(site.running))
                 site.surprises.expose(elapsed_s * site.job_pilots)
 
-    def has_ripe_request(self, site: Site) -> bool:
+    def has_blocked_request(self, site: Site) -> bool:
         """Whether a request has waited its turn there, and is held only by our own node limit."""
         return self.now_s - site.blocked_at_s < self.timing.patience_s
 

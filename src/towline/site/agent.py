@@ -87,7 +87,7 @@ class Agent:
             self._stand_by()
 
     def _take_over(self, views: dict[int, AgentView]) -> None:
-        self._memory.reign = 1 + max([self._memory.reign, *(view.reign for view in views.values())])
+        self._memory.takeovers = 1 + max([self._memory.takeovers, *(view.takeovers for view in views.values())])
         self._just_took_over = True
         log.info("acting for the site")
         provider = open_provider(self._network.home, self._site)
@@ -113,7 +113,7 @@ class Agent:
         answers = await asyncio.gather(*map(self._ask, others))
         views = {index: view for index, view in zip(others, answers, strict=True) if view}
         for index, view in views.items():
-            if view.acting and self._acting and (view.reign, -index) > (self._memory.reign, -self._index):
+            if view.acting and self._acting and (view.takeovers, -index) > (self._memory.takeovers, -self._index):
                 log.warning("agent %d has taken over; standing by", index)
                 self._stand_by()
             if view.acting and not self._acting and view.memory:
@@ -150,7 +150,9 @@ class Agent:
 
     def _show(self, _: Channel, watch: Watch) -> AgentView:
         memory = encode_memory(self._memory) if self._acting and watch.seen != self._stamp else None
-        return AgentView(acting=self._acting is not None, reign=self._memory.reign, stamp=self._stamp, memory=memory)
+        return AgentView(
+            acting=self._acting is not None, takeovers=self._memory.takeovers, stamp=self._stamp, memory=memory
+        )
 
 
 def _refuse(_: Channel, __: Join) -> None:

@@ -36,7 +36,7 @@ class KnownPilot(Record):
 
 class Memory(Record):
     version: int = MEMORY_VERSION
-    reign: int = 0  # counts the times that an agent of this site has begun to act
+    takeovers: int = msgspec.field(default=0, name="reign")  # how often an agent of this site has begun to act
     highest_term: int = 0
     highest_promise: int = 0
     highest_epochs: dict[JobId, int] = {}
@@ -65,7 +65,7 @@ def decode_memory(data: bytes, source: str) -> Memory:
         version = msgspec.json.decode(data, type=Versioned).version
         if version != MEMORY_VERSION:
             raise Refusal(f"{source} has version {version}; this Towline reads {MEMORY_VERSION}")
-        if not has_checksum and names - set(Memory.__struct_fields__):  # the first release wrote none
+        if not has_checksum and names - set(Memory.__struct_encode_fields__):  # the first release wrote none
             raise Refusal(f"{source} is damaged (its checksum is missing)", _DAMAGED)
         memory = msgspec.json.decode(data, type=Memory)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:

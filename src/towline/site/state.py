@@ -28,7 +28,7 @@ class AgentState:
         self, site: str, timing: Timing, poll_s: float, memory: Memory, now_s: float, has_standby: bool = False
     ) -> None:
         self.ready = False  # to greet a coordinator: it has found out what runs here, or has waited long enough
-        self.highest_term, self._reign = memory.highest_term, memory.reign
+        self.highest_term, self._takeovers = memory.highest_term, memory.takeovers
         self._highest_promise, self._obeyed = memory.highest_promise, (0, 0)
         self._timing, self._has_standby = timing, has_standby
         self._out: list[ev.Instruction] = []
@@ -66,7 +66,7 @@ class AgentState:
         cpus: dict[tuple[str, ...], int] = {}
         pilots = [pilot.known(cpus) for pilot in self.pilots.live.values() if pilot.request.nodes]
         return Memory(
-            reign=self._reign,
+            takeovers=self._takeovers,
             highest_term=self.highest_term,
             highest_promise=self._highest_promise,
             highest_epochs=dict(self.leases.highest_epochs),

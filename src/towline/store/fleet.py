@@ -137,7 +137,7 @@ class Fleet:
         others = (each for each in self.servers(server.site) if not each.is_suspect())
         return server.lag_s > _SLOW_LAG_S and any(server.lag_s > _SLOW_FACTOR * each.lag_s for each in others)
 
-    def turn_keeper(self, site: str) -> Server:
+    def coordinating_server(self, site: str) -> Server:
         """The one that hands out turns for the whole site. It needs no disk for that."""
         return min(self.servers(site), key=Server.is_suspect)
 

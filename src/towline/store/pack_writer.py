@@ -73,11 +73,11 @@ class Turn:
         self._may_write.set()
 
     async def _watch(self) -> None:
-        keeper = self._fleet.turn_keeper(self._site)
+        server = self._fleet.coordinating_server(self._site)
         with contextlib.suppress(StoreError):  # it only saves time
             while True:
                 request = WatchTurn(urgency=self._urgency, is_paused=not self._may_write.is_set())
-                self._may_write.clear() if await keeper.call(request, bool) else self._may_write.set()
+                self._may_write.clear() if await server.call(request, bool) else self._may_write.set()
         self._may_write.set()
 
 

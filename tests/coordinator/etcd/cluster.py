@@ -9,8 +9,8 @@ from pathlib import Path
 
 import psutil
 
+from tests.stub_ranks.rig import describe_stubs
 from towline.protocol.deployment import Timing
-from towline.sim.stubs.rig import describe_stubs
 
 
 class Cluster:

@@ -26,7 +26,7 @@ async def main():
 
     async def answer(verb, changes=None, count=0, size=0):
         if verb == "votes":
-            return store._member.standing.state == "voting"
+            return store._member.status.state == "voting"
         if verb == "paired":
             return bool((etcd := store._member.etcd) and (await etcd.pair())[0])
         if term is None:

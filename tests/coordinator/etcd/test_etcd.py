@@ -15,7 +15,7 @@ from tests.coordinator.etcd.cluster import Cluster
 from towline.coordinator.control.api import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
 from towline.coordinator.control.etcd.client import EtcdError, Position
 from towline.coordinator.control.etcd.member import choose_founder
-from towline.coordinator.control.etcd.peers import Standing
+from towline.coordinator.control.etcd.peers import MemberStatus
 from towline.coordinator.control.etcd.process import running_etcd
 from towline.net import credentials
 from towline.net.handshake import Request
@@ -230,10 +230,10 @@ async def test_only_a_coordinators_certificate_reaches_etcd(cluster):
 
 def test_a_cold_start_needs_everyone_and_enough_readable_disks():
     def waiting(term, readable=True):
-        return Standing(state="waiting", position=Position(term), readable=readable)
+        return MemberStatus(state="waiting", position=Position(term), readable=readable)
 
-    def founder(*standings):
-        return choose_founder(dict(enumerate(standings)))
+    def founder(*statuses):
+        return choose_founder(dict(enumerate(statuses)))
 
     assert founder(waiting(0), waiting(0), waiting(0)) == 0
     assert founder(waiting(0), waiting(3), waiting(4)) == 2
@@ -241,12 +241,14 @@ def test_a_cold_start_needs_everyone_and_enough_readable_disks():
     assert founder(waiting(0, False), waiting(0), waiting(3)) is None
     assert founder(waiting(0, False), waiting(0, False), waiting(3)) is None
     assert founder(None, waiting(3), waiting(3)) is None
-    assert founder(Standing(state="voting"), waiting(3), waiting(3)) is None
+    assert founder(MemberStatus(state="voting"), waiting(3), waiting(3)) is None
 
 
 def test_two_start_cold_only_if_one_bad_disk_cannot_have_made_them_a_pair():
     def founder(first, second, third=None):
-        return choose_founder({0: Standing(state="waiting", **first), 1: Standing(state="waiting", **second), 2: third})
+        return choose_founder(
+            {0: MemberStatus(state="waiting", **first), 1: MemberStatus(state="waiting", **second), 2: third}
+        )
 
     claims, plain = {"position": Position(4), "partner": 1}, {"position": Position(3)}
     assert founder(claims, {"position": Position(5), "partner": 0}) == 1
@@ -255,7 +257,7 @@ def test_two_start_cold_only_if_one_bad_disk_cannot_have_made_them_a_pair():
     assert founder(claims, plain) is None
     assert founder(claims | {"partner": 2, "is_firsthand": True}, {}) is None
     assert founder(claims | {"readable": False}, {}) is None
-    assert founder(claims, {}, Standing(state="voting")) is None
+    assert founder(claims, {}, MemberStatus(state="voting")) is None
 
 
 async def churn(cluster, seed, faults, tmp_path):

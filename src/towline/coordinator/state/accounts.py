@@ -16,7 +16,7 @@ _DAY_S = 86400
 
 def _shares(context: Context, job: Job, run: Run) -> Iterator[tuple[str, int, float]]:
     """The slot-seconds that it has held until now, at each site and on each day since 1970."""
-    start_at, end_at, cores = run.placed_at, context.unix_s, context.ledger.specs[job.id].cores_per_rank
+    start_at, end_at, cores = run.placed_at, context.unix_s, context.tables.specs[job.id].cores_per_rank
     for day in range(int(start_at // _DAY_S), int(end_at // _DAY_S) + 1):
         held_s = min(end_at, (day + 1) * _DAY_S) - max(start_at, day * _DAY_S)
         for site, ranks in run.sites.items() if held_s > 0 else ():
@@ -24,7 +24,7 @@ def _shares(context: Context, job: Job, run: Run) -> Iterator[tuple[str, int, fl
 
 
 def charge(context: Context, job: Job, run: Run) -> None:
-    accounts, project = context.ledger.accounts, context.ledger.specs[job.id].project
+    accounts, project = context.tables.accounts, context.tables.specs[job.id].project
     owner = blake3(f"{job.user}\0{project}".encode()).hexdigest(12)
     for site, day, slot_s in _shares(context, job, run):
         key = f"{datetime.date(1970, 1, 1) + datetime.timedelta(day):%Y%m}-{owner}"
@@ -36,12 +36,12 @@ def charge(context: Context, job: Job, run: Run) -> None:
 
 def slot_hours(context: Context, who: Identity, request: GetAccounts, running: Iterable[Job]) -> list[SlotHours]:
     totals: dict[tuple[str, str, str], float] = defaultdict(float)
-    for account in context.ledger.accounts.values():
+    for account in context.tables.accounts.values():
         for site, days in account.slot_s.items() if who.may_see(account.user) else ():
             totals[account.user, account.project, site] += sum(s for day, s in days.items() if day >= request.since_day)
     for job in running:
         for site, day, slot_s in _shares(context, job, job.run) if job.run and who.may_see(job.user) else ():
-            totals[job.user, context.ledger.specs[job.id].project, site] += slot_s * (day >= request.since_day)
+            totals[job.user, context.tables.specs[job.id].project, site] += slot_s * (day >= request.since_day)
     return [
         SlotHours(user=user, project=project, site=site, slot_hours=slot_s / 3600)
         for (user, project, site), slot_s in sorted(totals.items())

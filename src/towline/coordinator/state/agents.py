@@ -25,7 +25,7 @@ class Presence:
 class Agents:
     def __init__(self, context: Context) -> None:
         self._context = context
-        meta = context.ledger.meta
+        meta = context.tables.meta
         # An earlier leader may have granted a full lease to any agent just before this term began.
         self._inherited_until_s = context.now_s + meta.lease_s * CLOCK_DRIFT
         meta.lease_s = max(meta.lease_s, context.timing.lease_s)
@@ -33,7 +33,7 @@ class Agents:
         for name, presence in self.sites.items():
             agents = range(len(context.deployment.sites[name].agents))
             presence.leased_until_s = {str(index): self._inherited_until_s for index in agents}
-            stored = context.ledger.sites.get(name)
+            stored = context.tables.sites.get(name)
             self.announce(name, stored.used_slot_hours if stored else None)
 
     def connected(self, site: str) -> None:
@@ -70,7 +70,7 @@ class Agents:
         return self._context.now_s - self.sites[site].heard_s if site in self.sites else float("inf")
 
     def announce(self, site: str, used_slot_hours: float | None = None) -> None:
-        presence, stored = self.sites[site], self._context.ledger.sites.get(site)
+        presence, stored = self.sites[site], self._context.tables.sites.get(site)
         self._context.tell(
             SiteChanged(
                 site=site,
@@ -85,8 +85,8 @@ class Agents:
         for site in self.sites:
             self._judge(site)
         if self._context.now_s > self._inherited_until_s:
-            self._context.ledger.meta.outlast_leases = False
-            self._context.ledger.meta.lease_s = self._context.timing.lease_s
+            self._context.tables.meta.outlast_leases = False
+            self._context.tables.meta.lease_s = self._context.timing.lease_s
 
     def is_awaited(self, site: str) -> bool:
         """This leader is so new that a healthy agent may have yet to find it."""
@@ -94,7 +94,7 @@ class Agents:
 
     def _record_outage(self, site: str) -> None:
         context = self._context
-        outages = stored.outages if (stored := context.ledger.sites.get(site)) else []
+        outages = stored.outages if (stored := context.tables.sites.get(site)) else []
         is_open, is_silent = bool(outages) and outages[-1][1] is None, self.silent_for_s(site) > context.timing.lease_s
         if is_silent and not is_open:
             context.edit_site(site).outages = [

@@ -6,12 +6,12 @@ between terms cannot be told from an outage, and adds to the granted time at lea
 
 from typing import Any
 
-from towline.coordinator.state.ledger import Ledger
+from towline.coordinator.state.tables import Tables
 
 
-def follow_step_back(ledger: Ledger, unix_s: float) -> None:
+def follow_step_back(tables: Tables, unix_s: float) -> None:
     """Moves the times of whatever is still under way, as if the last commit had been made just now."""
-    step_s = unix_s - ledger.meta.committed_at
+    step_s = unix_s - tables.meta.committed_at
     if step_s >= 0:
         return
 
@@ -20,11 +20,11 @@ def follow_step_back(ledger: Ledger, unix_s: float) -> None:
             if (at := getattr(record, name)) is not None:
                 setattr(record, name, at + step_s)
 
-    ledger.meta.committed_at = unix_s
-    for name, pilot in ledger.pilots.items():
+    tables.meta.committed_at = unix_s
+    for name, pilot in tables.pilots.items():
         shift(pilot, "requested_at", "started_at", "deadline_at", "warned_at")
-        ledger.pilots.put(name, pilot)
-    for job in ledger.jobs.values():
+        tables.pilots.put(name, pilot)
+    for job in tables.jobs.values():
         if job.run and (job.outcome is None or job.holds_slots):
             shift(job.run, "placed_at", "started_at", "useful_until_at")
             job.run.counted_at = [at + step_s for at in job.run.counted_at]
@@ -32,4 +32,4 @@ def follow_step_back(ledger: Ledger, unix_s: float) -> None:
             shift(job.halting, "asked_at")
             for candidate in job.candidates:
                 shift(candidate, "taken_at")
-            ledger.jobs.put(job.id, job)
+            tables.jobs.put(job.id, job)

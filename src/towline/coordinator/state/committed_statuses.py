@@ -44,10 +44,10 @@ class CommittedStatuses:
         self._statuses: dict[JobId, JobStatus] = {}
         self._changed_in: dict[JobId, int] = {}
         self._of_user: dict[str, dict[JobId, None]] = {}
-        self._post({name: views.status(job) for name, job in context.ledger.jobs.items()})
+        self._post({name: views.status(job) for name, job in context.tables.jobs.items()})
 
     def draft(self, batch: Batch) -> None:
-        jobs = self._context.ledger.jobs
+        jobs = self._context.tables.jobs
         batch.statuses = {name: self._views.status(jobs[name]) if name in jobs else None for name in batch.statuses}
 
     def publish(self, batch: Batch) -> None:
@@ -97,7 +97,7 @@ class CommittedStatuses:
     def statuses(self, names: list[JobId]) -> list[JobStatus]:
         """A job with nothing uncommitted is described afresh, since its reason may change with no commit."""
         context = self._context
-        jobs, changed_in = context.ledger.jobs, context.changed_in
+        jobs, changed_in = context.tables.jobs, context.changed_in
 
         def status(name: JobId) -> JobStatus:
             if withheld := self._withheld.get(name):

@@ -1,9 +1,9 @@
-"""What all parts of the state share: the ledger, the scheduler, the time, and the batch being gathered."""
+"""What all parts of the state share: the tables, the scheduler, the time, and the batch being gathered."""
 
 from towline.coordinator.state.instructions import Batch, Instruction, Log, SendOrders, SiteOrder
-from towline.coordinator.state.ledger import Ledger
 from towline.coordinator.state.records import Job, Site
 from towline.coordinator.state.story import append_line
+from towline.coordinator.state.tables import Tables
 from towline.protocol.base import JobId
 from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import StoryLine
@@ -13,12 +13,12 @@ from towline.scheduler.events import Event
 
 class Context:
     def __init__(
-        self, deployment: Deployment, term: int, ledger: Ledger, scheduler: Scheduler, now_s: float, unix_s: float
+        self, deployment: Deployment, term: int, tables: Tables, scheduler: Scheduler, now_s: float, unix_s: float
     ) -> None:
         self.deployment = deployment
         self.timing = deployment.timing
         self.term = term
-        self.ledger = ledger
+        self.tables = tables
         self.is_mirrored = False  # a commit may be lost until it is replicated: see `control/mirrored.py`
         self.replicated: int | None = None  # the newest promise that is known to be; None until this term is proven
         self.awaited_revision = 0  # no job is placed until `replicated_revision` has reached it: see `epochs.py`
@@ -44,7 +44,7 @@ class Context:
 
     def inherited_age_s(self, since_at: float) -> float:
         """At the start of a term. It leaves out the time since the last commit, as this host's clock may differ."""
-        return max(0.0, self.ledger.meta.committed_at - since_at)
+        return max(0.0, self.tables.meta.committed_at - since_at)
 
     @property
     def repeat_s(self) -> float:
@@ -52,7 +52,7 @@ class Context:
         return self.timing.lease_s / 2
 
     def save(self, job: Job) -> None:
-        self.ledger.jobs.put(job.id, job)
+        self.tables.jobs.put(job.id, job)
         self.touch(job.id)
 
     def touch(self, job: JobId) -> None:
@@ -65,20 +65,20 @@ class Context:
     def promise(self, job: JobId) -> None:
         """The job has changed in a way that must never be taken back once a user has seen it."""
         if self.is_mirrored:
-            self.ledger.meta.promised = self.ledger.meta.revision + 1
+            self.tables.meta.promised = self.tables.meta.revision + 1
             self._promised_jobs.add(job)
 
     def narrate(self, job: Job, kind: str, text: str, figures: dict[str, float] | None = None) -> None:
         """Adds a line to the job's story, and saves the job."""
         epoch = job.epoch or None
         line = StoryLine(at=self.unix_s, kind=kind, text=text, epoch=epoch, figures=figures or {})
-        append_line(self.ledger, job, line)
+        append_line(self.tables, job, line)
         self.instruct(Log(kind, text, job.id, epoch))
         self.save(job)
 
     def edit_site(self, name: str) -> Site:
-        site = self.ledger.sites.get(name) or Site()
-        self.ledger.sites.put(name, site)
+        site = self.tables.sites.get(name) or Site()
+        self.tables.sites.put(name, site)
         return site
 
     def tell(self, event: Event) -> None:
@@ -97,9 +97,9 @@ class Context:
 
     def seal(self) -> Batch:
         instructions = [*(SendOrders(site, orders) for site, orders in self._orders.items()), *self._instructions]
-        changes = self.ledger.take_changes(self.unix_s)
-        batch = Batch(changes, self.ledger.meta.revision, instructions, self.sequence, dict(self._changed_jobs))
-        batch.promised, batch.promised_jobs = self.ledger.meta.promised, self._promised_jobs
+        changes = self.tables.take_changes(self.unix_s)
+        batch = Batch(changes, self.tables.meta.revision, instructions, self.sequence, dict(self._changed_jobs))
+        batch.promised, batch.promised_jobs = self.tables.meta.promised, self._promised_jobs
         batch.must_replicate = self.awaited_revision > self.replicated_revision
         self._instructions, self._orders, self._changed_jobs, self._promised_jobs = [], {}, {}, set()
         return batch

@@ -75,7 +75,7 @@ class Controls:
 
     def _count_run_time(self, job: Job, active: Active) -> None:
         """Time in which the ranks are known to stand still is left out."""
-        if (limit_s := self._context.ledger.specs[job.id].max_time_s) is None:
+        if (limit_s := self._context.tables.specs[job.id].max_time_s) is None:
             return
         now_s, is_running = self._context.now_s, active.run.phase == "running"
         if active.running_since_s is not None:

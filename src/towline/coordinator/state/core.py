@@ -16,7 +16,6 @@ from towline.coordinator.state.context import Context
 from towline.coordinator.state.dependencies import Gathered
 from towline.coordinator.state.experience import Experience
 from towline.coordinator.state.instructions import AnswerSubmission, Batch, Log, Resign
-from towline.coordinator.state.ledger import Ledger
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.pilots import Pilots
 from towline.coordinator.state.replication import Replication
@@ -25,6 +24,7 @@ from towline.coordinator.state.rollback import RollbackRecovery
 from towline.coordinator.state.room import Room
 from towline.coordinator.state.store_maintenance import StoreMaintenance
 from towline.coordinator.state.submissions import Submissions
+from towline.coordinator.state.tables import Tables
 from towline.coordinator.state.traffic import Traffic
 from towline.coordinator.state.user_requests import UserRequests
 from towline.coordinator.state.views import Views
@@ -59,9 +59,9 @@ class Coordinator:
         With `mirrored`, the driver also calls `replicated`.
         """
         scheduler = Scheduler(deployment.sites, deployment.links, deployment.timing, f"t{term}-", deployment.shares)
-        self.ledger = Ledger(records)
-        follow_step_back(self.ledger, unix_s)
-        self.context = context = Context(deployment, term, self.ledger, scheduler, now_s, unix_s)
+        self.tables = Tables(records)
+        follow_step_back(self.tables, unix_s)
+        self.context = context = Context(deployment, term, self.tables, scheduler, now_s, unix_s)
         context.is_mirrored = mirrored
         self._experience = Experience(context)
         self._rollback = RollbackRecovery(context)
@@ -128,7 +128,7 @@ class Coordinator:
             lease_s=self.context.timing.lease_s,
             incarnations=list(leased),
             nodes=list(leased.values()),
-            revision=self.ledger.meta.revision,
+            revision=self.tables.meta.revision,
             unbroken_only=self._rollback.is_in_doubt,
             promise=self.context.replicated or 0,
         )
@@ -179,7 +179,7 @@ class Coordinator:
             return context.now_s + MAX_TICK_S
         tick_at_s = context.now_s if self._unfinished else self._ticked_s + self._tick_s
         plan_at_s = context.now_s if context.scheduler_has_news else context.scheduler.wake_at_s
-        if plan_at_s is None or self.ledger.meta.outlast_leases:
+        if plan_at_s is None or self.tables.meta.outlast_leases:
             return tick_at_s
         return min(tick_at_s, max(plan_at_s, self._plan_from_s))
 
@@ -195,8 +195,8 @@ class Coordinator:
             self._rollback.recover()
             batch = context.seal()
             batch.instructions = [each for each in batch.instructions if isinstance(each, Log | AnswerSubmission)]
-            if self.ledger.meta.behind is None:
-                batch.instructions.append(Resign(above=self.ledger.meta.skipped_terms))
+            if self.tables.meta.behind is None:
+                batch.instructions.append(Resign(above=self.tables.meta.skipped_terms))
             return batch
         if context.now_s >= self._ticked_s + self._tick_s:
             self._tick()
@@ -205,7 +205,7 @@ class Coordinator:
         self._lifecycle.settle()
         wake_at_s = context.scheduler.wake_at_s
         due = context.scheduler_has_news or (wake_at_s is not None and wake_at_s <= context.now_s)
-        if due and context.now_s >= self._plan_from_s and not self.ledger.meta.outlast_leases:
+        if due and context.now_s >= self._plan_from_s and not self.tables.meta.outlast_leases:
             context.scheduler_has_news = False
             for plan in context.scheduler.decide(context.now_s):
                 self._follow(plan)

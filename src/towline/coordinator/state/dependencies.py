@@ -43,7 +43,7 @@ class _Waiting:
 def check_needs(context: Context, who: Identity, specs: list[JobSpec]) -> None:
     """For a new submission. Someone else's job is refused exactly like one that does not exist."""
     for name in {name: None for spec in specs if spec.waits for name in spec.needs}:
-        if (job := context.ledger.jobs.get(name)) is None or not who.may_see(job.user):
+        if (job := context.tables.jobs.get(name)) is None or not who.may_see(job.user):
             raise Refusal(f"you have no job {name[:80]}, which this one needs", "unknown_job")
 
 
@@ -72,10 +72,10 @@ class Dependencies:
             self._follow_copy(job, waiting, waiting.copying)
         elif waiting.unfinished or waiting.ticket is not None or context.now_s < waiting.retry_at_s:
             pass
-        elif context.ledger.specs[job.id].input_from:
+        elif context.tables.specs[job.id].input_from:
             self._gather(job, waiting)
         else:
-            self._release(job, context.ledger.specs[job.id].inputs)
+            self._release(job, context.tables.specs[job.id].inputs)
 
     def gathered(self, name: JobId, ticket: int, result: Gathered) -> None:
         context, waiting = self._context, self._waiting.get(name)
@@ -92,11 +92,11 @@ class Dependencies:
         context.touch(name)
 
     def _waits(self, job: Job) -> bool:
-        return job.outcome is None and self._context.ledger.specs[job.id].waits
+        return job.outcome is None and self._context.tables.specs[job.id].waits
 
     def _track(self, job: Job) -> _Waiting:
         if (waiting := self._waiting.get(job.id)) is None:
-            needs = self._context.ledger.specs[job.id].needs
+            needs = self._context.tables.specs[job.id].needs
             waiting = self._waiting[job.id] = _Waiting(set(needs), f"it waits for {_jobs(needs)} to complete")
             for name in needs:
                 self._needed_by[name][job.id] = None
@@ -104,7 +104,7 @@ class Dependencies:
         return waiting
 
     def _note(self, waiting: _Waiting, name: JobId) -> None:
-        needed = self._context.ledger.jobs.get(name)
+        needed = self._context.tables.jobs.get(name)
         if needed and needed.outcome == "completed":
             waiting.unfinished.discard(name)
         elif needed is None or needed.outcome:
@@ -120,20 +120,20 @@ class Dependencies:
 
     def _sites_with_parts(self, name: JobId) -> list[str]:
         """Those that hold most of it come first, so that the least is copied."""
-        ledger, held = self._context.ledger, defaultdict[str, int](int)
-        spec = ledger.specs[name]
-        outputs = [ledger.jobs[giver].output for taken in spec.input_from for giver in taken.jobs]
+        tables, held = self._context.tables, defaultdict[str, int](int)
+        spec = tables.specs[name]
+        outputs = [tables.jobs[giver].output for taken in spec.input_from for giver in taken.jobs]
         for root in filter(None, [*outputs, spec.inputs]):
             for site in self._replication.holders(root):
                 held[site] += 1
         return sorted(held, key=lambda site: (not self._replication.storage[site].reachable, -held[site]))
 
     def _gather(self, job: Job, waiting: _Waiting) -> None:
-        context, replication, spec = self._context, self._replication, self._context.ledger.specs[job.id]
+        context, replication, spec = self._context, self._replication, self._context.tables.specs[job.id]
         sources = []
         for taken in spec.input_from:
             for giver in taken.jobs:
-                if (output := context.ledger.jobs[giver].output) is None or replication.is_lost(output):
+                if (output := context.tables.jobs[giver].output) is None or replication.is_lost(output):
                     return self._outcomes.end(job, "failed", f"every copy of the output of job {giver} is destroyed")
                 sources.append(Source(giver, replication.stored(output), taken.pattern, taken.directory))
         sites = list(dict.fromkeys([*self._sites_with_parts(job.id), *replication.storage]))
@@ -164,21 +164,21 @@ class Dependencies:
         waiting.retry_at_s = self._context.now_s + self._context.repeat_s
 
     def _release(self, job: Job, inputs: str) -> None:
-        context, spec = self._context, self._context.ledger.specs[job.id]
-        context.ledger.specs.put(job.id, replace(spec, inputs=inputs, submitted_inputs=spec.inputs))
+        context, spec = self._context, self._context.tables.specs[job.id]
+        context.tables.specs.put(job.id, replace(spec, inputs=inputs, submitted_inputs=spec.inputs))
         context.garbage_marks += 1
         context.promise(job.id)
         context.narrate(job, "ready", f"{_jobs(spec.needs)} completed" + ", and gave it files" * bool(spec.input_from))
         self._forget(job)
 
     def _forget(self, job: Job) -> None:
-        if _hold_of(job) in self._context.ledger.uploads:
+        if _hold_of(job) in self._context.tables.uploads:
             self._retention.close_upload(_hold_of(job))
         if (waiting := self._waiting.pop(job.id, None)) is None:
             return
         if waiting.copying:
             self._replication.end(waiting.copying)
-        for name in self._context.ledger.specs[job.id].needs:
+        for name in self._context.tables.specs[job.id].needs:
             self._needed_by[name].pop(job.id, None)
             if not self._needed_by[name]:
                 del self._needed_by[name]

@@ -32,11 +32,11 @@ class Dispatch:
         if run.asked_cut > run.answered_cut:
             cut = TakeCut(incarnation=incarnation, cut=run.asked_cut, copy_to=run.copy_to, whole=run.whole)
             cut.stay_parked, cut.urgency = run.stay_parked, run.urgency
-            cut.heirs = self._early.next_nodes(job, run) if run.stay_parked else []
+            cut.next_nodes = self._early.next_nodes(job, run) if run.stay_parked else []
             context.order(lead_site, cut)
 
     def _launch(self, job: Job, run: Run) -> Launch:
-        launch = launch_of(self._context.ledger, self._replication, job, run.incarnation, run.nodes)
+        launch = launch_of(self._context.tables, self._replication, job, run.incarnation, run.nodes)
         launch.resume, launch.early = self._replication.stored(run.resume) if run.resume else None, run.early
         launch.repeats = sum(each.resumed_from == job.incarnations[-1].resumed_from for each in job.incarnations[:-1])
         return launch

@@ -37,7 +37,7 @@ class EarlyLaunches:
         return job in self._early
 
     def prepare(self, job: Job, plan: PrepareJob) -> None:
-        nodes = assignments(self._context.ledger, plan.shares)
+        nodes = assignments(self._context.tables, plan.shares)
         if (early := self._early.get(job.id)) and early.nodes == nodes:
             return
         self.call_off(job)
@@ -51,7 +51,7 @@ class EarlyLaunches:
             return self.call_off(job)
         context, resume = self._context, self._fill_from(job)
         root = resume.root if resume else None
-        if early.root not in (None, root) or early.epoch != next_epoch(context.ledger, job):
+        if early.root not in (None, root) or early.epoch != next_epoch(context.tables, job):
             self.call_off(job)
             early = self._begin(job, early.nodes)
         if root != early.root or context.now_s >= early.sent_s + context.repeat_s:
@@ -76,7 +76,7 @@ class EarlyLaunches:
     def _begin(self, job: Job, nodes: list[Assignment]) -> _Early:
         context = self._context
         name = f"{context.term}.{context.new_ticket()}"
-        early = self._early[job.id] = _Early(name, next_epoch(context.ledger, job), nodes)
+        early = self._early[job.id] = _Early(name, next_epoch(context.tables, job), nodes)
         context.due[job.id] = None
         return early
 
@@ -95,7 +95,7 @@ class EarlyLaunches:
             self._send(job, early, None, called_off=True)
 
     def _send(self, job: Job, early: _Early, resume: Stored | None, *, called_off: bool = False) -> None:
-        launch = launch_of(self._context.ledger, self._replication, job, Incarnation(job.id, early.epoch), early.nodes)
+        launch = launch_of(self._context.tables, self._replication, job, Incarnation(job.id, early.epoch), early.nodes)
         launch.resume, launch.early = resume, early.name
         order = EarlyLaunch(launch=launch, called_off=called_off)
         if job.candidates:

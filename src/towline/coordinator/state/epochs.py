@@ -38,11 +38,11 @@ class EpochBlocks:
 
     @property
     def _floor(self) -> int:
-        meta = self._context.ledger.meta
+        meta = self._context.tables.meta
         return max(meta.epoch_floor, meta.skipped_epochs)
 
     def _take_next_block(self) -> None:
-        ledger = self._context.ledger
-        highest_recorded = max((job.epoch for job in ledger.jobs.values()), default=0)
-        ledger.meta.epoch_floor = max(self._floor + EPOCHS_PER_BLOCK, highest_recorded)
-        self._context.awaited_revision, self._has_block = ledger.meta.revision + 1, True
+        tables = self._context.tables
+        highest_recorded = max((job.epoch for job in tables.jobs.values()), default=0)
+        tables.meta.epoch_floor = max(self._floor + EPOCHS_PER_BLOCK, highest_recorded)
+        self._context.awaited_revision, self._has_block = tables.meta.revision + 1, True

@@ -14,7 +14,7 @@ class Experience:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._saved_s = context.now_s
-        if (stored := context.ledger.notes.get(KEY)) is not None:
+        if (stored := context.tables.notes.get(KEY)) is not None:
             try:
                 context.scheduler.recall(context.now_s, stored)
             except ExperienceError as error:
@@ -22,6 +22,6 @@ class Experience:
 
     def tick(self) -> None:
         context = self._context
-        if context.ledger.pilots and context.now_s >= self._saved_s + SAVE_EVERY_LEASES * context.timing.lease_s:
+        if context.tables.pilots and context.now_s >= self._saved_s + SAVE_EVERY_LEASES * context.timing.lease_s:
             self._saved_s = context.now_s
-            context.ledger.notes.put(KEY, context.scheduler.experience(context.now_s))
+            context.tables.notes.put(KEY, context.scheduler.experience(context.now_s))

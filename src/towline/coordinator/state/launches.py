@@ -2,24 +2,24 @@
 
 from collections.abc import Sequence
 
-from towline.coordinator.state.ledger import Ledger
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication
+from towline.coordinator.state.tables import Tables
 from towline.protocol.base import Incarnation
 from towline.protocol.levels import LEVEL
 from towline.protocol.orders import Assignment, Launch
 from towline.scheduler.events import Share
 
 
-def next_epoch(ledger: Ledger, job: Job) -> int:
-    return max(job.epoch, ledger.meta.skipped_epochs, ledger.meta.epoch_floor) + 1
+def next_epoch(tables: Tables, job: Job) -> int:
+    return max(job.epoch, tables.meta.skipped_epochs, tables.meta.epoch_floor) + 1
 
 
-def assignments(ledger: Ledger, shares: Sequence[Share]) -> list[Assignment]:
+def assignments(tables: Tables, shares: Sequence[Share]) -> list[Assignment]:
     """Empty if one of the nodes is no longer there."""
     nodes = []
     for share in shares:
-        pilot = ledger.pilots.get(share.pilot)
+        pilot = tables.pilots.get(share.pilot)
         if pilot is None or pilot.released or share.node >= len(pilot.news.nodes):
             return []
         endpoint = pilot.news.nodes[share.node].endpoint
@@ -28,10 +28,10 @@ def assignments(ledger: Ledger, shares: Sequence[Share]) -> list[Assignment]:
 
 
 def launch_of(
-    ledger: Ledger, replication: Replication, job: Job, incarnation: Incarnation, nodes: list[Assignment]
+    tables: Tables, replication: Replication, job: Job, incarnation: Incarnation, nodes: list[Assignment]
 ) -> Launch:
     """From the start. The caller adds the checkpoint."""
-    spec = ledger.specs[job.id]
+    spec = tables.specs[job.id]
     return Launch(
         incarnation=incarnation,
         user=job.user,

@@ -38,7 +38,7 @@ JobPlan = (
 
 def introduce(context: Context, replication: Replication, job: Job, age_s: float = 0.0) -> None:
     """Tells the scheduler of a job, with whatever it has done so far."""
-    event = describe(job.id, job.user, context.ledger.specs[job.id])
+    event = describe(job.id, job.user, context.tables.specs[job.id])
     event.age_s, event.priority = age_s, event.priority if job.priority is None else job.priority
     event.cpu_flags, event.progress_s, event.state_bytes = job.cpu_flags, job.progress_s, job.state_bytes
     event.checkpoint_sites = replication.holders(job.kept[-1].root) if job.kept else []
@@ -97,7 +97,7 @@ class Lifecycle:
 
     def inherit(self) -> None:
         context = self._context
-        jobs = context.ledger.jobs.values()
+        jobs = context.tables.jobs.values()
         for job in jobs:
             if job.outcome is None:
                 introduce(context, self._replication, job, context.inherited_age_s(job.submitted_at))
@@ -112,7 +112,7 @@ class Lifecycle:
 
     def report(self, site: str, agent: str, report: orders.Report) -> None:
         """Only a site that the job's newest incarnation was placed at can speak for it."""
-        job = self._context.ledger.jobs.get(report.incarnation.job)
+        job = self._context.tables.jobs.get(report.incarnation.job)
         if job is None or (run := job.run) is None or run.incarnation != report.incarnation:
             return
         if not any(node.endpoint.site == site for node in run.nodes):
@@ -147,7 +147,7 @@ class Lifecycle:
                 self.runs.gone(job, site, agent)
 
     def follow(self, plan: JobPlan) -> None:
-        job = self._context.ledger.jobs[plan.job]
+        job = self._context.tables.jobs[plan.job]
         match plan:
             case plans.PlaceJob():
                 self._place(job, plan)
@@ -176,7 +176,7 @@ class Lifecycle:
         while context.due:
             due, context.due = context.due, {}
             for name in due:
-                if job := context.ledger.jobs.get(name):
+                if job := context.tables.jobs.get(name):
                     self._advance(job)
 
     def _advance(self, job: Job) -> None:
@@ -259,6 +259,6 @@ class Lifecycle:
 
     def _needs(self, job: Job) -> list[tuple[str, Digest]]:
         """What the next launch reads."""
-        spec = self._context.ledger.specs[job.id]
+        spec = self._context.tables.specs[job.id]
         needs = [(f"checkpoint {job.kept[-1].number}", job.kept[-1].root) if job.kept else ("its inputs", spec.inputs)]
         return [*needs, ("its program", spec.bundle)] if spec.bundle else needs

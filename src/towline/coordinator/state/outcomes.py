@@ -80,7 +80,7 @@ class Outcomes:
                 self.end(job, "failed", f"it went wrong {job.strikes} times in a row on healthy pilots: {run.end}")
         if job.ending is None or job.ending.failure is None:
             return
-        failure, retries = job.ending.failure, self._context.ledger.specs[job.id].retries
+        failure, retries = job.ending.failure, self._context.tables.specs[job.id].retries
         is_excused = run.disturbed and job.excuses < MAX_EXCUSES
         if job.halting:
             if is_excused or job.retries_used < retries:  # it would have run again, so it has not failed for good

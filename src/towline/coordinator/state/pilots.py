@@ -19,7 +19,7 @@ class Pilots:
     def __init__(self, context: Context, on_end: Callable[[Pilot], None], missing_s: dict[PilotId, float]) -> None:
         self._context = context
         self._on_end = on_end
-        self._pilots = context.ledger.pilots
+        self._pilots = context.tables.pilots
         self._ordered_s: dict[PilotId, float] = {}  # those with an order outstanding
         self._missing_s = missing_s  # those that their agent's hello left out
         for pilot in self._pilots.values():
@@ -56,8 +56,8 @@ class Pilots:
         pilot = self._pilots.get(news.id)
         if pilot is None and news.state != "ended":  # the site had it before we asked, or it has come back
             pilot = Pilot(site=site, news=news, requested_at=context.unix_s - news.age_s)
-            if news.id in context.ledger.past_pilots:
-                context.ledger.past_pilots.drop(news.id)
+            if news.id in context.tables.past_pilots:
+                context.tables.past_pilots.drop(news.id)
                 pilot.released = "it came back after it had been given up"
                 self._send_order(pilot)
         if pilot is None or pilot.site != site:
@@ -119,7 +119,7 @@ class Pilots:
             pilot.slots = pilot.slots or news.node_count * site.slots_per_node
 
     def _end(self, pilot: Pilot, news: PilotNews) -> None:
-        context, past = self._context, self._context.ledger.past_pilots
+        context, past = self._context, self._context.tables.past_pilots
         self._pilots.drop(news.id)
         self._ordered_s.pop(news.id, None)
         self._missing_s.pop(news.id, None)
@@ -151,7 +151,7 @@ class Pilots:
 
     def _as_of_now(self, pilot: Pilot) -> PilotNews:
         """A guess, which the agent's hello will replace."""
-        unix_s = self._context.ledger.meta.committed_at
+        unix_s = self._context.tables.meta.committed_at
         age_s = self._context.inherited_age_s(pilot.started_at or pilot.requested_at)
         ends_in_s = None if pilot.deadline_at is None else max(0.0, pilot.deadline_at - unix_s)
         launched_ago_s = pilot.launched_at and self._context.inherited_age_s(pilot.launched_at)

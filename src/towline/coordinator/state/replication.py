@@ -69,7 +69,7 @@ class Copying:
 class Replication:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._copies = context.ledger.copies
+        self._copies = context.tables.copies
         self._needed = context.deployment.copies
         self.storage = {site: Storage() for site in context.deployment.storage_sites}
         self.short_of_room: dict[JobId, str] = {}  # why, as `room.py` has found

@@ -43,13 +43,13 @@ class Retention:
     def __init__(self, context: Context, replication: Replication) -> None:
         self._context = context
         self._replication = replication
-        self._ledger = ledger = context.ledger
+        self._tables = tables = context.tables
         # Stored instants mean nothing on this clock, so each upload and pin gets its full time again.
-        self._upload_ends_s = dict.fromkeys(ledger.uploads, context.now_s + UPLOAD_S)
-        self._pin_ends_s = {root: context.now_s + pin.for_s for root, pin in ledger.pins.items()}
+        self._upload_ends_s = dict.fromkeys(tables.uploads, context.now_s + UPLOAD_S)
+        self._pin_ends_s = {root: context.now_s + pin.for_s for root, pin in tables.pins.items()}
 
     def open_upload(self, user: str, name: str) -> None:
-        uploads = self._ledger.uploads
+        uploads = self._tables.uploads
         if name not in uploads:
             own = [name for name, upload in uploads.items() if upload.user == user]
             if len(own) >= MAX_UPLOADS_PER_USER:
@@ -58,22 +58,22 @@ class Retention:
         self._upload_ends_s[name] = self._context.now_s + UPLOAD_S
 
     def close_upload(self, name: str) -> None:
-        self._ledger.uploads.drop(name)
+        self._tables.uploads.drop(name)
         self._upload_ends_s.pop(name, None)
 
     def pin(self, job: Job, root: Digest, for_s: float) -> None:
-        if root not in self._ledger.pins and root not in counted_roots(job, self._ledger.specs[job.id]):
+        if root not in self._tables.pins and root not in counted_roots(job, self._tables.specs[job.id]):
             raise Refusal(f"that checkpoint of job {job.id} has been replaced by newer ones", "gone")
-        if root not in self._ledger.pins and len(self._ledger.pins) >= MAX_PINS:
+        if root not in self._tables.pins and len(self._tables.pins) >= MAX_PINS:
             raise Refusal("too many fetches are under way; try again later", "busy")
         now_s = self._context.now_s
         for_s = max(min(MAX_PIN_S, for_s), self._pin_ends_s.get(root, now_s) - now_s)
-        self._ledger.pins.put(root, Pin(root=root, for_s=for_s))
+        self._tables.pins.put(root, Pin(root=root, for_s=for_s))
         self._pin_ends_s[root] = now_s + for_s
 
     def keep(self, site: str) -> Keep:
         """Each root names every site that may have a part of it which no other site has."""
-        ledger, replication = self._ledger, self._replication
+        tables, replication = self._tables, self._replication
         live: dict[Digest, list[str]] = {}  # kept at every site
 
         def note(root: Digest | None, sites: Iterable[str] = ()) -> None:
@@ -81,19 +81,19 @@ class Retention:
                 live[root] = list(dict.fromkeys([*live.get(root, replication.holders(root)), *sites]))
 
         ended: dict[Digest, list[str]] = {}  # kept only where they are whole
-        holds = [Hold.of_upload(name) for name in ledger.uploads]
-        being_read: set[Digest | None] = set(ledger.pins)
+        holds = [Hold.of_upload(name) for name in tables.uploads]
+        being_read: set[Digest | None] = set(tables.pins)
         inputs: list[Digest] = []
-        for root in ledger.pins:
+        for root in tables.pins:
             note(root)
         for copying in replication.active:
             note(copying.root, [*copying.sources, *copying.done, *copying.flying])
-        for job in ledger.jobs.values():
-            counted = counted_roots(job, ledger.specs[job.id])
+        for job in tables.jobs.values():
+            counted = counted_roots(job, tables.specs[job.id])
             if job.outcome is not None:
                 ended.update((root, replication.holders(root)) for root in counted)
                 continue
-            inputs += input_roots(ledger.specs[job.id])
+            inputs += input_roots(tables.specs[job.id])
             for root in counted:
                 note(root)
             for candidate in job.candidates:
@@ -105,11 +105,11 @@ class Retention:
                 answered = max(run.stored_cut, run.answered_cut)
                 holds.append(Hold.of_cut(run.incarnation, answered + 1 if answered else 0))
                 if site in run.sites and run.phase == "starting":
-                    being_read.update([run.resume, *input_roots(ledger.specs[job.id])])
+                    being_read.update([run.resume, *input_roots(tables.specs[job.id])])
                 note(run.resume)
                 note(run.stored_root, run.stored_sites)
-        for root in [root for root in ledger.copies if root not in live and root not in ended]:
-            ledger.copies.drop(root)
+        for root in [root for root in tables.copies if root not in live and root not in ended]:
+            tables.copies.drop(root)
         copies = self._context.deployment.copies  # a stray part of a damaged root may be what its repair needs
         kept = {root: sites for root, sites in ended.items() if site in sites or len(sites) < copies} | live
         if not replication.storage[site].keeps_caches:
@@ -131,6 +131,6 @@ class Retention:
             self.close_upload(name)
             self._context.garbage_marks += 1
         for root in [root for root, end_s in self._pin_ends_s.items() if end_s < now_s]:
-            self._ledger.pins.drop(root)
+            self._tables.pins.drop(root)
             del self._pin_ends_s[root]
             self._context.garbage_marks += 1

@@ -27,7 +27,7 @@ SKIPPED_REVISIONS = 1_000_000_000
 class RollbackRecovery:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._meta = meta = context.ledger.meta
+        self._meta = meta = context.tables.meta
         self._first_revision = meta.revision
         self._unheard = {name for name, site in context.deployment.sites.items() if site.agents}
         self._leased_until_s = context.now_s + max(meta.lease_s, context.timing.lease_s) * CLOCK_DRIFT
@@ -58,7 +58,7 @@ class RollbackRecovery:
             raise Refusal("this coordinator has lost its newest records, and is recovering", "not_leader")
 
     def check_agent(self, site: str, hello: SiteHello) -> None:
-        jobs = self._context.ledger.jobs
+        jobs = self._context.tables.jobs
         if hello.heard_all:
             self._unheard.discard(site)
         if hello.highest_promise > self._meta.promised and self._context.is_mirrored:

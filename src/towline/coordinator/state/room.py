@@ -66,7 +66,7 @@ class Room:
 
     def admit(self, order: CutJob) -> bool:
         """Whether to order the cut. If not, the scheduler is told."""
-        context, job = self._context, self._context.ledger.jobs[order.job]
+        context, job = self._context, self._context.tables.jobs[order.job]
         if not (run := job.run) or not run.is_live:
             return True
         cut, needs = (job.id, job.epoch, run.asked_cut + 1), self._needs(job, order.copy_to)
@@ -134,7 +134,7 @@ class Room:
         return {site: need for site, need in needs.items() if site in self._sites}
 
     def _running(self) -> Iterator[Job]:
-        jobs = self._context.ledger.jobs
+        jobs = self._context.tables.jobs
         return (jobs[name] for name, active in self._lifecycle.runs.active.items() if active.run.is_live)
 
     def _under_way(self) -> Iterator[tuple[str, _Cut, int]]:
@@ -221,7 +221,7 @@ class Room:
         room.acted_at_s, storage.needs_room = self._context.now_s, True
 
     def _unfinished(self) -> Iterator[Job]:
-        return (job for job in self._context.ledger.jobs.values() if job.outcome is None)
+        return (job for job in self._context.tables.jobs.values() if job.outcome is None)
 
     def _drop_stuck_cuts(self, site: str) -> bool:
         stuck = {
@@ -233,7 +233,7 @@ class Room:
         return bool(victims)
 
     def _with_spare_checkpoint(self, site: str) -> Iterator[Job]:
-        replication, pins = self._replication, self._context.ledger.pins
+        replication, pins = self._replication, self._context.tables.pins
         for job in self._unfinished():
             if len(job.kept) > 1 and site in replication.holders(older := job.kept[0].root):
                 is_read = older in pins or (job.run is not None and job.run.resume == older)

@@ -73,7 +73,7 @@ class Runs:
             context.tell(events.JobFound(job=job.id, shares=shares, started=run.started_at is not None, age_s=age_s))
         if run.phase == "stopping":
             self._fence(active)
-        elif job.epoch <= context.ledger.meta.skipped_epochs:
+        elif job.epoch <= context.tables.meta.skipped_epochs:
             self.stop(job, "the coordinator lost its newest records")
         elif run.stay_parked:  # the move that it was parked for is not this scheduler's
             self.unpark(job)
@@ -81,20 +81,20 @@ class Runs:
     def place(self, job: Job, order: PlaceJob) -> bool:
         """Stores the next epoch. The caller has dropped whatever the last one left uncommitted."""
         context = self._context
-        nodes = assignments(context.ledger, order.shares)
+        nodes = assignments(context.tables, order.shares)
         if not nodes or any(node.pilot in self.missing_pilots for node in nodes):
             return False
-        if sorted(rank for node in nodes for rank in node.ranks) != list(range(context.ledger.specs[job.id].ranks)):
+        if sorted(rank for node in nodes for rank in node.ranks) != list(range(context.tables.specs[job.id].ranks)):
             raise AssertionError(f"the placement of job {job.id} does not cover each rank once")
         if job.run is None and not job.epochs_before:
             job.cpu_flags, job.level = order.cpu_flags, LEVEL
         job.settle_for_newest_cut()
         resume, job.wanted_cut = job.kept[-1] if job.kept else None, 0
-        epoch = next_epoch(context.ledger, job)
+        epoch = next_epoch(context.tables, job)
         run = job.run = Run(incarnation=Incarnation(job.id, epoch), nodes=nodes, placed_at=context.unix_s)
         run.resume, run.pilot_level = resume.root if resume else None, LEVEL
         run.early = self.early.conclude(job, run)
-        if resume is None or context.ledger.specs[job.id].checkpoint == "files":
+        if resume is None or context.tables.specs[job.id].checkpoint == "files":
             job.signals = []  # they were meant for processes that are no more
         status = IncarnationStatus(epoch=job.epoch, sites=run.sites, resumed_from=resume.number if resume else None)
         job.incarnations = [*job.incarnations[1 - MAX_HISTORY :], status]
@@ -214,10 +214,10 @@ class Runs:
 
     def credit(self, job: Job, until_at: float) -> None:
         """The work done until then has come to count."""
-        if job.run and (span := self._context.ledger.spans.get(key := f"{job.id}/{job.epoch}")):
-            self._context.ledger.spans.put(key, span_of(job.run, span.end_s))  # a move's checkpoint counts last
+        if job.run and (span := self._context.tables.spans.get(key := f"{job.id}/{job.epoch}")):
+            self._context.tables.spans.put(key, span_of(job.run, span.end_s))  # a move's checkpoint counts last
         if (run := job.run) and run.started_at is not None and until_at > run.useful_until_at:
-            cores = self._context.ledger.specs[job.id].cores_per_rank
+            cores = self._context.tables.specs[job.id].cores_per_rank
             useful_s = (until_at - run.useful_until_at) / run.slowdown
             for site, ranks in run.sites.items():
                 self._context.edit_site(site).useful_slot_s += ranks * cores * useful_s
@@ -279,7 +279,7 @@ class Runs:
         run.disturbed |= any(self._agents.silent_for_s(site) > context.timing.lease_s for site in active.sites)
         job.false_starts += run.started_at is None
         context.save(job)
-        spans = context.ledger.spans
+        spans = context.tables.spans
         spans.put(f"{job.id}/{job.epoch}", span_of(run, context.unix_s))
         if len(spans) > MAX_SPANS:
             for key in sorted(spans, key=lambda key: spans[key].start_s)[: MAX_SPANS // 20]:

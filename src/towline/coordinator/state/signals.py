@@ -43,5 +43,5 @@ class Signals:
     def _has_processes(self, job: Job) -> bool:
         if job.outcome or job.halting or job.ending or job.run is None or job.run.pilot_level == FIRST_LEVEL:
             return False
-        is_imaged = self._context.ledger.specs[job.id].checkpoint == "process" and bool(job.kept or job.candidates)
+        is_imaged = self._context.tables.specs[job.id].checkpoint == "process" and bool(job.kept or job.candidates)
         return job.run.phase == "running" or is_imaged

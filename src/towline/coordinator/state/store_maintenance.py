@@ -137,9 +137,9 @@ class StoreMaintenance:
                 context.instruct(Log("storage", f"the copy of {root[:12]} at {site} is damaged or gone"))
                 holders.remove(site)
                 replication.storage[site].lost_copies = True
-                context.ledger.copies.put(root, Copies(sites=holders))
+                context.tables.copies.put(root, Copies(sites=holders))
         for root in filter(replication.is_lost, result.whole):  # as when a file system was not mounted for a while
-            context.ledger.copies.put(root, Copies(sites=[site]))
+            context.tables.copies.put(root, Copies(sites=[site]))
             self._survey_at_s = context.now_s
             for job in self._owners_of_output(root):
                 job.reason = (job.reason or "").replace(f"\n({_OUTPUT_DESTROYED})", "").replace(_OUTPUT_DESTROYED, "")
@@ -160,9 +160,9 @@ class StoreMaintenance:
         chores.audit_at_s = min(chores.audit_at_s, context.now_s + context.timing.patience_s / 2)
 
     def _explain_kept_garbage(self, storage: Storage, result: Collected) -> None:
-        ledger, missed = self._context.ledger, set(result.missed)
-        jobs = ledger.jobs.values() if missed else ()
-        owners = [job.id for job in jobs if missed.intersection(counted_roots(job, ledger.specs[job.id]))]
+        tables, missed = self._context.tables, set(result.missed)
+        jobs = tables.jobs.values() if missed else ()
+        owners = [job.id for job in jobs if missed.intersection(counted_roots(job, tables.specs[job.id]))]
         storage.notices.pop("garbage", None)
         if result.obstacle:
             storage.notices["garbage"] = f"nothing is deleted while a manifest cannot be read: {result.obstacle}"
@@ -188,7 +188,7 @@ class StoreMaintenance:
         context, self._repairs_changed = self._context, False
         for root, copying in list(self._repairs.items()):
             if copying.lost:
-                context.ledger.copies.put(root, Copies(sites=[], lost=True))
+                context.tables.copies.put(root, Copies(sites=[], lost=True))
                 context.instruct(Log("storage", f"every copy of {root[:12]} has been destroyed"))
                 self._tell_owners_of_lost_output(root)
             elif set(copying.done) - set(self._replication.holders(root)) or copying.durable:
@@ -217,7 +217,7 @@ class StoreMaintenance:
                 chores.auditing, storage.needs_room = audit, False
                 storage.arrived.clear()
                 if audit:
-                    leases = len(context.ledger.copies) / ROOTS_PER_AUDIT_LEASE
+                    leases = len(context.tables.copies) / ROOTS_PER_AUDIT_LEASE
                     chores.audit_at_s = now_s + min(max(leases, LEAST_AUDIT_LEASES), MOST_AUDIT_LEASES) * lease_s
                 context.instruct(Collect(site, audit))
         if now_s >= self._survey_at_s:
@@ -226,12 +226,12 @@ class StoreMaintenance:
 
     def _survey(self) -> None:
         """Starts repairs of the roots that have too few copies, and ends those of roots that nobody needs."""
-        context, replication, ledger = self._context, self._replication, self._context.ledger
+        context, replication, tables = self._context, self._replication, self._context.tables
         limit_s = context.now_s - GIVEN_UP_PATIENCES * context.timing.patience_s
         present = {site for site, storage in replication.storage.items() if (storage.down_since_s or 1e18) > limit_s}
         short = {
             root
-            for root, copies in ledger.copies.items()
+            for root, copies in tables.copies.items()
             if not copies.lost and len(present.intersection(copies.sites)) < context.deployment.copies
         }
         for site, chores in self._chores.items():
@@ -241,8 +241,8 @@ class StoreMaintenance:
             storage.notices.pop("repair", None)
         if not short and not self._repairs:
             return
-        jobs = sorted(ledger.jobs.values(), key=lambda job: job.outcome is not None)
-        needed = dict.fromkeys(root for job in jobs for root in counted_roots(job, ledger.specs[job.id]))
+        jobs = sorted(tables.jobs.values(), key=lambda job: job.outcome is not None)
+        needed = dict.fromkeys(root for job in jobs for root in counted_roots(job, tables.specs[job.id]))
         for root in [root for root in self._repairs if root not in needed]:
             replication.end(self._repairs.pop(root))
         if count := len(short & needed.keys()):
@@ -256,7 +256,7 @@ class StoreMaintenance:
         stuck = sum(copying.trouble is not None for copying in self._repairs.values())
         room = min(MAX_REPAIRS + stuck, 32 * MAX_REPAIRS) - len(self._repairs)
         for root in [root for root in needed if root in short and root not in self._repairs][: max(0, room)]:
-            self._begin_repair(root, Urgency.UPKEEP)
+            self._begin_repair(root, Urgency.REPAIR)
 
     def _begin_repair(self, root: Digest, urgency: Urgency) -> None:
         holders = self._replication.stored(root).sites
@@ -266,7 +266,7 @@ class StoreMaintenance:
         self._repairs_changed = True
 
     def _wake_jobs(self) -> None:
-        jobs = self._context.ledger.jobs.values()
+        jobs = self._context.tables.jobs.values()
         self._context.due.update(dict.fromkeys(job.id for job in jobs if job.outcome is None))
 
     def _tell_owners_of_lost_output(self, root: Digest) -> None:
@@ -275,4 +275,4 @@ class StoreMaintenance:
             self._context.narrate(job, "lost", _OUTPUT_DESTROYED)
 
     def _owners_of_output(self, root: Digest) -> list[Job]:
-        return [job for job in self._context.ledger.jobs.values() if job.output == root]
+        return [job for job in self._context.tables.jobs.values() if job.output == root]

@@ -52,9 +52,9 @@ class Submissions:
         self._retention = retention
         self._pending: dict[str, _Pending] = {}
         self._changed: dict[str, None] = {}
-        ledger = context.ledger
+        tables = context.tables
         # A removed job's story is deleted a little at a time, to keep commits small.
-        self._orphan_pages = [key for key in ledger.stories if key.partition("/")[0] not in ledger.jobs]
+        self._orphan_pages = [key for key in tables.stories if key.partition("/")[0] not in tables.jobs]
 
     def check(self, user: str, specs: list[JobSpec]) -> None:
         context = self._context
@@ -63,23 +63,23 @@ class Submissions:
         for spec in shapes.values():
             if reason := context.scheduler.refusal(describe("", user, spec)):
                 raise Refusal(reason, "never_fits")
-        if len(context.ledger.jobs) + len(specs) > MAX_JOBS:
+        if len(context.tables.jobs) + len(specs) > MAX_JOBS:
             raise Refusal(f"a deployment keeps at most {MAX_JOBS:,} jobs; remove some that have ended", "full")
 
     def known(self, user: str, key: str) -> list[JobId] | None:
-        submission = self._context.ledger.submissions.get(submission_name(user, key))
+        submission = self._context.tables.submissions.get(submission_name(user, key))
         return submission.jobs if submission else None
 
     def check_key_is_free_for(self, user: str, key: str, specs: list[JobSpec], *, uploaded: bool) -> None:
         """Until the files are `uploaded`, only the outline of the specs is known."""
-        ledger, name = self._context.ledger, submission_name(user, key)
+        tables, name = self._context.tables, submission_name(user, key)
         if pending := self._pending.get(name):
             require_repeat(specs, pending.specs, "a submission that is under way", fully=uploaded)
-        elif submission := ledger.submissions.get(name):
+        elif submission := tables.submissions.get(name):
             jobs = submission.jobs
             owner = f"job {jobs[0]}" if len(jobs) == 1 else f"jobs {jobs[0]}-{jobs[-1]}"
             comparable = submission.level == LEVEL  # another release describes the same job in another way
-            require_repeat(specs, [ledger.specs.get(job) for job in jobs], owner, fully=uploaded and comparable)
+            require_repeat(specs, [tables.specs.get(job) for job in jobs], owner, fully=uploaded and comparable)
 
     def submit(
         self,
@@ -121,9 +121,9 @@ class Submissions:
             self._answer(name, refusal)
 
     def remove(self, job: Job) -> None:
-        ledger = self._context.ledger
-        ledger.jobs.drop(job.id)
-        ledger.specs.drop(job.id)
+        tables = self._context.tables
+        tables.jobs.drop(job.id)
+        tables.specs.drop(job.id)
         self._orphan_pages += page_keys(job)
         self._context.garbage_marks += 1
         self._context.touch(job.id)
@@ -131,15 +131,15 @@ class Submissions:
         del self._context.changed_in[job.id]
 
     def forget_keys(self, removed: list[Job]) -> None:
-        ledger = self._context.ledger
+        tables = self._context.tables
         for name in dict.fromkeys(job.submission for job in removed):
-            if not any(job in ledger.jobs for job in ledger.submissions[name].jobs):
-                ledger.submissions.drop(name)
+            if not any(job in tables.jobs for job in tables.submissions[name].jobs):
+                tables.submissions.drop(name)
 
     def tick(self) -> None:
         self._changed.update(dict.fromkeys(self._pending))
         for key in self._orphan_pages[-SWEEP_PAGES:]:
-            self._context.ledger.stories.drop(key)
+            self._context.tables.stories.drop(key)
         del self._orphan_pages[-SWEEP_PAGES:]
 
     def settle(self) -> bool:
@@ -179,15 +179,15 @@ class Submissions:
         return len(pending.specs)
 
     def _accept(self, name: str, pending: _Pending) -> list[JobId]:
-        context, ledger = self._context, self._context.ledger
+        context, tables = self._context, self._context.tables
         for copying in pending.durable:
             for root in roots_of(pending.specs) if pending.listed else [copying.root]:
                 self._replication.record(dataclasses.replace(copying, root=root))
         jobs = []
         for index, spec in enumerate(pending.specs):
-            job = Job(id=str(ledger.meta.next_job), user=pending.user, submitted_at=context.unix_s, submission=name)
-            ledger.meta.next_job += 1
-            ledger.specs.put(job.id, spec)
+            job = Job(id=str(tables.meta.next_job), user=pending.user, submitted_at=context.unix_s, submission=name)
+            tables.meta.next_job += 1
+            tables.specs.put(job.id, spec)
             where = " and ".join(self._replication.holders(spec.inputs))
             context.narrate(job, "submitted", f"submitted by {job.user}; its inputs are durable at {where}")
             if pending.forerunners:
@@ -195,7 +195,7 @@ class Submissions:
             introduce(context, self._replication, job)
             context.promise(job.id)
             jobs.append(job.id)
-        ledger.submissions.put(name, Submission(jobs=jobs, level=LEVEL))
+        tables.submissions.put(name, Submission(jobs=jobs, level=LEVEL))
         self._retention.close_upload(name)
         return jobs
 

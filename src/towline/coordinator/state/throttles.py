@@ -21,13 +21,13 @@ class Throttles:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._arrays: dict[str, _Array] = {}  # by submission
-        for job in context.ledger.jobs.values():
+        for job in context.tables.jobs.values():
             has_turn = job.holds_slots or (job.run and not (job.outcome or job.held_by))
-            if has_turn and context.ledger.specs[job.id].members_at_once:
+            if has_turn and context.tables.specs[job.id].members_at_once:
                 self._arrays.setdefault(job.submission, _Array()).running.add(job.id)
 
     def advance(self, job: Job) -> None:
-        if not (limit := self._context.ledger.specs[job.id].members_at_once):
+        if not (limit := self._context.tables.specs[job.id].members_at_once):
             return
         array = self._arrays.setdefault(job.submission, _Array())
         if (job.outcome or job.held_by) and not job.holds_slots:
@@ -44,5 +44,5 @@ class Throttles:
 
     def obstacle(self, job: Job) -> str | None:
         if (array := self._arrays.get(job.submission)) and job.id in array.waiting:
-            return f"its array runs {self._context.ledger.specs[job.id].members_at_once} at a time"
+            return f"its array runs {self._context.tables.specs[job.id].members_at_once} at a time"
         return None

@@ -32,7 +32,7 @@ class Traffic:
             self._bytes[pair] += size_bytes / len(pairs)
 
     def tick(self) -> None:
-        context, samples = self._context, self._context.ledger.traffic
+        context, samples = self._context, self._context.tables.traffic
         elapsed_s = context.now_s - self._since_s
         if elapsed_s < 3 * context.timing.lease_s:
             return
@@ -45,7 +45,7 @@ class Traffic:
 
     def links(self, origin: float) -> list[LinkTraffic]:
         found: defaultdict[tuple[str, str], list[tuple[float, float]]] = defaultdict(list)
-        for sample in self._context.ledger.traffic.values():
+        for sample in self._context.tables.traffic.values():
             end_s = sample.ended_at - origin
             for source, target, bytes_s in sample.bytes_s:
                 found[source, target] += [(end_s - sample.length_s, 0.0), (end_s, bytes_s)]

@@ -70,7 +70,7 @@ class UserRequests:
             case api.AwaitChange():
                 return self.committed_statuses.changes(who, request)
             case api.GetStory():
-                return read_story(self.context.ledger, self._find_one(who, request.id))
+                return read_story(self.context.tables, self._find_one(who, request.id))
             case api.Explain():
                 return self.views.explanation(self._find_one(who, request.id))
             case api.Cancel():
@@ -119,7 +119,7 @@ class UserRequests:
         """Here an empty list does not mean every job."""
         if len(ids) > api.MAX_JOBS_PER_REQUEST:
             raise Refusal(f"name at most {api.MAX_JOBS_PER_REQUEST:,} jobs at a time", "invalid")
-        jobs, names = self.context.ledger.jobs, self.committed_statuses.find(who, ids) if ids else []
+        jobs, names = self.context.tables.jobs, self.committed_statuses.find(who, ids) if ids else []
         if removed := next((name for name in names if name not in jobs), None):
             raise Refusal(f"you have no job {removed}", "unknown_job")
         return [jobs[name] for name in names]
@@ -135,7 +135,7 @@ class UserRequests:
         jobs = self._ended(who, request.ids, "run again")
         changes = {"max_time_s": request.max_time_s, "memory_per_rank_bytes": request.memory_per_rank_bytes}
         changes = {name: value for name, value in changes.items() if value is not None}
-        specs = [replace(self.context.ledger.specs[job.id], **changes) for job in jobs]
+        specs = [replace(self.context.tables.specs[job.id], **changes) for job in jobs]
         for job in jobs if request.from_checkpoint else ():
             if not job.kept:
                 why = "has completed" if job.outcome == "completed" else "has no checkpoint"
@@ -155,10 +155,10 @@ class UserRequests:
         return [self.views.status(job) for job in jobs]
 
     def _remove(self, who: Identity, ids: list[JobId]) -> None:
-        ledger = self.context.ledger
+        tables = self.context.tables
 
         def is_removed(name: JobId) -> bool:
-            return name not in ledger.jobs and name.isdecimal() and len(name) < 20 and int(name) < ledger.meta.next_job
+            return name not in tables.jobs and name.isdecimal() and len(name) < 20 and int(name) < tables.meta.next_job
 
         jobs = self._ended(who, [name for name in ids if not is_removed(name)], "removed")
         for job in jobs:

@@ -26,13 +26,13 @@ class Views:
         self, context: Context, agents: Agents, replication: Replication, lifecycle: Lifecycle, traffic: Traffic
     ) -> None:
         self._context = context
-        self._ledger = context.ledger
+        self._tables = context.tables
         self._agents = agents
         self._replication = replication
         self._lifecycle = lifecycle
         self._traffic = traffic
 
-    def standing(self, job: Job) -> tuple[JobState, str | None]:
+    def state_and_reason(self, job: Job) -> tuple[JobState, str | None]:
         lifecycle = self._lifecycle
         if job.outcome:
             return job.outcome, job.reason
@@ -53,7 +53,7 @@ class Views:
         setbacks = None
         if job.setbacks >= SETBACKS_WORTH_TELLING:
             setbacks = f"it has restarted {job.setbacks} times with no checkpoint between, last because {job.setback}"
-            if marker := self._ledger.specs[job.id].restart_marker:
+            if marker := self._tables.specs[job.id].restart_marker:
                 setbacks += (
                     f". A checkpoint needs a file that matches the restart marker {marker} to be written and closed"
                     " within one pilot's time. If the program keeps it open, use --checkpoint process"
@@ -68,8 +68,8 @@ class Views:
         return "running", f"its last cut failed: {active.cut_problem}" if active.cut_problem else setbacks
 
     def status(self, job: Job) -> JobStatus:
-        spec, run = self._ledger.specs[job.id], job.run
-        state, reason = self.standing(job)
+        spec, run = self._tables.specs[job.id], job.run
+        state, reason = self.state_and_reason(job)
         snapshot = job.output or (job.kept[-1].root if job.kept else None)
         return JobStatus(
             id=job.id,
@@ -99,7 +99,7 @@ class Views:
         )
 
     def explanation(self, job: Job) -> str:
-        state, reason = self.standing(job)
+        state, reason = self.state_and_reason(job)
         headline = f"Job {job.id} {'has' if state in ('completed', 'failed') else 'is'} {state}"
         lines = [f"{headline}: {reason}" if reason else f"{headline}."]
         if job.outcome is None and job.ending is None and job.halting is None:
@@ -108,7 +108,7 @@ class Views:
 
     def sites(self) -> list[SiteStatus]:
         statuses = {name: self._site(name) for name in self._context.deployment.sites}
-        for pilot in self._ledger.pilots.values():
+        for pilot in self._tables.pilots.values():
             if (status := statuses.get(pilot.site)) and pilot.started_at is None:
                 status.pilots_queued += 1
             elif status:
@@ -119,7 +119,7 @@ class Views:
         for job, active in self._lifecycle.runs.active.items():
             for site, ranks in active.run.sites.items():
                 if site in statuses:
-                    statuses[site].slots_busy += ranks * self._ledger.specs[job].cores_per_rank
+                    statuses[site].slots_busy += ranks * self._tables.specs[job].cores_per_rank
         for name, status in statuses.items():
             config = self._context.deployment.sites[name]
             status.cost = config.price_per_slot_hour * status.granted_slot_s / 3600
@@ -128,23 +128,23 @@ class Views:
         return list(statuses.values())
 
     def pilots(self, who: Identity, include_ended: bool) -> list[PilotStatus]:
-        pilots = [*(self._ledger.past_pilots.values() if include_ended else ()), *self._ledger.pilots.values()]
+        pilots = [*(self._tables.past_pilots.values() if include_ended else ()), *self._tables.pilots.values()]
         return [self._pilot(who, pilot) for pilot in sorted(pilots, key=lambda pilot: pilot.requested_at)]
 
     def timeline(
         self, statuses: list[JobStatus], last_s: float | None, is_withheld: Callable[[JobId], bool]
     ) -> Timeline:
         """Of the jobs that the caller may see, each as `status` shows it."""
-        context, ledger = self._context, self._ledger
+        context, tables = self._context, self._tables
         since_at = 0.0 if last_s is None else context.unix_s - last_s
 
         def shown(end_at: float | None) -> bool:
             return end_at is None or end_at >= since_at
 
         jobs = {job.id: job for job in statuses if shown(job.ended_at)}
-        pilots = [pilot for table in (ledger.past_pilots, ledger.pilots) for pilot in table.values()]
+        pilots = [pilot for table in (tables.past_pilots, tables.pilots) for pilot in table.values()]
         pilots = [pilot for pilot in pilots if pilot.started_at is not None and shown(pilot.ended_at)]
-        spans = [*ledger.spans.values(), *(span_of(a.run, None) for a in self._lifecycle.runs.active.values())]
+        spans = [*tables.spans.values(), *(span_of(a.run, None) for a in self._lifecycle.runs.active.values())]
         spans = [msgspec.structs.replace(span, checkpoints_s=[]) if is_withheld(span.job) else span for span in spans]
         starts = [*(job.submitted_at for job in jobs.values()), *(pilot.requested_at for pilot in pilots)]
         origin = min(starts, default=context.unix_s)
@@ -159,7 +159,7 @@ class Views:
             links=self._traffic.links(origin),
             outages=[
                 Outage(site=name, start_s=start_at - origin, end_s=_since(end_at, origin))
-                for name, site in ledger.sites.items()
+                for name, site in tables.sites.items()
                 for start_at, end_at in site.outages
                 if shown(end_at)
             ],
@@ -168,7 +168,7 @@ class Views:
 
     def _site(self, name: str) -> SiteStatus:
         presence, storage = self._agents.sites.get(name), self._replication.storage.get(name)
-        stored = self._ledger.sites.get(name) or Site()
+        stored = self._tables.sites.get(name) or Site()
         problems = [presence.problem if presence else None, storage.problem if storage else None]
         if presence and not presence.reachable and not self._agents.is_awaited(name):
             problems.insert(0, "its agent is out of reach")
@@ -206,7 +206,7 @@ class Views:
             started_at=pilot.started_at,
             deadline_at=pilot.deadline_at,
             ended_at=pilot.ended_at,
-            jobs=[job for job in jobs if who.may_see(self._ledger.jobs[job].user)],
+            jobs=[job for job in jobs if who.may_see(self._tables.jobs[job].user)],
             reason=reason,
         )
 

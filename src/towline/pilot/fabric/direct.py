@@ -15,10 +15,10 @@ import termios
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
+from towline.pilot.contracts import CannotCut, NodeContext
 from towline.pilot.fabric.pair_dialler import Pair, PairDialler
 from towline.pilot.fabric.placement import EARLY_RECORDS
-from towline.pilot.parts import CannotCut, NodeContext
-from towline.pilot.router.node_file import Mailbox, pack_record
+from towline.pilot.fabric.router.node_file import Mailbox, pack_record
 
 _MAX_SOCKETS_PER_RANK = 24  # transport/carriers.h has room for 32
 # A socket costs a descriptor, and time in each of the rank's polls. A rank's first few are given early, and the rest
@@ -102,9 +102,9 @@ class DirectSockets:
     def _deliver(self, pair: Pair) -> None:
         rank, peer = pair
         rights = (socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack("i", self._sockets[pair].fileno()))
-        bell = f"/proc/self/fd/{self._run_dir_fd}/bell.{rank}"
-        with contextlib.suppress(OSError):  # the rank has no bell yet, or has not emptied it
-            self._courier.sendmsg([struct.pack("i", peer)], [rights], 0, bell)
+        doorbell = f"/proc/self/fd/{self._run_dir_fd}/bell.{rank}"
+        with contextlib.suppress(OSError):  # the rank has no doorbell yet, or has not emptied it
+            self._courier.sendmsg([struct.pack("i", peer)], [rights], 0, doorbell)
             self._undelivered.remove(pair)
             self._mailboxes[rank].post_notice()
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from towline.host.mpich import library_dirs
 from towline.host.native import NATIVE_DIR
-from towline.pilot.parts import RankSetup
+from towline.pilot.contracts import RankSetup
 
 _SETTINGS = {
     "PMI_FD": "2000000001",  # no real descriptor: native/fabric/mpich/pmi.c answers

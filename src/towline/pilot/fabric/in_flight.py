@@ -10,9 +10,9 @@ from pathlib import Path
 
 import msgspec
 
-from towline.pilot.router.node_file import NodeFile, Phase
+from towline.pilot.fabric.router.node_file import NodeFile, Phase
 from towline.protocol.base import Digest, Record
-from towline.protocol.guests import home_of, is_guest
+from towline.protocol.spawned import is_spawned, root_rank_of
 from towline.store.api import MAX_CHUNK_BYTES, Reader, Writer
 
 VERSION = 4
@@ -27,7 +27,7 @@ class Receiver(Record):
     rank: int
     phase: Phase
     chunks: list[Digest]
-    spawned: int  # how many guests a rank has had
+    spawned: int  # how many spawned processes a rank has had
 
 
 class _Manifest(_Version):
@@ -40,14 +40,14 @@ class InFlight:
     def __init__(self, records: dict[int, bytes], phases: Mapping[int, Phase], spawned: Mapping[int, int]) -> None:
         self._records = records
         self._phases = phases
-        self._spawned = spawned
+        self._spawn_counts = spawned
 
     async def store(self, writer: Writer) -> Digest:
         receivers = []
         for rank, records in self._records.items():
             starts = range(0, len(records), MAX_CHUNK_BYTES)
             chunks = [await writer.put(memoryview(records)[at : at + MAX_CHUNK_BYTES]) for at in starts]
-            spawned = self._spawned.get(rank, 0)
+            spawned = self._spawn_counts.get(rank, 0)
             receivers.append(Receiver(rank=rank, phase=self._phases[rank], chunks=chunks, spawned=spawned))
         payload = msgspec.msgpack.encode(_Manifest(version=VERSION, receivers=receivers))
         return await writer.put_manifest(payload, [chunk for receiver in receivers for chunk in receiver.chunks])
@@ -62,7 +62,7 @@ def saved_path(run_dir: Path, rank: int) -> Path:
 
 
 async def read(saved: Sequence[Digest], reader: Reader, ranks: Sequence[int]) -> list[Receiver]:
-    """Of `ranks`, and of their guests that were alive."""
+    """Of `ranks`, and of their spawned processes that were alive."""
     receivers: dict[int, Receiver] = {}
     for payload in await asyncio.gather(*map(reader.get_manifest, saved)):
         if (version := msgspec.msgpack.decode(payload, type=_Version).version) not in _READABLE:
@@ -71,13 +71,13 @@ async def read(saved: Sequence[Digest], reader: Reader, ranks: Sequence[int]) ->
     homes = set(ranks)
     if missing := homes - receivers.keys():
         raise ValueError(f"the checkpoint has no record of the messages for rank {min(missing)}")
-    return [receiver for rank, receiver in receivers.items() if home_of(rank) in homes]
+    return [receiver for rank, receiver in receivers.items() if root_rank_of(rank) in homes]
 
 
 async def restore(receivers: Sequence[Receiver], reader: Reader, run_dir: Path, file: NodeFile) -> None:
     async def fetch(receiver: Receiver) -> None:
-        if is_guest(receiver.rank):
-            file.add_guest(receiver.rank)
+        if is_spawned(receiver.rank):
+            file.add_spawned(receiver.rank)
         file.mailboxes[receiver.rank].phase = receiver.phase
         for chunk in receiver.chunks:
             data = await reader.get(chunk)

@@ -1,7 +1,7 @@
 """What makes Open MPI, or Intel MPI's Fortran library, use the fabric. The same in every incarnation."""
 
 from towline.host.native import NATIVE_DIR
-from towline.pilot.parts import RankSetup
+from towline.pilot.contracts import RankSetup
 from towline.protocol.jobs import Mpi
 from towline.protocol.software import BUNDLE_PATH, COPIES, OPEN_MPI_COMPONENTS
 

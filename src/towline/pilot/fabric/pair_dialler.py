@@ -17,7 +17,7 @@ from collections.abc import Callable, Collection, Coroutine
 
 from towline.net import sockets
 from towline.net.link import TAG_BYTES, Cipher, Link
-from towline.pilot.parts import NodeContext
+from towline.pilot.contracts import NodeContext
 
 Pair = tuple[int, int]  # this node's rank, and the other
 

@@ -8,7 +8,7 @@ import os
 from collections.abc import Sequence
 from pathlib import Path
 
-from towline.pilot.router.node_file import Ring, pack_record
+from towline.pilot.fabric.router.node_file import Ring, pack_record
 
 NAME = "fabric.parcels"
 _RING_BYTES, _COUNTER_BYTES = 4096, 128

@@ -9,16 +9,16 @@ import socket
 from collections.abc import Sequence
 
 from towline.net.sockets import UNIX, short_path, split_address
+from towline.pilot.contracts import Frozen, NodeContext, RankSetup
 from towline.pilot.fabric import environment, in_flight, parcel_rings, placement
 from towline.pilot.fabric.direct import DirectSockets
+from towline.pilot.fabric.router.control import Routes
+from towline.pilot.fabric.router.node_file import MAX_PLANES, RINGS, Limits, Mailbox, NodeFile, Phase, pack_record
 from towline.pilot.fabric.routing import Routing
 from towline.pilot.fabric.spawn_request import CannotSpawn
-from towline.pilot.parts import Frozen, NodeContext, RankSetup
-from towline.pilot.router.control import Routes
-from towline.pilot.router.node_file import MAX_PLANES, RINGS, Limits, Mailbox, NodeFile, Phase, pack_record
 from towline.protocol.base import Digest, Record
-from towline.protocol.guests import GUESTS_PER_RANK, guests_of, home_of, is_guest
 from towline.protocol.levels import FIRST_LEVEL
+from towline.protocol.spawned import SPAWNS_PER_RANK, is_spawned, root_rank_of, spawned_ids_of
 
 _KIB, _MIB = 1 << 10, 1 << 20
 _MAX_RING_BYTES, _MIN_RING_BYTES = _MIB, 16 * _KIB
@@ -57,14 +57,14 @@ def _address_entry(host: str) -> bytes:
     return host.encode().ljust(_ADDRESS_BYTES, b"\0")
 
 
-def _share_out(free_bytes: int, local_ranks: int, planes: int, guests: int) -> tuple[int, int]:
-    """The size of a ring, and how many guests there is room for: ranks get a quarter of the memory, and guests half.
+def _share_out(free_bytes: int, local_ranks: int, planes: int, spawned: int) -> tuple[int, int]:
+    """The size of a ring, and how many spawned processes fit. They get half of the memory, and ranks a quarter.
 
     A process that touches a ring with no memory behind it dies, and a container's /dev/shm may be as small as 64 MB.
     """
     rings_in_use = 1 + planes + min(local_ranks, RINGS - 1 - MAX_PLANES)
     size = _MAX_RING_BYTES
-    while size > _MIN_RING_BYTES and size * max(4 * RINGS * local_ranks, 2 * rings_in_use * guests) > free_bytes:
+    while size > _MIN_RING_BYTES and size * max(4 * RINGS * local_ranks, 2 * rings_in_use * spawned) > free_bytes:
         size //= 2
     return size, free_bytes // (2 * rings_in_use * size)
 
@@ -85,8 +85,8 @@ class Fabric:
         site = nodes[context.node].endpoint.site
         self._far = {index for index, node in enumerate(nodes) if node.endpoint.site != site}
         self._mailboxes: dict[int, Mailbox] = {}
-        self._spawned: dict[int, int] = {}  # how many guests each rank has had
-        self._most_guests = 0
+        self._spawn_counts: dict[int, int] = {}  # how many spawned processes each rank has had
+        self._most_spawned = 0
         self._reports: socket.socket | None = None
         self._routing: Routing | None = None
         self._direct: DirectSockets | None = None
@@ -96,20 +96,20 @@ class Fabric:
         """Calls `open` unless that has been done, and puts the messages of a checkpoint in place."""
         context = self._context
         receivers = await in_flight.read(saved, context.reader, self._local) if saved else []
-        guests = sum(is_guest(each.rank) for each in receivers)
+        spawned = sum(is_spawned(each.rank) for each in receivers)
         if not self._mailboxes:
-            self.open(guests)
-        if guests > self._most_guests:
+            self.open(spawned)
+        if spawned > self._most_spawned:
             raise RuntimeError(self._no_room())
         await in_flight.restore(receivers, context.reader, context.run_dir, self._file)
-        self._spawned = {each.rank: each.spawned for each in receivers if each.spawned}
-        if guests:
+        self._spawn_counts = {each.rank: each.spawned for each in receivers if each.spawned}
+        if spawned:
             self._file.share_cores(_SPIN_ON_SHARED_CORE_S)
 
-    def open(self, guests: int = 0) -> None:
+    def open(self, spawned: int = 0) -> None:
         """All that needs no checkpoint: the shared files, the router, and its first connections.
 
-        Where /dev/shm is small, rings are made smaller to leave room for the `guests` that are known to come.
+        Where /dev/shm is small, rings are made smaller to leave room for the `spawned` that are known to come.
         """
         context = self._context
         # Inside a site, busy pairs leave the router for sockets of their own, so one plane is enough.
@@ -117,7 +117,7 @@ class Fabric:
         # Each plane that sends has lanes to dial, and gains nothing without a core for each of its halves.
         sending_planes = max(1, min(planes, len(self._local), len(os.sched_getaffinity(0)) // 2))
         free_bytes = shutil.disk_usage(context.run_dir).free
-        ring_bytes, self._most_guests = _share_out(free_bytes, len(self._local), planes, guests)
+        ring_bytes, self._most_spawned = _share_out(free_bytes, len(self._local), planes, spawned)
         self._make_mailboxes(ring_bytes, planes, sending_planes)
         if context.launch.level > FIRST_LEVEL:
             self._prepare_collectives(free_bytes)
@@ -170,7 +170,7 @@ class Fabric:
 
     def _no_room(self) -> str:
         return (
-            f"this node's /dev/shm has room for the messages of only {self._most_guests} spawned processes at once."
+            f"this node's /dev/shm has room for the messages of only {self._most_spawned} spawned processes at once."
             " Spawn fewer, or have the site enlarge it"
         )
 
@@ -198,29 +198,29 @@ class Fabric:
         setup.env["TOWLINE_ALONE"] = "1"
         return setup
 
-    def guests(self) -> list[int]:
-        return list(filter(is_guest, self._mailboxes))
+    def spawned(self) -> list[int]:
+        return list(filter(is_spawned, self._mailboxes))
 
-    def add_guests(self, home: int, count: int) -> range:
+    def add_spawned(self, root_rank: int, count: int) -> range:
         """Numbers the processes of a new MPI_COMM_WORLD, and makes their mailboxes."""
-        guests = guests_of(home)[self._spawned.get(home, 0) :][:count]
-        if len(guests) < count:
-            raise CannotSpawn(f"a rank and its offspring may spawn at most {GUESTS_PER_RANK:,} processes in a job")
-        if len(self.guests()) + count > self._most_guests:
-            raise CannotSpawn(self._no_room(), may_pass=count <= self._most_guests)
-        self._spawned[home] = self._spawned.get(home, 0) + count
+        spawned = spawned_ids_of(root_rank)[self._spawn_counts.get(root_rank, 0) :][:count]
+        if len(spawned) < count:
+            raise CannotSpawn(f"a rank and its offspring may spawn at most {SPAWNS_PER_RANK:,} processes in a job")
+        if len(self.spawned()) + count > self._most_spawned:
+            raise CannotSpawn(self._no_room(), may_pass=count <= self._most_spawned)
+        self._spawn_counts[root_rank] = self._spawn_counts.get(root_rank, 0) + count
         self._file.share_cores(_SPIN_ON_SHARED_CORE_S)
-        for guest in guests:
-            self._file.add_guest(guest)
-        return guests
+        for spawned_id in spawned:
+            self._file.add_spawned(spawned_id)
+        return spawned
 
-    def has_unsent(self, guest: int) -> bool:
-        return self._mailboxes[guest].to_router.has_records
+    def has_unsent(self, spawned_id: int) -> bool:
+        return self._mailboxes[spawned_id].to_router.has_records
 
-    def remove_guest(self, guest: int) -> None:
+    def remove_spawned(self, spawned_id: int) -> None:
         """Not during a cut."""
-        self._file.remove_guest(guest)
-        (self._context.run_dir / f"bell.{guest}").unlink(missing_ok=True)
+        self._file.remove_spawned(spawned_id)
+        (self._context.run_dir / f"bell.{spawned_id}").unlink(missing_ok=True)
 
     def rank_exited(self, rank: int) -> str | None:
         """Call when a rank has exited, or reads as exited after a restore. A text: it left MPI unfinished."""
@@ -228,7 +228,7 @@ class Fabric:
         if self.aborted.done() and not self.aborted.cancelled() and self.aborted.result()[0] == rank:
             return f"called MPI_Abort with code {self.aborted.result()[1]}"
         phase = self._mailboxes[rank].phase
-        if phase is Phase.BEFORE_MPI and is_guest(rank):
+        if phase is Phase.BEFORE_MPI and is_spawned(rank):
             return "never called MPI_Init, which MPI_Comm_spawn waits for"
         return "exited without calling MPI_Finalize" if phase is Phase.IN_MPI else None
 
@@ -240,7 +240,7 @@ class Fabric:
         if not self._mailboxes:
             return Traffic()
         pairs = [
-            (home_of(rank), peer, sent)
+            (root_rank_of(rank), peer, sent)
             for rank, mailbox in self._mailboxes.items()
             for peer, sent in enumerate(mailbox.sent_bytes())
             if sent
@@ -254,13 +254,13 @@ class Fabric:
             pairs=heapq.nlargest(_REPORTED_PAIRS_PER_RANK * len(self._local), pairs, key=lambda pair: pair[2]),
         )
 
-    def standing(self) -> str:
+    def cut_status(self) -> str:
         self._read_reports()
         return "aborted" if self.aborted.done() else "sound"
 
-    def may_cut(self, standings: Sequence[str]) -> bool:
+    def may_cut(self, statuses: Sequence[str]) -> bool:
         """All of MPI's state is in the ranks and their streams, so a cut may fall anywhere, even inside MPI_Init."""
-        return "aborted" not in standings
+        return "aborted" not in statuses
 
     async def settle(self) -> None:
         await asyncio.gather(*(carrier.settle() for carrier in (self._routing, self._direct) if carrier))
@@ -277,7 +277,7 @@ class Fabric:
             pieces += (pack_record(*record) for ring in mailbox.from_node for record in ring.records(consume=False))
             records[rank] = b"".join([*pieces, parcels.get(rank, b"")])
         phases = {rank: mailbox.phase for rank, mailbox in self._mailboxes.items()}
-        return in_flight.InFlight(records, phases, dict(self._spawned))
+        return in_flight.InFlight(records, phases, dict(self._spawn_counts))
 
     def thaw(self) -> None:
         if self._direct:

@@ -16,8 +16,8 @@ from towline.host.backoff import growing_waits
 from towline.host.tasks import together
 from towline.net.link import Link
 from towline.net.sockets import favour_bursts
-from towline.pilot.parts import CannotCut, NodeContext
-from towline.pilot.router import control
+from towline.pilot.contracts import CannotCut, NodeContext
+from towline.pilot.fabric.router import control
 from towline.protocol.base import Message
 
 _PURPOSE = "fabric-lane-{plane}"
@@ -46,7 +46,7 @@ class Routing:
         with contextlib.ExitStack() as stack:
             fds = [stack.enter_context(theirs).fileno() for _, theirs in pairs]
             self._process = subprocess.Popen(
-                [sys.executable, "-m", "towline.pilot.router", *map(str, fds)],
+                [sys.executable, "-m", "towline.pilot.fabric.router", *map(str, fds)],
                 stdin=subprocess.DEVNULL,
                 pass_fds=fds,
                 cwd=context.run_dir,
@@ -136,7 +136,7 @@ class Routing:
                 self._unreachable[half] = nodes
 
     async def _dial(self, plane: int, node: int, via: int) -> None:
-        # Each trunk starts at a different gateway, so that those with few lanes are spread over them all.
+        # Each stream starts at a different gateway, so that those with few lanes are spread over them all.
         gateway = via + plane + node + self._context.node
         for delay_s in growing_waits(growth=2):
             try:

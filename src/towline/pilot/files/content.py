@@ -11,12 +11,12 @@ from collections.abc import Iterable, Sequence
 from towline.host.tasks import Tasks, Wakeup
 from towline.net.channel import Channel
 from towline.net.link import Link
+from towline.pilot.contracts import NodeContext
 from towline.pilot.files.disk import read_at, write_at
 from towline.pilot.files.model import AtNode, InChunk, Source
 from towline.pilot.files.replica import UNASKED, Replica
 from towline.pilot.files.spans import END, Spans
 from towline.pilot.files.wire import dial
-from towline.pilot.parts import NodeContext
 from towline.protocol.base import Digest, Message, Refusal
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 

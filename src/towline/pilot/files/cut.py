@@ -15,6 +15,7 @@ from typing import IO
 import msgspec
 from blake3 import blake3
 
+from towline.pilot.contracts import CannotCut
 from towline.pilot.files.audit import audit
 from towline.pilot.files.disk import read_at, write_at
 from towline.pilot.files.earlier_versions import EarlierVersions
@@ -24,7 +25,6 @@ from towline.pilot.files.packing import Packer, Repacking
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.snapshot import PART_VERSION, History, Part
 from towline.pilot.files.spans import END, Spans
-from towline.pilot.parts import CannotCut
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Writer
 from towline.store.tree import Directory, Entry, Extent, File, HardLink, Symlink

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from towline.host.tasks import Tasks, Wakeup
 from towline.net.link import Link
+from towline.pilot.contracts import NodeContext
 from towline.pilot.files.changes import (
     Change,
     Created,
@@ -18,13 +19,12 @@ from towline.pilot.files.changes import (
     encode_changes,
 )
 from towline.pilot.files.content import Content
-from towline.pilot.files.file_table import Bell
+from towline.pilot.files.file_table import Doorbell
 from towline.pilot.files.hub import Applied, Batch, Hub, Note, Settled
 from towline.pilot.files.kept_current import KeptCurrent
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.staging import Staged, Stager
 from towline.pilot.files.wire import Wire, dial
-from towline.pilot.parts import NodeContext
 
 _PURPOSE = "files"
 _BATCH_CHANGES = 256  # of at most 16 KiB each
@@ -110,15 +110,15 @@ class Exchange:
             await self._rung.wait()
             self._rung.clear()
             await self.wait_for_room()
-            header.bell = Bell.IF_URGENT
+            header.doorbell = Doorbell.IF_URGENT
             if self.flush():
                 timer = loop.call_later(_ALONE_PACE_S if self.nodes == 1 else _QUIET_PACE_S, self.ring)
                 await asyncio.sleep(_URGENT_PACE_S)
                 await self._rung.wait()
                 timer.cancel()
             else:
-                header.bell = Bell.ALWAYS
-                await asyncio.sleep(0)  # a system call, after which a process either sees the bell or has logged
+                header.doorbell = Doorbell.ALWAYS
+                await asyncio.sleep(0)  # a system call, after which a process either sees the doorbell or has logged
                 self.flush()
 
     async def wait_for_room(self) -> None:

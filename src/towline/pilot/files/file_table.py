@@ -39,7 +39,7 @@ class Token(enum.IntEnum):
     EXCLUSIVE = 2
 
 
-class Bell(enum.IntEnum):
+class Doorbell(enum.IntEnum):
     OFF = 0
     IF_URGENT = 1
     ALWAYS = 2
@@ -127,8 +127,8 @@ class _Header(ctypes.Structure):
     _fields_ = (
         ("names", Lock),
         ("log_lock", Lock),
-        *((name, c_uint64) for name in ("log_head", "log_tail", "bell", "token", "token_uses")),
-        *((name, c_int64) for name in ("tenure", "cut", "epoch")),
+        *((name, c_uint64) for name in ("log_head", "log_tail", "doorbell", "token", "token_uses")),
+        *((name, c_int64) for name in ("token_grants", "cut", "epoch")),
         *((name, c_uint64) for name in ("next_id", "files", "probes", "alone", "watching", "unwatched")),
         *((name, c_int64) for name in ("latest_ns", "applying_from", "small_bytes")),
         *((name, c_uint64) for name in ("node", "changes", "batches_begun", "batches_applied")),
@@ -160,7 +160,7 @@ class FileTable:
         self._stamp = self.header.epoch = first_stamp(epoch)
         self.header.root, self.header.alone, self.header.next_id = bytes(root), alone, secrets.randbits(63)
         self.header.token = Token.EXCLUSIVE if alone else Token.SHARED
-        self.header.tenure, self.header.bell = self._stamp, Bell.ALWAYS
+        self.header.token_grants, self.header.doorbell = self._stamp, Doorbell.ALWAYS
         for place, (flags, code) in zip(self.header.filters, filters(), strict=False):
             place.flags, place.length = flags, len(code) // 8
             place.code[: place.length] = memoryview(code).cast("Q")

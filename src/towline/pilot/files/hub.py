@@ -39,7 +39,7 @@ class Want(_Note):
 
 class Grant(_Note):
     token: Token
-    tenure: int
+    token_grants: int = msgspec.field(name="tenure")
 
 
 class Revoke(_Note):
@@ -79,7 +79,7 @@ class Hub:
         self._applied = [0] * nodes
         self._batches = 0
         self._unsettled: list[deque[int]] = [deque() for _ in self._nodes]
-        self._token, self._tenure = Token.SHARED, first_stamp(epoch)
+        self._token, self._token_grants = Token.SHARED, first_stamp(epoch)
         self._holders = set(self._nodes)
         self._revoked = False
         self._wants: dict[int, Token] = {}
@@ -120,11 +120,11 @@ class Hub:
             # In turn by number, which is fair, and crosses between sites least: a site's nodes are neighbours.
             node = min(self._wants, key=lambda node: (node - self._served_last - 1) % len(self._nodes))
             self._served_last, self._token, self._revoked = node, self._wants.pop(node), False
-            self._tenure += 1
+            self._token_grants += 1
             self._holders = {node} if self._token == Token.EXCLUSIVE else set(self._nodes)
             self._wants = {node: token for node, token in self._wants.items() if not self._has(node, token)}
             for holder in self._holders:
-                self._send(holder, Grant(self._token, self._tenure))
+                self._send(holder, Grant(self._token, self._token_grants))
         if self._wants and not self._revoked:
             self._revoked = True
             for holder in self._holders:

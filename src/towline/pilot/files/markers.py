@@ -15,20 +15,20 @@ import msgspec
 
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks
+from towline.pilot.contracts import NodeContext
 from towline.pilot.files.changes import Marked
 from towline.pilot.files.disk import is_in_use
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.linked_names import LinkedNames
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.restart_sets import Rule, Shares
-from towline.pilot.parts import NodeContext
 
 _LONGEST_HOLD_S = 5.0
 _LOOK_AGAIN_S = 0.05
 MOST_MISSES, PATIENCE_S = 4, 60.0  # a job fails once it has gone past both without a whole set
 
 
-class _Standing(msgspec.Struct):
+class _CutStatus(msgspec.Struct):
     shares: dict[int, int]
     obstacle: str | None
 
@@ -159,13 +159,13 @@ class Markers:
     def forget(self, file_id: int) -> None:
         self._shares.forget(file_id)
 
-    def standing(self) -> str:
+    def cut_status(self) -> str:
         """With this node's ranks parked."""
         self._replica.drain()
-        return msgspec.json.encode(_Standing(dict(self._shares.finished), self._shares.obstacle())).decode()
+        return msgspec.json.encode(_CutStatus(dict(self._shares.finished), self._shares.obstacle())).decode()
 
-    def may_cut(self, standings: Sequence[str]) -> bool:
-        nodes = [msgspec.json.decode(standing, type=_Standing) for standing in standings]
+    def may_cut(self, statuses: Sequence[str]) -> bool:
+        nodes = [msgspec.json.decode(cut_status, type=_CutStatus) for cut_status in statuses]
         shares = {rank: count for node in nodes for rank, count in node.shares.items()}
         obstacle = next((node.obstacle for node in nodes if node.obstacle), None)
         if not obstacle and not self._rule.is_whole(shares):

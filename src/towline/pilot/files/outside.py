@@ -5,12 +5,12 @@ import os
 import re
 from pathlib import Path
 
+from towline.pilot.contracts import NodeContext
 from towline.pilot.files.changes import Semaphore
 from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.model import TOPS
 from towline.pilot.image.node_objects import NodeObjects, is_shared_memory
-from towline.pilot.parts import NodeContext
 from towline.protocol.jobs import WRITABLE_VARIABLE
 
 _KERNEL = (b"/dev/", b"/proc/", b"/sys/")

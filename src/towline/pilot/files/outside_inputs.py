@@ -5,10 +5,10 @@ import os
 import sys
 
 from towline.host.fingerprint import fingerprint_of, version_of
+from towline.pilot.contracts import NodeContext
 from towline.pilot.files.changes import ReadOutside
 from towline.pilot.files.errors import readable
 from towline.pilot.files.exchange import Exchange
-from towline.pilot.parts import NodeContext
 from towline.protocol.jobs import WRITABLE_VARIABLE
 
 # Software and settings, which differ between sites by design. Processes have this list too, and do not ask about them.

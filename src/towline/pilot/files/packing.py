@@ -65,7 +65,7 @@ class Repacking:
         self.chunk_bytes: dict[Digest, int] = {}  # of those that this node has put
         self._inherited_bytes: Counter[Digest] = Counter()
 
-    def inherit(self, listing: Listing) -> None:
+    def serve_prefetch(self, listing: Listing) -> None:
         """From the checkpoint that this incarnation resumes."""
         for _, entry, _ in listing:
             for extent in entry.extents if isinstance(entry, File) else ():

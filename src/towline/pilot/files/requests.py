@@ -20,6 +20,7 @@ from pathlib import Path
 import msgspec
 
 from towline.host.tasks import Tasks
+from towline.pilot.contracts import NodeContext
 from towline.pilot.files.audit import check_file
 from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
@@ -38,7 +39,6 @@ from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.unobserved import interpreter_of, is_code, reads_by_itself
 from towline.pilot.files.unwatched import Unwatched
 from towline.pilot.image.node_objects import is_shared_memory
-from towline.pilot.parts import NodeContext
 
 log = logging.getLogger(__name__)
 

@@ -30,7 +30,7 @@ class TokenHolder:
             await self._changed.until(lambda: self._asked < token)
 
     def on_grant(self, grant: Grant) -> None:
-        self._header.tenure, self._header.token = grant.tenure, grant.token
+        self._header.token_grants, self._header.token = grant.token_grants, grant.token
         if Token.NONE < self._asked <= grant.token:
             self._asked, self._uses_when_promised = Token.NONE, self._header.token_uses
         self._changed.notify()

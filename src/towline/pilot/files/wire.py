@@ -8,8 +8,8 @@ from collections.abc import Callable
 
 from towline.net.channel import Channel
 from towline.net.link import Link
+from towline.pilot.contracts import Peers
 from towline.pilot.files.hub import Note
-from towline.pilot.parts import Peers
 from towline.protocol.base import Message
 
 _LONGEST_RETRY_S = 1.0

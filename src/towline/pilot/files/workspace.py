@@ -10,6 +10,7 @@ from pathlib import Path
 from towline.host.heap import release_unused_memory
 from towline.host.native import NATIVE_DIR
 from towline.host.tasks import Tasks
+from towline.pilot.contracts import Frozen, NodeContext, RankSetup
 from towline.pilot.directories import remove_tree
 from towline.pilot.files.changes import (
     Change,
@@ -45,7 +46,6 @@ from towline.pilot.files.snapshot import get_saved
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.unlinked import Unlinked
 from towline.pilot.files.unobserved import is_code
-from towline.pilot.parts import Frozen, NodeContext, RankSetup
 from towline.protocol.base import Digest
 
 log = logging.getLogger(__name__)
@@ -129,7 +129,7 @@ class Workspace:
             self._context.fail(str(error))
             raise
         if saved and context.node == 0:
-            self._cuts.repacking.inherit(files.listing)
+            self._cuts.repacking.serve_prefetch(files.listing)
         if self._own_restarts and context.node == 0:
             self._cuts.earlier = EarlierVersions(files, replica.model, self._markers.is_named_restart_file)
             replica.dates_foreign_writes = True
@@ -211,11 +211,11 @@ class Workspace:
         """Before the final cut, when no process is left."""
         self._cuts.final = True
 
-    def standing(self) -> str:
-        return self._markers.standing() if self._own_restarts else ""
+    def cut_status(self) -> str:
+        return self._markers.cut_status() if self._own_restarts else ""
 
-    def may_cut(self, standings: Sequence[str]) -> bool:
-        return not self._own_restarts or self._markers.may_cut(standings)
+    def may_cut(self, statuses: Sequence[str]) -> bool:
+        return not self._own_restarts or self._markers.may_cut(statuses)
 
     async def settle(self) -> None:
         self._markers.on_parked()

@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
+from towline.pilot.contracts import CannotCut
 from towline.pilot.image import event_files, layout, procfs
 from towline.pilot.image.address_space import AddressSpace, MappedFiles
 from towline.pilot.image.isolation import Isolation
@@ -20,7 +21,6 @@ from towline.pilot.image.pids import MAX_PROCESSES, PidTable
 from towline.pilot.image.records import OpenFile, Place, ProcessImage, ProcessState, RankImage, Timer
 from towline.pilot.image.refusals import Unsupported
 from towline.pilot.image.remote_process import Call, RemoteProcess
-from towline.pilot.parts import CannotCut
 
 _PORTABLE_REGISTERS = 0x2FF  # x87 to AVX-512, and the protection keys, which are left as the new host sets them
 _QUEUE_SIGNALS = sum(layout.signal_bit(number) for number in layout.SHIELDED if number != layout.PARK_SIGNAL)
@@ -88,7 +88,7 @@ class NodeAtCut:
 
 
 def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, node: NodeAtCut) -> None:
-    """Fills in `captured` with the processes `tops`, which are the keeper's children, and all their descendants."""
+    """Fills in `captured` with the processes `tops`, which are the rank parent's children, and their descendants."""
     parked = node.parked
     image, tree = captured.image, list(tops)
     for pid in tree:

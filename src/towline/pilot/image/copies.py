@@ -15,8 +15,8 @@ from typing import BinaryIO
 import msgspec
 
 from towline.host.fingerprint import COSTLY_BYTES, Version, fingerprint_of, version_of
+from towline.pilot.contracts import CannotCut
 from towline.pilot.image.records import CannotRestore, FileCopy
-from towline.pilot.parts import CannotCut
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Reader, Writer
 

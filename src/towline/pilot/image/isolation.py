@@ -1,4 +1,4 @@
-"""Refuses a process that the kernel treats differently from a plain child of the keeper, as a restored one would be."""
+"""Refuses a process that the kernel treats differently from how it would treat the restored one."""
 
 import contextlib
 import os

@@ -1,4 +1,4 @@
-"""Brings every process below the keeper to a stop, in its own signal handler (native/image/park.c).
+"""Brings every process below the rank parent to a stop, in its own signal handler (native/image/park.c).
 
 A process's children are looked for only once it is parked, since until then they may come and go. The signal is
 repeated until it works: a process passes it over while it is inside exec, and puts it off inside the vDSO.
@@ -14,9 +14,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from towline.host.clock import now_s
+from towline.pilot.contracts import CannotCut
 from towline.pilot.image import layout, procfs
 from towline.pilot.image.remote_process import RemoteProcess
-from towline.pilot.parts import CannotCut
 
 _FIRST_RETRY_S, _LAST_RETRY_S = 0.001, 0.02
 _LIMIT_S = 20.0  # a no-cut section may be waiting for a file from another site
@@ -26,7 +26,7 @@ _LIMIT_WITHOUT_SHIM_S = 2.0
 @dataclass
 class Parked:
     remotes: dict[int, RemoteProcess] = field(default_factory=dict)
-    # Of the keeper and of each parked process. Some have ended.
+    # Of the rank parent and of each parked process. Some have ended.
     children: dict[int, list[int]] = field(default_factory=dict)
 
     def family(self, tops: Iterable[int]) -> list[int]:
@@ -41,7 +41,7 @@ class Parked:
             remote.dismiss()
 
 
-async def park_all(run_dir: Path, keeper_pid: int, accounted_for: Callable[[Parked], bool]) -> Parked:
+async def park_all(run_dir: Path, rank_parent_pid: int, accounted_for: Callable[[Parked], bool]) -> Parked:
     """`accounted_for` confirms that the end of each rank that is not among the parked has been heard of."""
     if not os.path.exists("/proc/thread-self/children"):
         raise CannotCut("this node's kernel lacks CONFIG_CHECKPOINT_RESTORE. Keep the job off its site", lasting=True)
@@ -55,9 +55,9 @@ async def park_all(run_dir: Path, keeper_pid: int, accounted_for: Callable[[Park
             listener.setblocking(False)
             while True:
                 _accept_all(listener, parked)
-                running = _find_running(keeper_pid, parked)
-                # Twice, because what ends while the keeper's children are listed can hide another.
-                if not running and accounted_for(parked) and not _find_running(keeper_pid, parked):
+                running = _find_running(rank_parent_pid, parked)
+                # Twice, because what ends while the rank parent's children are listed can hide another.
+                if not running and accounted_for(parked) and not _find_running(rank_parent_pid, parked):
                     return parked
                 _give_up_on(running, now_s() - started_s)
                 for pid in running:
@@ -81,13 +81,13 @@ def _accept_all(listener: socket.socket, parked: Parked) -> None:
             parked.children[pid] = procfs.children(pid)
 
 
-def _find_running(keeper_pid: int, parked: Parked) -> list[int]:
-    parked.children[keeper_pid] = procfs.children(keeper_pid)
+def _find_running(rank_parent_pid: int, parked: Parked) -> list[int]:
+    parked.children[rank_parent_pid] = procfs.children(rank_parent_pid)
     running = []
     for parent, children in parked.children.items():
         for pid in [pid for pid in children if pid not in parked.remotes]:
             try:
-                if parent == keeper_pid or not procfs.stat(pid).ended:
+                if parent == rank_parent_pid or not procfs.stat(pid).ended:
                     running.append(pid)
             except (FileNotFoundError, ProcessLookupError):  # its parent ignores SIGCHLD
                 children.remove(pid)

@@ -4,7 +4,7 @@ import struct
 from dataclasses import dataclass, field
 from pathlib import Path
 
-MAX_PROCESSES = 1023  # of one rank; the keeper takes one more entry
+MAX_PROCESSES = 1023  # of one rank; the rank parent takes one more entry
 _HOST_PID_BITS = 22
 _GENERATIONS = 255
 

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
 from towline.host.tasks import together
-from towline.pilot.environment import read_settings
+from towline.pilot.contracts import CannotCut, Frozen, NodeContext, RankSetup, Stdio
 from towline.pilot.image import baseline, clocks, layout, pages, procfs
 from towline.pilot.image.address_space import MappedFiles
 from towline.pilot.image.buffers import Buffer, Buffers
@@ -25,18 +25,18 @@ from towline.pilot.image.capture import (
 from towline.pilot.image.copies import Copies
 from towline.pilot.image.frozen import FrozenImages, StoredPages
 from towline.pilot.image.isolation import Isolation
-from towline.pilot.image.keeper import Keeper
 from towline.pilot.image.node_objects import NodeObjects
 from towline.pilot.image.open_files import Identity, OpenFiles, identity
 from towline.pilot.image.parking import Parked, park_all
 from towline.pilot.image.paths import LazyFiles, Roots, StablePaths
 from towline.pilot.image.pids import PidTable
+from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import IMAGE_VERSION, RankImage
 from towline.pilot.image.refusals import Patience
 from towline.pilot.image.restore import Restoration, read_images
 from towline.pilot.image.tasks import to_the_end
-from towline.pilot.parts import CannotCut, Frozen, NodeContext, RankSetup, Stdio
 from towline.pilot.software import JobSoftware
+from towline.pilot.software.bundles import read_settings
 from towline.protocol.base import Digest
 from towline.protocol.jobs import WRITABLE_VARIABLE
 
@@ -96,7 +96,9 @@ class Processes:
         self._copies = Copies(context.reader, context.cache_dir)
         self._threads = ThreadPoolExecutor(_THREADS, "image")
         self._describing = ThreadPoolExecutor(_DESCRIBING_THREADS, "image")
-        self._keeper = Keeper(context.run_dir, lambda: context.break_off("the ranks' parent process was killed"))
+        self._rank_parent = RankParent(
+            context.run_dir, lambda: context.break_off("the ranks' parent process was killed")
+        )
         self._patience = Patience(context.launch.repeats)
         self._stored_pages = StoredPages()
         self._objects = NodeObjects(context.run_dir)
@@ -127,7 +129,7 @@ class Processes:
         start = await self._software.start(executable, file, argv[0], cwd, env)
         file, argv = start.file, [*start.words, *argv[1:]]
         env |= {name: value for name, value in start.env.items() if value}
-        pid, ending = await self._keeper.spawn(file, argv, env, cwd, _fds(stdio), settings=self._settings)
+        pid, ending = await self._rank_parent.spawn(file, argv, env, cwd, _fds(stdio), settings=self._settings)
         flags = baseline.flags_in_use(self._context.launch.cpu_flags)
         if 0 <= rank < self._context.launch.spec.ranks:
             self._patience.program_started()
@@ -136,7 +138,9 @@ class Processes:
     async def load(self, saved: Sequence[Digest], stdio: Mapping[int, Stdio]) -> None:
         images = await read_images(self._context.reader, saved, stdio.keys())
         await self._software.restore(_names_in_bundle(images.values()))
-        restoration = Restoration(self._context, self._keeper, self._roots, self._copies, self._objects, self._threads)
+        restoration = Restoration(
+            self._context, self._rank_parent, self._roots, self._copies, self._objects, self._threads
+        )
 
         async def load_rank(rank: int, image: RankImage) -> None:
             ended: asyncio.Future[int] = asyncio.get_running_loop().create_future()
@@ -170,15 +174,15 @@ class Processes:
 
     def _orphans(self) -> list[int]:
         firsts = {entry.pid for entry in self._ranks.values()}
-        return [pid for pid in procfs.children(self._keeper.pid) if pid not in firsts]
+        return [pid for pid in procfs.children(self._rank_parent.pid) if pid not in firsts]
 
-    def forget(self, guest: int) -> bool:
+    def forget(self, spawned_id: int) -> bool:
         for pid in self._orphans():
             with contextlib.suppress(OSError):
                 environment = procfs.read(pid, "environ").split(b"\0")
-                if b"TOWLINE_RANK=%d" % guest in environment or environment == [b""]:  # the latter: inside exec
+                if b"TOWLINE_RANK=%d" % spawned_id in environment or environment == [b""]:  # the latter: inside exec
                     return False
-        del self._ranks[guest]
+        del self._ranks[spawned_id]
         return True
 
     def _is_held_open(self, outputs: Sequence[Identity]) -> bool:
@@ -200,11 +204,11 @@ class Processes:
 
     async def park(self) -> None:
         def accounted_for(parked: Parked) -> bool:
-            self._keeper.catch_up()
+            self._rank_parent.catch_up()
             return all(entry.ending.done() or entry.pid in parked.remotes for entry in self._ranks.values())
 
         try:
-            self._parked = await park_all(self._context.run_dir, self._keeper.pid, accounted_for)
+            self._parked = await park_all(self._context.run_dir, self._rank_parent.pid, accounted_for)
         except CannotCut as error:
             raise self._patience.judge(error) from None
         if self._context.launch.spec.checkpoint == "files":
@@ -236,7 +240,7 @@ class Processes:
             version=IMAGE_VERSION,
             cpu_flags=entry.cpu_flags,
             restores=entry.pids.restores,
-            keeper_pid=entry.pids.program_pid(self._keeper.pid),
+            rank_parent_pid=entry.pids.program_pid(self._rank_parent.pid),
             exit_status=None if entry.pid in self._parked.remotes else entry.ending.result(),
             clocks_ns=entry.time.at(now),
         )
@@ -250,7 +254,7 @@ class Processes:
         tops = {rank: [entry.pid] if entry.pid in parked.remotes else [] for rank, entry in self._ranks.items()}
         firsts = {entry.pid for entry in self._ranks.values()}
         reports = {}
-        for orphan in (pid for pid in parked.children[self._keeper.pid] if pid not in firsts):
+        for orphan in (pid for pid in parked.children[self._rank_parent.pid] if pid not in firsts):
             report = reports[orphan] = await self._run(Report, parked.remotes[orphan])
             if report.rank not in tops:
                 raise CannotCut(f"{procfs.name(orphan)} belongs to no rank. Leave TOWLINE_RANK as it is")
@@ -300,7 +304,7 @@ class Processes:
             self._parked = Parked()
 
     async def close(self) -> None:
-        await self._keeper.close()
+        await self._rank_parent.close()
         self._objects.remove_made()
         await self._software.close()
         await together(entry.finishing for entry in self._ranks.values())

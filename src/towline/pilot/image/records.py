@@ -170,7 +170,7 @@ class RankImage(Record):
     version: int
     cpu_flags: list[str]
     restores: int
-    keeper_pid: int
+    rank_parent_pid: int = msgspec.field(name="keeper_pid")
     exit_status: int | None  # of the rank's first process, whose children may outlive it
     processes: list[ProcessImage] = []  # parents before children, and the rank's first process first
     files: list[OpenFile] = []

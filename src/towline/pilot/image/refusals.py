@@ -3,7 +3,7 @@
 import math
 
 from towline.host.clock import now_s
-from towline.pilot.parts import CannotCut
+from towline.pilot.contracts import CannotCut
 
 FALLBACK = "or submit the job with --checkpoint files"
 _LASTING_AFTER_CUTS, _LASTING_AFTER_S = 3, 60.0

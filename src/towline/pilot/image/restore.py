@@ -16,17 +16,17 @@ from typing import BinaryIO, NamedTuple, TypeVar, TypeVarTuple
 from towline.host.cpu import missing_flags
 from towline.host.descriptors import memfd_create
 from towline.host.tasks import together
+from towline.pilot.contracts import NodeContext
 from towline.pilot.image import clocks, layout, limits, rebuild
 from towline.pilot.image.copies import Copies, get_file
 from towline.pilot.image.filling import WINDOWS_FD, Filling, Windows, filling_for
-from towline.pilot.image.keeper import Keeper
 from towline.pilot.image.node_objects import NodeObjects
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.pids import PidTable
+from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import CannotRestore, NodeImages, Place, ProcessState, RankImage, decode
 from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.reopen import reopen_all
-from towline.pilot.parts import NodeContext
 from towline.protocol.base import Digest
 from towline.store.api import Reader
 
@@ -64,7 +64,7 @@ class Restoration:
     """One node's, with `remotes` for the caller to dismiss whether or not it succeeds."""
 
     context: NodeContext
-    keeper: Keeper
+    rank_parent: RankParent
     roots: Roots
     copies: Copies
     objects: NodeObjects
@@ -91,7 +91,7 @@ class Restoration:
         ours, theirs = socket.socketpair()
         with theirs, contextlib.ExitStack() as on_error:
             on_error.enter_context(ours)
-            pid, ending = await self.keeper.spawn(
+            pid, ending = await self.rank_parent.spawn(
                 str(layout.RESTORER), ["towline-restorer"], {}, Path("/"), [theirs.fileno(), *stdio[1:]], stack_bytes
             )
             on_error.pop_all()
@@ -99,7 +99,9 @@ class Restoration:
         self.remotes.append(remotes)
         vdso = await self._run(rebuild.clear, remotes[image.processes[0].pid], image)
         await self._run(rebuild.grow_tree, image, remotes)
-        restored = {remote.pid: known for known, remote in remotes.items()} | {self.keeper.pid: image.keeper_pid}
+        restored = {remote.pid: known for known, remote in remotes.items()} | {
+            self.rank_parent.pid: image.rank_parent_pid
+        }
         pids = PidTable(image.restores + 1, restored)
         pids.publish(self.context.run_dir, rank)
 

@@ -20,9 +20,8 @@ from pathlib import Path
 
 from towline.host.tasks import Tasks, for_each
 from towline.net.sockets import short_path
-from towline.pilot.bundles import BundleFiles, read_software
-from towline.pilot.environment import read_settings
-from towline.pilot.parts import NodeContext
+from towline.pilot.contracts import NodeContext
+from towline.pilot.software.bundles import BundleFiles, read_settings, read_software
 from towline.pilot.software.first_release import FirstStarter
 from towline.pilot.software.left_behind import LeftBehind, NotBrought
 from towline.pilot.software.starting import SHARED_LINKS, Caller, Start, Starter

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, Protocol
 
-from towline.pilot.bundles import BundleFiles
+from towline.pilot.software.bundles import BundleFiles
 from towline.pilot.software.left_behind import LeftBehind, Was
 from towline.protocol.software import BUNDLE_PATH, COPIES, JOB_PATH, SYSTEM_PATH, Software
 from towline.store.tree import MAX_LINKS, Directory, Symlink

@@ -92,7 +92,7 @@ class Departures:
     def _has_slots(self, job: Job, home: Site) -> bool:
         """Whether it could run again soon after its copy."""
         state = self._state
-        return state.has_ripe_request(home) or any(
+        return state.has_blocked_request(home) or any(
             site.free_slots >= job.slots
             or (
                 site.waits.typical_s < state.timing.idle_pilot_s

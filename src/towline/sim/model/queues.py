@@ -39,7 +39,7 @@ class Queues:
         self._clock = world.clock
         self.pilots: dict[str, Pilot] = {}
         self.live: dict[str, dict[Pilot, None]] = {name: {} for name in world.sites}
-        self._ripe: dict[str, dict[Pilot, None]] = {name: {} for name in world.sites}
+        self._due: dict[str, dict[Pilot, None]] = {name: {} for name in world.sites}
         self._free_nodes = {name: site.granted_nodes for name, site in world.sites.items()}
         self.requests = dict.fromkeys(world.sites, 0)
         self.most_queued = dict.fromkeys(world.sites, 0)
@@ -66,7 +66,7 @@ class Queues:
             self.end(pilot, "refused")
         else:
             self.most_queued[name] = max(self.most_queued[name], self._queued[name])
-            self._clock.after(luck.wait_s, self._ripen, pilot)
+            self._clock.after(luck.wait_s, self._become_due, pilot)
 
     def _add(self, pilot: Pilot) -> Pilot:
         self.pilots[pilot.id] = pilot
@@ -81,15 +81,15 @@ class Queues:
         pilot = self._add(Pilot(f"initial-{index}", site, initial.nodes, wall_s, luck, self._clock.now_s))
         self._start(pilot, 0.0)
 
-    def _ripen(self, pilot: Pilot) -> None:
+    def _become_due(self, pilot: Pilot) -> None:
         if not pilot.end:
-            self._ripe[pilot.site.name][pilot] = None
+            self._due[pilot.site.name][pilot] = None
             self._start_those_with_room(pilot.site.name)
 
     def _start_those_with_room(self, name: str) -> None:
-        for pilot in list(self._ripe[name]):
+        for pilot in list(self._due[name]):
             if pilot.nodes <= self._free_nodes[name]:
-                del self._ripe[name][pilot]
+                del self._due[name][pilot]
                 self._start(pilot, self._world.costs.pilot_start_s)
 
     def _start(self, pilot: Pilot, joins_after_s: float) -> None:
@@ -151,7 +151,7 @@ class Queues:
         name = pilot.site.name
         pilot.end = end
         del self.live[name][pilot]
-        self._ripe[name].pop(pilot, None)
+        self._due[name].pop(pilot, None)
         if pilot.span:
             pilot.span.end_s, pilot.span.end = self._clock.now_s, end
             self._free_nodes[name] += pilot.nodes

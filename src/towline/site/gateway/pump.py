@@ -41,8 +41,8 @@ class Pump:
         self._ends: dict[int, _End] = {}
         self._outlet, self._inlet = os.pipe()
         self._arrivals: queue.SimpleQueue[tuple[socket.socket, socket.socket]] = queue.SimpleQueue()
-        self._bell = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_SEMAPHORE)
-        self._epoll.register(self._bell, select.EPOLLIN)
+        self._doorbell = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_SEMAPHORE)
+        self._epoll.register(self._doorbell, select.EPOLLIN)
         threading.Thread(target=self._run_or_exit, name="pump", daemon=True).start()
 
     def join(self, first: socket.socket, second: socket.socket) -> None:
@@ -52,7 +52,7 @@ class Pump:
         with contextlib.suppress(PermissionError):  # past the account's allowance; the next pair tries again
             fcntl.fcntl(self._inlet, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
         self._arrivals.put((first, second))
-        os.eventfd_write(self._bell, 1)
+        os.eventfd_write(self._doorbell, 1)
 
     def _run_or_exit(self) -> None:
         """A gateway whose pump has died would accept pairs and move nothing. One that has exited is restarted."""
@@ -67,8 +67,8 @@ class Pump:
             for fd, events in self._epoll.poll():
                 if end := self._ends.get(fd):
                     self._serve(end, events)
-                elif fd == self._bell:
-                    os.eventfd_read(self._bell)
+                elif fd == self._doorbell:
+                    os.eventfd_read(self._doorbell)
                     first, second = map(_End, self._arrivals.get())
                     first.other, second.other = second, first
                     self._ends.update({first.fd: first, second.fd: second})

@@ -97,8 +97,8 @@ class Pacer:
         return None if self.bytes_s(other) else _QUEUED_S + _QUEUED_ROUND_TRIPS * self._rtt_s(other)
 
     async def _ask_for_turn(self, other: str, size_bytes: int) -> float:
-        keeper = self._fleet.turn_keeper(self._site)
-        if str(keeper.index) != self._fleet.network.identity.name:
+        server = self._fleet.coordinating_server(self._site)
+        if str(server.index) != self._fleet.network.identity.name:
             with contextlib.suppress(StoreError):
-                return float(await keeper.call(Reserve(site=other, size_bytes=size_bytes), float))
+                return float(await server.call(Reserve(site=other, size_bytes=size_bytes), float))
         return self.reserve(other, size_bytes)

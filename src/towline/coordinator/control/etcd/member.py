@@ -26,7 +26,7 @@ from msgspec.structs import replace
 
 from towline.coordinator.control.etcd.admission import CATCH_UP_LIMIT_S, Admission, majority, member_name, peer_url
 from towline.coordinator.control.etcd.client import Etcd, EtcdError, Health, Position
-from towline.coordinator.control.etcd.peers import POLL_EVERY_S, Admit, Peer, Promote, Standing
+from towline.coordinator.control.etcd.peers import POLL_EVERY_S, Admit, MemberStatus, Peer, Promote
 from towline.coordinator.control.etcd.process import Peering, running_etcd
 from towline.coordinator.control.etcd.salvage import MEMBER, ReplicaDisk, Salvage
 from towline.coordinator.control.etcd.writes import split
@@ -45,20 +45,20 @@ _CHECK_EVERY_S = 3600.0
 log = logging.getLogger(__name__)
 
 
-def choose_founder(standings: Mapping[int, Standing | None]) -> int | None:
+def choose_founder(statuses: Mapping[int, MemberStatus | None]) -> int | None:
     """Who may start the cluster cold, if anyone."""
-    present = {index: s for index, s in standings.items() if s and s.state == "waiting"}
-    if len(present) == len(standings):
-        unreadable = sum(not standing.readable for standing in present.values())
-        empty = sum(standing.readable and standing.position == Position() for standing in present.values())
-        if unreadable and unreadable + empty > (len(standings) - 1) // 2:
+    present = {index: s for index, s in statuses.items() if s and s.state == "waiting"}
+    if len(present) == len(statuses):
+        unreadable = sum(not status.readable for status in present.values())
+        empty = sum(status.readable and status.position == Position() for status in present.values())
+        if unreadable and unreadable + empty > (len(statuses) - 1) // 2:
             return None  # what cannot be read may hold the only copy of a write
-    elif len(present) != 2 or sum(map(bool, standings.values())) != 2 or not any(_vouches(i, present) for i in present):
+    elif len(present) != 2 or sum(map(bool, statuses.values())) != 2 or not any(_vouches(i, present) for i in present):
         return None
     return max(present, key=lambda index: (present[index].position.place, -index))
 
 
-def _vouches(index: int, present: Mapping[int, Standing]) -> bool:
+def _vouches(index: int, present: Mapping[int, MemberStatus]) -> bool:
     """Whether that replica's claim to a partner shows that the two have every write, given at most one bad disk."""
     own = present[index]
     if not own.readable or own.partner is None or (other := present.get(own.partner)) is None:
@@ -79,7 +79,7 @@ class Member:
         self._deployment = network.deployment
         self._disk = ReplicaDisk(directory)
         self.peers = [Peer(network, other) for other in range(len(self._deployment.coordinators)) if other != index]
-        self.standing = Standing()
+        self.status = MemberStatus()
         self.etcd: Etcd | None = None  # while it votes
         self.admission: Admission | None = None
         self._is_firsthand = False
@@ -106,9 +106,9 @@ class Member:
                 await asyncio.sleep(1.0)
 
     def consent(self, wait_id: str) -> bool:
-        if self.standing.state != "waiting" or self.standing.wait_id != wait_id:
+        if self.status.state != "waiting" or self.status.wait_id != wait_id:
             return False
-        self.standing = replace(self.standing, partner=None)
+        self.status = replace(self.status, partner=None)
         self._disk.give_up_pair()
         return True
 
@@ -116,30 +116,32 @@ class Member:
         salvage, readable = await self._disk.retire_member()
         complain_at_s = now_s() + _COMPLAIN_EVERY_S
         while True:
-            if self.standing.state != "waiting":
+            if self.status.state != "waiting":
                 wait_id = secrets.token_hex(8)
-                self.standing = Standing(state="waiting", wait_id=wait_id, position=salvage.position, readable=readable)
+                self.status = MemberStatus(
+                    state="waiting", wait_id=wait_id, position=salvage.position, readable=readable
+                )
                 if self._index in (pair := self._disk.pair()):
-                    self.standing.partner, self.standing.is_firsthand = sum(pair) - self._index, self._is_firsthand
+                    self.status.partner, self.status.is_firsthand = sum(pair) - self._index, self._is_firsthand
             await asyncio.sleep(POLL_EVERY_S)
-            seen = {peer.index: peer.standing for peer in self.peers}
-            if leader := next((peer for peer in self.peers if peer.standing and peer.standing.leads_etcd), None):
+            seen = {peer.index: peer.status for peer in self.peers}
+            if leader := next((peer for peer in self.peers if peer.status and peer.status.leads_etcd), None):
                 if etcd := await self._join(stack, leader):
                     return etcd
-            elif choose_founder(seen | {self._index: self.standing}) == self._index:
-                self.standing = Standing(state="founding")
+            elif choose_founder(seen | {self._index: self.status}) == self._index:
+                self.status = MemberStatus(state="founding")
                 # If the others have waited throughout, there was an instant at which no member could write.
                 consents = [peer.consents(s.wait_id) for peer in self.peers if (s := seen[peer.index])]
                 if all(await asyncio.gather(*consents)):
                     self._disk.give_up_pair()
-                    present = {self._index, *(index for index, standing in seen.items() if standing)}
+                    present = {self._index, *(index for index, status in seen.items() if status)}
                     return await self._found(stack, salvage, present)
             elif now_s() > complain_at_s:
                 complain_at_s = now_s() + _COMPLAIN_EVERY_S
                 states = {index: s and (s.state if s.readable else "unreadable") for index, s in seen.items()}
                 log.warning("waiting for a quorum, or for enough replicas to start cold", extra={"others": states})
                 if not readable:  # the cause may have passed, as with a full disk
-                    self.standing = Standing()
+                    self.status = MemberStatus()
                     salvage, readable = await self._disk.retire_member()
 
     async def _start(self, stack: contextlib.AsyncExitStack, members: Mapping[str, str], token: str | None) -> Etcd:
@@ -152,7 +154,7 @@ class Member:
         return etcd
 
     async def _join(self, stack: contextlib.AsyncExitStack, leader: Peer) -> Etcd | None:
-        self.standing = Standing()
+        self.status = MemberStatus()
         with contextlib.closing(await leader.connect()) as channel:
             try:
                 members = await channel.call(Admit(), dict[str, str])
@@ -204,8 +206,8 @@ class Member:
                 with contextlib.suppress(EtcdError):
                     health = await etcd.health()
                 misses = [peer.index for peer in self.peers if peer.is_gone]
-                self.standing = Standing(state="voting", leads_etcd=health.is_leader, misses=misses)
-                others = [peer.standing for peer in self.peers if peer.standing]
+                self.status = MemberStatus(state="voting", leads_etcd=health.is_leader, misses=misses)
+                others = [peer.status for peer in self.peers if peer.status]
                 if health.has_leader:
                     led_at_s = now_s()
                 elif await self._partner_waits(etcd):
@@ -224,21 +226,21 @@ class Member:
                 chore.cancel()
             self._is_firsthand = self._disk.is_voter
             self.etcd = self.admission = None
-            self.standing = Standing()
+            self.status = MemberStatus()
 
     async def _partner_waits(self, etcd: Etcd) -> bool:
         try:
             pair, _ = await etcd.pair()
         except EtcdError:
             return False
-        return any(peer.index in pair and peer.standing and peer.standing.state == "waiting" for peer in self.peers)
+        return any(peer.index in pair and peer.status and peer.status.state == "waiting" for peer in self.peers)
 
     async def _pair_off(self, etcd: Etcd, admission: Admission) -> None:
         """Removes the third replica once both others miss it."""
         while len(self.peers) == 2:
             await asyncio.sleep(2 * POLL_EVERY_S)
             for partner, third in (self.peers, self.peers[::-1]):
-                if self.standing.leads_etcd and third.is_gone and (s := partner.standing) and third.index in s.misses:
+                if self.status.leads_etcd and third.is_gone and (s := partner.status) and third.index in s.misses:
                     with contextlib.suppress(EtcdError):
                         if not (await etcd.pair())[0]:
                             log.warning("replica %d is gone; the other two go on as a pair", third.index)

@@ -17,7 +17,7 @@ ANSWER_LIMIT_S = 1.5
 _STOPPED_FOR_S = 1.0
 
 
-class Standing(Record):
+class MemberStatus(Record):
     """`waiting`: no member runs, and the disk is read. `founding`: about to start cold. `joining`: all else."""
 
     state: Literal["joining", "waiting", "founding", "voting"] = "joining"
@@ -33,7 +33,7 @@ class Standing(Record):
 
 
 class GetStanding(Message):
-    """-> Standing"""
+    """-> MemberStatus"""
 
 
 class Consent(Message):
@@ -58,14 +58,14 @@ class Peer:
         self.index = index
         self._network, self._config = network, network.deployment.coordinators[index]
         self._channel: Channel | None = None
-        self._standing: Standing | None = None
+        self._status: MemberStatus | None = None
         self._heard_at_s = now_s()
         self._refuses = False
 
     @property
-    def standing(self) -> Standing | None:
+    def status(self) -> MemberStatus | None:
         """None while it is out of reach."""
-        return self._standing if now_s() - self._heard_at_s < ANSWER_LIMIT_S else None
+        return self._status if now_s() - self._heard_at_s < ANSWER_LIMIT_S else None
 
     @property
     def is_gone(self) -> bool:
@@ -81,11 +81,11 @@ class Peer:
             raise ConnectionError(f"{self._config.etcd_client} turned out to be {link.peer}")
         return Channel(link)
 
-    async def ask(self) -> Standing | None:
+    async def ask(self) -> MemberStatus | None:
         """A fresh answer, if there is a connection."""
         if self._channel:
             with contextlib.suppress(OSError, Refusal):
-                return await self._channel.call(GetStanding(), Standing, ANSWER_LIMIT_S)
+                return await self._channel.call(GetStanding(), MemberStatus, ANSWER_LIMIT_S)
         return None
 
     async def consents(self, wait_id: str) -> bool:
@@ -99,10 +99,10 @@ class Peer:
             try:
                 with contextlib.closing(await self.connect()) as self._channel:
                     self._refuses = False
-                    while standing := await self.ask():
-                        self._standing, self._heard_at_s = standing, now_s()
+                    while status := await self.ask():
+                        self._status, self._heard_at_s = status, now_s()
                         await asyncio.sleep(POLL_EVERY_S)
             except OSError as error:
                 self._refuses = isinstance(error, ConnectionRefusedError)
-            self._standing = None
+            self._status = None
             await asyncio.sleep(2 * POLL_EVERY_S)

@@ -74,8 +74,8 @@ class EtcdStore:
     def _answer(self, channel: Channel, request: _Request) -> object:
         if isinstance(request, GetStanding):
             leads = self._claiming or bool(self._term and self._term.holds)
-            hears_leader = any(peer.standing and peer.standing.leads for peer in self._member.peers)
-            return replace(self._member.standing, leads=leads, hears_leader=hears_leader)
+            hears_leader = any(peer.status and peer.status.leads for peer in self._member.peers)
+            return replace(self._member.status, leads=leads, hears_leader=hears_leader)
         if isinstance(request, Consent):
             return self._member.consent(request.wait_id)
         return self._change_members(channel, request)
@@ -90,7 +90,7 @@ class EtcdStore:
 
     def _someone_leads(self) -> bool:
         """Hearsay counts, or two replicas that cannot reach each other would take the term from each other for ever."""
-        return any(peer.standing and (peer.standing.leads or peer.standing.hears_leader) for peer in self._member.peers)
+        return any(peer.status and (peer.status.leads or peer.status.hears_leader) for peer in self._member.peers)
 
     async def campaign(self, above: int = 0) -> EtcdTerm:
         if self._term:
@@ -103,7 +103,7 @@ class EtcdStore:
                     task.result()
             if self._someone_leads() or not (etcd := self._member.etcd):
                 vacant_since_s = now_s()
-            elif self._member.standing.leads_etcd or now_s() - vacant_since_s > _GIVE_WAY_S * (2 + self._index / 2):
+            elif self._member.status.leads_etcd or now_s() - vacant_since_s > _GIVE_WAY_S * (2 + self._index / 2):
                 with contextlib.suppress(EtcdError):
                     if position := await self._claim(etcd, above):
                         self._term = EtcdTerm(etcd, position)
@@ -116,7 +116,7 @@ class EtcdStore:
         if len(voters) < majority(self._network.deployment):
             return None  # just after a cold start, when a write would be on one disk only
         # Asked after the head was read: whoever wrote that head has been saying since before that it leads.
-        if any(s and s.leads for s in await asyncio.gather(*(p.ask() for p in self._member.peers if p.standing))):
+        if any(s and s.leads for s in await asyncio.gather(*(p.ask() for p in self._member.peers if p.status))):
             return None
         last = old or Position()
         new = last.in_term(max(last.term, above) + 1, secrets.token_hex(8))

@@ -1,0 +1,106 @@
+"""The stored records, as tables in memory that remember what has changed since the last commit."""
+
+from collections.abc import Mapping
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from towline.coordinator.state.records import (
+    RECORDS_VERSION,
+    Account,
+    Copies,
+    Job,
+    Meta,
+    Pilot,
+    Pin,
+    Site,
+    Submission,
+    TrafficSample,
+    Upload,
+)
+from towline.protocol.base import Refusal, Versioned
+from towline.protocol.jobs import JobSpec
+from towline.protocol.timeline import RunSpan
+
+META_KEY = "meta"
+
+T = TypeVar("T")
+
+encode = msgspec.msgpack.Encoder().encode
+
+
+class Table(dict[str, T], Generic[T]):
+    """Read it as a dict. Change it only through `put` and `drop`; `put` a row again after changing it in place."""
+
+    def __init__(self, name: str, shape: type[T]) -> None:
+        super().__init__()
+        self.name = name
+        self.decoder = msgspec.msgpack.Decoder(shape)
+        self.changed: dict[str, None] = {}  # a set with a repeatable order
+
+    def put(self, key: str, row: T) -> None:
+        self[key] = row
+        self.changed[key] = None
+
+    def drop(self, key: str) -> None:
+        if self.pop(key, None) is not None:
+            self.changed[key] = None
+
+
+class Tables:
+    def __init__(self, records: Mapping[str, bytes]) -> None:
+        self.meta = read_meta(records)
+        self.jobs = Table("job", Job)
+        self.specs = Table("spec", JobSpec)
+        self.stories = Table("story", bytes)  # pages stay encoded: there are many, and few are ever read
+        self.spans = Table("span", RunSpan)
+        self.submissions = Table("submission", Submission)
+        self.uploads = Table("upload", Upload)
+        self.copies = Table("copies", Copies)
+        self.pins = Table("pin", Pin)
+        self.pilots = Table("pilot", Pilot)
+        self.past_pilots = Table("past_pilot", Pilot)
+        self.sites = Table("site", Site)
+        self.traffic = Table("traffic", TrafficSample)
+        self.accounts = Table("account", Account)
+        self.notes = Table("note", bytes)  # opaque, and versioned by whoever writes them
+        self._tables: dict[str, Table[Any]] = {
+            table.name: table for table in vars(self).values() if isinstance(table, Table)
+        }
+        self._stored_meta = records.get(META_KEY)
+        # Shorter keys first puts job ids in their numeric order.
+        for key in sorted(records, key=lambda key: (len(key), key)):
+            name, _, row = key.partition("/")
+            if (table := self._tables.get(name)) is not None:
+                table[row] = decode_record(key, records[key], table.decoder)
+
+    @property
+    def changed_rows(self) -> int:
+        return sum(len(table.changed) for table in self._tables.values())
+
+    def take_changes(self, unix_s: float) -> dict[str, bytes | None]:
+        changes: dict[str, bytes | None] = {}
+        for table in self._tables.values():
+            for key in table.changed:
+                changes[f"{table.name}/{key}"] = encode(table[key]) if key in table else None
+            table.changed.clear()
+        if changes or encode(self.meta) != self._stored_meta:
+            self.meta.revision, self.meta.committed_at = self.meta.revision + 1, unix_s
+            changes[META_KEY] = self._stored_meta = encode(self.meta)
+        return changes
+
+
+def read_meta(records: Mapping[str, bytes | None]) -> Meta:
+    if (stored := records.get(META_KEY)) is None:
+        return Meta()
+    version = decode_record(META_KEY, stored, msgspec.msgpack.Decoder(Versioned)).version
+    if version != RECORDS_VERSION:
+        raise Refusal(f"the control store's records have version {version}; this Towline reads {RECORDS_VERSION}")
+    return decode_record(META_KEY, stored, msgspec.msgpack.Decoder(Meta))
+
+
+def decode_record(key: str, value: bytes, decoder: msgspec.msgpack.Decoder[T]) -> T:
+    try:
+        return decoder.decode(value)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise Refusal(f"the control store's record {key} is damaged: {error}") from None

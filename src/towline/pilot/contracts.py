@@ -1,0 +1,145 @@
+"""How the proxy drives the parts of an incarnation on one node: the fabric, the files and the ranks' processes.
+
+Starting: every part is opened and `start`ed, files first. When all nodes are ready, ranks are spawned or resumed.
+
+A cut, with a barrier over all nodes after each of the first three steps:
+1. `Ranks.park`, then `Part.cut_status`. If a part's `may_cut` refuses the statuses of all nodes, skip to step 4.
+2. `Part.settle`: finish with what other nodes have sent.
+3. `Part.freeze` and `Ranks.freeze`: capture the state, quickly, so that nothing done later can change it.
+4. `Part.thaw`, then `Ranks.release`. These also undo a cut that was given up at any step.
+5. `Frozen.store`, while the ranks run on.
+
+A cut may name chunks that earlier cuts put. If those may be out of reach, `forget_stored` comes before step 1.
+
+The final output is a cut with no ranks left, of the files alone.
+"""
+
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Protocol
+
+from towline.host.home import Home
+from towline.net.link import Link
+from towline.pilot.page import NodePage
+from towline.protocol.base import Digest
+from towline.protocol.orders import Launch
+from towline.store.api import Reader, Writer
+
+
+class CannotCut(Exception):
+    """This cut cannot be taken. `lasting`: nor can a later one; the text then gives the cause and the remedy."""
+
+    def __init__(self, reason: str, *, lasting: bool = False, no_room: bool = False) -> None:
+        super().__init__(reason)
+        self.lasting, self.no_room = lasting, no_room
+
+
+class Peers(Protocol):
+    """Authenticated connections to the same part on the incarnation's other nodes. Other epochs never get through."""
+
+    async def dial(self, node: int, purpose: str, via: int | None = None) -> Link:
+        """One attempt, which raises OSError. `node` indexes `launch.nodes`; `via` picks among the gateways."""
+
+    def listen(self, purpose: str, accept: Callable[[int, Link], Awaitable[None]]) -> None:
+        """`accept` gets the dialling node and the link. Dials that came early have been kept waiting."""
+
+
+@dataclass(frozen=True)
+class NodeContext:
+    """One incarnation on one node."""
+
+    launch: Launch
+    node: int  # this node's index in `launch.nodes`
+    home: Home
+    run_dir: Path  # fresh, private, short and in memory: sockets and shared pages
+    data_dir: Path  # fresh and private, on the node's disk
+    cache_dir: Path  # on the node's disk, shared by all incarnations on this pilot's node
+    cores: Sequence[int]  # those that this node's ranks have to themselves; empty if cores are oversubscribed
+    page: NodePage
+    peers: Peers
+    reader: Reader
+    fail: Callable[[str], None]  # the program did something that Towline cannot run rightly: fail the job
+    break_off: Callable[[str], None]  # this incarnation cannot go on, through no fault of the program
+    software_reader: Reader | None = None  # unlike `reader`, it never waits for a checkpoint's copy to bring a chunk
+
+
+@dataclass
+class RankSetup:
+    """What a part needs in a new rank's process."""
+
+    env: dict[str, str] = field(default_factory=dict)
+    preload: list[Path] = field(default_factory=list)
+    library_dirs: list[Path] = field(default_factory=list)
+
+
+class Frozen(Protocol):
+    async def store(self, writer: Writer) -> Digest:
+        """Writes the captured state, and returns its manifest. The caller syncs the writer."""
+
+    def discard(self) -> None:
+        """Frees what was captured. Always called, stored or not."""
+
+
+class Part(Protocol):
+    async def start(self, saved: Sequence[Digest] | None) -> None:
+        """`saved` holds what every node of an earlier incarnation stored. Ranks may be spread differently now."""
+
+    def rank_setup(self, rank: int) -> RankSetup: ...
+
+    def cut_status(self) -> str:
+        """Called while the ranks are parked. The lead passes all nodes' answers to `may_cut`."""
+
+    def may_cut(self, statuses: Sequence[str]) -> bool: ...
+
+    async def settle(self) -> None: ...
+
+    async def freeze(self) -> Frozen: ...
+
+    def thaw(self) -> None: ...
+
+    async def close(self) -> None: ...
+
+
+@dataclass(frozen=True)
+class Stdio:
+    stdin: int
+    stdout: int
+    stderr: int
+
+
+class Ranks(Protocol):
+    """This node's ranks and all that they start. They die with the proxy, and get none of its signals."""
+
+    async def spawn(
+        self, rank: int, executable: Path, argv: Sequence[str], env: Mapping[str, str], cwd: Path, stdio: Stdio
+    ) -> None:
+        """`env` holds what `rank_setup` of this and of every part asked for."""
+
+    def rank_setup(self, rank: int) -> RankSetup: ...
+
+    async def load(self, saved: Sequence[Digest], stdio: Mapping[int, Stdio]) -> None:
+        """Rebuilds this node's ranks, parked until `release`. One that had exited reads as exited again."""
+
+    async def wait(self, rank: int) -> int:
+        """The rank's exit status, or minus the signal that killed it."""
+
+    def forget(self, spawned_id: int) -> bool:
+        """Leaves one that has ended out of later images. False: not yet, since a process that it started lives on."""
+
+    def pids(self) -> Mapping[int, int]:
+        """Of the live ranks."""
+
+    def forget_stored(self) -> None: ...
+
+    async def prepare_buffers(self, within_s: float) -> None:
+        """Shortens the next `freeze` that does not stay parked."""
+
+    async def park(self) -> None: ...
+
+    async def freeze(self, *, stay_parked: bool) -> Frozen: ...
+
+    def release(self) -> None: ...
+
+    async def close(self) -> None:
+        """Kills every process, and returns once they are dead."""

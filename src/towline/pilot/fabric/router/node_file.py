@@ -1,0 +1,263 @@
+"""The file `fabric.node`: the mailboxes of one node's ranks. Mirrors native/fabric/transport/node.h.
+
+Each pair of ranks has a byte stream, which Python never looks into. It travels in records: (peer, bytes).
+"""
+
+import contextlib
+import enum
+import mmap
+import os
+import secrets
+import struct
+import threading
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from towline.protocol.spawned import is_spawned
+
+NAME = "fabric.node"
+_SPAWNED_PREFIX = "mailbox."  # and its number: a file that holds one mailbox
+MAX_PLANES = 4
+RINGS = 1 + MAX_PLANES + 8  # in each mailbox
+
+_HEADER = struct.Struct("<18Q")
+_RECORD = struct.Struct("<QII")  # stamp, peer, length
+_PEER_AND_LENGTH = struct.Struct("<II")
+_ALIGNMENT = 64
+
+# Positions in 64-bit words: in the file, and then in a mailbox.
+_OWN_CORES, _SPIN_NS, _ROUTER_SLEEPS, _SPAWNED_CHANGED, _MAILBOX_OF = 7, 8, 32, 32 + MAX_PLANES, 48
+_SLEEPS, _NOTICES, _ROUTER_WANTS_ROOM, _PHASE, _EXCHANGES, _WAITED_NS, _PLANE = 0, 1, 2, 16, 17, 18, 19
+_FIRST_RING, _RING_WORDS, _CONSUMED = 32, 32, 16
+_PEERS = _FIRST_RING + RINGS * _RING_WORDS
+
+_fence_lock = threading.Lock()
+
+
+def memory_fence() -> None:
+    """Orders an earlier store before a later load, which x86 otherwise does not. Taking a lock is one."""
+    with _fence_lock:
+        pass
+
+
+class Limits(NamedTuple):
+    """As `struct limits`, which explains them."""
+
+    first_window_bytes: int
+    max_window_bytes: int
+    growth_bytes: int
+    bulk_bytes: int
+    small_bytes: int
+    stuck_ns: int
+    relief_bytes: int
+    busy_patience: int
+
+
+class Phase(enum.IntEnum):
+    BEFORE_MPI = 0
+    IN_MPI = 1
+    AFTER_MPI = 2
+    ENDED = 3
+
+
+def _round_up(size: int, unit: int) -> int:
+    return -(-size // unit) * unit
+
+
+def pack_record(peer: int, data: bytes | memoryview, kind: int = 0) -> bytes:
+    """For the files of records that a rank replays. `kind` takes the place of the stamp."""
+    return b"".join((_RECORD.pack(kind, peer, len(data)), data, bytes(-(_RECORD.size + len(data)) % _ALIGNMENT)))
+
+
+class Ring:
+    """Python is either its only writer or its only reader."""
+
+    def __init__(self, data: memoryview, consumed: memoryview, salt: int) -> None:
+        """`consumed` begins with the word that counts the bytes read."""
+        self._data = data
+        self._stamps = data.cast("Q")
+        self._consumed = consumed
+        self._salt = salt
+        self._size = len(data)
+        self._written = 0
+
+    @property
+    def has_records(self) -> bool:
+        position = self._consumed[0]
+        return self._stamps[position % self._size >> 3] == position ^ self._salt
+
+    def records(self, *, consume: bool) -> Iterator[tuple[int, memoryview]]:
+        """At most one lap. When consuming, a record's bytes are valid only until the next is asked for."""
+        position = self._consumed[0]
+        end = position + self._size
+        while position < end and self._stamps[(at := position % self._size) >> 3] == position ^ self._salt:
+            peer, length = _PEER_AND_LENGTH.unpack_from(self._data, at + 8)
+            yield peer, self._data[at + 16 : at + 16 + length]
+            position += (length + 16 + _ALIGNMENT - 1) & -_ALIGNMENT
+            if consume:
+                self._consumed[0] = position
+
+    def write(self, peer: int, data: memoryview) -> int:
+        """Writes as much as there is room for, and returns how much that was."""
+        done = 0
+        while done < len(data):
+            at = self._written % self._size
+            room = min(self._size - at, self._consumed[0] + self._size - self._written)
+            if not room:
+                break
+            length = min(len(data) - done, room - 16)
+            self._data[at + 16 : at + 16 + length] = data[done : done + length]
+            _PEER_AND_LENGTH.pack_into(self._data, at + 8, peer, length)
+            self._stamps[at >> 3] = self._written ^ self._salt
+            self._written += (length + 16 + _ALIGNMENT - 1) & -_ALIGNMENT
+            done += length
+        return done
+
+
+class Mailbox:
+    def __init__(self, memory: memoryview, ranks: int, rings_at: int, ring_bytes: int, salt: int) -> None:
+        self._words = memory[:rings_at].cast("Q")
+        self._ranks = ranks
+        self.to_router, *inboxes = (
+            Ring(
+                memory[rings_at + index * ring_bytes :][:ring_bytes],
+                self._words[_FIRST_RING + index * _RING_WORDS + _CONSUMED :],
+                salt,
+            )
+            for index in range(RINGS)
+        )
+        self.from_router, self.from_node = inboxes[:MAX_PLANES], inboxes[MAX_PLANES:]  # the first by plane
+
+    def claim_wake_up(self) -> bool:
+        """After a `memory_fence`. True: the rank sleeps, and the caller must ring its doorbell."""
+        if not self._words[_SLEEPS]:
+            return False
+        self._words[_SLEEPS] = 0
+        return True
+
+    def ask_for_room(self, plane: int) -> None:
+        """The rank will ring the plane's doorbell when it has read from its ring."""
+        self._words[_ROUTER_WANTS_ROOM + plane] = 1
+
+    @property
+    def plane(self) -> int:
+        """The one that takes what this rank sends."""
+        return self._words[_PLANE]
+
+    @plane.setter
+    def plane(self, plane: int) -> None:
+        self._words[_PLANE] = plane
+
+    def post_notice(self) -> None:
+        """Makes the rank look for a new socket at its doorbell, and for spill files."""
+        self._words[_NOTICES] += 1
+
+    @property
+    def phase(self) -> Phase:
+        return Phase(self._words[_PHASE])
+
+    @phase.setter
+    def phase(self, phase: Phase) -> None:
+        self._words[_PHASE] = phase
+
+    @property
+    def exchanges(self) -> int:
+        return self._words[_EXCHANGES]
+
+    @property
+    def waited_s(self) -> float:
+        return self._words[_WAITED_NS] / 1e9
+
+    def sent_bytes(self) -> list[int]:
+        """By receiver."""
+        return self._words[_PEERS : _PEERS + 2 * self._ranks : 2].tolist()
+
+    def routed_records(self) -> list[int]:
+        """How many records have passed through the router, in either direction, by peer."""
+        return self._words[_PEERS + 1 : _PEERS + 2 * self._ranks : 2].tolist()
+
+
+def _map(path: Path) -> memoryview:
+    with open(path, "r+b") as file:
+        return memoryview(mmap.mmap(file.fileno(), 0))
+
+
+class NodeFile:
+    """Only the proxy adds and removes spawned processes. Others see that in `mailboxes` after a `refresh`."""
+
+    def __init__(self, run_dir: Path) -> None:
+        memory = _map(run_dir / NAME)
+        salt, _, ranks, ring_bytes, first_at, mailbox_bytes, rings_at, *_ = _HEADER.unpack_from(memory)
+        self.salt: int = salt
+        self._words = memory[:first_at].cast("q")
+        self.mailboxes = {
+            rank: Mailbox(memory[first_at + index * mailbox_bytes :], ranks, rings_at, ring_bytes, salt)
+            for rank, index in enumerate(self._words[_MAILBOX_OF : _MAILBOX_OF + ranks])
+            if index >= 0
+        }
+        self._run_dir, self._mailbox_bytes, self._shape = run_dir, mailbox_bytes, (ranks, rings_at, ring_bytes, salt)
+        self._spawned_seen = 0
+        self.refresh()
+
+    def add_spawned(self, spawned_id: int) -> None:
+        unfinished = self._run_dir / "new-mailbox"
+        unfinished.touch(0o600)
+        os.truncate(unfinished, self._mailbox_bytes)
+        self.mailboxes[spawned_id] = Mailbox(_map(unfinished), *self._shape)
+        unfinished.rename(self._run_dir / f"{_SPAWNED_PREFIX}{spawned_id}")
+        self._words[_SPAWNED_CHANGED] += 1
+
+    def remove_spawned(self, spawned_id: int) -> None:
+        self.mailboxes.pop(spawned_id).phase = Phase.ENDED
+        (self._run_dir / f"{_SPAWNED_PREFIX}{spawned_id}").unlink()
+        self._words[_SPAWNED_CHANGED] += 1
+
+    def refresh(self) -> bool:
+        """True if spawned processes have come or gone."""
+        if (changed := self._words[_SPAWNED_CHANGED]) == self._spawned_seen:
+            return False
+        self._spawned_seen = changed
+        paths = {
+            int(path.name.removeprefix(_SPAWNED_PREFIX)): path for path in self._run_dir.glob(f"{_SPAWNED_PREFIX}*")
+        }
+        for spawned_id in [each for each in self.mailboxes if is_spawned(each) and each not in paths]:
+            del self.mailboxes[spawned_id]
+        for spawned_id in paths.keys() - self.mailboxes.keys():
+            with contextlib.suppress(FileNotFoundError):
+                self.mailboxes[spawned_id] = Mailbox(_map(paths[spawned_id]), *self._shape)
+        return True
+
+    def share_cores(self, spin_s: float) -> None:
+        self._words[_OWN_CORES], self._words[_SPIN_NS] = False, int(spin_s * 1e9)
+
+    @classmethod
+    def create(
+        cls,
+        run_dir: Path,
+        epoch: int,
+        ranks: int,
+        local: Sequence[int],
+        ring_bytes: int,
+        limits: Limits,
+        *,
+        own_cores: bool,
+        spin_s: float,
+        planes: int = 1,
+    ) -> "NodeFile":
+        """`ring_bytes` is a power of two. The file is sparse: a ring takes memory only once it is used."""
+        first_at = _round_up(8 * (_MAILBOX_OF + ranks), mmap.PAGESIZE)
+        rings_at = _round_up(8 * (_PEERS + 2 * ranks), mmap.PAGESIZE)
+        mailbox_bytes = rings_at + RINGS * ring_bytes
+        salt = secrets.randbits(64) | 1
+        layout = ranks, ring_bytes, first_at, mailbox_bytes, rings_at
+        header = _HEADER.pack(salt, epoch, *layout, own_cores, int(spin_s * 1e9), planes, *limits)
+        index_of = {rank: index for index, rank in enumerate(local)}
+        table = struct.pack(f"<{ranks}q", *(index_of.get(rank, -1) for rank in range(ranks)))
+        with open(os.open(run_dir / NAME, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+            file.write(header.ljust(8 * _MAILBOX_OF, b"\0") + table)
+            file.truncate(first_at + len(local) * mailbox_bytes)
+        return cls(run_dir)
+
+    def set_router_sleeps(self, plane: int, sleeps: bool) -> None:
+        self._words[_ROUTER_SLEEPS + plane] = sleeps

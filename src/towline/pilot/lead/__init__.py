@@ -1,0 +1,1 @@
+"""What an incarnation's first node does for all its nodes."""

@@ -1,0 +1,158 @@
+"""When the lead cuts: on the coordinator's order, at a restart marker, or to find out whether it can."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from towline.host.clock import now_s
+from towline.host.tasks import Wakeup, cancel_all
+from towline.pilot.contracts import CannotCut
+from towline.pilot.lead.cutter import Capture, Cutter
+from towline.protocol.orders import CutFailed, CutStored, Report, TakeCut, Unpark
+
+log = logging.getLogger(__name__)
+
+TRIALS_AFTER_S = (10.0, 45.0, 90.0, 240.0)
+TRIAL_AGAIN_S = 60.0
+
+
+class Checkpoints:
+    def __init__(self, cutter: Cutter, patience_s: float, changes: Wakeup, report: Callable[[Report], None]) -> None:
+        self._cutter, self._patience_s = cutter, patience_s
+        self._changes, self._report = changes, report
+        self._ordered: TakeCut | None = None
+        self._answered = -1
+        self._answer: Report | None = None
+        self._unparked = -1
+        self._is_writing = False
+        self._trials_s: list[float] = []
+
+    def order(self, order: TakeCut | Unpark) -> None:
+        if isinstance(order, Unpark):
+            self._unparked = max(self._unparked, order.cut)
+        elif order.cut == self._answered and self._answer:
+            self._report(self._answer)
+        elif self._ordered is None or order.cut > self._ordered.cut:
+            self._ordered = order
+            if order.whole:
+                self._cutter.start_afresh()
+        self._changes.notify()
+
+    def _waiting(self) -> TakeCut | None:
+        return self._ordered if self._ordered and self._ordered.cut > self._answered else None
+
+    def _reply(self, answer: CutStored | CutFailed) -> None:
+        self._answered, self._answer = answer.cut, answer
+        self._report(answer)
+
+    def plan_trials(self) -> None:
+        """For processes that have just started. One trial is not enough: their set-up may take a while."""
+        self._trials_s = [now_s() + delay_s for delay_s in TRIALS_AFTER_S]
+        self._changes.notify()
+
+    async def serve_orders(self) -> str:
+        """Returns only with the reason why the job can never be checkpointed."""
+        while True:
+            planned = self._trials_s
+            wait_s = planned[0] - now_s() if planned else None
+            await self._changes.until(lambda: self._waiting() or self._trials_s is not planned, wait_s)  # noqa: B023
+            if order := self._waiting():
+                await self._take_unless_overtaken(order)
+            elif self._trials_s is planned:
+                del planned[0]
+                if reason := await self._try_cut():
+                    return reason
+
+    async def _try_cut(self) -> str | None:
+        try:
+            await self._cutter.capture(stay_parked=True, patience_s=self._patience_s)
+            await self._cutter.end()
+        except CannotCut as error:
+            if error.lasting:
+                return f"it cannot be checkpointed: {error}"
+            if not self._trials_s:  # it is not settled yet whether this obstacle will pass
+                self._trials_s.append(now_s() + TRIAL_AGAIN_S)
+        return None
+
+    async def _take_unless_overtaken(self, order: TakeCut) -> None:
+        """A move may be racing its pilot's end, so it does not wait for a periodic cut to be written."""
+        if order.stay_parked:
+            return await self._take(order)
+
+        def is_overtaken() -> bool:
+            return self._is_writing and self._ordered is not None and self._ordered.stay_parked
+
+        taking = asyncio.ensure_future(self._take(order))
+        taking.add_done_callback(lambda _: self._changes.notify())
+        try:
+            await self._changes.until(lambda: taking.done() or is_overtaken())
+        finally:
+            await cancel_all([taking])
+        if taking.cancelled():
+            await self._cutter.end()
+        else:
+            taking.result()
+
+    async def _take(self, order: TakeCut) -> None:
+        try:
+            capture = await self._cutter.capture(
+                stay_parked=order.stay_parked, patience_s=self._patience_s, copy_to=order.copy_to
+            )
+            await self._store(capture, order)
+        except CannotCut as error:
+            return self._refuse(order, error)
+        if order.stay_parked:
+            await self._changes.until(lambda: self._unparked >= order.cut or self._waiting())
+        await self._cutter.end()
+
+    async def serve_markers(self, marked: Callable[[], bool]) -> None:
+        """Freezes the files at each marker, and keeps the newest such capture ready for the next order."""
+        held: Capture | None = None
+        while True:
+            await self._changes.until(lambda: marked() or (held and self._waiting()))  # noqa: B023
+            if held and (order := self._waiting()):
+                try:
+                    await self._store(held, order)
+                    await self._cutter.end()
+                except CannotCut as error:
+                    self._refuse(order, error)
+                held = None
+                continue
+            try:
+                held = await self._cutter.capture()
+            except CannotCut as error:
+                log.warning("a restart set was passed over: %s", error)
+                held = None
+            await self._changes.until(lambda: not marked(), self._patience_s)
+
+    async def _store(self, capture: Capture, order: TakeCut) -> None:
+        started_s = now_s()
+        self._is_writing = True
+        self._changes.notify()
+        try:
+            written = await self._cutter.store(capture, order.cut, order.copy_to, order.next_nodes, order.urgency)
+        finally:
+            self._is_writing = False
+        self._reply(
+            CutStored(
+                incarnation=order.incarnation,
+                cut=order.cut,
+                root=written.stored.root,
+                sites=written.stored.sites,
+                size_bytes=written.size_bytes,
+                written_bytes=written.written_bytes,
+                pause_s=capture.pause_s,
+                store_s=now_s() - started_s,
+            )
+        )
+
+    def _refuse(self, order: TakeCut, error: CannotCut) -> None:
+        self._reply(
+            CutFailed(
+                incarnation=order.incarnation,
+                cut=order.cut,
+                reason=str(error),
+                lasting=error.lasting,
+                no_room=error.no_room,
+            )
+        )

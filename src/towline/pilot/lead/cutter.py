@@ -1,0 +1,199 @@
+"""The lead's side of a cut: it takes all nodes through the steps, and writes the root manifest."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+from collections.abc import AsyncIterator, Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from towline.host.backoff import growing_waits
+from towline.host.clock import Stopwatch, now_s
+from towline.pilot.contracts import CannotCut, Part
+from towline.pilot.lead.gang import Gang
+from towline.pilot.node.cut import site_to_write
+from towline.pilot.node.incarnation import FABRIC, FILES
+from towline.protocol import gang
+from towline.protocol.base import Endpoint, Refusal
+from towline.protocol.jobs import Stored
+from towline.protocol.snapshot import SNAPSHOT_VERSION, Phase, Snapshot
+from towline.protocol.store import Hold
+from towline.protocol.transfers import Urgency
+from towline.store.api import StoreError
+from towline.store.client import StoreClient
+
+log = logging.getLogger(__name__)
+
+FINAL_CUT = 1 << 31
+_MOST_ALLOCATING_S = 2.0  # by which a cut may come late, so that its pause is shorter
+_REFUSALS = {FILES: "the restart set is not whole", FABRIC: "a rank has called MPI_Abort"}
+
+
+@dataclass(frozen=True)
+class Capture:
+    """What all nodes have frozen at one instant."""
+
+    attempt: int
+    phase: Phase
+    final: bool
+    pause_s: float
+    signals: int
+    steps: Stopwatch
+
+
+@dataclass(frozen=True)
+class Written:
+    stored: Stored
+    size_bytes: int  # all that it reaches
+    written_bytes: int  # of that, what is new
+
+
+class Cutter:
+    """There is one capture at a time: a new attempt ends the last one at every node."""
+
+    def __init__(self, nodes: Gang, store: StoreClient) -> None:
+        self._gang, self._store = nodes, store
+        self._timing = nodes.own.context.home.deployment.timing
+        self._attempt = 0
+        self._turn = asyncio.Lock()
+        self._phase: Phase = "before"
+        self._whole_owed = False
+        self._written_at: set[str] = set()  # by the cuts that the next may build on
+
+    def start_afresh(self) -> None:
+        """The next capture builds on no earlier cut."""
+        self._whole_owed = True
+
+    async def begin(self, phase: Phase) -> None:
+        """No cut may find some nodes in one phase and some in the next."""
+        async with self._turn:
+            self._phase = phase
+            await self._gang.ask_all(gang.Begin(phase=phase))
+
+    async def signal_next(self, number: int) -> None:
+        """A cut finds that either all ranks have had it or none, so a restore knows whether to send it again."""
+        async with self._turn:
+            await self._gang.ask_all(gang.SignalRanks(index=self._gang.own.signals, number=number))
+
+    async def capture(
+        self, *, stay_parked: bool = False, final: bool = False, patience_s: float = 0.0, copy_to: Sequence[str] = ()
+    ) -> Capture:
+        """Tries again for `patience_s`, then raises CannotCut with the ranks running. Follow it with `end`."""
+        give_up_s = now_s() + patience_s
+        if final and not await self._store.all_answer(sorted(self._written_at)):  # no later cut could make up for it
+            self.start_afresh()
+        for backoff_s in growing_waits(growth=2):
+            started_s = now_s()
+            try:
+                async with self._turn, self._ended_on_refusal():
+                    return await self._capture(stay_parked, final, copy_to)
+            except CannotCut as error:
+                if error.lasting or now_s() >= give_up_s:
+                    raise
+            # The ranks must get most of the time, or they would never reach a point where a cut is possible.
+            await asyncio.sleep(max(now_s() - started_s, backoff_s))
+        raise AssertionError
+
+    async def _capture(self, stay_parked: bool, final: bool, copy_to: Sequence[str]) -> Capture:
+        if self._gang.launch.spec.checkpoint == "files" and self._phase != "ranks" and not final:
+            raise CannotCut(f"the `{self._phase}` step is running")
+        steps = Stopwatch()
+        if self._gang.launch.spec.checkpoint != "files" and not final:  # a marker does not wait
+            allocate_s = 0.0 if stay_parked else min(_MOST_ALLOCATING_S, self._timing.patience_s / 4)
+            async with asyncio.timeout(self._timing.patience_s):  # or the parked ranks would wait for the backlog
+                await self._gang.ask_all(gang.CatchUp(allocate_s=allocate_s, copy_to=list(copy_to)))
+        steps.note("catch up")
+        self._attempt += 1
+        attempt, started_s = self._attempt, now_s()
+        park = gang.Park(attempt=attempt, final=final, whole=self._whole_owed)
+        async with asyncio.timeout(None if final else self._timing.patience_s):
+            statuses = await self._gang.ask_all(park, gang.CutStatus)
+            steps.note("park")
+            if park.whole:
+                self._whole_owed, self._written_at = False, set()
+            if self._gang.launch.spec.restart_marker and not (final or any(node.at_marker for node in statuses)):
+                raise CannotCut("the program has gone on since it wrote its restart marker")
+            parts: dict[str, Part] = {FILES: self._gang.own.files, FABRIC: self._gang.own.fabric}
+            for name in statuses[0].parts:
+                if not final and not parts[name].may_cut([node.parts[name] for node in statuses]):
+                    raise CannotCut(_REFUSALS[name])
+            await self._gang.ask_all(gang.Settle(attempt=attempt))
+        steps.note("settle")
+        await self._gang.ask_all(gang.Freeze(attempt=attempt, stay_parked=stay_parked))
+        steps.note("freeze")
+        pause_s = now_s() - started_s
+        if not stay_parked:
+            await self._gang.ask_all(gang.Thaw(attempt=attempt))
+        return Capture(attempt, self._phase, final, pause_s, self._gang.own.signals, steps)
+
+    async def store(
+        self,
+        capture: Capture,
+        cut: int,
+        copy_to: Sequence[str] = (),
+        next_nodes: Sequence[Endpoint] = (),
+        urgency: Urgency = Urgency.RESTART,
+    ) -> Written:
+        """Raises CannotCut with the ranks running."""
+        try:
+            async with self._ended_on_refusal():
+                request = gang.Store(
+                    attempt=capture.attempt,
+                    cut=cut,
+                    copy_to=list(copy_to),
+                    next_nodes=list(next_nodes),
+                    urgency=urgency,
+                )
+                return await self._write(capture, request)
+        except BaseException:
+            self.start_afresh()  # some nodes may have stored their share, which nobody will copy
+            raise
+
+    async def _write(self, capture: Capture, request: gang.Store) -> Written:
+        cut, copy_to = request.cut, request.copy_to
+        nodes: list[gang.NodeStored] = await self._gang.ask_all(request, gang.NodeStored)
+        capture.steps.note("store")
+        site = site_to_write(self._store, copy_to)
+        sites = sorted({site, *(node.site for node in nodes)})
+        self._written_at.update(sites)
+        writer = self._store.writer(site, Hold.of_cut(self._gang.launch.incarnation, cut), copy_to, request.urgency)
+        parts = {name: [node.parts[name] for node in nodes] for name in nodes[0].parts}
+        snapshot = Snapshot(
+            version=SNAPSHOT_VERSION,
+            files=await self._gang.own.makers.merge_files(parts[FILES], self._store.reader(sites), writer),
+            output=[node.output for node in nodes],
+            parts={} if capture.final else parts,
+            phase=capture.phase,
+            signals=capture.signals,
+        )
+        manifests = [snapshot.files, *snapshot.output, *itertools.chain(*snapshot.parts.values())]
+        root = await writer.put_manifest(msgspec.msgpack.encode(snapshot), manifests=manifests)
+        await writer.sync()
+        capture.steps.note("root")
+        log.info(
+            "stored cut %d, for %s",
+            cut,
+            " and ".join(copy_to[:2]) or "this site",
+            extra=self._gang.own.facts | {"steps_s": capture.steps.ends_s},
+        )
+        if len(self._written_at) > len(sites):  # so that later cuts do not depend on a site that they no longer use
+            self.start_afresh()
+        stored = Stored(root=root, sites=sorted(self._written_at))
+        return Written(stored, sum(node.size_bytes for node in nodes), sum(node.written_bytes for node in nodes))
+
+    async def end(self) -> None:
+        await self._gang.ask_all(gang.EndCut(attempt=self._attempt))
+
+    @contextlib.asynccontextmanager
+    async def _ended_on_refusal(self) -> AsyncIterator[None]:
+        try:
+            yield
+        except (CannotCut, Refusal, StoreError, TimeoutError) as error:
+            await self.end()
+            if isinstance(error, CannotCut):
+                raise
+            code = None if isinstance(error, TimeoutError) else error.code
+            reason = str(error) or "the nodes did not come to rest in time"
+            raise CannotCut(reason, lasting=code == gang.LASTING, no_room=code in (gang.NO_ROOM, "full")) from None

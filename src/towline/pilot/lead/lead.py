@@ -1,0 +1,247 @@
+"""What an incarnation's first node does for all: it starts each phase, hears of its end, and stores the output."""
+
+import asyncio
+import collections
+import contextlib
+import itertools
+import logging
+import math
+from collections.abc import Callable
+
+import msgspec
+
+from towline.host.clock import now_s
+from towline.host.tasks import Tasks, Wakeup, cancel_all
+from towline.pilot.contracts import CannotCut
+from towline.pilot.lead.checkpoints import Checkpoints
+from towline.pilot.lead.cutter import FINAL_CUT, Cutter
+from towline.pilot.lead.gang import Gang
+from towline.pilot.lead.profile import profile_of
+from towline.pilot.lead.success import check_success
+from towline.pilot.node.incarnation import NodeIncarnation
+from towline.protocol import gang
+from towline.protocol.base import Refusal
+from towline.protocol.gang import Failure, NodeState
+from towline.protocol.jobs import Stored
+from towline.protocol.orders import Exited, Halt, Halted, LeadOrder, Report, Signal, Signalled, Stalled, Started
+from towline.protocol.snapshot import Follow, Phase, Printed
+from towline.protocol.spawned import root_rank_of
+from towline.store.api import StoreError
+from towline.store.client import StoreClient
+
+log = logging.getLogger(__name__)
+
+PHASES: tuple[Phase, ...] = ("before", "ranks", "after")
+FIRST_PROFILE_S, LAST_PROFILE_S = 2.0, 300.0
+MAX_FOLLOW_WAIT_S = 30.0
+MAX_FOLLOW_REPLY_BYTES = 32 << 20
+_FOLLOW_GATHER_S = 2.0
+_FINAL_RETRY_S = 1.0
+_CONNECTING_S, _CONNECTING_BEATS = 15.0, 4  # so soon after the start, a stall must last this long to be one
+
+
+class Lead:
+    def __init__(self, own: NodeIncarnation, store: StoreClient, report: Callable[[Report], None]) -> None:
+        self._launch, self._report = own.context.launch, report
+        self._incarnation, self._spec = self._launch.incarnation, self._launch.spec
+        self._timing = own.context.home.deployment.timing
+        self._beat_s = min(1.0, self._timing.lease_s / 4)
+        self._gang = Gang(own)
+        self._cutter = Cutter(self._gang, store)
+        self._changes = Wakeup()
+        self._checkpoints = Checkpoints(self._cutter, self._timing.lease_s, self._changes, report)
+        self._states = [NodeState(version=-1) for _ in self._gang.nodes]
+        self._failure: Failure | None = None
+        self._launched_s = now_s()
+        self._halt_ordered = False
+        self._signals: list[int] = []
+        self._connected_by_s = 0.0
+        self._tasks = Tasks(own.crash)
+        self._while_running = Tasks(own.crash)
+        for node in self._gang.nodes:
+            self._tasks.start(self._watch(node))
+        self._tasks.start(self._report_stalls())
+        self._tasks.start(self._run())
+
+    def note_launch(self) -> None:
+        """It may have been made well before."""
+        self._launched_s = now_s()
+
+    def order(self, order: LeadOrder) -> None:
+        match order:
+            case Halt():
+                self._halt_ordered = True
+            case Signal():
+                self._signals = max(self._signals, order.numbers, key=len)
+                self._report(Signalled(incarnation=self._incarnation, count=self._gang.own.signals))
+            case _:
+                self._checkpoints.order(order)
+        self._changes.notify()
+
+    def _fail(self, failure: Failure | None) -> None:
+        self._failure = self._failure or failure
+        self._changes.notify()
+
+    async def _watch(self, node: int) -> None:
+        while True:
+            watch = gang.Watch(since=self._states[node].version, wait_s=self._beat_s)
+            self._states[node] = await self._gang.ask(node, watch, NodeState)
+            self._fail(self._states[node].failure)
+
+    async def _run(self) -> None:
+        halted = False
+        try:
+            halted = not await self._run_phases()
+        except Refusal as refusal:
+            if refusal.code != gang.PASSING:
+                raise
+            # The node is about to name the job's fault, or has told its agent why it is broken. A report from here
+            # could overtake that one, and would blame a restore for what may be an outage.
+            await self._changes.until(lambda: self._failure)
+        await self._while_running.close()
+        stored = await self._store_output()
+        root, sites = (stored.root, stored.sites) if stored else (None, [])
+        if halted:  # whatever has failed since may have failed of the kill
+            return self._report(Halted(incarnation=self._incarnation, root=root, sites=sites))
+        self._report(
+            Exited(
+                incarnation=self._incarnation,
+                root=root,
+                sites=sites,
+                failure=self._failure.text if self._failure else None,
+                exit_status=self._failure.exit_status if self._failure else 0,
+            )
+        )
+
+    async def _run_phases(self) -> bool:
+        """Returns whether the program came to its own end, good or bad, rather than being halted."""
+        first: Phase = (await self._gang.ask_all(gang.Prepare(), Phase))[0]
+        for phase in PHASES[PHASES.index(first) : None if self._spec.after else -1]:
+            if self._halt_ordered and phase != first:
+                return False
+            self._connected_by_s = math.inf
+            await self._cutter.begin(phase)
+            self._connected_by_s = now_s() + _CONNECTING_S
+            if phase == first:
+                self._report(Started(incarnation=self._incarnation, launch_s=now_s() - self._launched_s))
+                self._while_running.start(self._serve_cuts())
+                self._while_running.start(self._pass_on_signals())
+            if phase != first or not self._launch.resume:
+                self._checkpoints.plan_trials()
+            if phase == "ranks":
+                self._while_running.start(self._report_profiles())
+            if not await self._await_end(phase):
+                return False
+            if phase == "ranks" and self._spec.success and not self._failure:
+                self._fail(await check_success(self._spec.success, self._gang))
+            if self._failure:
+                break
+        return True
+
+    async def _await_end(self, phase: Phase) -> bool:
+        """Returns False if a Halt comes first."""
+
+        def has_ended() -> bool:
+            return bool(self._failure) or all(state.finished == phase for state in self._states)
+
+        await self._changes.until(lambda: has_ended() or self._halt_ordered)
+        return has_ended()
+
+    async def _pass_on_signals(self) -> None:
+        own = self._gang.own
+        while True:
+            await self._changes.until(lambda: len(self._signals) > own.signals)
+            await self._cutter.signal_next(self._signals[own.signals])
+            self._report(Signalled(incarnation=self._incarnation, count=own.signals))
+
+    async def _serve_cuts(self) -> None:
+        if self._spec.restart_marker:
+            await self._checkpoints.serve_markers(lambda: any(state.marked for state in self._states))
+        else:
+            self._fail(Failure(text=await self._checkpoints.serve_orders()))
+
+    async def _store_output(self) -> Stored | None:
+        """Waits for as long as every store is away or full. A job that has failed does not wait for ever to say so."""
+        give_up_s = now_s() + self._timing.patience_s
+        sites = self._gang.own.context.home.deployment.storage_sites
+        choices = itertools.cycle([[], *([site] for site in sites)])  # each node's nearest, then one site for all
+        lacks_room: collections.deque[bool] = collections.deque(maxlen=len(sites) + 1)  # for each choice
+        while True:
+            try:
+                capture = await self._cutter.capture(final=True)
+                stored = (await self._cutter.store(capture, FINAL_CUT, next(choices))).stored
+            except CannotCut as error:
+                log.warning("the output is not stored yet: %s", error, extra=self._gang.own.facts)
+                if error.lasting:
+                    self._fail(Failure(text=str(error)))
+                if error.lasting or (self._failure and now_s() > give_up_s):
+                    return None
+                lacks_room.append(error.no_room)
+                reason = f"its output cannot be stored: {error}"
+                self._report(Stalled(incarnation=self._incarnation, reason=reason, for_room=any(lacks_room)))
+                await asyncio.sleep(_FINAL_RETRY_S)
+            else:
+                # A part may have found fault with the job only now, and the watchers may not have heard yet.
+                for state in await self._gang.ask_all(gang.Watch(since=-1, wait_s=0), NodeState):
+                    self._fail(state.failure)
+                return stored
+
+    def _stall(self) -> str | None:
+        for node, follower in self._gang.followers.items():
+            if follower.silent_since_s is not None and now_s() - follower.silent_since_s > self._beat_s:
+                return f"{self._gang.describe(node)} is out of reach"
+        for node, state in enumerate(self._states):
+            if not state.leased:
+                return f"{self._gang.describe(node)} has no lease"
+            if state.unreachable:
+                return f"{self._gang.describe(node)} cannot reach {self._gang.describe(state.unreachable[0])}"
+        return None
+
+    async def _report_stalls(self) -> None:
+        reported, beats = None, 0
+        while True:
+            await asyncio.sleep(self._beat_s)
+            beats = beats + 1 if (reason := self._stall()) else 0
+            leased = all(state.leased for state in self._states)
+            connecting = leased and now_s() < self._connected_by_s and 0 < beats < _CONNECTING_BEATS
+            if reason != reported and not connecting:
+                reported = reason
+                self._report(Stalled(incarnation=self._incarnation, reason=reason))
+
+    async def _report_profiles(self) -> None:
+        started_s, gap_s = now_s(), FIRST_PROFILE_S
+        while True:
+            await asyncio.sleep(gap_s)
+            usages = await self._gang.ask_all(gang.Measure(), gang.Usage)
+            self._report(profile_of(self._incarnation, self._spec.ranks, usages, now_s() - started_s))
+            gap_s = min(2 * gap_s, LAST_PROFILE_S)
+
+    async def follow(self, request: Follow) -> list[Printed]:
+        """All nodes are asked before any is waited for, so that one that never stops printing hides no other."""
+        return await self._gather_output(request, 0.0, asyncio.ALL_COMPLETED) or await self._gather_output(
+            request, max(0.0, min(request.wait_s, MAX_FOLLOW_WAIT_S)), asyncio.FIRST_COMPLETED
+        )
+
+    async def _gather_output(self, request: Follow, wait_s: float, until: str) -> list[Printed]:
+        async def read(node: int) -> list[Printed]:
+            ranks = {*self._launch.nodes[node].ranks, -1, self._spec.ranks}
+            seen = {rank: offsets for rank, offsets in request.seen.items() if root_rank_of(rank) in ranks}
+            share = msgspec.structs.replace(request, seen=seen, wait_s=wait_s)
+            with contextlib.suppress(Refusal, StoreError):
+                return list(await self._gang.ask(node, share, list[Printed]))
+            await asyncio.sleep(wait_s)
+            return []
+
+        readers = [self._tasks.start(read(node)) for node in self._gang.nodes]
+        try:
+            await asyncio.wait(readers, timeout=wait_s + _FOLLOW_GATHER_S, return_when=until)
+        finally:
+            await cancel_all(readers)
+        pieces = [printed for task in readers if not task.cancelled() for printed in task.result()]
+        totals = itertools.accumulate(len(printed.data) for printed in pieces)
+        return [printed for printed, total in zip(pieces, totals, strict=True) if total <= MAX_FOLLOW_REPLY_BYTES]
+
+    async def stop(self) -> None:
+        await self._tasks.close()
+        await self._while_running.close()
+        self._gang.close()

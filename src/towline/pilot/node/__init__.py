@@ -1,0 +1,1 @@
+"""One incarnation on one node: its parts, its processes and its side of a cut."""

@@ -1,0 +1,213 @@
+"""One node's side of a cut. `pilot/contracts.py` gives the order of the steps."""
+
+import asyncio
+import contextlib
+import sys
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from typing import Any
+
+from towline.host.tasks import cancel_all, together
+from towline.net.link import Link
+from towline.pilot.contracts import CannotCut, Frozen, Part
+from towline.pilot.node.output import Output
+from towline.pilot.node.prefetch import Announcer
+from towline.pilot.node.rank_processes import RankProcesses
+from towline.protocol import gang
+from towline.protocol.base import Digest, Endpoint, Incarnation, Refusal
+from towline.protocol.store import Hold
+from towline.store.api import Data, StoreError, Writer
+from towline.store.client import StoreClient
+
+IMAGES, _OUTPUT = "images", "output"
+_LEAST_WARMED_BYTES = 128 << 20
+
+
+def site_to_write(store: StoreClient, copy_to: Sequence[str]) -> str:
+    """A site whose storage takes no writes is left out of `copy_to`."""
+    nearest = store.nearest_site()
+    return nearest if nearest in copy_to or not copy_to else copy_to[0]
+
+
+class CountingWriter:
+    """Counts what is put and what the manifests name, and tells the job's next node of each chunk.
+
+    `earlier` gives the sizes of the chunks that the cut before named, which this one may name without putting them.
+    """
+
+    def __init__(self, writer: Writer, earlier: Mapping[Digest, int], announcer: Announcer | None = None) -> None:
+        self._writer, self._earlier, self._announcer = writer, earlier, announcer
+        self.sizes: dict[Digest, int] = {}
+        self.written_bytes = 0
+
+    async def put(self, data: Data) -> Digest:
+        digest, size_bytes = await self._writer.put(data), memoryview(data).nbytes
+        if digest not in self.sizes and digest not in self._earlier:
+            self.written_bytes += size_bytes
+        self.sizes[digest] = size_bytes
+        if self._announcer:
+            self._announcer.note(digest, size_bytes)
+        return digest
+
+    async def put_manifest(
+        self, payload: bytes, chunks: Iterable[Digest] = (), manifests: Iterable[Digest] = ()
+    ) -> Digest:
+        chunks = list(chunks)
+        self.sizes.update((chunk, self._earlier[chunk]) for chunk in chunks if chunk in self._earlier)
+        return await self._writer.put_manifest(payload, chunks, manifests)
+
+    async def sync(self) -> None:
+        await self._writer.sync()
+
+
+class NodeCut:
+    """One attempt. `imaged`: the processes' memory is part of it. `rank_processes` None: no process is left."""
+
+    def __init__(
+        self,
+        parts: Mapping[str, Part],
+        rank_processes: RankProcesses | None,
+        output: Output,
+        *,
+        imaged: bool,
+        at_marker: bool,
+    ) -> None:
+        self._parts, self._rank_processes, self._output, self._imaged = parts, rank_processes, output, imaged
+        self._at_marker = at_marker
+        self._frozen: dict[str, Frozen] = {}
+        self.parked = True
+
+    async def park(self) -> gang.CutStatus:
+        if self._rank_processes:
+            await self._rank_processes.park()
+        words = {name: part.cut_status() for name, part in self._parts.items()}
+        return gang.CutStatus(parts=words, at_marker=self._at_marker)
+
+    async def settle(self) -> None:
+        await together(part.settle() for part in self._parts.values())
+
+    async def freeze(self, *, stay_parked: bool) -> None:
+        for name, part in self._parts.items():
+            self._frozen[name] = await part.freeze()
+        if self._rank_processes and self._imaged:
+            self._frozen[IMAGES] = await self._rank_processes.processes.freeze(stay_parked=stay_parked)
+        self._frozen[_OUTPUT] = self._output.freeze()
+        if self._rank_processes and await self._rank_processes.any_ended_badly():
+            raise CannotCut("a rank has failed")
+
+    def thaw(self) -> None:
+        if self.parked:
+            self.parked = False
+            for part in self._parts.values():
+                part.thaw()
+            if self._rank_processes:
+                self._rank_processes.release()
+
+    async def store(self, site: str, writer: CountingWriter) -> gang.NodeStored:
+        digests = await together(frozen.store(writer) for frozen in self._frozen.values())
+        await writer.sync()
+        parts = dict(zip(self._frozen, digests, strict=True))
+        output, size_bytes = parts.pop(_OUTPUT), sum(writer.sizes.values())
+        return gang.NodeStored(
+            site=site, output=output, parts=parts, size_bytes=size_bytes, written_bytes=writer.written_bytes
+        )
+
+    def discard(self) -> None:
+        while self._frozen:
+            self._frozen.popitem()[1].discard()
+
+
+class NodeCuts:
+    """Does each step once, however often and however late the lead's calls arrive."""
+
+    def __init__(
+        self,
+        incarnation: Incarnation,
+        store: StoreClient,
+        open_cut: Callable[[gang.Park], Awaitable[NodeCut]],
+        dial_next_node: Callable[[Sequence[Endpoint]], Awaitable[Link]],
+    ) -> None:
+        self._dial_next_node = dial_next_node
+        self._incarnation, self._store, self._open_cut = incarnation, store, open_cut
+        self._attempt = 0
+        self._cut: NodeCut | None = None
+        self._steps: dict[type, asyncio.Task[Any]] = {}
+        self._changing = asyncio.Lock()
+        self._sizes: dict[Digest, int] = {}  # of the chunks that the last stored cut names
+
+    @property
+    def busy(self) -> bool:
+        """Whether a new attempt would spoil one that is still of use."""
+        return self._cut is not None and (self._cut.parked or gang.Store in self._steps)
+
+    def expect(self, size_bytes: int, copy_to: Sequence[str], *, is_move: bool) -> None:
+        """Lets the stores get ready while the ranks are being parked."""
+        if is_move or size_bytes >= _LEAST_WARMED_BYTES:
+            with contextlib.suppress(StoreError):  # the write will meet the same trouble, and report it
+                self._store.warm_up(site_to_write(self._store, copy_to), copy_to)
+
+    async def step(self, step: gang.CutStep) -> Any:
+        # The lead's own calls are cancelled with its tasks, which must not leave a change of attempt half made.
+        task = await asyncio.shield(self._start(step))
+        if isinstance(step, gang.EndCut):
+            return None
+        if task:
+            await asyncio.wait([task])
+        if task is None or task.cancelled():
+            raise Refusal("the attempt has ended", gang.PASSING)
+        try:
+            return task.result()
+        except CannotCut as error:
+            raise Refusal(str(error), gang.LASTING if error.lasting else gang.PASSING) from None
+        except (StoreError, OSError) as error:
+            no_room = isinstance(error, StoreError) and error.code == "full"
+            raise Refusal(str(error), gang.NO_ROOM if no_room else gang.PASSING) from None
+
+    async def _start(self, step: gang.CutStep) -> asyncio.Task[Any] | None:
+        async with self._changing:
+            if step.attempt > self._attempt:
+                self._attempt = step.attempt
+                await self._end()
+                self._cut = await self._open_cut(step) if isinstance(step, gang.Park) else None
+            if step.attempt == self._attempt and isinstance(step, gang.EndCut):
+                await self._end()
+            if step.attempt < self._attempt or self._cut is None:
+                return None
+            if type(step) not in self._steps:
+                self._steps[type(step)] = asyncio.create_task(self._do(self._cut, step))
+            return self._steps[type(step)]
+
+    async def _do(self, cut: NodeCut, step: gang.CutStep) -> Any:
+        match step:
+            case gang.Park():
+                return await cut.park()
+            case gang.Settle():
+                await cut.settle()
+            case gang.Freeze(stay_parked=stay_parked):
+                await cut.freeze(stay_parked=stay_parked)
+            case gang.Thaw():
+                cut.thaw()
+            case gang.Store():
+                return await self._write(cut, step)
+
+    async def _write(self, cut: NodeCut, step: gang.Store) -> gang.NodeStored:
+        site = site_to_write(self._store, step.copy_to)
+        writer = self._store.writer(site, Hold.of_cut(self._incarnation, step.cut), step.copy_to, step.urgency)
+        with contextlib.closing(Announcer(site, lambda: self._dial_next_node(step.next_nodes))) as announcer:
+            counting = CountingWriter(writer, self._sizes, announcer if step.next_nodes else None)
+            stored = await cut.store(site, counting)
+        self._sizes = counting.sizes
+        return stored
+
+    async def close(self) -> None:
+        async with self._changing:
+            self._attempt = sys.maxsize
+            await self._end()
+
+    async def _end(self) -> None:
+        if freezing := self._steps.get(gang.Freeze):  # it is quick, and what it captures must not be lost track of
+            await asyncio.wait([freezing])
+        await cancel_all(self._steps.values())
+        cut, self._cut, self._steps = self._cut, None, {}
+        if cut:
+            cut.discard()
+            cut.thaw()

@@ -1,0 +1,74 @@
+"""What a new process of a job is started with."""
+
+import os
+import shutil
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+from towline.pilot.contracts import RankSetup
+from towline.pilot.fabric.other_mpis import adapted
+from towline.pilot.software.bundles import read_settings, read_software
+from towline.protocol.jobs import JobSpec, Program
+from towline.protocol.software import FirstSoftware
+
+# What a site's set-up lines, such as `module load`, prepare. The rest of a pilot's environment may hold secrets,
+# differs from site to site, and would make an MPI library look for the queue's own launcher.
+_INHERITED = ("PATH", "HOME", "USER", "LOGNAME", "TZ", "LD_LIBRARY_PATH")
+_FOR_SITE_SOFTWARE = ("LANG", "PYTHONPATH")
+
+
+def program_of(spec: JobSpec, rank: int) -> Program:
+    for program in spec.programs:
+        if rank < program.ranks:
+            return program
+        rank -= program.ranks
+    raise IndexError(rank)
+
+
+def _search_path(*entries: Path | str | None) -> str:
+    return ":".join(str(entry) for entry in entries if entry)
+
+
+def build_environment(
+    spec: JobSpec, cwd: Path, bundle: Path | None, setups: Sequence[RankSetup], inherited: Mapping[str, str]
+) -> dict[str, str]:
+    software, settings = read_software(bundle), read_settings(bundle)
+    setups = [adapted(setup, spec.mpi) for setup in setups]
+    own_system = bool(software and software.loaders)
+    names = _INHERITED if own_system else _INHERITED + _FOR_SITE_SOFTWARE
+    env = {"PATH": os.defpath} | {name: inherited[name] for name in names if name in inherited}
+    if settings:
+        env.pop("TZ", None)
+        submitters = {os.fsdecode(name): os.fsdecode(value) for name, value in settings.env.items()}
+        for name in submitters.keys() & env.keys() & {"PATH", "LD_LIBRARY_PATH"}:  # the site's commands come last
+            submitters[name] = ":".join(dict.fromkeys(f"{submitters[name]}:{env[name]}".split(":")))
+        env |= submitters
+    # Left unset, the number of threads would follow the node, and with it the program's rounding.
+    env["OMP_NUM_THREADS"] = str(spec.cores_per_rank)
+    env |= spec.env
+    env["PWD"] = str(cwd)
+    if bundle and isinstance(software, FirstSoftware):
+        env["PATH"] = _search_path(bundle / "bin", env["PATH"])
+    if spec.member is not None:
+        env["TOWLINE_MEMBER"] = str(spec.member)
+    preloads = _search_path(*(path for setup in setups for path in setup.preload), env.get("LD_PRELOAD"))
+    libraries = _search_path(
+        *(path for setup in setups for path in setup.library_dirs),
+        bundle / "lib" if bundle and not software else None,  # as the first release laid them out
+        env.get("LD_LIBRARY_PATH"),
+    )
+    for setup in setups:
+        env |= setup.env
+    env |= {name: value for name, value in (("LD_PRELOAD", preloads), ("LD_LIBRARY_PATH", libraries)) if value}
+    return env
+
+
+def find_executable(program: Program, cwd: Path, bundle: Path | None, env: Mapping[str, str]) -> Path:
+    """Raises FileNotFoundError for a program that the site should have, and lacks."""
+    if program.source == "input":
+        return cwd / program.executable
+    if program.source == "bundle" and bundle:
+        return bundle / program.executable
+    if found := shutil.which(program.executable, path=env["PATH"]):
+        return Path(found)
+    raise FileNotFoundError(f"{program.executable} is not installed there")

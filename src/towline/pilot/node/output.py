@@ -1,0 +1,228 @@
+"""The ranks' stdout and stderr, which roll back with their memory.
+
+A rank writes to a pipe, as under `mpiexec`, and the proxy spools what comes out. A stream is what the restored
+checkpoint held, which stays in the store, followed by this incarnation's spool.
+"""
+
+import asyncio
+import fcntl
+import os
+import random
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+
+from towline.host.tasks import Wakeup
+from towline.pilot.node.words import WordSearch
+from towline.protocol.base import Digest
+from towline.protocol.snapshot import Follow, Printed, RankOutput, Stream
+from towline.protocol.spawned import root_rank_of
+from towline.store.api import Reader, Writer
+
+CHUNK_BYTES = 1 << 20
+REPLY_BYTES = 1 << 20  # of live output, from one node in one reply
+TAIL_BYTES = 2000
+TAIL_LINES = 20
+
+
+class Spool:
+    """One stream of one rank."""
+
+    def __init__(self, path: Path, restored: Stream, reader: Reader) -> None:
+        self._path = path
+        self._restored = restored
+        self._reader = reader
+        self._fd: int | None = None  # most streams stay empty
+        self.size_bytes = restored.size_bytes
+        self.full_chunks: list[Digest] = []  # of the spool, which the last cut stored and synced
+
+    def append(self, data: bytes) -> None:
+        if self._fd is None:
+            self._fd = os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+        while data:
+            written = os.write(self._fd, data)
+            self.size_bytes += written
+            data = data[written:]
+
+    async def read(self, offset: int, most_bytes: int) -> bytes:
+        """Stops at the end of a chunk, so it may return less than there is."""
+        for chunk, size_bytes in zip(self._restored.chunks, self._restored.chunk_bytes, strict=True):
+            if offset < size_bytes:
+                return bytes((await self._reader.get(chunk))[offset : offset + most_bytes])
+            offset -= size_bytes
+        return self._read_spool(offset, most_bytes)
+
+    def _read_spool(self, offset: int, most_bytes: int) -> bytes:
+        if self.size_bytes == self._restored.size_bytes:
+            return b""
+        with self._path.open("rb") as file:
+            return os.pread(file.fileno(), most_bytes, offset)
+
+    async def contains(self, text: str) -> bool:
+        offset, search = 0, WordSearch(text)
+        while data := await self.read(offset, CHUNK_BYTES):
+            if search.feed(data):
+                return True
+            offset += len(data)
+        return search.feed(b"")
+
+    def tail(self) -> str:
+        start = max(0, self.size_bytes - self._restored.size_bytes - TAIL_BYTES)
+        lines = self._read_spool(start, TAIL_BYTES).decode(errors="replace").rstrip().splitlines()
+        return "\n".join(lines[-TAIL_LINES:])
+
+    async def store(self, size_bytes: int, writer: Writer) -> Stream:
+        """A last chunk that is not full is put again each time, so that many cuts do not leave many crumbs."""
+        chunks = self._restored.chunks + self.full_chunks
+        chunk_bytes = self._restored.chunk_bytes + [CHUNK_BYTES] * len(self.full_chunks)
+        for offset in range(sum(chunk_bytes), size_bytes, CHUNK_BYTES):
+            data = await self.read(offset, min(CHUNK_BYTES, size_bytes - offset))
+            chunks.append(await writer.put(data))
+            chunk_bytes.append(len(data))
+        return Stream(size_bytes=size_bytes, chunks=chunks, chunk_bytes=chunk_bytes)
+
+    def remember(self, synced: Stream) -> None:
+        full = (synced.size_bytes - self._restored.size_bytes) // CHUNK_BYTES
+        self.full_chunks = synced.chunks[len(self._restored.chunks) :][:full]
+
+    def close(self) -> None:
+        if self._fd is not None:
+            os.close(self._fd)
+            self._fd = None
+
+
+class FrozenOutput:
+    def __init__(self, spools: Mapping[int, tuple[Spool, Spool]]) -> None:
+        self._marks = {rank: [(spool, spool.size_bytes) for spool in pair] for rank, pair in spools.items()}
+
+    async def store(self, writer: Writer) -> Digest:
+        outputs, streams = [], {}
+        for rank, marks in self._marks.items():
+            for spool, size_bytes in marks:
+                streams[spool] = await spool.store(size_bytes, writer)
+            stdout, stderr = (streams[spool] for spool, _ in marks)
+            outputs.append(RankOutput(rank=rank, stdout=stdout, stderr=stderr))
+        chunks = [chunk for stream in streams.values() for chunk in stream.chunks]
+        manifest = await writer.put_manifest(msgspec.msgpack.encode(outputs), chunks)
+        await writer.sync()  # only then may a later cut name these chunks without putting them
+        for spool, stream in streams.items():
+            spool.remember(stream)
+        return manifest
+
+    def discard(self) -> None:
+        pass
+
+
+class Output:
+    """The streams of one node's ranks. `on_error` hears of a spool that cannot be written."""
+
+    def __init__(self, directory: Path, reader: Reader, on_error: Callable[[str], None]) -> None:
+        self._directory = directory
+        self._reader = reader
+        self._on_error = on_error
+        self._spools: dict[int, tuple[Spool, Spool]] = {}
+        self._pipes: dict[int, Spool] = {}
+        self._grown = Wakeup()
+
+    async def start(self, ranks: Iterable[int], saved: Sequence[Digest]) -> None:
+        self._directory.mkdir()
+        payloads = await asyncio.gather(*map(self._reader.get_manifest, saved))
+        restored = {
+            output.rank: (output.stdout, output.stderr)
+            for payload in payloads
+            for output in msgspec.msgpack.decode(payload, type=list[RankOutput])
+        }
+        homes = set(ranks)
+        for rank in sorted(homes.union(rank for rank in restored if root_rank_of(rank) in homes)):
+            self._add(rank, *restored.get(rank, (Stream(), Stream())))
+
+    def _add(self, rank: int, stdout: Stream, stderr: Stream) -> None:
+        self._spools[rank] = (
+            Spool(self._directory / f"{rank}.out", stdout, self._reader),
+            Spool(self._directory / f"{rank}.err", stderr, self._reader),
+        )
+
+    def open_pipes(self, rank: int) -> tuple[int, int]:
+        """The ends for the rank's stdout and stderr, which the caller closes."""
+        if rank not in self._spools:  # a new spawned process
+            self._add(rank, Stream(), Stream())
+        stdout, stderr = map(self._open_pipe, self._spools[rank])
+        return stdout, stderr
+
+    def _open_pipe(self, spool: Spool) -> int:
+        ours, theirs = os.pipe()
+        os.set_blocking(ours, False)
+        self._pipes[ours] = spool
+        asyncio.get_running_loop().add_reader(ours, self._empty_pipe, ours)
+        return theirs
+
+    def _empty_pipe(self, fd: int) -> None:
+        try:
+            data = os.read(fd, fcntl.fcntl(fd, fcntl.F_GETPIPE_SZ))
+        except BlockingIOError:
+            return
+        if not data:
+            self._close_pipe(fd)
+            return
+        try:
+            self._pipes[fd].append(data)
+        except OSError as error:
+            self._on_error(f"output could not be kept in {self._directory}: {error.strerror}")
+        self._grown.notify()
+
+    def _close_pipe(self, fd: int) -> None:
+        asyncio.get_running_loop().remove_reader(fd)
+        os.close(fd)
+        self._pipes.pop(fd).close()
+
+    def _drain(self) -> None:
+        for fd in list(self._pipes):
+            self._empty_pipe(fd)
+
+    def freeze(self) -> FrozenOutput:
+        """The ranks must be parked or dead."""
+        self._drain()
+        return FrozenOutput(self._spools)
+
+    def forget_stored(self) -> None:
+        for pair in self._spools.values():
+            for spool in pair:
+                spool.full_chunks = []
+
+    def stderr_tail(self, rank: int) -> str:
+        self._drain()
+        return self._spools[rank][1].tail()
+
+    async def contains(self, text: str) -> bool:
+        """Whether a rank has printed it as whole words. The `before` step does not speak for the program."""
+        self._drain()
+        for spool in [spool for rank, pair in self._spools.items() if rank != -1 for spool in pair]:
+            if await spool.contains(text):
+                return True
+        return False
+
+    async def follow(self, request: Follow) -> list[Printed]:
+        def unseen() -> list[tuple[int, bool, Spool, int]]:
+            return [
+                (rank, stderr, spool, offset)
+                for rank, pair in self._spools.items()
+                for stderr, spool, offset in zip((False, True), pair, request.seen.get(rank, (0, 0)), strict=True)
+                if 0 <= offset < spool.size_bytes
+            ]
+
+        await self._grown.until(unseen, request.wait_s)
+        streams, reply, room_bytes = unseen(), [], REPLY_BYTES
+        if sum(spool.size_bytes - offset for _, _, spool, offset in streams) > room_bytes:
+            random.shuffle(streams)  # or the first ranks could crowd out the last for good
+        for rank, stderr, spool, offset in streams:
+            if room_bytes:
+                reply.append(
+                    Printed(rank=rank, stderr=stderr, offset=offset, data=await spool.read(offset, room_bytes))
+                )
+                room_bytes -= len(reply[-1].data)
+        return reply
+
+    def close(self) -> None:
+        for fd in list(self._pipes):
+            self._close_pipe(fd)

@@ -1,0 +1,112 @@
+"""Connects the parts of an incarnation to the same parts on its other nodes, through the proxy's one port.
+
+The caller's first frame is a sealed Greeting. Both ends then replace their keys, so the part gets a link that is as
+good as unused. A greeting that names an incarnation which is not here is never handed to a part.
+"""
+
+import asyncio
+import dataclasses
+import hashlib
+from collections.abc import Awaitable, Callable, Sequence
+
+import msgspec
+
+from towline.host.tasks import Wakeup
+from towline.net.link import TAG_BYTES, Cipher, Link
+from towline.net.network import Network
+from towline.net.sockets import closed_on_error
+from towline.protocol.base import Endpoint, Incarnation, JobId
+from towline.protocol.gang import PREFETCH_PURPOSE, Greeting
+from towline.protocol.orders import Launch
+
+Accept = Callable[[int, Link], Awaitable[None]]
+
+GREETING_BYTES = 160  # padded to this
+EARLY_LIMIT_S = 30.0  # how long a caller may be ahead of this node's Launch
+
+
+def _rekeyed(link: Link) -> Link:
+    send_key, receive_key = (hashlib.sha256(b"greeted" + key).digest() for key in (link.send_key, link.receive_key))
+    return dataclasses.replace(link, send_key=send_key, receive_key=receive_key)
+
+
+async def _send_greeting(link: Link, greeting: Greeting) -> None:
+    plain = msgspec.json.encode(greeting).ljust(GREETING_BYTES)
+    sealed = bytearray(GREETING_BYTES + TAG_BYTES)
+    Cipher(link.send_key).seal_into(plain, sealed)
+    await asyncio.get_running_loop().sock_sendall(link.sock, sealed)
+
+
+async def _read_greeting(link: Link) -> Greeting:
+    sealed = b""
+    while missing := GREETING_BYTES + TAG_BYTES - len(sealed):
+        if not (data := await asyncio.get_running_loop().sock_recv(link.sock, missing)):
+            raise ConnectionError(f"{link.peer} hung up before its greeting")
+        sealed += data
+    try:
+        return msgspec.json.decode(Cipher(link.receive_key).open(sealed), type=Greeting)
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise ConnectionError(f"{link.peer} sent a malformed greeting: {error}") from None
+
+
+class Line:
+    """Implements `Peers` for one incarnation."""
+
+    def __init__(self, network: Network, launch: Launch, node: int, changes: Wakeup) -> None:
+        self._network, self._launch, self._node, self._changes = network, launch, node, changes
+        self._accepts: dict[str, Accept] = {}
+
+    async def dial(self, node: int, purpose: str, via: int | None = None) -> Link:
+        return await self._dial(self._launch.nodes[node].endpoint, node, purpose, via)
+
+    async def dial_next_node(self, next_nodes: Sequence[Endpoint]) -> Link:
+        return await self._dial(next_nodes[self._node], self._node, PREFETCH_PURPOSE, None)
+
+    async def _dial(self, endpoint: Endpoint, node: int, purpose: str, via: int | None) -> Link:
+        link = await self._network.dial(endpoint, via, role="proxy")
+        with closed_on_error(link.sock):
+            greeting = Greeting(incarnation=self._launch.incarnation, caller=self._node, called=node, purpose=purpose)
+            greeting.early = self._launch.early
+            await _send_greeting(link, greeting)
+        return _rekeyed(link)
+
+    def listen(self, purpose: str, accept: Accept) -> None:
+        self._accepts[purpose] = accept
+        self._changes.notify()
+
+    def taker(self, greeting: Greeting, site: str) -> Accept | None:
+        nodes = self._launch.nodes
+        known = 0 <= greeting.caller < len(nodes) and nodes[greeting.caller].endpoint.site == site
+        return self._accepts.get(greeting.purpose) if known and greeting.called == self._node else None
+
+
+class PeerConnections:
+    def __init__(
+        self, network: Network, serve_prefetch: Callable[[JobId, Link], Awaitable[None]] | None = None
+    ) -> None:
+        self._network, self._serve_prefetch = network, serve_prefetch
+        self._lines: dict[tuple[Incarnation, str], Line] = {}
+        self._changes = Wakeup()
+
+    def open(self, launch: Launch, node: int) -> Line:
+        line = self._lines[launch.incarnation, launch.early] = Line(self._network, launch, node, self._changes)
+        return line
+
+    def close(self, launch: Launch) -> None:
+        del self._lines[launch.incarnation, launch.early]
+
+    async def answer(self, link: Link) -> None:
+        """Raises OSError if nobody takes the link."""
+
+        def taker() -> Accept | None:
+            line = self._lines.get((greeting.incarnation, greeting.early))
+            return line.taker(greeting, link.peer.site) if line else None
+
+        async with asyncio.timeout(EARLY_LIMIT_S):
+            greeting = await _read_greeting(link)
+            serve_prefetch = self._serve_prefetch if greeting.purpose == PREFETCH_PURPOSE else None
+            await self._changes.until(lambda: serve_prefetch or taker())
+        if serve_prefetch:
+            await serve_prefetch(greeting.incarnation.job, _rekeyed(link))
+        elif accept := taker():
+            await accept(greeting.caller, _rekeyed(link))

@@ -1,0 +1,27 @@
+"""What all incarnations on one node share."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from towline.host.home import Home
+from towline.pilot.node.part_makers import PartMakers
+from towline.pilot.node.peer_connections import PeerConnections
+from towline.pilot.node.prefetch import RestorePrefetch
+from towline.store.client import StoreClient
+
+
+@dataclass
+class NodeResources:
+    home: Home
+    slots: int
+    memory_dir: Path
+    disk_dir: Path
+    peer_connections: PeerConnections
+    store: StoreClient
+    prefetch: RestorePrefetch
+    makers: PartMakers = field(default_factory=PartMakers)
+    killed_at_s: float | None = None  # set once the queue has warned this proxy
+
+    @property
+    def cache_dir(self) -> Path:
+        return self.disk_dir / "cache"

@@ -1,0 +1,120 @@
+"""Starts the proxy of one node."""
+
+import argparse
+import asyncio
+import contextlib
+import gc
+import itertools
+import os
+import signal
+import sys
+from pathlib import Path
+
+import uvloop
+
+from towline.host.clock import now_s
+from towline.host.cpu import can_mask_cpuid, cpu_flags
+from towline.host.daemon import exit_now, raise_file_limit
+from towline.host.home import Home
+from towline.host.log import log_to_stderr
+from towline.host.resources import IN_MEMORY, core_count, file_system, memory_limit_bytes
+from towline.net.interfaces import fastest_address
+from towline.net.network import Network
+from towline.net.sockets import UNIX, join_address
+from towline.pilot.directories import MEMORY_PATH, HeldDirectory
+from towline.pilot.node.peer_connections import PeerConnections
+from towline.pilot.node.prefetch import RestorePrefetch
+from towline.pilot.node.resources import NodeResources
+from towline.pilot.proxy.proxy import Proxy
+from towline.protocol.base import Endpoint, Refusal
+from towline.protocol.deployment import SiteConfig
+from towline.protocol.identity import Identity
+from towline.protocol.levels import LEVEL
+from towline.protocol.providers import BatchSettings
+from towline.protocol.site import UNMASKED, NodeInfo
+from towline.store.client import StoreClient
+
+
+def _process_started_s() -> float:
+    """On the clock of `now_s`. Imports from a shared file system can take long, and the wall limit counts them."""
+    ticks = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19])
+    return min(ticks / os.sysconf("SC_CLK_TCK"), now_s())
+
+
+def _listen_address(site: SiteConfig, host: str | None, memory_dir: Path) -> str:
+    agent = site.agents[0].address
+    if host is None and agent.startswith(UNIX):
+        return f"{UNIX}{memory_dir / 'proxy'}"
+    return join_address(host or fastest_address([agent, *(gateway.address for gateway in site.gateways)]), 0)
+
+
+def _memory_bytes(site: SiteConfig) -> int:
+    """A queue's script may name a limit that the queue enforces by other means than a control group."""
+    granted_bytes = int(os.environ.get("TOWLINE_MEMORY_MB") or 0) << 20
+    return site.memory_per_node_bytes or min(filter(None, (granted_bytes, memory_limit_bytes())))
+
+
+def _warn_on_signals(site: SiteConfig, proxy: Proxy) -> None:
+    is_notice = isinstance(site.provider, BatchSettings) and site.provider.notice_signal == "TERM"
+    # Such a queue sends SIGTERM as its notice, and again when that has run out.
+    term_leaves_s = itertools.chain(
+        [site.notice_s + site.kill_after_term_s] * is_notice, itertools.repeat(site.kill_after_term_s)
+    )
+    loop = asyncio.get_running_loop()
+    loop.add_signal_handler(signal.SIGTERM, lambda: proxy.warn(next(term_leaves_s)))
+    loop.add_signal_handler(signal.SIGUSR1, proxy.warn, site.notice_s)
+
+
+async def serve(args: argparse.Namespace) -> None:
+    home = Home(args.home)
+    site = home.deployment.sites.get(args.site)
+    if site is None or not site.agents:
+        raise Refusal(f"{home.file} has no site {args.site} with an agent")
+    network = Network(home, Identity("proxy", "node", args.site))
+    async with contextlib.AsyncExitStack() as stack:
+        held = []
+        for parent in (MEMORY_PATH, home.resolve(os.path.expandvars(site.node_path))):
+            held.append(directory := HeldDirectory(parent))
+            stack.callback(directory.remove)
+        store = StoreClient(network)
+        stack.push_async_callback(store.close)
+        slots = args.slots or site.slots_per_node
+        memory_bytes = _memory_bytes(site)
+        prefetch = RestorePrefetch(store, memory_bytes)
+        stack.push_async_callback(prefetch.close)
+        node_resources = NodeResources(
+            home, slots, held[0].path, held[1].path, PeerConnections(network, prefetch.serve), store, prefetch
+        )
+        node_resources.cache_dir.mkdir()
+        proxy = Proxy(network, node_resources, args.pilot, args.node, _process_started_s())
+        loop = asyncio.get_running_loop()
+        _warn_on_signals(site, proxy)
+        loop.add_signal_handler(signal.SIGINT, proxy.end, "it was interrupted")
+        address = _listen_address(site, args.listen, node_resources.memory_dir)
+        listener = stack.enter_context(await network.listen(address, proxy.answer))
+        for directory in held:
+            loop.run_in_executor(None, directory.sweep)
+        endpoint = Endpoint(args.site, listener.address)
+        flags = cpu_flags() + [UNMASKED] * (not can_mask_cpuid())
+        info = NodeInfo(endpoint=endpoint, slots=slots, memory_bytes=memory_bytes, cpu_flags=flags, level=LEVEL)
+        info.cores, info.works_in_memory = core_count(), file_system(held[1].path) in IN_MEMORY
+        await proxy.run(info)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python -m towline.pilot", description=__doc__)
+    parser.add_argument("--home", type=Path, required=True)
+    parser.add_argument("--site", required=True)
+    parser.add_argument("--pilot", required=True)
+    parser.add_argument("--node", type=int, default=0, help="this node's index within the pilot")
+    parser.add_argument("--listen", metavar="HOST", help="the address by which the site's other hosts reach this node")
+    parser.add_argument("--slots", type=int, help="default: the site's slots_per_node")
+    args = parser.parse_args()
+    log_to_stderr()
+    raise_file_limit()
+    gc.freeze()  # the collection after each incarnation then has little to walk
+    try:
+        uvloop.run(serve(args))
+    except (Refusal, OSError) as error:
+        sys.exit(f"towline: {error}")
+    exit_now()

@@ -1,0 +1,200 @@
+"""The daemon on one node of a pilot: it takes its agent's orders, and keeps the reports that answer them."""
+
+import asyncio
+import logging
+import secrets
+
+from towline.host.clock import now_s
+from towline.host.heap import release_unused_memory
+from towline.host.tasks import Tasks
+from towline.net import lifeline
+from towline.net.channel import Channel
+from towline.net.link import Link
+from towline.net.network import Network
+from towline.pilot.node.resources import NodeResources
+from towline.pilot.proxy.early_launches import EarlyLaunches, GivenUp
+from towline.pilot.proxy.hosted_launch import HostedLaunch
+from towline.pilot.proxy.uplink import Uplink
+from towline.protocol.base import Incarnation, PilotId, Refusal
+from towline.protocol.levels import LEVEL
+from towline.protocol.looking import ListFiles, ReadFile
+from towline.protocol.orders import Broken, EarlyLaunch, Gone, Launch, Report, Stop
+from towline.protocol.pilot import Join, NodeOrders, NodeReports, Release, Warned
+from towline.protocol.site import NodeInfo
+from towline.protocol.snapshot import Follow
+
+log = logging.getLogger(__name__)
+
+MAX_TOMBSTONES = 10_000
+_COLLECT_AFTER_S = 1.0
+
+
+class Proxy:
+    def __init__(
+        self, network: Network, node_resources: NodeResources, pilot: PilotId, node: int, started_s: float
+    ) -> None:
+        self._node_resources, self._pilot, self._node, self._started_s = node_resources, pilot, node, started_s
+        self._instance = secrets.token_hex(8)
+        self._uplink = Uplink(network, self)
+        self._hosted: dict[Incarnation, HostedLaunch] = {}
+        self._early = EarlyLaunches(node_resources, self._free_slots, self._report)
+        self._reports: dict[Incarnation, dict[type, Report]] = {}
+        self._stopped: dict[Incarnation, None] = {}  # oldest first
+        self._tasks = Tasks(lambda error: log.error("a task failed", exc_info=error))
+        self._stops: set[asyncio.Task[None]] = set()
+        self._ended: asyncio.Future[str] = asyncio.get_running_loop().create_future()
+
+    async def run(self, info: NodeInfo) -> None:
+        """Returns with no process of any job left."""
+        self._info = info
+        self._tasks.start(self._keep_uplink())
+        log.info("ending: %s", await self._ended)
+        for incarnation in list(self._hosted):
+            self._stop(incarnation)
+        await asyncio.gather(self._early.close(), *self._stops, return_exceptions=True)
+        await self._tasks.close()
+
+    async def _keep_uplink(self) -> None:
+        try:
+            self.end(await self._uplink.run())
+        finally:
+            self.end("its connection to the agent failed")
+
+    def end(self, reason: str) -> None:
+        if not self._ended.done():
+            self._ended.set_result(reason)
+
+    def warn(self, killed_in_s: float) -> None:
+        if self._node_resources.killed_at_s is None or now_s() + killed_in_s < self._node_resources.killed_at_s:
+            self._node_resources.killed_at_s = now_s() + killed_in_s
+            log.info("warned of a kill in %g s", killed_in_s)
+            self._uplink.send(Warned(killed_in_s=killed_in_s))
+
+    def join(self) -> Join:
+        killed_at_s = self._node_resources.killed_at_s
+        return Join(
+            pilot=self._pilot,
+            node=self._node,
+            instance=self._instance,
+            info=self._info,
+            up_s=now_s() - self._started_s,
+            incarnations=list(self._hosted),
+            reports=[report for reports in self._reports.values() for report in reports.values()],
+            killed_in_s=None if killed_at_s is None else max(0.0, killed_at_s - now_s()),
+        )
+
+    def incarnations(self) -> list[Incarnation]:
+        return [incarnation for incarnation, hosted in self._hosted.items() if not hosted.stopping]
+
+    def extend_lease(self, incarnation: Incarnation, until_s: float) -> None:
+        if (hosted := self._hosted.get(incarnation)) and not hosted.stopping:
+            hosted.on_node.lease_until(until_s)
+
+    def obey(self, message: NodeOrders | Release) -> None:
+        if isinstance(message, Release):
+            return self.end("it was released")
+        for order in message.orders:
+            if isinstance(order, Launch):
+                self._launch(order)
+            elif isinstance(order, EarlyLaunch):
+                if (node := self._place_in(order.launch)) is not None and not self._ended.done():
+                    self._early.obey(order, node)
+            elif isinstance(order, Stop):
+                self._stop(order.incarnation)
+            elif (hosted := self._hosted.get(order.incarnation)) and hosted.lead:
+                hosted.lead.order(order)
+
+    def _report(self, report: Report) -> None:
+        if (kept := self._reports.get(report.incarnation)) is not None:
+            kept.pop(type(report), None)  # so that they stay in the order of their making
+            kept[type(report)] = report
+        self._uplink.send(NodeReports(reports=[report]))
+
+    def _launch(self, launch: Launch) -> None:
+        incarnation = launch.incarnation
+        if incarnation in self._stopped or self._ended.done():
+            return
+        if incarnation in self._reports:
+            return self._uplink.send(NodeReports(reports=list(self._reports[incarnation].values())))
+        self._reports[incarnation] = {}
+        if launch.coordinator_level < LEVEL:
+            reason = f"pilot {self._pilot} runs a newer release of Towline than the coordinator; upgrade that too"
+            return self._report(Broken(incarnation=incarnation, reason=reason, cause="pilot"))
+        if (node := self._place_in(launch)) is None:  # a new agent took this proxy for the one before
+            reason = f"the queue has started pilot {self._pilot} afresh"
+            return self._report(Broken(incarnation=incarnation, reason=reason, cause="pilot"))
+        try:
+            hosted = self._early.hand_over(launch, node) or HostedLaunch(
+                self._node_resources, launch, node, self._report
+            )
+        except GivenUp as error:
+            return self._report(Broken(incarnation=incarnation, reason=str(error), cause="pilot"))
+        except (OSError, ValueError, Refusal) as error:
+            reason = f"pilot {self._pilot} could not take it: {error}"
+            return self._report(Broken(incarnation=incarnation, reason=reason, cause="restore"))
+        log.info("launching as node %d of %d", node, len(launch.nodes), extra=hosted.on_node.facts)
+        self._hosted[incarnation] = hosted
+        hosted.launch(launch)
+        self._uplink.renew_now()
+
+    def _place_in(self, launch: Launch) -> int | None:
+        places = [(place.pilot, place.node, place.endpoint) for place in launch.nodes]
+        own = self._pilot, self._node, self._info.endpoint
+        return places.index(own) if own in places else None
+
+    def _free_slots(self) -> int:
+        return self._node_resources.slots - sum(hosted.slots for hosted in self._hosted.values())
+
+    def _stop(self, incarnation: Incarnation) -> None:
+        self._stopped[incarnation] = None
+        if len(self._stopped) > MAX_TOMBSTONES:
+            del self._stopped[next(iter(self._stopped))]
+        if not (hosted := self._hosted.get(incarnation)):
+            self._forget(incarnation)
+        elif not hosted.stopping:
+            hosted.stopping = self._tasks.start(self._evict(incarnation, hosted))
+            self._stops.add(hosted.stopping)
+            hosted.stopping.add_done_callback(self._evicted)
+
+    async def _evict(self, incarnation: Incarnation, hosted: HostedLaunch) -> None:
+        await hosted.stop()
+        del self._hosted[incarnation]
+        self._forget(incarnation)
+        self._early.advance()
+        log.info("stopped", extra=hosted.on_node.facts)
+        await hosted.on_node.clean_up()
+
+    def _evicted(self, stopping: asyncio.Task[None]) -> None:
+        self._stops.discard(stopping)
+        # The parts refer to each other, so their mappings would stay until a full collection, which may be hours off.
+        asyncio.get_running_loop().call_later(_COLLECT_AFTER_S, release_unused_memory)
+
+    def _forget(self, incarnation: Incarnation) -> None:
+        self._reports.pop(incarnation, None)
+        self._report(Gone(incarnation=incarnation))
+
+    async def answer(self, link: Link) -> None:
+        """Serves one caller at the proxy's port."""
+        if link.peer.role == "proxy":
+            await self._node_resources.peer_connections.answer(link)
+        elif link.peer.role == "agent":
+            await lifeline.hold(link, self._instance)
+        elif link.peer.is_person:
+            await Channel(link, Follow | ListFiles | ReadFile, self._show).wait_closed()
+        else:
+            link.close()
+
+    async def _show(self, channel: Channel, request: Follow | ListFiles | ReadFile) -> object:
+        hosted = self._hosted.get(request.incarnation)
+        if (
+            not hosted
+            or not hosted.lead
+            or hosted.stopping
+            or not channel.peer.may_see(hosted.on_node.context.launch.user)
+        ):
+            raise Refusal(f"job {request.incarnation.job} is not led from here", "not_here")
+        if isinstance(request, Follow):
+            return await hosted.lead.follow(request)
+        if not (files := getattr(hosted.on_node, "files", None)):
+            raise Refusal(f"job {request.incarnation.job} is still starting", "not_here")
+        return await files.looking.answer(request)

@@ -1,0 +1,194 @@
+"""A job's bundle on a node. The members of an ensemble share it.
+
+Its copies of the submitter's files are fetched when they are asked for, since a job uses few of an environment's. A
+file is on the disk whole or not at all, so whatever is found there can be used without asking.
+"""
+
+import asyncio
+import contextlib
+import functools
+import os
+import tempfile
+from collections import defaultdict
+from collections.abc import Iterable
+from pathlib import Path
+
+from towline.host.tasks import Tasks, for_each
+from towline.protocol.base import Digest
+from towline.protocol.settings import SETTINGS_FILE, ProcessSettings, decode_settings
+from towline.protocol.software import COPIES, SOFTWARE_FILE, FirstSoftware, Software, decode_software
+from towline.store.api import Data, Reader
+from towline.store.tree import Directory, Entry, Extent, File, HardLink, Symlink, cut_extent, decode_tree
+
+_TREE_FILE, _DRAFTS = ".tree", ".drafts"
+_AT_ONCE = 8
+_SMALL_BYTES = 256 << 10  # such files share chunks, and are written without a trip to a thread
+_CHUNKS_KEPT, _KEPT_FOR_S = 32, 5.0
+
+
+async def unpack_bundle(bundle: Digest, reader: Reader, cache_dir: Path) -> Path:
+    """Writes all that a process may use without asking."""
+    path = cache_dir.resolve() / f"bundle-{bundle[:16]}"
+    (path / _DRAFTS).mkdir(parents=True, exist_ok=True)
+    if not (path / _TREE_FILE).exists():
+        payload = await reader.get_manifest(bundle)
+        with _Draft(path, _TREE_FILE) as fd, open(fd, "wb", closefd=False) as file:
+            file.write(payload)
+    contents = await asyncio.to_thread(_contents, path)
+    files = BundleFiles(path, reader)
+    try:
+        await files.bring_all(name for name in contents.entries if not name.startswith(COPIES))
+        if not isinstance(read_software(path), Software):  # the first release's processes never ask
+            await files.bring_all(contents.entries)
+    finally:
+        await files.close()
+    return path
+
+
+@functools.lru_cache(maxsize=16)
+def read_software(bundle: Path | None) -> Software | FirstSoftware | None:
+    if bundle and (bundle / SOFTWARE_FILE).exists():
+        return decode_software((bundle / SOFTWARE_FILE).read_bytes())
+    return None
+
+
+@functools.lru_cache(maxsize=64)
+def read_settings(bundle: Path | None) -> ProcessSettings | None:
+    if bundle and (bundle / SETTINGS_FILE).exists():
+        return decode_settings((bundle / SETTINGS_FILE).read_bytes())
+    return None
+
+
+class _Contents:
+    def __init__(self, entries: Iterable[Entry]) -> None:
+        self.entries = {os.fsdecode(entry.path): entry for entry in entries}
+
+    @functools.cached_property
+    def children(self) -> dict[str, list[str]]:
+        children = defaultdict(list)
+        for name in self.entries:
+            children[name.rpartition("/")[0]].append(name)
+        return children
+
+
+@functools.lru_cache(maxsize=8)
+def _contents(bundle: Path) -> _Contents:
+    tree = bundle / _TREE_FILE
+    return _Contents(decode_tree(tree.read_bytes()).entries if tree.exists() else ())
+
+
+class _Draft(contextlib.AbstractContextManager[int]):
+    """A file that gets its name once it is whole. It never replaces one, which a process may have mapped."""
+
+    def __init__(self, bundle: Path, name: str) -> None:
+        self._target = f"{bundle}/{name}"
+        self._fd, self._path = tempfile.mkstemp(dir=f"{bundle}/{_DRAFTS}")
+
+    def __enter__(self) -> int:
+        return self._fd
+
+    def __exit__(self, error: type[BaseException] | None, *_: object) -> None:
+        try:
+            os.close(self._fd)
+            with contextlib.suppress(FileExistsError):
+                if not error:
+                    os.link(self._path, self._target)
+        finally:
+            os.unlink(self._path)
+
+
+class BundleFiles:
+    """Names are those in the bundle."""
+
+    def __init__(self, path: Path, reader: Reader) -> None:
+        self.path, self._reader = path, reader
+        self._contents = _contents(path)
+        self.entries = self._contents.entries
+        self._here: set[str] = set()
+        self._tasks = Tasks(lambda _: None)  # those who wait for a task hear of its failure
+        self._under_way: dict[str, asyncio.Task[None]] = {}
+        self._chunks: dict[Digest, asyncio.Task[Data]] = {}  # the oldest first
+
+    async def close(self) -> None:
+        await self._tasks.close()
+        self._chunks.clear()
+
+    def children(self, name: str) -> list[str]:
+        return self._contents.children.get(name, [])
+
+    async def bring_all(self, names: Iterable[str]) -> None:
+        await for_each(names, self.bring, _AT_ONCE)
+
+    async def bring(self, name: str) -> None:
+        """A directory comes empty."""
+        if name in self._here:
+            return
+        entry = self.entries[name]
+        if isinstance(entry, Directory):
+            self.make_directory(name)
+        elif isinstance(entry, Symlink):
+            self.make_link(name, os.fsdecode(entry.target))
+        elif not os.path.lexists(f"{self.path}/{name}"):
+            if name not in self._under_way:
+                self._under_way[name] = self._tasks.start(self._write(name))
+                self._under_way[name].add_done_callback(lambda _: self._under_way.pop(name))
+            await asyncio.shield(self._under_way[name])
+        self._here.add(name)
+
+    def make_directory(self, name: str) -> None:
+        if name not in self._here:
+            os.makedirs(f"{self.path}/{name}", exist_ok=True)
+            self._here.add(name)
+
+    def make_link(self, name: str, text: str) -> None:
+        """An absolute link is made to lead to the copy. A process that reads it is shown the original."""
+        if name not in self._here:
+            self.make_directory(os.path.dirname(name))
+            with contextlib.suppress(FileExistsError):
+                os.symlink(f"{self.path}/{COPIES}{text}" if text.startswith("/") else text, f"{self.path}/{name}")
+            self._here.add(name)
+
+    async def _write(self, name: str) -> None:
+        entry = self.entries[name]
+        file = self.entries[os.fsdecode(entry.target)] if isinstance(entry, HardLink) else entry
+        assert isinstance(file, File)
+        self.make_directory(os.path.dirname(name))
+        with _Draft(self.path, name) as fd:
+
+            async def fill(extent: Extent) -> None:
+                if file.size_bytes < _SMALL_BYTES:
+                    _write_extent(fd, await self._shared_chunk(extent.chunk), extent)
+                else:  # through a descriptor of its own, since the thread outlives a cancellation
+                    chunk = await self._reader.get(extent.chunk)
+                    await asyncio.to_thread(_write_and_close, os.dup(fd), chunk, extent)
+
+            await for_each(file.extents, fill, _AT_ONCE)
+            os.ftruncate(fd, file.size_bytes)
+            os.fchmod(fd, file.mode & 0o777 | 0o400)
+            os.utime(fd, ns=(file.mtime_ns, file.mtime_ns))
+
+    async def _shared_chunk(self, chunk: Digest) -> Data:
+        """Neighbouring files are soon asked for too."""
+        if not (task := self._chunks.get(chunk)):
+            task = self._chunks[chunk] = self._tasks.start(self._reader.get(chunk))
+            asyncio.get_running_loop().call_later(_KEPT_FOR_S, self._forget, chunk)
+            if len(self._chunks) > _CHUNKS_KEPT:
+                self._forget(next(iter(self._chunks)))
+        return await asyncio.shield(task)
+
+    def _forget(self, chunk: Digest) -> None:
+        self._chunks.pop(chunk, None)
+
+
+def _write_extent(fd: int, chunk: Data, extent: Extent) -> None:
+    data, offset = cut_extent(memoryview(chunk), extent), extent.offset
+    while data:
+        written = os.pwrite(fd, data, offset)
+        data, offset = data[written:], offset + written
+
+
+def _write_and_close(fd: int, chunk: Data, extent: Extent) -> None:
+    try:
+        _write_extent(fd, chunk, extent)
+    finally:
+        os.close(fd)

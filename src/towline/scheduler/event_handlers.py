@@ -1,0 +1,359 @@
+"""Enters each event in the state. Decisions are left to the planners."""
+
+import itertools
+import math
+
+import msgspec
+
+from towline.protocol.site import UNMASKED, PilotNews
+from towline.scheduler import costs, events, moves
+from towline.scheduler.admission import ranks_per_node, refusal
+from towline.scheduler.estimates import blend
+from towline.scheduler.instructions import RefuseJob
+from towline.scheduler.jobs import Cuts, Gang, Job, Measured, Progress, User, Wait
+from towline.scheduler.sites import Node, Pilot, Site
+from towline.scheduler.spanning import is_regretted
+from towline.scheduler.state import State
+from towline.scheduler.transfers import Transfers
+
+FREE_FALSE_STARTS = 2
+
+
+class EventHandlers:
+    def __init__(self, state: State, transfers: Transfers) -> None:
+        self._state = state
+        self._transfers = transfers
+        self._orders = itertools.count()
+        self._flag_sets: dict[frozenset[str], frozenset[str]] = {}  # thousands of nodes share each
+
+    def enter(self, event: events.Event) -> None:
+        state = self._state
+        if isinstance(event, events.PilotChanged | events.SiteChanged | events.StorageChanged):
+            if site := state.sites.get(event.site):
+                self._enter_for_site(site, event)
+                state.changed |= not isinstance(event, events.StorageChanged)
+        elif isinstance(event, events.JobSubmitted):
+            self._submitted(event)
+        elif job := state.jobs.get(event.job):
+            self._enter_for_job(job, event)
+            job.measured.move_s = job.measured.margin_s = None
+            state.refile(job)
+
+    def _enter_for_site(self, site: Site, event: events.Event) -> None:
+        match event:
+            case events.PilotChanged():
+                self._pilot_changed(site, event.news, outdated=event.outdated)
+            case events.SiteChanged():
+                was_reachable = site.reachable
+                site.reachable, site.drained, site.problem = event.reachable, event.drained, event.problem
+                if event.used_slot_hours is not None:
+                    site.spent_slot_s = max(site.spent_slot_s, 3600 * event.used_slot_hours)
+                if was_reachable != site.reachable:
+                    site.silent_since_s = self._state.now_s
+                    for job in site.jobs:
+                        self._state.set_pace(job)
+                    if was_reachable:
+                        self._transfers.site_failed(site)
+            case events.StorageChanged():
+                self._storage_changed(site, event)
+
+    def _storage_changed(self, site: Site, event: events.StorageChanged) -> None:
+        state, storage = self._state, site.storage
+        was_writable, storage.writable = storage.writable, event.writable and bool(site.config.stores)
+        storage.quota_bytes = event.quota_bytes or math.inf
+        storage.free_bytes = storage.quota_bytes - event.used_bytes + event.freeable_bytes
+        if was_writable == storage.writable:
+            return
+        can_count = sum(each.storage.writable for each in state.sites.values()) >= state.copies
+        state.uncounted_since_s = math.inf if can_count else min(state.uncounted_since_s, state.now_s)
+        state.changed = True
+        if was_writable:
+            storage.unwritable_since_s = state.now_s
+            self._transfers.site_failed(site)
+
+    def _enter_for_job(self, job: Job, event: events.Event) -> None:
+        state = self._state
+        match event:
+            case events.JobFound() if job.gang is None:
+                self._found(job, event)
+            case events.JobStarted() if job.phase == "starting":
+                job.measured.launch_s = blend(
+                    job.measured.launch_s, max(event.launch_s, state.now_s - job.stay.placed_s)
+                )
+                self._started(job, 0.0)
+            case events.JobStalled():
+                job.progress.stalled = event.stalled
+                state.set_pace(job)
+            case events.JobProfiled():
+                if job.spec.ranks not in job.user.profiles:
+                    for sibling in job.user.jobs:
+                        sibling.measured.move_s = sibling.measured.margin_s = None
+                job.measured.profile = job.user.profiles[job.spec.ranks] = event.profile
+                if job.gang and len(job.gang.sites) == 1:
+                    job.measured.computing_share = event.profile.computing_share
+                elif job.gang and job.gang.sites:
+                    costs.note_slowdown(job, job.gang.sites, event.profile)
+                    state.changed |= is_regretted(job, job.gang.sites, state.now_s)
+                    state.load_links(job, job.gang)
+                    state.set_pace(job)
+            case events.JobStopping():
+                self._broke(job)
+            case events.JobVacated() if job.gang:
+                self._vacated(job, job.gang)
+            case events.JobBlocked() if event.reason != job.blocked:
+                job.blocked = event.reason
+                state.drop_claim(job)
+                state.changed = True
+            case events.PriorityChanged():
+                job.spec.priority, job.user.queue, state.changed = event.priority, None, True
+            case events.JobEnded():
+                job.ended = True
+                state.drop_claim(job)
+                state.wind_down(job)
+                self._forget_if_done(job)
+            case events.CutStored():
+                self._transfers.stored(job, event)
+            case events.CutFound():
+                self._transfers.found(job, event)
+            case events.CopyFailed():
+                self._transfers.copy_failed(job, event.cut)
+            case events.CutCommitted():
+                self._transfers.committed(job, event)
+            case events.CutFailed():
+                self._transfers.failed(job, event)
+
+    def _submitted(self, event: events.JobSubmitted) -> None:
+        state = self._state
+        if event.job in state.jobs:
+            return
+        if reason := refusal(state.sites, event):
+            state.instructions.append(RefuseJob(job=event.job, reason=reason))
+            return
+        user = state.users.setdefault(event.user, User(event.user, state.shares.get(event.user, 1.0)))
+        per_node = ranks_per_node(state.sites, event)
+        holders = [state.sites[name] for name in event.checkpoint_sites if name in state.sites]
+        job = state.jobs[event.job] = Job(
+            spec=event,
+            user=user,
+            order=next(self._orders),
+            slots=event.ranks * event.cores_per_rank,
+            per_node=per_node,
+            cpu_flags=frozenset(event.cpu_flags),
+            cpu_flags_fixed=bool(event.cpu_flags),
+            wait=Wait(since_s=state.now_s - event.age_s),
+            progress=Progress(event.progress_s),
+            cuts=Cuts(saved_s=event.progress_s, checkpoint_sites=holders),
+            measured=Measured(size_bytes=event.state_bytes),
+        )
+        job.choose_baseline()
+        user.jobs[job] = None
+        state.changed = True
+        state.refile(job)
+
+    def _found(self, job: Job, event: events.JobFound) -> None:
+        state = self._state
+        parts = []
+        for share in event.shares:
+            pilot = state.pilots.get(share.pilot)
+            if pilot and share.node < len(pilot.nodes):
+                parts.append((pilot.nodes[share.node], len(share.ranks)))
+        gang = Gang(parts)
+        state.drop_claim(job)
+        state.hold(job, gang)
+        state.occupy(job, gang)
+        if not parts or len(parts) < len(event.shares):
+            state.stop(job, "one of its pilots is gone")
+        elif event.started:
+            self._started(job, event.age_s)
+
+    def _started(self, job: Job, age_s: float) -> None:
+        state = self._state
+        assert job.gang
+        job.phase, job.wait.false_starts = "running", 0
+        job.progress.base_s = job.cuts.saved_s + age_s / costs.slowdown(job, job.gang.sites)
+        job.progress.at_s, job.stay.started_s = state.now_s, state.now_s
+        self._transfers.started(job, age_s)
+
+    def _broke(self, job: Job) -> None:
+        state = self._state
+        if job.phase == "starting":
+            job.wait.false_starts += 1
+            if job.wait.false_starts > FREE_FALSE_STARTS:
+                job.wait.retry_at_s = state.now_s + state.timing.lease_s * min(2.0**job.wait.false_starts / 64, 16)
+        state.wind_down(job)
+
+    def _vacated(self, job: Job, gang: Gang) -> None:
+        state = self._state
+        self._broke(job)
+        state.free(job, gang)
+        for site in gang.sites:
+            del site.jobs[job]
+        for pilot in gang.pilots:
+            pilot.site.job_pilots -= 1
+        self._transfers.vacated(job)
+        job.gang, job.phase = None, "waiting"
+        for other in state.claiming:
+            if other.claim and job in other.claim.displaced:
+                other.claim.displaced.remove(job)
+        self._forget_if_done(job)
+
+    def _forget_if_done(self, job: Job) -> None:
+        state = self._state
+        if job.ended and job.gang is None:
+            self._transfers.forget(job)
+            del state.jobs[job.id], job.user.jobs[job]
+            if not job.user.jobs:
+                del state.users[job.user.name]
+            state.changed = state.has_slots_to_refill = True
+
+    def _pilot_changed(self, site: Site, news: PilotNews, *, outdated: bool) -> None:
+        state = self._state
+        if news.most_nodes and news.most_nodes < site.config.max_nodes_per_pilot:
+            site.config = msgspec.structs.replace(site.config, max_nodes_per_pilot=news.most_nodes)
+        pilot = state.pilots.get(news.id)
+        was_queued = news.id in site.queued
+        if pilot is None:
+            if news.state == "ended" or news.id in state.released:
+                return
+            pilot = state.pilots[news.id] = Pilot(news.id, site, news.node_count, state.now_s - news.age_s)
+            site.queued[pilot.id] = pilot
+            if news.state == "running":
+                pilot.blocked_s = pilot.requested_s  # its wait is unknown
+        if news.launched_ago_s is not None:
+            pilot.launched_s = min(pilot.launched_s, state.now_s - news.launched_ago_s)
+        if news.state == "ended":
+            self._pilot_ended(pilot, news)
+        elif news.state == "running" and news.nodes:
+            if not pilot.nodes:
+                self._pilot_started(pilot, news)
+                pilot.retiring |= outdated
+                if was_queued and outdated:
+                    self._refused(site, "its pilots run an older release of Towline; upgrade the site")
+                else:
+                    site.refusals, site.retry_at_s = 0, -math.inf
+                if was_queued and site.node_limit:
+                    self._check_node_limit(pilot)
+            if news.ends_in_s is not None:
+                pilot.deadline_s = min(pilot.deadline_s, state.now_s + news.ends_in_s)
+            if news.silent_for_s is None:
+                pilot.silent_since_s = math.inf
+                state.silent.pop(pilot, None)
+            else:
+                pilot.silent_since_s, state.silent[pilot] = state.now_s - news.silent_for_s, None
+            if news.warned and not pilot.warned:
+                self._pilot_warned(pilot)
+
+    def _pilot_started(self, pilot: Pilot, news: PilotNews) -> None:
+        site, now_s = pilot.site, self._state.now_s
+        pilot.started_s, pilot.idle_since_s = now_s - news.age_s, now_s
+        pilot.launched_s = min(pilot.launched_s, pilot.started_s)
+        if pilot.blocked_s is None:
+            site.waits.started(max(pilot.started_s - pilot.requested_s, 0.0))
+        else:
+            site.waits.gave_up(pilot.known_wait_s(now_s))
+        for index, node in enumerate(news.nodes):
+            flags = frozenset(node.cpu_flags) - ({UNMASKED} if site.config.cpu_flags else set())
+            flags = self._flag_sets.setdefault(flags, flags)
+            pilot.nodes.append(Node(pilot, index, node.slots, node.memory_bytes or math.inf, flags))
+            self._learn_processors(site, flags)
+            if node.memory_bytes and not site.config.memory_per_node_bytes:
+                self._learn_memory(site, node.memory_bytes)
+        pilot.node_count = len(pilot.nodes)
+        pilot.slots = pilot.free_slots = sum(node.slots for node in news.nodes)
+        del site.queued[pilot.id]
+        site.running[pilot.id] = site.with_room[pilot.id] = pilot
+        site.running_nodes += pilot.node_count
+        site.running_slots += pilot.slots
+        site.free_slots += pilot.slots
+        site.last_start_s = now_s
+        site.grants.note_start(site.running_nodes, pilot.known_wait_s(pilot.started_s))
+        site.heed_grants()
+
+    def _check_node_limit(self, pilot: Pilot) -> None:
+        """A queue holds our requests back at the node limit only if the centre has set the same limit."""
+        site, now_s = pilot.site, self._state.now_s
+        if site.running_nodes <= site.node_limit:
+            return
+        staying = [each for each in site.running.values() if not each.retiring and each.deadline_s > now_s]
+        if (excess_nodes := sum(each.node_count for each in staying) - site.node_limit) <= 0:
+            return
+        if not site.config.overlap_nodes:
+            site.overshot_at_s = now_s
+        elif site.running_nodes <= site.node_limit + site.config.overlap_nodes and self._succeed(staying, excess_nodes):
+            return
+        pilot.is_excess = pilot.retiring = True
+
+    def _succeed(self, staying: list[Pilot], nodes: int) -> bool:
+        """Empties the pilots that end first, if a new request could not be counted on to start before they do."""
+        state, site = self._state, staying[0].site
+        due_s = state.now_s + min(site.waits.typical_s, site.life_s / 2)
+        ending = []
+        for pilot in sorted(staying, key=lambda pilot: pilot.deadline_s):
+            if nodes > 0 and pilot.deadline_s < due_s and all(job.cuts.are_possible for job in pilot.gangs.values()):
+                ending.append(pilot)
+                nodes -= pilot.node_count
+        for pilot in ending if nodes <= 0 else ():
+            pilot.retiring = True
+            for gang, job in list(pilot.gangs.items()):
+                if gang is job.gang:
+                    state.depart(job, f"the successor of pilot {pilot.id} at {site.name} had started")
+        return nodes <= 0
+
+    def _learn_processors(self, site: Site, flags: frozenset[str]) -> None:
+        processors = site.processors.with_node(flags, keeps_flags=bool(site.config.cpu_flags))
+        if processors != site.processors:
+            site.processors = processors
+            for job in self._state.jobs.values():
+                job.choose_baseline()
+
+    def _learn_memory(self, site: Site, memory_bytes: int) -> None:
+        """Goes by the largest node seen, and refuses the waiting jobs that turn out never to fit."""
+        state = self._state
+        if memory_bytes <= site.node_memory_bytes < math.inf:
+            return
+        site.node_memory_bytes = memory_bytes
+        for job in [job for job in state.jobs.values() if job.spec.memory_per_rank_bytes and not job.gang]:
+            if reason := refusal(state.sites, job.spec):
+                state.instructions.append(RefuseJob(job=job.id, reason=reason))
+                self.enter(events.JobEnded(job=job.id))
+            else:
+                job.per_node = ranks_per_node(state.sites, job.spec)
+
+    def _pilot_warned(self, pilot: Pilot) -> None:
+        state = self._state
+        pilot.warned = pilot.retiring = True
+        if pilot.deadline_s == math.inf:
+            pilot.deadline_s = state.now_s + pilot.site.config.notice_s
+        pilot.site.losses.count()
+        for gang, job in list(pilot.gangs.items()):
+            if gang is not job.gang:
+                state.drop_claim(job)
+            elif job.cuts.are_possible:
+                state.depart(job, f"pilot {pilot.id} at {pilot.site.name} was given notice")
+                moves.retire_aged_pilots(state, job)
+
+    def _refused(self, site: Site, reason: str) -> None:
+        state = self._state
+        if state.now_s >= site.retry_at_s:  # requests that were made together fail together, and count once
+            site.refusals += 1
+            site.retry_at_s = state.now_s + state.timing.lease_s * min(2.0 ** min(site.refusals, 20) / 8, 90)
+        site.refusal = reason
+
+    def _pilot_ended(self, pilot: Pilot, news: PilotNews) -> None:
+        state, site = self._state, pilot.site
+        state.forget_pilot(pilot)
+        if pilot.is_probe and not pilot.nodes:
+            site.probe_at_s, site.refusal = state.now_s + 10 * state.timing.patience_s, news.detail
+        elif not pilot.nodes:
+            self._refused(site, news.detail or "the pilot ended before it started")
+        elif not pilot.warned and news.end != "expired":
+            site.losses.count()
+        for gang, job in list(pilot.gangs.items()):
+            if gang is not job.gang:
+                state.drop_claim(job)
+                continue
+            if job.phase == "running":
+                site.surprises.count()
+            if job.phase != "stopping":
+                state.stop(job, f"pilot {pilot.id} at {site.name} ended ({news.end or 'lost'})")
+            moves.retire_aged_pilots(state, job)

@@ -1,0 +1,61 @@
+"""`python -m tests.simulation --seeds 1000` runs many seeds; `--replay SEED` tells the story of one."""
+
+import argparse
+import dataclasses
+import gc
+import multiprocessing
+import os
+import signal
+import sys
+import time
+import traceback
+from collections import Counter
+
+from tests.simulation.breach import Breach
+from tests.simulation.world import Summary, World
+
+SEED_LIMIT_S = 300  # of processor time: a seed that spins must not hold up the rest
+
+
+def _give_up(*_: object) -> None:
+    raise SystemExit(f"it has not ended in {SEED_LIMIT_S} s")  # which no task swallows
+
+
+def run_seed(seed: int) -> Summary | str:
+    signal.signal(signal.SIGVTALRM, _give_up)
+    signal.setitimer(signal.ITIMER_VIRTUAL, SEED_LIMIT_S)
+    try:
+        return World(seed).run()
+    except (Exception, SystemExit) as error:
+        place = traceback.extract_tb(error.__traceback__)[-1]
+        return f"seed {seed}: {error!r}" + ("" if isinstance(error, Breach) else f" in {place.name}")
+    finally:
+        gc.collect()
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m tests.simulation", description=__doc__)
+    parser.add_argument("--seeds", type=int, default=300, help="how many")
+    parser.add_argument("--first", type=int, default=0)
+    parser.add_argument("--processes", type=int, default=1)
+    parser.add_argument("--replay", type=int, metavar="SEED")
+    args = parser.parse_args()
+    if "PYTHONHASHSEED" not in os.environ:  # the order of a set of strings must be the same in a replay
+        os.execve(sys.executable, sys.orig_argv, os.environ | {"PYTHONHASHSEED": "0"})
+    gc.freeze()
+    gc.set_threshold(200_000)
+    if args.replay is not None:
+        print(World(args.replay, trace=print).run())
+        return 0
+    began_s, totals = time.monotonic(), Counter[str]()
+    with multiprocessing.Pool(args.processes) as pool:
+        for result in pool.imap_unordered(run_seed, range(args.first, args.first + args.seeds), chunksize=2):
+            if isinstance(result, str):
+                print(result, flush=True)
+            totals.update({"failed": 1} if isinstance(result, str) else {"passed": 1, **dataclasses.asdict(result)})
+    print(", ".join(f"{count:,.0f} {name}" for name, count in totals.items()), f"in {time.monotonic() - began_s:.0f} s")
+    return 1 if totals["failed"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

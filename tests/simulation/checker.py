@@ -1,0 +1,181 @@
+"""The promises, as invariants on what ranks do, what users are told and what stores delete. See also `commits`."""
+
+from collections.abc import Mapping
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from tests.simulation.breach import require
+from tests.simulation.commits import Commits
+from tests.simulation.program import EMPTY_LOG, Piece, arguments, undisturbed_logs
+from towline.coordinator.state.records import Job
+from towline.protocol.base import Digest, JobId, Refusal
+from towline.protocol.jobs import ENDED, JobStatus
+
+if TYPE_CHECKING:
+    from tests.simulation.ranks import Gang, HostedLaunch
+    from tests.simulation.users import User
+    from tests.simulation.world import World
+
+Advancement = tuple[bool, int, int]
+
+
+class Checker:
+    def __init__(self, world: "World") -> None:
+        self._world, self._stores = world, world.stores
+        self._commits = Commits(world)
+        self._shown: dict[JobId, Advancement] = {}
+        self._actors: dict[tuple[str, JobId], list[Gang]] = {}  # in the order in which they first acted
+
+    @property
+    def jobs(self) -> dict[JobId, Job]:
+        """As committed."""
+        return self._commits.history.jobs
+
+    def committed(self, changes: Mapping[str, bytes | None]) -> None:
+        self._commits.judge(self._world.control.earlier[-1][1], changes)
+
+    def _is_current(self, gang: "Gang") -> bool:
+        """Records that a lost disk has set back cannot tell, and leave it to the checks among gangs."""
+        incarnation = gang.launch.incarnation
+        return self._world.lost_a_disk or self.jobs[incarnation.job].epoch == incarnation.epoch
+
+    def leased(self, hosted: "HostedLaunch") -> None:
+        gang, incarnation = hosted.gang, hosted.launch.incarnation
+        require(self._is_current(gang), f"{incarnation} was leased out of its time")
+        for other in self._world.gangs:
+            if other is not gang and other.job == gang.job:
+                require(not other.leased, f"{incarnation} was leased while {other.launch.incarnation} had a lease")
+        ranks = sum(len(other.own_ranks) for other in hosted.node.hosted_launches.values() if other.leased)
+        require(ranks <= hosted.node.info.slots, f"{hosted.node.host} runs {ranks} ranks")
+
+    def started(self, hosted: "HostedLaunch") -> None:
+        """Its processes are spawned, or released after a restore."""
+        gang, incarnation = hosted.gang, hosted.launch.incarnation
+        ready = sum(other.ready for other in gang.hosted_launches.values())
+        require(ready == len(gang.launch.nodes), f"{incarnation} started with only {ready} of its nodes ready")
+        require(hosted.leased, f"{incarnation} started on {hosted.node.host} with no lease")
+        if hosted.begun:
+            return
+        hosted.begun, resume = True, gang.launch.resume.root if gang.launch.resume else None
+        if not self._world.lost_a_disk:
+            resume = self._commits.history.resumes[incarnation.job]
+        saved = self._stores.contents[resume].state if resume else Piece("", [])
+        images = {  # a signal may have ended one since
+            number: replace(rank, status=None) if rank.status else rank for number, rank in hosted.ranks.items()
+        }
+        for name, own, stored in (
+            ("memory", images, saved.images),
+            ("files", hosted.files, saved.files),
+            ("stdout", {rank: log for rank, log in hosted.stdout.items() if log[0]}, saved.stdout),
+        ):
+            share = {rank: each for rank, each in stored.items() if gang.node_of.get(rank, 0) == hosted.index}
+            share = {rank: each for rank, each in share.items() if each != EMPTY_LOG}
+            require(own == share, f"{incarnation} did not resume from the checkpoint that counts: its {name} differs")
+        for rank, inbox in hosted.inboxes.items():  # other nodes may have added to it already
+            kept = saved.inboxes.get(rank, [])
+            require(inbox[: len(kept)] == kept, f"{incarnation} did not resume with the messages that were in flight")
+
+    def acted(self, hosted: "HostedLaunch") -> None:
+        """A rank sends, receives or writes."""
+        gang, actors = hosted.gang, self._actors.setdefault(hosted.gang.job, [])
+        if gang not in actors:
+            actors.append(gang)
+        require(self._is_current(gang) and gang is actors[-1], f"{gang.launch.incarnation} acted after its lease")
+
+    def holders(self) -> dict[Digest, list[str]]:
+        """The sites whose copies count, for each root that is needed."""
+        history = self._commits.history
+        return {root: history.holders.get(root, []) for _, root in history.needed()}
+
+    def swept(self, site: str, deleted: set[Digest]) -> None:
+        stores, history = self._stores, self._commits.history
+        for name, root in history.needed():
+            if site in history.holders.get(root, ()):
+                require(deleted.isdisjoint(stores.contents[root].chunks), f"{site} collected data of {name}")
+        for job in self.jobs.values():
+            if job.run and job.run.resume and job.run.phase == "starting":
+                intact = not stores.missing(job.run.resume) or stores.was_destroyed(job.run.resume)
+                require(intact, f"{site} collected what job {job.id} is restoring")
+
+    def answered(self, user: "User", answer: list[JobId] | Refusal) -> None:
+        if isinstance(answer, Refusal):
+            may_be_lost = self._world.lost_a_disk or (user.specs and self._stores.was_damaged(user.specs[0].inputs))
+            excused = answer.code == "storage" or (answer.code == "lost" and may_be_lost)
+            require(excused, f"a sound submission was refused: {answer}")
+        else:
+            own = [job.id for job in self.jobs.values() if job.user == user.identity.name]
+            require(answer == own and len(own) == len(user.specs), f"{answer} was acknowledged, but {own} is stored")
+
+    def shown(self) -> dict[JobId, Advancement]:
+        """The most that any user has been told so far."""
+        return dict(self._shown)
+
+    def saw(self, answer: list[JobStatus] | Refusal, known: Mapping[JobId, Advancement]) -> None:
+        """`known`: what had been shown before the question was asked."""
+        require(not isinstance(answer, Refusal), f"an acknowledged job was denied: {answer}")
+        for status in answer if isinstance(answer, list) else ():
+            launches = 0 if self._world.may_lose_disk else len(status.incarnations)  # which are no promise then
+            advancement = status.state in ENDED, launches, len(status.checkpoints)
+            back = any(now < then for now, then in zip(advancement, known.get(status.id, advancement), strict=True))
+            require(not back, f"a user saw job {status.id} go backwards")
+            self._shown[status.id] = max(advancement, self._shown.get(status.id, advancement))
+            job = self.jobs[status.id]
+            require(status.state not in ENDED or status.state == job.outcome, "a user saw an end that is not stored")
+            require(job.checkpoints[: len(status.checkpoints)] == status.checkpoints, "a user saw a false checkpoint")
+
+    def unfinished(self) -> str | None:
+        """What has yet to happen once the faults are over."""
+        for user in self._world.users:
+            if not user.jobs:
+                return f"{user.identity.name} has no acknowledgement"
+            if lost := [name for name in user.jobs if name not in self.jobs]:
+                return f"the acknowledged jobs {lost} are not in the records"
+        for job in self.jobs.values():
+            if job.outcome is None or job.holds_slots:
+                return f"job {job.id} has not ended"
+        for gang in self._world.gangs:
+            if any(hosted.alive and hosted.ranks for hosted in gang.hosted_launches.values()):
+                return f"{gang.launch.incarnation} still has ranks"
+        return None
+
+    def untidy(self) -> str | None:
+        """What has yet to be repaired, collected or released once all jobs have ended."""
+        stores = self._stores
+        needed: set[Digest] = set()
+        for job, root in self._commits.history.needed():
+            needed.update(stores.contents[root].chunks)
+            whole = sum(stores.is_whole(root, site) for site in stores.servers)
+            if whole < self._world.deployment.copies and not self._stores.was_destroyed(root):
+                return f"data of job {job} has {whole} whole copies"
+        roots = (root for _, root in self._commits.history.needed())
+        may_name_anything = any(stores.vanished.intersection(stores.contents[root].manifests) for root in roots)
+        for site, servers in stores.servers.items():
+            spared = {chunk for server in servers if may_name_anything for chunk in server.disk.spared()}
+            if garbage := stores.chunks_at(site) - needed - spared:
+                return f"{site} keeps {len(garbage)} chunks that nothing needs"
+            if packs := [name for server in stores.servers[site] for name in server.disk.leftovers()]:
+                return f"{site} keeps the packs {packs}, which nothing needs"
+        for site, queue in self._world.queues.items():
+            if any(allocation.state != "ended" for allocation in queue.allocations):
+                return f"{site} keeps a pilot that nothing needs"
+        return None
+
+    def judge_outcomes(self) -> None:
+        for user in self._world.users:
+            for name, spec in zip(user.jobs, user.specs, strict=True):
+                job, (_, fails_at) = self.jobs[name], arguments(spec)
+                if job.outcome == "completed":
+                    state, right = self._stores.contents[job.output or ""].state, undisturbed_logs(spec)
+                    same = (state.job, state.files, state.stdout, fails_at) == (name, right, right, -1)
+                    require(same, f"job {name} ended with other output than an undisturbed run")
+                elif job.outcome == "cancelled":
+                    require(name in user.cancelled, f"job {name} was cancelled by nobody")
+                    if job.output and job.kept:
+                        last, saved = (self._stores.contents[root].state for root in (job.output, job.kept[-1].root))
+                        is_newer = all(last.files[rank][0] >= lines for rank, (lines, _) in saved.files.items())
+                        require(last.job == name and is_newer, f"cancelled job {name} kept files that lack saved work")
+                elif not ("destroyed" in (job.reason or "") and self._stores.was_destroyed(spec.inputs)):
+                    require(fails_at >= 0 and "status 1" in (job.reason or ""), f"job {name} failed: {job.reason}")
+                    require(job.retries_used == spec.retries, f"job {name} failed with retries left")
+                require(fails_at >= 0 or not job.retries_used, f"job {name} used a retry through no fault of its own")

@@ -1,0 +1,164 @@
+"""Judges each commit to the control store against the one before, and against what is on the stores' disks."""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from tests.simulation.breach import require
+from tests.simulation.cuts import judge_cut
+from towline.coordinator.state.records import Candidate, Copies, Ending, Job
+from towline.coordinator.state.tables import read_meta
+from towline.protocol.base import Digest, JobId
+from towline.protocol.jobs import JobSpec
+
+if TYPE_CHECKING:
+    from tests.simulation.world import World
+
+_DECODERS = {
+    name: msgspec.msgpack.Decoder(shape) for name, shape in {"job": Job, "spec": JobSpec, "copies": Copies}.items()
+}
+
+
+@dataclass
+class History:
+    """What a run of commits adds up to. Its values are replaced, and never changed."""
+
+    jobs: dict[JobId, Job] = field(default_factory=dict)
+    specs: dict[JobId, JobSpec] = field(default_factory=dict)
+    holders: dict[Digest, list[str]] = field(default_factory=dict)
+    counted: dict[JobId, list[Digest]] = field(default_factory=dict)  # every checkpoint that has ever counted
+    resumes: dict[JobId, Digest | None] = field(default_factory=dict)  # of the newest epoch
+
+    def copy(self) -> "History":
+        return History(**{name: dict(table) for name, table in vars(self).items()})
+
+    def needed(self) -> Iterator[tuple[JobId, Digest]]:
+        for job in self.jobs.values():
+            for root in (self.specs[job.id].inputs, job.output, *(checkpoint.root for checkpoint in job.kept)):
+                if root:
+                    yield job.id, root
+
+
+class Commits:
+    def __init__(self, world: "World") -> None:
+        self._world, self._stores = world, world.stores
+        self.history = History()
+        self._past = {frozenset[tuple[str, bytes]](): History()}  # by the records, to which a lost disk may lead back
+
+    def judge(self, before: Mapping[str, bytes], changes: Mapping[str, bytes | None]) -> None:
+        """Once the changes are in the control store."""
+        world = self._world
+        if not world.may_lose_disk:
+            return self._judge(changes)
+        after = frozenset(world.control.records.items())
+        if after in self._past:  # it has caught up from a mirror
+            self.history = self._past[after]
+        else:
+            self.history = self._past[frozenset(before.items())].copy()
+            self._judge(changes)
+            self._past[after] = self.history
+
+    def _judge(self, changes: Mapping[str, bytes | None]) -> None:
+        meta, history, jobs = read_meta(changes), self.history, []
+        # After a lost disk it may halt for a while. No admin comes, so the run fails unless it goes on by itself.
+        require(meta.behind is None or self._world.lost_a_disk, f"a current coordinator has halted: {meta.behind}")
+        for key, value in changes.items():
+            table, _, name = key.partition("/")
+            row = _DECODERS[table].decode(value) if value and table in _DECODERS else None
+            if table == "job":
+                require(row, f"job {name} was deleted")
+                jobs.append(row)
+            elif isinstance(row, JobSpec):
+                history.specs[name] = row
+            elif table == "copies":
+                history.holders[name] = row.sites if isinstance(row, Copies) else []
+        for job in jobs:
+            assert isinstance(job, Job)
+            self._judge_change(history.jobs.get(job.id), job, meta.epoch_floor)
+            history.jobs[job.id] = job
+
+    def _judge_change(self, old: Job | None, job: Job, epoch_floor: int) -> None:
+        if old is None:
+            self._require_durable(self.history.specs[job.id].inputs, f"the inputs of job {job.id}")
+            old = Job(id=job.id, user=job.user, submitted_at=0, submission="")
+        if old.outcome:
+            require((old.outcome, old.output, old.epoch) == (job.outcome, job.output, job.epoch), "an end was undone")
+            require(old.checkpoints == job.checkpoints, f"job {job.id} got a checkpoint after its end")
+        skips = self._world.lost_a_disk and job.epoch > old.epoch
+        follows = job.epoch in (old.epoch, max(old.epoch, epoch_floor) + 1)
+        require(follows or skips, f"job {job.id} went from epoch {old.epoch} to {job.epoch}")
+        self._judge_checkpoints(old, job)
+        self._judge_candidates(job)
+        if job.run and job.run.incarnation.epoch > old.epoch:
+            self._judge_new_epoch(job)
+        if job.output and not old.output:
+            require(self._stores.contents[job.output].epoch == job.epoch, f"job {job.id} kept an older epoch's output")
+            self._require_durable(job.output, f"the output of job {job.id}")
+
+    def _judge_checkpoints(self, old: Job, job: Job) -> None:
+        require(job.checkpoints[: len(old.checkpoints)] == old.checkpoints, "a counted checkpoint was unlisted")
+        counted = self.history.counted.get(job.id, [])
+        for checkpoint in [checkpoint for checkpoint in job.kept if checkpoint.root not in counted]:
+            what, content = f"checkpoint {checkpoint.number} of job {job.id}", self._stores.contents[checkpoint.root]
+            require(content.epoch == old.epoch, f"{what} is of an older epoch")
+            judge_cut(content, self.history.specs[job.id], what)
+            self._require_durable(checkpoint.root, what)
+            counted = [*counted, checkpoint.root]
+        self.history.counted[job.id] = counted
+        if job.outcome is None:
+            for root in set(counted[-2:]).difference(checkpoint.root for checkpoint in job.kept):
+                made_room = root != counted[-1] and self._stores.was_full() and self._is_durable(counted[-1])
+                let_go = not (made_room or self._stores.was_destroyed(root))
+                require(not let_go, f"job {job.id} let one of its newest two checkpoints go")
+
+    def _judge_candidates(self, job: Job) -> None:
+        stores = self._stores
+        for candidate in job.candidates:
+            judge_cut(stores.contents[candidate.root], self.history.specs[job.id], f"a cut of job {job.id}")
+        counted = {chunk for root in self.history.counted[job.id] for chunk in stores.contents[root].chunks}
+        cuts: list[Candidate | Ending] = [*job.candidates, *([job.ending] if job.ending else [])]
+        for cut in cuts:
+            if cut.root and not (stores.was_damaged(cut.root) or self._lost_a_manifest(job)):
+                require(not stores.missing(cut.root), f"job {job.id} had a cut collected")
+                strays = set(stores.missing(cut.root, cut.sources)) - counted
+                require(not strays, f"a cut of job {job.id} needs chunks from other sites than {cut.sources}")
+
+    def _judge_new_epoch(self, job: Job) -> None:
+        assert job.run
+        for gang in self._world.gangs if not self._world.lost_a_disk else ():  # else judged when it gets its lease
+            if gang.launch.incarnation.job == job.id:
+                require(not gang.leased, f"epoch {job.epoch} was stored while {gang.launch.incarnation} had a lease")
+        ranks = sorted(rank for node in job.run.nodes for rank in node.ranks)
+        require(ranks == list(range(self.history.specs[job.id].ranks)), f"job {job.id} was placed in part")
+        counted = self.history.counted[job.id]
+        skipped = counted[counted.index(job.run.resume) + 1 :] if job.run.resume else counted
+        for root in skipped:
+            # One older than the newest two may have been deleted before those were destroyed.
+            may_be_kept = root in counted[-1 if self._stores.was_full() else -2 :]
+            require(not may_be_kept or self._stores.was_destroyed(root), f"job {job.id} skipped a checkpoint")
+        self.history.resumes[job.id] = job.run.resume
+
+    def _is_durable(self, root: Digest) -> bool:
+        """Or it was, as far as the coordinator could know."""
+        whole = sum(self._stores.is_whole(root, site) for site in self._stores.servers)
+        return whole >= self._world.deployment.copies or self._stores.was_damaged(root)
+
+    def _require_durable(self, root: Digest, what: str) -> None:
+        """A fault may strike a disk between its answer and the commit."""
+        stores = self._stores
+        sites = [
+            site
+            for site in self.history.holders.get(root, ())
+            if all(site in stores.destroyed.get(chunk, ()) for chunk in stores.missing(root, [site]))
+        ]
+        require(len(sites) >= self._world.deployment.copies, f"{what} counted while whole only at {sites}")
+
+    def _lost_a_manifest(self, job: Job) -> bool:
+        """Then no store can tell which chunks the incarnation's later cuts name. Such cuts never count."""
+        return any(
+            not self._stores.vanished.isdisjoint(content.manifests)
+            for root, content in self._stores.contents.items()
+            if root == self.history.resumes[job.id] or (content.state.job == job.id and content.epoch == job.epoch)
+        )

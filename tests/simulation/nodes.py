@@ -1,0 +1,85 @@
+"""One node of a pilot: the real proxy, and beside it the simulated ranks, which can outlast its pauses."""
+
+import signal
+from types import SimpleNamespace
+from typing import TYPE_CHECKING
+
+from tests.simulation import parts, ranks
+from tests.simulation.kernel import Host
+from tests.simulation.links import Network
+from tests.simulation.rank_processes import RankProcesses
+from towline.pilot.node.part_makers import PartMakers
+from towline.pilot.node.peer_connections import PeerConnections
+from towline.pilot.node.prefetch import RestorePrefetch
+from towline.pilot.node.resources import NodeResources
+from towline.pilot.proxy.proxy import Proxy
+from towline.protocol.base import Endpoint
+from towline.protocol.identity import Identity
+from towline.protocol.levels import LEVEL
+from towline.protocol.site import NodeInfo
+from towline.store.client import StoreClient
+
+if TYPE_CHECKING:
+    from tests.simulation.ranks import Gang, HostedLaunch
+    from tests.simulation.world import World
+
+_MAKERS = PartMakers(
+    make_directory=lambda parent: parent,
+    remove_directory=lambda _: None,
+    missing_cpu_flags=lambda _: [],
+    claim_cores=lambda *_: SimpleNamespace(cores=[], release=lambda: None),
+    page=ranks.Page,
+    output=parts.Output,
+    files=parts.Workspace,
+    merge_files=parts.merge,
+    fabric=parts.Fabric,
+    rank_processes=RankProcesses,
+)
+
+
+class Node:
+    def __init__(self, world: "World", pilot: str, index: int, endpoint: Endpoint) -> None:
+        self._world, self.pilot, self.index = world, pilot, index
+        slots = world.deployment.sites[endpoint.site].slots_per_node
+        self.info = NodeInfo(endpoint=endpoint, slots=slots, level=LEVEL)
+        self.host = Host(world.kernel, f"{pilot}/{index}", endpoint.site)
+        self.programs = Host(world.kernel, f"{pilot}/{index}/ranks", endpoint.site, beside=self.host)
+        self.hosted_launches: dict[Gang, HostedLaunch] = {}  # those that are alive
+        self.host.start(self._serve)
+        self.programs.start()
+
+    async def _serve(self) -> None:
+        network = Network(self._world, self.host, Identity("proxy", "node", self.host.site))
+        store, path = StoreClient(network), network.home.path
+        prefetch = RestorePrefetch(store, 1 << 30)
+        peer_connections = PeerConnections(network, prefetch.serve)
+        node_resources = NodeResources(
+            network.home, self.info.slots, path, path, peer_connections, store, prefetch, _MAKERS
+        )
+        self._proxy = Proxy(network, node_resources, self.pilot, self.index, self.host.now_s)
+        network.serve(self.info.endpoint.address, self._proxy.answer)
+        await self._proxy.run(self.info)
+        self._world.kernel.nature.after(0.0, self.die)
+
+    def die(self, *, power_off: bool = False) -> None:
+        for hosted in list(self.hosted_launches.values()):
+            hosted.kill()
+        self.host.crash(silently=power_off)
+        self.programs.crash()
+
+    def freeze(self, for_s: float) -> None:
+        self.host.freeze(for_s)
+        self.programs.freeze(for_s)
+
+    def warn(self, killed_in_s: float) -> None:
+        """Some queues signal every process, and a rank may be first."""
+        kernel = self._world.kernel
+        if self._world.stormy and kernel.chance(0.2):
+            self.signal_a_rank(signal.SIGTERM)
+        self.host.after(kernel.random.uniform(0.001, 0.3), lambda: self._proxy.warn(killed_in_s))
+
+    def signal_a_rank(self, number: int) -> None:
+        victims = [(hosted, rank) for hosted in self.hosted_launches.values() for rank in hosted.ranks]
+        if victims:
+            hosted, rank = self._world.kernel.random.choice(victims)
+            hosted.end_rank(rank, -number)

@@ -1,0 +1,231 @@
+"""The parts of an incarnation that `pilot/contracts.py` describes, around simulated ranks.
+
+Each keeps to its own contract and no more, so a cut is consistent only if the real lead and members drive them rightly.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Sequence
+from pathlib import Path
+from typing import Any, cast
+
+import msgspec
+
+from tests.simulation.disks import Disk
+from tests.simulation.links import Place, pause, resolve
+from tests.simulation.program import EMPTY_LOG, Piece, decode_piece, joined
+from tests.simulation.ranks import HostedLaunch
+from towline.host.tasks import together
+from towline.pilot.contracts import NodeContext
+from towline.pilot.fabric.part import Traffic
+from towline.protocol.base import Digest
+from towline.store.api import Reader, Writer
+
+STEPS_PER_BLOCK = 10
+_RANKS_PER_BLOCK = 4
+POLL_S = 0.1
+_LONGEST_HOLD_S = 10.0
+
+
+def tenant_of(context: NodeContext) -> HostedLaunch:
+    return cast(Place, context.home).world.tenant_of(context)
+
+
+def a_while(hosted: HostedLaunch, most_s: float) -> Awaitable[None]:
+    host = hosted.node.host
+    hosted.world.faults.tempt(host)
+    return pause(host, most_s * host.kernel.random.random() ** 3)
+
+
+def piece_of(hosted: HostedLaunch, **state: Any) -> Piece:
+    incarnation = hosted.launch.incarnation
+    return Piece(incarnation.job, [(incarnation.epoch, hosted.gang.acts)], **state)
+
+
+async def load_pieces(reader: Reader, saved: Sequence[Digest]) -> Piece:
+    return joined([decode_piece(payload) for payload in await together(map(reader.get_manifest, saved))])
+
+
+async def merge(parts: Sequence[Digest], reader: Reader, writer: Writer) -> Digest:
+    whole = await load_pieces(reader, parts)
+    return await writer.put_manifest(msgspec.msgpack.encode(whole), whole.blocks.values())
+
+
+class Frozen:
+    def __init__(self, piece: Callable[[], Piece]) -> None:
+        self._piece = piece
+
+    async def store(self, writer: Writer) -> Digest:
+        return await writer.put_manifest(msgspec.msgpack.encode(self._piece()))
+
+    def discard(self) -> None:
+        pass
+
+
+def frozen(piece: Piece) -> Frozen:
+    return Frozen(lambda: piece)
+
+
+class _Part:
+    def __init__(self, context: NodeContext) -> None:
+        self._context, self._hosted = context, tenant_of(context)
+
+    def cut_status(self) -> str:
+        return ""
+
+    def may_cut(self, statuses: Sequence[str]) -> bool:
+        return True
+
+    async def settle(self) -> None:
+        pass
+
+    def thaw(self) -> None:
+        pass
+
+    async def close(self) -> None:
+        pass
+
+
+class Fabric(_Part):
+    def __init__(self, context: NodeContext) -> None:
+        super().__init__(context)
+        self.aborted = asyncio.get_running_loop().create_future()
+
+    def open(self) -> None:
+        pass
+
+    async def start(self, saved: Sequence[Digest] | None) -> None:
+        if saved:
+            inboxes = (await load_pieces(self._context.reader, saved)).inboxes
+            self._hosted.inboxes = {rank: inboxes[rank] for rank in self._hosted.own_ranks}
+
+    def cut_status(self) -> str:
+        return " ".join("runs" if rank.status is None else "ended" for rank in self._hosted.ranks.values())
+
+    def may_cut(self, statuses: Sequence[str]) -> bool:
+        return len(set(" ".join(statuses).split())) == 1
+
+    async def settle(self) -> None:
+        while self._hosted.arriving:
+            await asyncio.sleep(POLL_S)
+
+    async def freeze(self) -> Frozen:
+        return frozen(piece_of(self._hosted, inboxes={rank: list(box) for rank, box in self._hosted.inboxes.items()}))
+
+    def unreachable(self) -> list[int]:
+        host, hosted_launches = self._hosted.node.host, self._hosted.gang.hosted_launches
+        return [
+            index
+            for index, other in hosted_launches.items()
+            if other is not self._hosted and not host.reaches(other.node.host)
+        ]
+
+    def profile(self) -> Traffic:
+        return Traffic(exchanges=self._hosted.gang.steps)
+
+
+class _FrozenFiles(Frozen):
+    def __init__(self, piece: Piece, stored: dict[bytes, Digest]) -> None:
+        self._files, self._stored = piece, stored
+
+    async def store(self, writer: Writer) -> Digest:
+        """Puts a block only if the last cut did not, as `store/api.py` allows."""
+        piece, named = self._files, {}
+        for rank, (lines, _) in piece.files.items():
+            if not rank % _RANKS_PER_BLOCK:
+                block = f"{piece.job} {rank} {lines // STEPS_PER_BLOCK}".encode().ljust(Disk.inline_below_bytes)
+                piece.blocks[rank] = named[block] = self._stored.get(block) or await writer.put(block)
+        manifest = await writer.put_manifest(msgspec.msgpack.encode(piece), piece.blocks.values())
+        await writer.sync()
+        self._stored.clear()
+        self._stored.update(named)
+        return manifest
+
+
+class Workspace(_Part):
+    def __init__(self, context: NodeContext) -> None:
+        super().__init__(context)
+        self._stored: dict[bytes, Digest] = {}
+
+    async def start(self, saved: Sequence[Digest] | None) -> None:
+        reader, hosted = self._context.reader, self._hosted
+        if not saved:
+            await reader.get_manifest(hosted.launch.spec.inputs)
+            return
+        whole = await load_pieces(reader, saved[1:])
+        hosted.files = {
+            rank: log for rank, log in whole.files.items() if hosted.gang.node_of.get(rank, 0) == hosted.index
+        }
+        hosted.restarts = {rank: whole.restarts[rank] for rank in hosted.own_ranks if rank in whole.restarts}
+        hosted.gang.marked_steps = hosted.gang.free_steps = whole.restarts.get(0, (0, 0))[0]
+        for rank, digest in whole.blocks.items():
+            if rank in hosted.files:
+                self._stored[bytes(await reader.get(digest))] = digest
+
+    def all_readable(self) -> contextlib.AbstractContextManager[None]:
+        return contextlib.nullcontext()
+
+    def prepare_output(self) -> None:
+        pass
+
+    async def whole_set(self) -> None:
+        hosted, written = self._hosted, asyncio.get_running_loop().create_future()
+
+        def hold() -> None:
+            hosted.on_marker = hosted.let_go
+            hosted.node.host.after(_LONGEST_HOLD_S, hosted.let_go, hosted.gang.marked_steps)
+            resolve(written)
+
+        hosted.on_marker = hold
+        await written
+
+    def cut_status(self) -> str:
+        """How many steps its ranks have done, and at which they wrote their restart files."""
+        hosted = self._hosted
+        counts = (logs.get(rank, (0, 0))[0] for logs in (hosted.files, hosted.restarts) for rank in hosted.own_ranks)
+        return " ".join(map(str, counts)) if hosted.launch.spec.restart_marker else ""
+
+    def may_cut(self, statuses: Sequence[str]) -> bool:
+        return len(set(" ".join(statuses).split())) <= 1
+
+    def pass_over(self) -> None:
+        self._hosted.let_go()
+
+    async def settle(self) -> None:
+        self._hosted.let_go()
+
+    async def flush(self) -> None:
+        await a_while(self._hosted, 0.1)
+
+    async def freeze(self) -> Frozen:
+        await a_while(self._hosted, 0.3)
+        return _FrozenFiles(
+            piece_of(self._hosted, files=dict(self._hosted.files), restarts=dict(self._hosted.restarts)), self._stored
+        )
+
+    def forget_stored(self) -> None:
+        self._stored.clear()
+
+
+class Output:
+    hosted: HostedLaunch  # from the simulated ranks
+
+    def __init__(self, path: Path, reader: Reader, break_off: object) -> None:
+        self._reader = reader
+
+    async def start(self, ranks: Sequence[int], saved: Sequence[Digest]) -> None:
+        stdout = (await load_pieces(self._reader, saved)).stdout if saved else {}
+        self.hosted.stdout = {rank: stdout.get(rank, EMPTY_LOG) for rank in ranks}
+        self.hosted.ready = True
+
+    def freeze(self) -> Frozen:
+        return frozen(piece_of(self.hosted, stdout=dict(self.hosted.stdout)))
+
+    def stderr_tail(self, rank: int) -> str:
+        return ""
+
+    def forget_stored(self) -> None:
+        pass
+
+    def close(self) -> None:
+        pass

@@ -1,0 +1,119 @@
+"""Starts, parks, images and kills the simulated ranks of one node, as `pilot/node/rank_processes.py` does real ones."""
+
+import asyncio
+import copy
+from collections.abc import Sequence
+from typing import cast
+
+from tests.simulation.links import Place
+from tests.simulation.parts import (
+    POLL_S,
+    Fabric,
+    Frozen,
+    Output,
+    Workspace,
+    a_while,
+    frozen,
+    load_pieces,
+    piece_of,
+    tenant_of,
+)
+from tests.simulation.program import Piece, Rank
+from towline.pilot.contracts import CannotCut, NodeContext
+from towline.pilot.node.verdict import Ending
+from towline.protocol.base import Digest
+from towline.protocol.snapshot import Phase
+
+
+class RankProcesses:
+    """Also its own `processes`."""
+
+    def __init__(self, context: NodeContext, files: Workspace, fabric: Fabric, output: Output, *_: object) -> None:
+        self._context, self._spec, self._world = context, context.launch.spec, cast(Place, context.home).world
+        self._hosted = output.hosted = hosted = tenant_of(context)
+        self.processes = self
+        self._statuses: dict[int, asyncio.Future[int]] = {}
+        self._unreleased = False
+        hosted.on_exit = lambda rank, status: hosted.node.host.after(0.001, self._statuses[rank].set_result, status)
+
+    def ranks_of(self, phase: Phase) -> Sequence[int]:
+        if phase == "ranks":
+            return self._hosted.own_ranks
+        command, rank = (self._spec.before, -1) if phase == "before" else (self._spec.after, self._spec.ranks)
+        return [rank] if command and self._context.node == 0 else []
+
+    async def spawn(self, phase: Phase) -> None:
+        self._world.kernel.watch(self._world.checker.started, self._hosted)
+        await a_while(self._hosted, 0.5)
+        restarts = {rank: self._hosted.restarts.get(rank, (0, rank)) for rank in self.ranks_of(phase)}
+        self._adopt({rank: Rank(value=value, steps=steps) for rank, (steps, value) in restarts.items()})
+        self._hosted.wake()
+
+    async def load(self, phase: Phase, saved: Sequence[Digest]) -> None:
+        images = (await load_pieces(self._context.reader, saved)).images
+        await a_while(self._hosted, 0.5)
+        self._hosted.parked = self._unreleased = True
+        self._adopt({rank: images[rank] for rank in self.ranks_of(phase)})
+
+    def _adopt(self, ranks: dict[int, Rank]) -> None:
+        self._hosted.ranks = ranks
+        for number, rank in ranks.items():
+            self._statuses[number] = asyncio.get_running_loop().create_future()
+            if rank.status is not None:
+                self._statuses[number].set_result(rank.status)
+
+    async def park(self) -> None:
+        await a_while(self._hosted, 0.5)
+        while not self._hosted.node.programs.awake:
+            await asyncio.sleep(POLL_S)
+        if self._world.stormy and self._world.kernel.chance(0.03):
+            raise CannotCut("a rank has a socket open")
+        self._hosted.parked = True
+
+    async def come_to_rest(self) -> None:
+        self._hosted.parked = True
+
+    def release(self) -> None:
+        if self._unreleased:
+            self._unreleased = False
+            self._world.kernel.watch(self._world.checker.started, self._hosted)
+        self._hosted.parked = False
+        self._hosted.wake()
+
+    async def freeze(self, *, stay_parked: bool) -> Frozen:
+        """Ranks that stay parked are not copied: their memory is read when it is stored."""
+
+        live = [number for number, rank in self._hosted.ranks.items() if rank.status is None]
+
+        def capture() -> Piece:
+            images = {number: copy.copy(rank) for number, rank in self._hosted.ranks.items()}
+            if any(rank.status and number in live for number, rank in images.items()):
+                raise ProcessLookupError("a rank has died, and its memory with it")
+            return piece_of(self._hosted, images=images, nonce=self._world.kernel.now_s)
+
+        return Frozen(capture) if stay_parked else frozen(capture())
+
+    async def ending(self, rank: int) -> Ending:
+        return Ending(f"rank {rank}", rank, await asyncio.shield(self._statuses[rank]))
+
+    async def any_ended_badly(self) -> bool:
+        return any(rank.status for rank in self._hosted.ranks.values())
+
+    async def outgrown_memory(self) -> None:
+        await asyncio.Event().wait()
+
+    def resident_bytes(self) -> int:
+        return len(self._hosted.ranks) << 20
+
+    def oom_killed(self) -> bool:
+        return False
+
+    async def prepare_buffers(self, within_s: float) -> None:
+        pass
+
+    def forget_stored(self) -> None:
+        pass
+
+    async def close(self) -> None:
+        await a_while(self._hosted, 1.0)
+        self._hosted.kill()

@@ -1,0 +1,116 @@
+"""The clock, randomness, threads, sockets and disks that the simulation replaces under the daemons.
+
+What is not listed here, or handed to a constructor as a proxy's parts are in nodes.py, is real.
+
+Each is replaced by identity, in every module of Towline that has imported it, and only while a host runs.
+"""
+
+import contextlib
+import functools
+import gc
+import logging
+import secrets
+import sys
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from types import ModuleType, SimpleNamespace
+from typing import Any
+
+from tests.simulation import disks, links, shared_files
+from tests.simulation.kernel import Kernel
+from tests.simulation.wire import Wire
+from towline.host import disk
+from towline.net import lifeline
+from towline.store import pack, wire, writer
+from towline.store.server import index
+
+_kernels: list[Kernel] = []  # the one that runs
+
+
+def _now_s(_: object = None) -> float:
+    return _kernels[0].host.now_s
+
+
+def _wall_s() -> float:
+    return _kernels[0].now_s + _kernels[0].host.wall_offset_s
+
+
+def _nothing(*_: object, **__: object) -> None:
+    pass
+
+
+class _Threads:
+    def __init__(self, *_: object, **__: object) -> None:
+        self.shutdown = _nothing
+
+    def submit(self, work: Callable[..., object], *args: object) -> Any:
+        return _kernels[0].host.loop.run_in_executor(self, work, *args)
+
+
+_STAND_INS: list[tuple[object, object]] = [
+    # The machine
+    (time, SimpleNamespace(clock_gettime=_now_s, monotonic=_now_s, time=_wall_s, CLOCK_BOOTTIME=None)),
+    (secrets, SimpleNamespace(token_hex=lambda size: _kernels[0].random.randbytes(size).hex())),
+    (gc, SimpleNamespace(collect=_nothing)),
+    (ThreadPoolExecutor, _Threads),
+    # The network
+    (lifeline.hold, links.hold_lifeline),
+    (lifeline.watch, links.watch_lifeline),
+    (wire.Wire, Wire),
+    # The disks
+    (disk.sync_directory, _nothing),
+    (index.connect, disks.connect),
+    (pack.is_shared, lambda _: True),
+    (pack.PackFile, lambda path: shared_files.PackFile(_kernels[0], path)),
+    (pack.read_range, lambda *args, **options: shared_files.read_range(_kernels[0], *args, **options)),
+    (writer.LEAST_PACKED_BYTES, 400),  # as much as the larger of its cuts
+]
+
+
+@functools.cache
+def _uses() -> list[tuple[ModuleType, str, object, object]]:
+    stand_ins = {id(real): stand_in for real, stand_in in _STAND_INS}
+    return [
+        (module, name, value, stand_ins[id(value)])
+        for path, module in list(sys.modules.items())
+        if path.startswith("towline.")
+        for name, value in vars(module).items()
+        if id(value) in stand_ins
+    ]
+
+
+class _Log(logging.Handler):
+    """An exception that a daemon catches only to log it is a bug, and fails the run."""
+
+    def handle(self, record: logging.LogRecord) -> bool:
+        kernel = _kernels[0]
+        if kernel.trace and kernel.host.up:
+            job = f"{record.__dict__['job']}.{record.__dict__.get('epoch')} " if "job" in record.__dict__ else ""
+            kernel.note(kernel.host, job + record.getMessage())
+        if record.levelno >= logging.ERROR and record.exc_info and (error := record.exc_info[1]):
+            error.add_note(f"{kernel.host} logged: {record.getMessage()}")
+            kernel.fail(error)
+        return True
+
+
+_LOG = _Log()
+
+
+@contextlib.contextmanager
+def simulated(kernel: Kernel) -> Iterator[None]:
+    log = logging.getLogger("towline")
+    before = log.handlers, log.propagate, log.level
+    log.handlers, log.propagate = [_LOG], False
+    log.setLevel(logging.INFO if kernel.trace else logging.ERROR)
+    _kernels.append(kernel)
+    for module, name, _, stand_in in _uses():
+        setattr(module, name, stand_in)
+    try:
+        yield
+    finally:
+        for module, name, real, _ in _uses():
+            setattr(module, name, real)
+        _kernels.clear()
+        log.handlers, log.propagate = before[:2]
+        log.setLevel(before[2])

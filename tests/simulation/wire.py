@@ -1,0 +1,56 @@
+"""Stands in for `store/wire.py`, which blocks in threads. Messages are encoded as there, but not sealed."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+from typing import TypeVar, cast
+
+import msgspec
+
+from tests.simulation.links import Socket
+from towline.net.link import Link
+from towline.store.api import Data, ErrorCode, StoreError, digest_of
+from towline.store.wire import WIRE_VERSION, Chunks, Header
+
+T = TypeVar("T")
+
+
+class Wire:
+    def __init__(self, link: Link, max_header_bytes: int = 0) -> None:
+        self.peer, self.silence_s = link.peer, link.silence_s
+        self._sock = cast(Socket, link.sock)
+        self._chunks: Sequence[bytes] = ()
+
+    def close(self) -> None:
+        self._sock.close()
+
+    async def call(self, request: object, chunks: Sequence[Data]) -> tuple[Header, Chunks]:
+        self._send(request, chunks)
+        header = await self.next_request(0.0)
+        return header, await self.read_chunks(header)
+
+    async def next_request(self, idle_s: float) -> Header:
+        if (message := await self._sock.receive()) is None:
+            raise ConnectionError(f"{self.peer} hung up")
+        header: Header = message[0]
+        self._chunks = message[1]
+        return header
+
+    async def read_chunks(self, header: Header) -> Chunks:
+        return {digest_of(chunk): chunk for chunk in self._chunks}
+
+    async def reply(self, body: object, chunks: Sequence[Data] = (), bytes_s: float | None = None) -> None:
+        self._send(body, chunks)
+
+    async def refuse(self, error: StoreError) -> None:
+        self._send(str(error), (), error.code)
+
+    async def while_working(self, work: asyncio.Future[T]) -> T:
+        self._sock.on_close = work.cancel
+        with contextlib.suppress(asyncio.CancelledError):
+            return await work
+        raise ConnectionError(f"{self.peer} hung up")
+
+    def _send(self, body: object, chunks: Sequence[Data], error: ErrorCode | None = None) -> None:
+        header = Header(WIRE_VERSION, msgspec.Raw(msgspec.msgpack.encode(body)), [len(each) for each in chunks], error)
+        self._sock.send((header, [bytes(chunk) for chunk in chunks]))
