@@ -36,13 +36,23 @@ def changes(revision, **records):
     return {META_KEY: encode(Meta(revision=revision)), **records}
 
 
+async def first_term(store):
+    """Returns once no mirror is empty. An empty one vouches for nothing, so it could hold up a later term."""
+    term = await store.campaign()
+    async with asyncio.timeout(60):
+        await term.replicated()  # which waits for one witness only
+        for server in store._servers:
+            while not (await ask_lineage(server)).revision:
+                await asyncio.sleep(0.05)
+    return term
+
+
 async def waits(task):
     return not (await asyncio.wait([task], timeout=2))[0]
 
 
 async def test_a_commit_is_replicated_only_once_two_sites_have_it_and_any_server_of_a_site_will_do(stores):
-    term = await with_empty_disk(stores, "first").campaign()
-    await term.replicated()
+    term = await first_term(with_empty_disk(stores, "first"))
     stores.kill("b", 0), stores.kill("b", 1)
     await term.commit(changes(1, job=b"acknowledged"))
     replicated = asyncio.create_task(term.replicated())
@@ -93,11 +103,7 @@ async def test_a_site_that_is_rolled_back_whole_cannot_outgrow_what_was_replicat
         return MirroredStore(SqliteStore(own_site[0]), stores.network("coordinator", "a"))
 
     store = MirroredStore(SqliteStore(own_site[0]), stores.network("coordinator", "a"))
-    await (await store.campaign()).replicated()
-    # That waited for one witness only. With an empty mirror at each site, no term below could begin.
-    for server in store._servers:
-        while not (await ask_lineage(server)).revision:
-            await asyncio.sleep(0.05)
+    await first_term(store)
     store = await restart(store, shutil.copytree)
     term = await store.campaign()
     await term.replicated()
@@ -120,8 +126,7 @@ async def test_a_site_that_is_rolled_back_whole_cannot_outgrow_what_was_replicat
 
 
 async def test_a_longer_tail_that_was_lost_does_not_replace_a_replicated_commit(stores):
-    term = await with_empty_disk(stores, "first").campaign()
-    await term.replicated()
+    term = await first_term(with_empty_disk(stores, "first"))
     stores.kill("b", 0), stores.kill("b", 1)
     for revision in range(1, 50):
         await term.commit(changes(revision, job=b"never shown"))

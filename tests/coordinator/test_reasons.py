@@ -10,9 +10,9 @@ from towline.site.saved_state import Memory
 
 def break_each_incarnation(scene, how):
     for gang in scene.gangs[-1:]:
-        for hosted in gang.hosted_launches.values():
-            if hosted.alive and gang.steps and (hosted := hosted.node._proxy._hosted.get(gang.launch.incarnation)):
-                hosted.node.host.after(0.0, how, hosted.on_node)
+        for each in gang.hosted_launches.values():
+            if each.alive and gang.steps and (hosted := each.node._proxy._hosted.get(gang.launch.incarnation)):
+                each.node.host.after(0.0, how, hosted.on_node)
 
 
 def test_a_part_that_keeps_failing_on_healthy_pilots_fails_the_job_with_the_cause():
