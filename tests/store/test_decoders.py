@@ -61,7 +61,7 @@ async def test_a_mutated_request_is_read_or_refused():
     good = msgspec.msgpack.encode((WIRE_VERSION, Claim(digests=["ab" * 32], hold=Hold("1", 1, 1)), [0], None))
     for _ in range(3000):
         with wires() as (caller, server), contextlib.suppress(ConnectionError, StoreError):
-            caller._write(caller._seal(mutated(rng, good)))
+            caller._write(caller._framing.seal(mutated(rng, good)))
             caller.close()
             header = await server.next_request(10)
             assert sum(header.sizes) <= MAX_CHUNK_BYTES
@@ -73,7 +73,7 @@ async def test_a_mutated_request_is_read_or_refused():
 )
 async def test_a_message_past_the_limits_ends_the_connection(body, sizes):
     with wires() as (caller, server):
-        frame = caller._seal(msgspec.msgpack.encode((WIRE_VERSION, body, sizes, None)))
+        frame = caller._framing.seal(msgspec.msgpack.encode((WIRE_VERSION, body, sizes, None)))
         caller._write(frame[:10_000])
         with pytest.raises(ConnectionError):
             await server.next_request(10)

@@ -1,6 +1,6 @@
 """Typed messages and calls, in both directions, over one link.
 
-A frame is a 4-byte length and a sealed Envelope. Messages reach the handler in the order in which they were sent;
+Each frame (frames.py) holds a sealed Envelope. Messages reach the handler in the order in which they were sent;
 if the handler is a coroutine function, its runs start in that order and then overlap. A frame that is too long,
 altered or not of an accepted type closes the channel, and so does a peer that says nothing for `silence_s`.
 """
@@ -15,7 +15,8 @@ from typing import Any, Literal, TypeVar, cast, overload
 
 import msgspec
 
-from towline.net.link import TAG_BYTES, Cipher, Link
+from towline.net.frames import LENGTH_BYTES, SealedFrames
+from towline.net.link import Link
 from towline.protocol.base import Message, Refusal
 
 log = logging.getLogger(__name__)
@@ -62,9 +63,9 @@ class Channel(asyncio.BufferedProtocol):
         self._loop = asyncio.get_running_loop()
         self.closed: asyncio.Future[str] = self._loop.create_future()  # its result says why
         self._accepts, self._handler = accepts, handler
-        self._sealer, self._opener = Cipher(link.send_key), Cipher(link.receive_key)
+        self._frames = SealedFrames(link.send_key, link.receive_key)
         self._transport: asyncio.Transport | None = None
-        self._early: list[bytearray] = []
+        self._early: list[memoryview] = []
         self._writable = asyncio.Event()
         self._buffer, self._filled = bytearray(_FIRST_BUFFER_BYTES), 0
         self._numbers = itertools.count(1)
@@ -164,12 +165,9 @@ class Channel(asyncio.BufferedProtocol):
         if not self.is_open:
             return
         plain = _encode((kind, number, body))
-        size = len(plain) + TAG_BYTES
-        if size > MAX_FRAME_BYTES:
-            raise Refusal(f"a message of {size} bytes is over the limit of {MAX_FRAME_BYTES}", "too_large")
-        frame = bytearray(4 + size)
-        frame[:4] = size.to_bytes(4, "big")
-        self._sealer.seal_into(plain, memoryview(frame)[4:])
+        if len(plain) > MAX_FRAME_BYTES:
+            raise Refusal(f"a message of {len(plain)} bytes is over the limit of {MAX_FRAME_BYTES}", "too_large")
+        frame = self._frames.seal(plain)
         self._spoke = True
         if self._transport is None:
             self._early.append(frame)
@@ -261,13 +259,11 @@ class Channel(asyncio.BufferedProtocol):
         self._filled += nbytes
         view, start, needed = memoryview(self._buffer), 0, 0
         try:
-            while self.is_open and self._filled - start >= 4:
-                needed = 4 + int.from_bytes(view[start : start + 4], "big")
-                if needed > 4 + MAX_FRAME_BYTES:
-                    raise ConnectionError("it sent a frame that is too long")
+            while self.is_open and self._filled - start >= LENGTH_BYTES:
+                needed = self._frames.size_at(view, start, MAX_FRAME_BYTES)
                 if start + needed > self._filled:
                     break
-                self._receive(self._opener.open(view[start + 4 : start + needed]))
+                self._receive(self._frames.open(view[start : start + needed]))
                 start += needed
         except (ConnectionError, *_UNDECODABLE) as error:
             log.warning("closing the connection to %s: %s", self.peer, error)

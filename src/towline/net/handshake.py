@@ -19,7 +19,7 @@ import msgspec
 from towline.host.home import Home
 from towline.net.link import Link
 from towline.net.revocation import revocations_of
-from towline.net.sockets import closed_on_error
+from towline.net.sockets import closed_on_error, receive_exactly
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.identity import Identity
 
@@ -148,18 +148,10 @@ class _Tls:
             await asyncio.get_running_loop().sock_sendall(self.sock, len(flight).to_bytes(2, "big") + flight)
 
     async def _fill(self) -> None:
-        size = int.from_bytes(await self._receive(2), "big")
+        size = int.from_bytes(await receive_exactly(self.sock, 2), "big")
         if not 0 < size <= self._max_flight_bytes:
             raise ConnectionError("the other end does not speak Towline's protocol")
-        self._incoming.write(await self._receive(size))
-
-    async def _receive(self, size: int) -> bytes:
-        data = b""
-        while len(data) < size:
-            if not (more := await asyncio.get_running_loop().sock_recv(self.sock, size - len(data))):
-                raise ConnectionError("the other end hung up during the handshake")
-            data += more
-        return data
+        self._incoming.write(await receive_exactly(self.sock, size))
 
 
 class Callee:

@@ -16,7 +16,7 @@ import os
 import socket
 import struct
 
-from towline.net.link import TAG_BYTES, Cipher, Link
+from towline.net.link import Link
 from towline.net.network import Network
 from towline.net.revocation import never_cut
 from towline.protocol.base import Endpoint
@@ -26,7 +26,7 @@ log = logging.getLogger(__name__)
 _TCP_MD5SIG = 14
 _TCP_CLOSE_WAIT = 8
 _BEGIN, _LET_GO = b"b", b"g"
-_PROOF_BYTES = hashlib.sha256().digest_size + TAG_BYTES
+_PROOF_BYTES = hashlib.sha256().digest_size
 
 
 async def watch(network: Network, endpoint: Endpoint, instance: str) -> bool:
@@ -42,16 +42,11 @@ async def watch(network: Network, endpoint: Endpoint, instance: str) -> bool:
 
 async def tie(link: Link, instance: str) -> None:
     """The holder answers only what was sent after the signing began, so no earlier FIN can follow its answer."""
-    loop = asyncio.get_running_loop()
     _sign(link)
-    sealed = b""
     async with asyncio.timeout(link.silence_s):
-        await loop.sock_sendall(link.sock, _BEGIN)
-        while missing := _PROOF_BYTES - len(sealed):
-            if not (more := await loop.sock_recv(link.sock, missing)):
-                raise ConnectionError("it hung up")
-            sealed += more
-    if Cipher(link.receive_key).open(sealed) != _digest(instance):
+        await asyncio.get_running_loop().sock_sendall(link.sock, _BEGIN)
+        proof = await link.receive_once(_PROOF_BYTES)
+    if proof != _digest(instance):
         raise ConnectionError("another proxy listens there")
 
 
@@ -78,9 +73,7 @@ async def hold_while_running(link: Link, instance: str) -> None:
             _sign(link)
             async with asyncio.timeout(link.silence_s):
                 await loop.sock_recv(link.sock, len(_BEGIN))
-            sealed = bytearray(_PROOF_BYTES)
-            Cipher(link.send_key).seal_into(_digest(instance), sealed)
-            await loop.sock_sendall(link.sock, sealed)
+            await link.send_once(_digest(instance))
             await loop.sock_recv(link.sock, 1)
         with contextlib.suppress(OSError):
             link.sock.send(_LET_GO)

@@ -1,11 +1,13 @@
 """An authenticated socket, and the cipher for what is sent on it."""
 
+import asyncio
 import socket
 from dataclasses import dataclass, field
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from towline.net.sockets import receive_exactly
 from towline.protocol.identity import Identity
 
 TAG_BYTES = 16
@@ -28,6 +30,15 @@ class Link:
 
     def close(self) -> None:
         self.sock.close()
+
+    async def send_once(self, plain: bytes) -> None:
+        """The only message under `send_key`. The other end knows its size."""
+        sealed = bytearray(len(plain) + TAG_BYTES)
+        Cipher(self.send_key).seal_into(plain, sealed)
+        await asyncio.get_running_loop().sock_sendall(self.sock, sealed)
+
+    async def receive_once(self, size_bytes: int) -> bytes:
+        return Cipher(self.receive_key).open(await receive_exactly(self.sock, size_bytes + TAG_BYTES))
 
 
 class Cipher:

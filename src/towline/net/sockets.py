@@ -119,3 +119,12 @@ def short_path(path: Path) -> Iterator[str]:
         yield f"/proc/self/fd/{directory}/{path.name}"
     finally:
         os.close(directory)
+
+
+async def receive_exactly(sock: socket.socket, size_bytes: int) -> bytes:
+    data = b""
+    while len(data) < size_bytes:
+        if not (more := await asyncio.get_running_loop().sock_recv(sock, size_bytes - len(data))):
+            raise ConnectionResetError("the other end hung up")
+        data += more
+    return data

@@ -3,8 +3,8 @@
 Copying, encrypting and hashing happen in threads, so that bulk data never holds up the caller's event loop. That is
 why this is not a Channel.
 
-A frame is a 4-byte length and sealed bytes. A message is a header frame, which holds the body and the sizes of its
-chunks, and then the chunks end to end, cut into frames. An empty frame in the place of a header says "still working".
+A message is a sealed frame (net/frames.py) with its header, which holds the body and the sizes of its chunks, and then
+the chunks end to end, cut into frames. An empty frame in the place of a header says "still working".
 """
 
 import asyncio
@@ -20,7 +20,8 @@ import msgspec
 from blake3 import blake3
 
 from towline.net.channel import decoder_of
-from towline.net.link import TAG_BYTES, Cipher, Link
+from towline.net.frames import LENGTH_BYTES, SEALED_OVERHEAD_BYTES, SealedFrames
+from towline.net.link import Link
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Data, ErrorCode, StoreError, digest_of
 from towline.store.pool import borrow, finish
@@ -63,7 +64,7 @@ class Wire:
         self.peer, self.silence_s = link.peer, link.silence_s
         self._sock = link.sock
         self._max_header_bytes = max_header_bytes
-        self._sealer, self._opener = Cipher(link.send_key), Cipher(link.receive_key)
+        self._framing = SealedFrames(link.send_key, link.receive_key)
         self._busy: asyncio.Future[Any] | None = None
         self.lag_s = 0.0
         timeout = struct.pack("ll", *divmod(int(link.silence_s * 1e6), 1_000_000))
@@ -111,7 +112,8 @@ class Wire:
         finally:
             loop.remove_reader(self._sock.fileno())
         arrived = self._sock.recv(_ON_LOOP_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
-        if TAG_BYTES < int.from_bytes(arrived[:4], "big") <= len(arrived) - 4:
+        size = self._framing.size_at(arrived, 0, self._max_header_bytes) if len(arrived) >= LENGTH_BYTES else 0
+        if SEALED_OVERHEAD_BYTES < size <= len(arrived):
             return self._read_header()
         return await self._in_thread(self._read_header)
 
@@ -135,7 +137,7 @@ class Wire:
         try:
             if not (await asyncio.wait([work], timeout=_UNWATCHED_S))[0]:
                 while not await self._wait_watching(work):
-                    await self._in_thread(lambda: self._write(self._seal(b"")))
+                    await self._in_thread(lambda: self._write(self._framing.seal(b"")))
             return work.result()
         finally:
             work.cancel()
@@ -163,13 +165,6 @@ class Wire:
 
     # The rest blocks.
 
-    def _seal(self, plain: Data, buffer: memoryview | None = None) -> memoryview:
-        size = len(plain) + TAG_BYTES
-        frame = (buffer or memoryview(bytearray(4 + size)))[: 4 + size]
-        frame[:4] = size.to_bytes(4, "big")
-        self._sealer.seal_into(plain, frame[4:])
-        return frame
-
     def _write(self, data: memoryview) -> None:
         while data:
             try:
@@ -183,11 +178,13 @@ class Wire:
 
     def _frames(self, body: object, chunks: Sequence[Data], error: ErrorCode | None) -> Iterator[memoryview]:
         """Frames of data share one buffer."""
-        yield self._seal(msgspec.msgpack.encode((WIRE_VERSION, body, list(map(len, chunks)), error, self.lag_s)))
+        yield self._framing.seal(
+            msgspec.msgpack.encode((WIRE_VERSION, body, list(map(len, chunks)), error, self.lag_s))
+        )
         data = memoryview(chunks[0] if len(chunks) == 1 else b"".join(chunks))
-        buffer = borrow(min(len(data), _FRAME_BYTES) + 4 + TAG_BYTES)
+        buffer = borrow(min(len(data), _FRAME_BYTES) + SEALED_OVERHEAD_BYTES)
         for at in range(0, len(data), _FRAME_BYTES):
-            yield self._seal(data[at : at + _FRAME_BYTES], buffer)
+            yield self._framing.seal(data[at : at + _FRAME_BYTES], buffer)
 
     def _send(
         self, body: object, chunks: Sequence[Data], error: ErrorCode | None = None, bytes_s: float | None = None
@@ -213,10 +210,10 @@ class Wire:
         return view
 
     def _read_frame(self, limit_bytes: int) -> bytes:
-        size = int.from_bytes(self._fill(memoryview(bytearray(4))), "big")
-        if size > limit_bytes + TAG_BYTES:
-            raise ConnectionError(f"{self.peer} sent a frame that is too long")
-        return self._opener.open(self._fill(memoryview(bytearray(size))))
+        length = self._fill(memoryview(bytearray(LENGTH_BYTES)))
+        frame = memoryview(bytearray(self._framing.size_at(length, 0, limit_bytes)))
+        self._fill(frame[LENGTH_BYTES:])
+        return self._framing.open(frame)
 
     def _read_header(self) -> Header:
         while not (plain := self._read_frame(self._max_header_bytes)):
@@ -233,11 +230,11 @@ class Wire:
 
     def _read_chunks(self, sizes: list[int]) -> Chunks:
         data = borrow(sum(sizes))
-        buffer = borrow(min(len(data), _FRAME_BYTES) + 4 + TAG_BYTES)
+        buffer = borrow(min(len(data), _FRAME_BYTES) + SEALED_OVERHEAD_BYTES)
         hasher = blake3()
         for at in range(0, len(data), _FRAME_BYTES):
             plain = data[at : at + _FRAME_BYTES]
-            self._opener.open_into(self._fill(buffer[: 4 + len(plain) + TAG_BYTES])[4:], plain)
+            self._framing.open_into(self._fill(buffer[: len(plain) + SEALED_OVERHEAD_BYTES]), plain)
             if len(sizes) == 1:
                 hasher.update(plain)  # while it is in the processor's cache
         if len(sizes) == 1:

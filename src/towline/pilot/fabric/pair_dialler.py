@@ -16,7 +16,7 @@ import struct
 from collections.abc import Callable, Collection, Coroutine
 
 from towline.net import sockets
-from towline.net.link import TAG_BYTES, Cipher, Link
+from towline.net.link import Link
 from towline.pilot.contracts import NodeContext
 
 Pair = tuple[int, int]  # this node's rank, and the other
@@ -33,15 +33,6 @@ _ACCEPT_RETRY_S = 0.1
 
 def _proof(key: bytes, role: bytes, callers_pair: Pair) -> bytes:
     return hmac.digest(key, role + struct.pack("<II", *callers_pair), "sha256")
-
-
-async def _receive(sock: socket.socket, size: int) -> bytes:
-    data = b""
-    while len(data) < size:
-        if not (more := await asyncio.get_running_loop().sock_recv(sock, size - len(data))):
-            raise ConnectionResetError("the other proxy has hung up")
-        data += more
-    return data
 
 
 class PairDialler:
@@ -85,7 +76,7 @@ class PairDialler:
         # No limit from here on: the other end may have given its rank the socket, and then this one must have it too.
         with sockets.closed_on_error(sock):
             sock.send(_CALL.pack(self._context.node, *pair, _proof(key, b"call", pair)))
-            if not hmac.compare_digest(await _receive(sock, _PROOF_BYTES), _proof(key, b"answer", pair)):
+            if not hmac.compare_digest(await sockets.receive_exactly(sock, _PROOF_BYTES), _proof(key, b"answer", pair)):
                 raise ConnectionError(f"{address} is not the proxy of node {node}")
         return sock
 
@@ -102,16 +93,13 @@ class PairDialler:
     async def _ask_for_offer(self, node: int) -> tuple[bytes, str]:
         link = await self._context.peers.dial(node, _PURPOSE)
         with link.sock:
-            sealed = await _receive(link.sock, _OFFER.size + TAG_BYTES)
-        key, address = _OFFER.unpack(Cipher(link.receive_key).open(sealed))
+            key, address = _OFFER.unpack(await link.receive_once(_OFFER.size))
         return key, address.rstrip(b"\0").decode()
 
     async def _make_offer(self, node: int, link: Link) -> None:
         with link.sock, contextlib.suppress(OSError):
             if node in self._near:
-                sealed = bytearray(_OFFER.size + TAG_BYTES)
-                Cipher(link.send_key).seal_into(_OFFER.pack(self._keys[node], self._address.encode()), sealed)
-                await asyncio.get_running_loop().sock_sendall(link.sock, sealed)
+                await link.send_once(_OFFER.pack(self._keys[node], self._address.encode()))
 
     async def _listen(self) -> None:
         room = asyncio.Semaphore(_MOST_UNPROVEN)
@@ -128,7 +116,7 @@ class PairDialler:
     async def _answer(self, sock: socket.socket) -> None:
         with contextlib.suppress(OSError), sockets.closed_on_error(sock):
             async with asyncio.timeout(_LIMIT_S):
-                node, theirs, ours, proof = _CALL.unpack(await _receive(sock, _CALL.size))
+                node, theirs, ours, proof = _CALL.unpack(await sockets.receive_exactly(sock, _CALL.size))
             is_proven = node in self._keys and hmac.compare_digest(
                 proof, _proof(self._keys[node], b"call", (theirs, ours))
             )

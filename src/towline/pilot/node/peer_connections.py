@@ -12,7 +12,7 @@ from collections.abc import Awaitable, Callable, Sequence
 import msgspec
 
 from towline.host.tasks import Wakeup
-from towline.net.link import TAG_BYTES, Cipher, Link
+from towline.net.link import Link
 from towline.net.network import Network
 from towline.net.sockets import closed_on_error
 from towline.protocol.base import Endpoint, Incarnation, JobId
@@ -31,20 +31,12 @@ def _rekeyed(link: Link) -> Link:
 
 
 async def _send_greeting(link: Link, greeting: Greeting) -> None:
-    plain = msgspec.json.encode(greeting).ljust(GREETING_BYTES)
-    sealed = bytearray(GREETING_BYTES + TAG_BYTES)
-    Cipher(link.send_key).seal_into(plain, sealed)
-    await asyncio.get_running_loop().sock_sendall(link.sock, sealed)
+    await link.send_once(msgspec.json.encode(greeting).ljust(GREETING_BYTES))
 
 
 async def _read_greeting(link: Link) -> Greeting:
-    sealed = b""
-    while missing := GREETING_BYTES + TAG_BYTES - len(sealed):
-        if not (data := await asyncio.get_running_loop().sock_recv(link.sock, missing)):
-            raise ConnectionError(f"{link.peer} hung up before its greeting")
-        sealed += data
     try:
-        return msgspec.json.decode(Cipher(link.receive_key).open(sealed), type=Greeting)
+        return msgspec.json.decode(await link.receive_once(GREETING_BYTES), type=Greeting)
     except (msgspec.DecodeError, UnicodeError) as error:
         raise ConnectionError(f"{link.peer} sent a malformed greeting: {error}") from None
 

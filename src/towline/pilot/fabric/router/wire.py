@@ -1,17 +1,15 @@
-"""Frames on a non-blocking socket: a 32-bit length and that many bytes, sealed if the socket leaves the site."""
+"""Frames (net/frames.py) on a non-blocking socket, sealed if the socket leaves the site."""
 
 import mmap
 import socket
-import struct
 from collections import deque
 from collections.abc import Iterator
 
-from towline.net.link import TAG_BYTES, Cipher
+from towline.net.frames import LENGTH_BYTES, LITTLE_ENDIAN, SEALED_OVERHEAD_BYTES, PlainFrames, SealedFrames
 
 MAX_FRAME_BYTES = 384 << 10  # a packet that is not yet worth sending, and the longest record of a ring
 _WORTH_WAITING_BYTES = 64 << 10
-_LENGTH = struct.Struct("<I")
-_MAX_WIRE_BYTES = _LENGTH.size + MAX_FRAME_BYTES + TAG_BYTES
+_MAX_WIRE_BYTES = MAX_FRAME_BYTES + SEALED_OVERHEAD_BYTES
 
 # One thread uses all of a process's wires, and one frame at a time, so these stay in its cache.
 _sealed = memoryview(bytearray(_MAX_WIRE_BYTES))
@@ -23,8 +21,7 @@ class Wire:
 
     def __init__(self, sock: socket.socket, keys: tuple[bytes, bytes] | None) -> None:
         self.sock = sock
-        self._sealer = Cipher(keys[0]) if keys else None
-        self._opener = Cipher(keys[1]) if keys else None
+        self._frames = SealedFrames(*keys, LITTLE_ENDIAN) if keys else PlainFrames(LITTLE_ENDIAN)
         self._queued: deque[bytes | bytearray] = deque()
         self._unsent: memoryview | None = None  # the rest of a frame that the socket took only in part
         self._inbox = memoryview(mmap.mmap(-1, 2 * _MAX_WIRE_BYTES, mmap.MAP_PRIVATE))  # takes memory only as used
@@ -46,20 +43,12 @@ class Wire:
         return not self._unsent
 
     def _write(self, frame: bytes | bytearray) -> None:
-        pieces: list[bytes | bytearray | memoryview]
-        if self._sealer:
-            length = len(frame) + TAG_BYTES
-            _LENGTH.pack_into(_sealed, 0, length)
-            self._sealer.seal_into(frame, _sealed[_LENGTH.size : _LENGTH.size + length])
-            pieces = [_sealed[: _LENGTH.size + length]]
-        else:
-            length = len(frame)
-            pieces = [_LENGTH.pack(length), frame]
+        pieces = self._frames.pieces(frame, _sealed)
         try:
             sent = self.sock.sendmsg(pieces)
         except BlockingIOError:
             sent = 0
-        if sent < _LENGTH.size + length:
+        if sent < len(frame) + self._frames.overhead_bytes:
             self._unsent = memoryview(b"".join(pieces))[sent:]
 
     def read(self) -> Iterator[memoryview]:
@@ -76,19 +65,12 @@ class Wire:
         if not received:
             raise ConnectionResetError("closed by the other end")
         self._end += received
-        overhead = TAG_BYTES if self._opener else 0
-        while (body_at := self._start + _LENGTH.size) <= self._end:
-            (length,) = _LENGTH.unpack_from(self._inbox, self._start)
-            if not overhead <= length <= MAX_FRAME_BYTES + overhead:
-                raise ConnectionError(f"a frame of {length} bytes")
-            if body_at + length > self._end:
-                return self._wake_at(body_at + length - self._end)
-            self._start = body_at + length
-            frame = self._inbox[body_at : self._start]
-            if self._opener:
-                self._opener.open_into(frame, _opened[: length - TAG_BYTES])
-                frame = _opened[: length - TAG_BYTES]
-            yield frame
+        while (start := self._start) + LENGTH_BYTES <= self._end:
+            end = start + self._frames.size_at(self._inbox, start, MAX_FRAME_BYTES)
+            if end > self._end:
+                return self._wake_at(end - self._end)
+            self._start = end
+            yield self._frames.open_into(self._inbox[start:end], _opened)
         self._wake_at(1)
 
     def _wake_at(self, missing_bytes: int) -> None:
