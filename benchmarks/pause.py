@@ -36,7 +36,7 @@ async def measure(directory, name, ranks, words, cuts):
             await run.cut()
         pauses_s = [cut.pause_s for cut in run.reports(CutStored)]
         await run.stop()
-    print(f"{name}: {statistics.median(pauses_s):.3f} s ({min(pauses_s):.3f} to {max(pauses_s):.3f})")
+    print(f"{name}: {statistics.median(pauses_s):.4f} s ({min(pauses_s):.4f} to {max(pauses_s):.4f})")
 
 
 def main():

@@ -1,5 +1,6 @@
 """Decides, for a parked process, how each mapping comes back and which pages must be saved."""
 
+import bisect
 import mmap
 import os
 import stat
@@ -99,7 +100,7 @@ class AddressSpace:
         self.shared: list[tuple[Region, Mapping]] = []  # views of files that have no name
         self.outside_files: dict[bytes, os.stat_result] = {}
         self._remote, self._files = remote, files
-        excluded = [(start, start + length + PAGE_BYTES - 1) for start, length in excluded]
+        excluded_starts, excluded_ends = _joined(excluded)
         with open(f"/proc/{remote.pid}/pagemap", "rb", buffering=0) as pagemap:
             self._pagemap = pagemap.fileno()
             for region in procfs.regions(smaps):
@@ -107,7 +108,7 @@ class AddressSpace:
                     continue
                 mapping = msgspec.structs.replace(_mapping_for(region))
                 self.mappings.append(mapping)
-                if _is_covered(region, excluded):
+                if region.end <= excluded_ends[bisect.bisect(excluded_starts, region.start) - 1]:
                     mapping.flags |= _MAP_NORESERVE
                     mapping.lock, mapping.sealed = None, False  # a hook maps over it
                 elif runs := self._choose_pages(region, mapping):
@@ -153,10 +154,17 @@ class AddressSpace:
         self.runs += (SavedRun(*run, mapping.source is not None) for run in runs)
 
 
-def _is_covered(region: Region, ranges: Sequence[tuple[int, int]]) -> bool:
-    """Neighbouring mappings merge, so a region may take several ranges. `ranges` are sorted (start, end) pairs."""
-    covered_to = region.start
-    for start, end in ranges:
-        if start <= covered_to < end:
-            covered_to = end // PAGE_BYTES * PAGE_BYTES
-    return covered_to >= region.end
+def _joined(runs: Sequence[Run]) -> tuple[list[int], list[int]]:
+    """The starts and ends of sorted runs, in whole pages and after an empty one at zero.
+
+    Those that touch become one, as the kernel may have merged their mappings.
+    """
+    starts, ends = [0], [0]
+    for start, length in runs:
+        end = -(-(start + length) // PAGE_BYTES) * PAGE_BYTES
+        if start <= ends[-1]:
+            ends[-1] = max(ends[-1], end)
+        else:
+            starts.append(start)
+            ends.append(end)
+    return starts, ends

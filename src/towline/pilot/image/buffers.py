@@ -66,7 +66,8 @@ class Buffers:
         buffers = {pid: self._kept.pop(pid) if pid in self._kept else Buffer() for pid in sizes}
         more_bytes = sum(max(0, sizes[pid] - buffer.used_bytes) for pid, buffer in buffers.items())
         # Half as much again must stay free, for a program that grows while its image is being stored.
-        if spare_bytes() - more_bytes < sum(sizes.values()) // 2:
+        # `_watch_memory` has seen to that for buffers that need not grow, so a pause does not wait to ask again.
+        if more_bytes and spare_bytes() - more_bytes < sum(sizes.values()) // 2:
             self._kept, buffers = self._kept | buffers, {}
         self._drop()
         return buffers

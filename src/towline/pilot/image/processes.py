@@ -41,7 +41,6 @@ from towline.protocol.base import Digest
 from towline.protocol.jobs import WRITABLE_VARIABLE
 
 _THREADS = 64  # they mostly wait for a rank
-_DESCRIBING_THREADS = 2  # more would only queue for the interpreter, and the event loop with them
 _LINGER_POLL_S = 0.05
 _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
@@ -95,7 +94,8 @@ class Processes:
         self._software = JobSoftware(context, roots, lazy_files, self._stable.of_path)
         self._copies = Copies(context.reader, context.cache_dir)
         self._threads = ThreadPoolExecutor(_THREADS, "image")
-        self._describing = ThreadPoolExecutor(_DESCRIBING_THREADS, "image")
+        # A second thread would take the interpreter's lock from the first at each system call, which slows both.
+        self._describing = ThreadPoolExecutor(1, "image")
         self._rank_parent = RankParent(
             context.run_dir, lambda: context.break_off("the ranks' parent process was killed")
         )
