@@ -145,7 +145,7 @@ def test_any_chunk_unpacks_to_its_size_or_is_refused(chunk, size_bytes):
 
 
 def test_an_unknown_version_is_refused():
-    with pytest.raises(CannotRestore, match=f"version 99, and this Towline reads {IMAGE_VERSION}"):
+    with pytest.raises(CannotRestore, match=f"version 99; this Towline reads {IMAGE_VERSION}"):
         decode(msgspec.msgpack.encode({"version": 99, "ranks": "laid out differently"}), NodeImages)
 
 

@@ -7,8 +7,6 @@ from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
-
 from towline.client.fetching.destination import Fetch, write_job
 from towline.client.fetching.record import count_if_whole, prune_records
 from towline.client.session import Session
@@ -17,6 +15,7 @@ from towline.protocol.api import Pin
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import ENDED, JobStatus
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Snapshot
+from towline.protocol.versions import decode_versioned
 from towline.store.api import Reader
 from towline.store.tree import Progress, Tree, read_tree
 from towline.store.tree_patterns import Patterns
@@ -41,10 +40,8 @@ async def open_snapshot(session: Session, job: JobStatus) -> AsyncIterator[tuple
     pinning = asyncio.create_task(keep_pinned())
     try:
         reader = session.store.reader(job.snapshot.sites)
-        snapshot = msgspec.msgpack.decode(await reader.get_manifest(job.snapshot.root), type=Snapshot)
-        if snapshot.version != SNAPSHOT_VERSION:
-            raise Refusal(f"job {job.id} is stored in version {snapshot.version}: upgrade Towline to read it")
-        yield reader, snapshot
+        payload = await reader.get_manifest(job.snapshot.root)
+        yield reader, decode_versioned(f"the stored data of job {job.id}", payload, Snapshot, SNAPSHOT_VERSION)
     finally:
         pinning.cancel()
 

@@ -11,6 +11,7 @@ from towline.host.toml import read_toml
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import DEPLOYMENT_VERSION, Deployment
 from towline.protocol.identity import Identity, Role
+from towline.protocol.versions import check_version
 
 
 class Home:
@@ -23,8 +24,7 @@ class Home:
     @cached_property
     def deployment(self) -> Deployment:
         deployment = read_toml(self.file, Deployment)
-        if deployment.version != DEPLOYMENT_VERSION:
-            raise Refusal(f"{self.file} has version {deployment.version}; this Towline reads {DEPLOYMENT_VERSION}")
+        check_version(self.file, deployment.version, DEPLOYMENT_VERSION)
         return deployment
 
     def save(self, deployment: Deployment) -> None:

@@ -3,9 +3,8 @@
 It is a file of the job's bundle, so an array stores it once and no status shows it. The first release wrote none.
 """
 
-import msgspec
-
-from towline.protocol.base import Refusal, Versioned
+from towline.protocol.base import Versioned
+from towline.protocol.versions import decode_versioned
 
 SETTINGS_VERSION = 1
 SETTINGS_FILE = "settings.msgpack"
@@ -18,7 +17,4 @@ class ProcessSettings(Versioned):
 
 
 def decode_settings(data: bytes) -> ProcessSettings:
-    version = msgspec.msgpack.decode(data, type=Versioned).version
-    if version != SETTINGS_VERSION:
-        raise Refusal(f"the job's settings have version {version}; this Towline reads {SETTINGS_VERSION}")
-    return msgspec.msgpack.decode(data, type=ProcessSettings)
+    return decode_versioned("the record of the job's settings", data, ProcessSettings, SETTINGS_VERSION)

@@ -15,7 +15,8 @@ import re
 import msgspec
 from blake3 import blake3
 
-from towline.protocol.base import Record, Refusal
+from towline.protocol.base import Record
+from towline.protocol.versions import check_version
 
 SOFTWARE_VERSION = 2
 SOFTWARE_FILE = "software.json"
@@ -116,6 +117,5 @@ def decode_software(data: bytes) -> Software | FirstSoftware:
     record = json.loads(data)
     if record["version"] == 1:
         return msgspec.convert(record, FirstSoftware)
-    if record["version"] != SOFTWARE_VERSION:
-        raise Refusal(f"the job's software has version {record['version']}; this Towline reads {SOFTWARE_VERSION}")
+    check_version("the job's software", record["version"], SOFTWARE_VERSION)
     return Software(**record)

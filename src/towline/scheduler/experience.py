@@ -11,6 +11,7 @@ from typing import Annotated
 import msgspec
 
 from towline.protocol.base import Versioned
+from towline.protocol.versions import decode_versioned
 from towline.scheduler.estimates import SAMPLES_KEPT
 from towline.scheduler.processors import Processors
 from towline.scheduler.sites import DAY_S, Site
@@ -97,12 +98,4 @@ def recall(state: State, data: bytes) -> None:
 def _decode(data: bytes) -> _Experience:
     if len(data) > MAX_EXPERIENCE_BYTES:
         raise ExperienceError(f"the scheduler's record is larger than {MAX_EXPERIENCE_BYTES} bytes")
-    try:
-        found = msgspec.msgpack.decode(data, type=Versioned).version
-        if found != EXPERIENCE_VERSION:
-            raise ExperienceError(
-                f"the scheduler's record has version {found}; this Towline reads {EXPERIENCE_VERSION}"
-            )
-        return msgspec.msgpack.decode(data, type=_Experience)
-    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        raise ExperienceError(f"the scheduler's record is damaged: {error}") from None
+    return decode_versioned("the scheduler's record", data, _Experience, EXPERIENCE_VERSION, error=ExperienceError)

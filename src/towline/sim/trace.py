@@ -12,6 +12,7 @@ from typing import Annotated, Literal, TypeVar
 import msgspec
 
 from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
+from towline.protocol.versions import check_version
 
 TRACE_VERSION = 1
 MAX_TRACE_BYTES = 64 << 20
@@ -321,8 +322,8 @@ def parse_trace(data: bytes, source: str = "trace") -> Trace:
         raise TraceError(f"{source}: larger than {MAX_TRACE_BYTES >> 20} MiB")
     try:
         text = data.removeprefix(codecs.BOM_UTF8).decode()
-        if (found := msgspec.json.decode(text, type=_Versioned).version) != TRACE_VERSION:
-            raise TraceError(f"{source}: the trace has version {found}; this Towline reads {TRACE_VERSION}")
+        version = msgspec.json.decode(text, type=_Versioned).version
+        check_version(f"{source}: the trace", version, TRACE_VERSION, error=TraceError)
         return msgspec.json.decode(text, type=Trace)
     except UnicodeDecodeError:
         raise TraceError(f"{source}: not UTF-8 text; save it as UTF-8") from None

@@ -10,6 +10,7 @@ from towline.host.disk import replace_file
 from towline.protocol.base import Endpoint, JobId, Record, Refusal, Versioned
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.providers import PilotRequest
+from towline.protocol.versions import check_version
 
 MEMORY_VERSION = 2
 MAX_MEMORY_BYTES = 32 << 20
@@ -62,9 +63,7 @@ def decode_memory(data: bytes, source: str) -> Memory:
         raise Refusal(f"{source} is damaged (its checksum is wrong)", _DAMAGED)
     try:
         names = msgspec.json.decode(data, type=dict[str, msgspec.Raw]).keys()
-        version = msgspec.json.decode(data, type=Versioned).version
-        if version != MEMORY_VERSION:
-            raise Refusal(f"{source} has version {version}; this Towline reads {MEMORY_VERSION}")
+        check_version(source, msgspec.json.decode(data, type=Versioned).version, MEMORY_VERSION)
         if not has_checksum and names - set(Memory.__struct_encode_fields__):  # the first release wrote none
             raise Refusal(f"{source} is damaged (its checksum is missing)", _DAMAGED)
         memory = msgspec.json.decode(data, type=Memory)

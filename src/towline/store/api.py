@@ -33,6 +33,10 @@ class StoreError(Exception):
         self.code = code
 
 
+def invalid(text: str) -> StoreError:
+    return StoreError(text, "invalid")
+
+
 def digest_of(data: Data) -> Digest:
     return blake3(data).hexdigest()
 

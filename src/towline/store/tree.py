@@ -19,8 +19,8 @@ from typing import Annotated
 import msgspec
 
 from towline.protocol.base import Digest
-from towline.store.api import MAX_CHUNK_BYTES, Reader, StoreError, Writer
-from towline.store.versioned import decode_versioned
+from towline.protocol.versions import decode_versioned
+from towline.store.api import MAX_CHUNK_BYTES, Reader, StoreError, Writer, invalid
 
 TREE_VERSION = 2  # 1 had no `SubmitterPaths`, and is still written for a tree without them
 MAX_PATH_BYTES = 4095
@@ -181,7 +181,7 @@ def encode_tree(tree: Tree) -> bytes:
 
 
 def decode_tree(payload: bytes) -> Tree:
-    tree = decode_versioned(payload, Tree, TREE_VERSION, name="tree", it_has="a tree has", oldest=1)
+    tree = decode_versioned("a tree", payload, Tree, TREE_VERSION, oldest=1, error=invalid)
     _check(tree)
     return tree
 

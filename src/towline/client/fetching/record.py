@@ -16,9 +16,9 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from towline.store.api import StoreError
+from towline.protocol.versions import decode_versioned
+from towline.store.api import StoreError, invalid
 from towline.store.tree import File, Symlink
-from towline.store.versioned import decode_versioned
 
 RECORD_VERSION = 1
 _CHECKED_FOR_PRUNING = 8
@@ -62,7 +62,7 @@ def _file_of(directory: bytes) -> Path:
 
 
 def _read(path: Path) -> Record:
-    return decode_versioned(path.read_bytes(), Record, RECORD_VERSION, name="record", it_has="a record has")
+    return decode_versioned(str(path), path.read_bytes(), Record, RECORD_VERSION, error=invalid)
 
 
 @contextlib.asynccontextmanager

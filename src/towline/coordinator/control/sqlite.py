@@ -17,7 +17,7 @@ from typing import TypeVar
 from towline.coordinator.control.api import Changes, Deposed
 from towline.host.disk import sync_directory
 from towline.host.sqlite import is_damaged, move_aside
-from towline.protocol.base import Refusal
+from towline.protocol.versions import check_version
 
 SQLITE_VERSION = 1
 RETRY_S = 0.2
@@ -145,8 +145,8 @@ def _prepare(database: sqlite3.Connection, path: Path) -> None:
             COMMIT;"""
         )
         sync_directory(path.parent)
-    elif version != SQLITE_VERSION:
-        raise Refusal(f"{path} has version {version}; this Towline reads {SQLITE_VERSION}")
+    else:
+        check_version(path, version, SQLITE_VERSION)
 
 
 def _check(path: Path) -> bool:

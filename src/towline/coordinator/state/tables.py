@@ -21,6 +21,7 @@ from towline.coordinator.state.records import (
 from towline.protocol.base import Refusal, Versioned
 from towline.protocol.jobs import JobSpec
 from towline.protocol.timeline import RunSpan
+from towline.protocol.versions import check_version
 
 META_KEY = "meta"
 
@@ -94,8 +95,7 @@ def read_meta(records: Mapping[str, bytes | None]) -> Meta:
     if (stored := records.get(META_KEY)) is None:
         return Meta()
     version = decode_record(META_KEY, stored, msgspec.msgpack.Decoder(Versioned)).version
-    if version != RECORDS_VERSION:
-        raise Refusal(f"the control store's records have version {version}; this Towline reads {RECORDS_VERSION}")
+    check_version("the control store's set of records", version, RECORDS_VERSION)
     return decode_record(META_KEY, stored, msgspec.msgpack.Decoder(Meta))
 
 

@@ -13,14 +13,11 @@ import msgspec
 from towline.pilot.fabric.router.node_file import NodeFile, Phase
 from towline.protocol.base import Digest, Record
 from towline.protocol.spawned import is_spawned, root_rank_of
+from towline.protocol.versions import decode_versioned
 from towline.store.api import MAX_CHUNK_BYTES, Reader, Writer
 
 VERSION = 4
-_READABLE = (3, VERSION)  # 3 is the same, but holds no records of parcels
-
-
-class _Version(Record):
-    version: int
+_OLDEST_VERSION = 3  # the same, but holds no records of parcels
 
 
 class Receiver(Record):
@@ -30,7 +27,8 @@ class Receiver(Record):
     spawned: int  # how many spawned processes a rank has had
 
 
-class _Manifest(_Version):
+class _Manifest(Record):
+    version: int
     receivers: list[Receiver]
 
 
@@ -65,9 +63,10 @@ async def read(saved: Sequence[Digest], reader: Reader, ranks: Sequence[int]) ->
     """Of `ranks`, and of their spawned processes that were alive."""
     receivers: dict[int, Receiver] = {}
     for payload in await asyncio.gather(*map(reader.get_manifest, saved)):
-        if (version := msgspec.msgpack.decode(payload, type=_Version).version) not in _READABLE:
-            raise ValueError(f"the checkpoint's messages are in format {version}, and this Towline reads {VERSION}")
-        receivers |= {each.rank: each for each in msgspec.msgpack.decode(payload, type=_Manifest).receivers}
+        manifest = decode_versioned(
+            "the record of messages in flight", payload, _Manifest, VERSION, oldest=_OLDEST_VERSION, error=ValueError
+        )
+        receivers |= {each.rank: each for each in manifest.receivers}
     homes = set(ranks)
     if missing := homes - receivers.keys():
         raise ValueError(f"the checkpoint has no record of the messages for rank {min(missing)}")

@@ -11,7 +11,8 @@ import msgspec
 from towline.pilot.files.model import SCRATCH, SUBMITTER, TOPS, WORK
 from towline.pilot.files.mounts import SHOWN_ROOT
 from towline.protocol.base import Digest, Versioned
-from towline.store.api import Reader, StoreError, Writer
+from towline.protocol.versions import decode_versioned
+from towline.store.api import Reader, StoreError, Writer, invalid
 from towline.store.tree import (
     MAX_NAME_BYTES,
     Directory,
@@ -27,7 +28,6 @@ from towline.store.tree import (
     put_tree,
     read_tree,
 )
-from towline.store.versioned import decode_versioned
 
 PART_VERSION = 4  # 3 lacked the top called "submitter", and the fields from `paths` on
 
@@ -87,7 +87,7 @@ def is_input(file_id: int) -> bool:
 
 
 def decode_part(payload: bytes) -> Part:
-    return decode_versioned(payload, Part, PART_VERSION, name="saved files", it_has="saved files have", oldest=3)
+    return decode_versioned("the record of saved files", payload, Part, PART_VERSION, oldest=3, error=invalid)
 
 
 def combine(payloads: Sequence[bytes]) -> SavedFiles:

@@ -4,11 +4,12 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from towline.protocol.base import Digest, Record, Refusal, Versioned
+from towline.protocol.base import Digest, Record, Refusal
+from towline.protocol.versions import decode_versioned
 
 # Version 5 only adds fields, each with a default that says what version 4 meant.
 IMAGE_VERSION = 5
-_READABLE_VERSIONS = (4, IMAGE_VERSION)
+_OLDEST_VERSION = 4
 
 
 class CannotRestore(Refusal):
@@ -192,12 +193,6 @@ _Stored = TypeVar("_Stored", RankImage, NodeImages)
 
 
 def decode(payload: bytes, kind: type[_Stored]) -> _Stored:
-    try:
-        version = msgspec.msgpack.decode(payload, type=Versioned).version
-        if version not in _READABLE_VERSIONS:
-            raise CannotRestore(
-                f"the checkpoint's process images have version {version}, and this Towline reads {IMAGE_VERSION}"
-            )
-        return msgspec.msgpack.decode(payload, type=kind)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise CannotRestore(f"the checkpoint holds no valid process image: {error}") from error
+    return decode_versioned(
+        "a process image", payload, kind, IMAGE_VERSION, oldest=_OLDEST_VERSION, error=CannotRestore
+    )

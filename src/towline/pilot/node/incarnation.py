@@ -28,6 +28,7 @@ from towline.protocol.gang import Failure, NodeState
 from towline.protocol.orders import NO_SIGNAL, Broken, Launch, Report
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Follow, Phase, Snapshot
 from towline.protocol.transfers import Urgency
+from towline.protocol.versions import decode_versioned
 from towline.store.api import StoreError
 
 log = logging.getLogger(__name__)
@@ -234,9 +235,8 @@ class NodeIncarnation:
         self._steps.note("order")
         snapshot = None
         if resume := self._launch.resume:
-            snapshot = msgspec.msgpack.decode(await self._reader.get_manifest(resume.root), type=Snapshot)
-            if snapshot.version != SNAPSHOT_VERSION:
-                raise RuntimeError(f"the checkpoint has version {snapshot.version}; this reads {SNAPSHOT_VERSION}")
+            payload = await self._reader.get_manifest(resume.root)
+            snapshot = decode_versioned("the checkpoint", payload, Snapshot, SNAPSHOT_VERSION)
         self._phase = snapshot.phase if snapshot else "before" if self._spec.before else "ranks"
         self._steps.note("snapshot")
         saved = snapshot.parts if snapshot else {}

@@ -15,7 +15,7 @@ from aetcd.rpc import rpc_pb2_grpc as stubs
 
 from towline.coordinator.control.api import Changes
 from towline.coordinator.control.checksum import RunningChecksum, moved
-from towline.protocol.base import Refusal
+from towline.protocol.versions import check_version
 
 ETCD_LAYOUT_VERSION = 2
 _LAYOUT_WITHOUT_CHECKSUM = 1  # its head gains one with the next commit
@@ -88,8 +88,7 @@ def _encode_head(position: Position) -> bytes:
 def _decode_head(value: bytes) -> Position:
     try:
         version, position = msgspec.json.decode(value, type=tuple[int, msgspec.Raw])
-        if version not in (_LAYOUT_WITHOUT_CHECKSUM, ETCD_LAYOUT_VERSION):
-            raise Refusal(f"the control store has version {version}; this Towline reads {ETCD_LAYOUT_VERSION}")
+        check_version("the control store", version, ETCD_LAYOUT_VERSION, oldest=_LAYOUT_WITHOUT_CHECKSUM)
         return msgspec.json.decode(position, type=Position)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise EtcdDamage(f"the control store's head is damaged: {error}") from None

@@ -22,7 +22,7 @@ from towline.coordinator.control.etcd.client import EtcdError, Position
 from towline.coordinator.control.etcd.process import running_etcd, was_only_a_learner
 from towline.coordinator.control.etcd.writes import settled_head
 from towline.host.disk import replace_file, sync_directory
-from towline.protocol.base import Refusal
+from towline.protocol.versions import check_version
 
 SALVAGE_VERSION = 1
 MEMBER = "member"
@@ -79,8 +79,7 @@ class ReplicaDisk:
         if not self._salvage.exists():
             return Salvage()
         version, checksum, body = msgspec.msgpack.decode(self._salvage.read_bytes(), type=tuple[int, bytes, bytes])
-        if version != SALVAGE_VERSION:
-            raise Refusal(f"{self._salvage} has version {version}; this Towline reads {SALVAGE_VERSION}")
+        check_version(self._salvage, version, SALVAGE_VERSION)
         if blake3(body).digest() != checksum:
             raise msgspec.DecodeError("its checksum is wrong")
         return msgspec.msgpack.decode(body, type=Salvage)
