@@ -8,6 +8,7 @@ from typing import Protocol
 from towline.protocol.base import JobId
 from towline.scheduler import events, instructions
 from towline.sim.model.clock import Timer
+from towline.sim.model.early import EarlyLaunches
 from towline.sim.model.members import Job
 from towline.sim.model.queues import Queues
 from towline.sim.model.runs import Runs, found_event
@@ -47,8 +48,9 @@ class Driver:
         self.unfinished = len(self.jobs)
         world.tell = self._tell
         self.queues = Queues(world)
-        self._stores = Stores(world, self.jobs, lambda job: self.policy.progress_s(job) if self.policy else 0.0)
-        self._runs = Runs(world, self.queues, self._stores, self._job_ended)
+        self._early = EarlyLaunches(world, self.queues)
+        self._stores = Stores(world, self.jobs, self._believed_progress_s, self._early.read_ahead)
+        self._runs = Runs(world, self.queues, self._stores, self._early, self._job_ended)
         self.watch = Watch(world, self.jobs, self.queues)
         self._tell_sites()
         for job in self.jobs.values():
@@ -59,6 +61,9 @@ class Driver:
         for fault in world.trace.faults:
             if fault.kind != "clock_step":  # nothing in Towline reads the wall clock
                 self._clock.at(fault.at_s, self._begin_fault, fault)
+
+    def _believed_progress_s(self, job: JobId) -> float:
+        return self.policy.progress_s(job) if self.policy else 0.0
 
     def _job_ended(self) -> None:
         self.unfinished -= 1
@@ -104,7 +109,7 @@ class Driver:
             case instructions.CancelCopy():
                 self._stores.cancel(job, order.cut)
             case instructions.PrepareJob():
-                job.next_sites = {queues.pilots[share.pilot].site.name for share in order.shares}
+                self._early.prepare(job, order.shares)
             case instructions.StopJob():
                 self._runs.stop(job, order.why)
             case instructions.RefuseJob():
@@ -157,7 +162,7 @@ class Driver:
             self._used_slot_hours = {name: self.policy.used_slot_hours(name) for name in world.sites}
             self._experience = self.policy.experience(self._clock.now_s)
             for job in self.jobs.values():
-                job.next_sites = set()
+                self._early.prepare(job, [])
                 for cut in filter(None, [*job.copying, job.held]):
                     cut.believed_progress_s = self.policy.cut_progress_s(job.id, cut.number)
             self.policy = None

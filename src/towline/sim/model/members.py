@@ -90,7 +90,8 @@ class Job:
     checkpoints: list[Cut] = field(default_factory=list)  # the newest two
     reached_s: float = 0.0  # the progress at which its last incarnation ended
     interruptions: list[Interruption] = field(default_factory=list)
-    next_sites: set[str] = field(default_factory=set)  # where the policy has said that it will run next
+    next_shares: list[Share] = field(default_factory=list)  # where the policy has said that it will run next
+    next_sites: set[str] = field(default_factory=set)
     lost_s: dict[str, float] = field(default_factory=lambda: dict.fromkeys(CAUSES, 0.0))
     _cause: str = "first slot"
     _speed: float = 0.0

@@ -13,6 +13,7 @@ from towline.protocol.timeline import RunSpan
 from towline.protocol.transfers import Urgency
 from towline.scheduler import events
 from towline.scheduler.instructions import CutJob, PlaceJob
+from towline.sim.model.early import EarlyLaunches
 from towline.sim.model.flows import Flow, Pipe
 from towline.sim.model.members import Cut, Interruption, Job, Run
 from towline.sim.model.queues import Queues
@@ -21,9 +22,11 @@ from towline.sim.model.world import World
 
 
 class Runs:
-    def __init__(self, world: World, queues: Queues, stores: Stores, on_end: Callable[[], None]) -> None:
+    def __init__(
+        self, world: World, queues: Queues, stores: Stores, early: EarlyLaunches, on_end: Callable[[], None]
+    ) -> None:
         self._world, self._clock, self._costs = world, world.clock, world.costs
-        self._queues, self._stores, self._on_end = queues, stores, on_end
+        self._queues, self._stores, self._early, self._on_end = queues, stores, early, on_end
         self.unleased: set[str] = set()  # sites whose ranks stand still for want of a lease
 
     def _report(self, job: Job, run: Run, event: events.Event) -> None:
@@ -46,13 +49,13 @@ class Runs:
         pilots = [self._queues.pilots[each] for each in on_pilot]
         progress_s = job.checkpoints[-1].progress_s if job.checkpoints else 0.0
         run = job.run = Run(order.shares, pilots, dict(sites), job.spans[-1], progress_s, now_s)
-        job.next_sites = set()
+        unread_share = self._early.take_over(job, order.shares)
         job.note_time(now_s)
         for pilot in pilots:
             pilot.on_change[run] = partial(self.update, job)
-        self._world.send(list(run.sites), partial(self._restore, job, run))
+        self._world.send(list(run.sites), partial(self._restore, job, run, unread_share))
 
-    def _restore(self, job: Job, run: Run) -> None:
+    def _restore(self, job: Job, run: Run, unread_share: float) -> None:
         world = self._world
         self.update(job)
         if run.over:
@@ -64,7 +67,7 @@ class Runs:
                 return
             source = name if name in holders else max(holders, key=lambda site: world.wan[site, name].bytes_s)
             pipes = [world.storage[source], *(world.route(source, name) if source != name else [])]
-            size_bytes = ranks * job.member.state_bytes_per_rank
+            size_bytes = unread_share * ranks * job.member.state_bytes_per_rank
             urgency = Urgency.MOVE if source == name else Urgency.RESTART
             read_bytes_s = self._costs.read_bytes_s if source == name else self._costs.far_read_bytes_s
             most_bytes_s = self._node_limit_bytes_s(run, name, read_bytes_s)
@@ -321,6 +324,7 @@ class Runs:
             self._queues.pilots[share.pilot].free_slots[share.node] += len(share.ranks)
         for pilot in run.pilots:
             del pilot.on_change[run]
+        self._early.read_ahead(job)
         self._world.tell(events.JobVacated(job=job.id))
 
     def _exit(self, job: Job, run: Run) -> None:

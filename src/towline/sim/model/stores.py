@@ -14,10 +14,17 @@ from towline.sim.model.world import World
 
 
 class Stores:
-    def __init__(self, world: World, jobs: dict[str, Job], believed_progress_s: Callable[[str], float]) -> None:
+    def __init__(
+        self,
+        world: World,
+        jobs: dict[str, Job],
+        believed_progress_s: Callable[[str], float],
+        on_copy: Callable[[Job], None],
+    ) -> None:
         self._world = world
         self._jobs = jobs
         self._believed_progress_s = believed_progress_s
+        self._on_copy = on_copy
         self._repairing = False
         self.quotas = Quotas(world, jobs)
 
@@ -84,6 +91,7 @@ class Stores:
                 size_bytes = max(job.state_bytes * share * part - sent_bytes, 0.0)
                 flow = self.transfer(source, target, size_bytes, cut.urgency, done)
                 cut.flows[flow] = (target, flow.left_bytes)
+        self._on_copy(job)
         done()
 
     def transfer(
