@@ -1,6 +1,7 @@
 /* What every layer of libtowline-fabric.so uses. The layers, from the top:
  *
- *   mpich/       What only MPICH needs: its start-up, and wrappers around some of its calls.
+ *   mpi/         Wrappers around MPI's calls, for any library.
+ *   mpich/       What only MPICH needs: its start-up and its handles. libtowline-openmpi.so has openmpi/ instead.
  *   collectives/ Plans that know the placement, and what carries them out. It knows no MPI library.
  *   libfabric/   The provider through which an MPI library sends and receives.
  *   transport/   Messages, one-sided accesses and the carriers under them. It knows no MPI library. */

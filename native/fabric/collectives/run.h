@@ -29,7 +29,7 @@ struct communicator {
 };
 
 /* to = from OP to. It is called inside fabric_enter, and may leave and enter again. */
-typedef void fold_function(const void *from, void *to, long count, int type, int op);
+typedef void fold_function(const void *from, void *to, long count, long type, long op);
 
 struct run {
     /* The caller fills in these. What the call points to must last. */
@@ -38,7 +38,7 @@ struct run {
     const void *input;
     void *output;
     fold_function *fold;
-    int type, op;
+    long type, op; /* the library's handles */
     bool blocks;
 
     bool too_long, too_short; /* some message was, for this rank's own arguments */

@@ -79,11 +79,11 @@ BOTH_NAMES(PREPARES, Recv_init)
 BOTH_NAMES(PREPARES, Recv_init_c)
 
 static int start(int *request) {
-    return has_persistent_wildcards ? LISTING(MPICH(MPI_Start, request), request) : MPICH(MPI_Start, request);
+    return has_persistent_wildcards ? LISTING(LIBRARY(MPI_Start, request), request) : LIBRARY(MPI_Start, request);
 }
 
 static int start_all(int count, int *requests) {
-    if (!has_persistent_wildcards || count <= 0 || !requests) return MPICH(MPI_Startall, count, requests);
+    if (!has_persistent_wildcards || count <= 0 || !requests) return LIBRARY(MPI_Startall, count, requests);
     int error = 0;
     for (int i = 0; i < count && !error; i++) error = start(&requests[i]);
     return error;
@@ -95,7 +95,7 @@ static int cancel(int *request) {
     while (receive && (receive->finder || receive->request != *request)) receive = receive->next;
     bool is_too_late = receive && !message_withdraw(receive->context);
     fabric_leave();
-    return is_too_late ? 0 : MPICH(MPI_Cancel, request);
+    return is_too_late ? 0 : LIBRARY(MPI_Cancel, request);
 }
 
 REPLACES(Start, start((int *)a))

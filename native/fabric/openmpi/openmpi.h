@@ -1,5 +1,5 @@
-/* What only Open MPI needs. Its own library runs over the provider, so nothing here knows its handles or types.
- * These files take the place of mpich/ in libtowline-openmpi.so. */
+/* What only Open MPI needs. Its own library runs over the provider. These files take the place of mpich/ in
+ * libtowline-openmpi.so. */
 #ifndef TOWLINE_FABRIC_OPENMPI_H
 #define TOWLINE_FABRIC_OPENMPI_H
 #include "fabric/libfabric/provider.h"

@@ -27,7 +27,11 @@ static void note(struct worker *w, const void *words, long count) {
 }
 
 static void add(void *in, void *out, int *count, MPI_Datatype *type) {
+#ifdef SAME_UNDER_ANY_MPI /* each library has its own order for a user's operation */
+    for (int i = 0; i < *count; i++) ((double *)out)[i] = fmax(((double *)out)[i], ((double *)in)[i]);
+#else
     for (int i = 0; i < *count; i++) ((double *)out)[i] += ((double *)in)[i];
+#endif
 }
 
 /* Two doubles: with a hole between them, back to front, or plain. */
@@ -92,6 +96,11 @@ static void one_call(struct worker *w, struct buffers *b, int overlaps) {
     MPI_Comm comm = w->comms[draw(&w->shared) % COMMS];
     int size, count = COUNTS[draw(&w->shared) % 16], kind = draw(&w->shared) % (KINDS + 6), in_place = draw(&w->shared) % 3 == 0;
     if (kind >= KINDS) kind = kind % 3 ? ALLREDUCE : REDUCE;
+#ifdef SAME_UNDER_ANY_MPI
+    /* Of the calls that stay with Open MPI, these fail under its own launcher too: overlapping ones with counts by rank
+     * in 4.1.4, and any whose communicator is freed before it ends. */
+    if (kind >= ALLGATHERV || (comm == w->comms[1] && kind <= REDUCE)) overlaps = 0;
+#endif
     MPI_Comm_size(comm, &size);
     int root = draw(&w->shared) % size;
     if (kind > BCAST) count = 1 + (count - 1) % (MOST / size);

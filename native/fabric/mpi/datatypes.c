@@ -1,17 +1,7 @@
-/* Turns MPICH's datatypes into plain bytes, and its operations into folds. */
+/* Turns the library's datatypes into plain bytes, and its operations into folds. */
 #include "collectives.h"
 #include <stdlib.h>
 #include <string.h>
-
-enum { MPI_DATATYPE_NULL = 0x0c000000, MPI_SUM = 0x58000003, MPI_MAX = 0x58000001, MPI_MAXLOC = 0x5800000c };
-enum { MPI_DOUBLE = 0x4c00080b, MPI_DOUBLE_PRECISION = 0x4c00081f, MPI_REAL8 = 0x4c000829 };
-enum {
-    MPI_FLOAT = 0x4c00040a,
-    MPI_REAL = 0x4c00041c,
-    MPI_REAL4 = 0x4c000427,
-    MPI_INT = 0x4c000405,
-    MPI_INTEGER = 0x4c00041b
-};
 
 void *allocate(size_t bytes) {
     void *memory = malloc(bytes ?: 1);
@@ -24,21 +14,21 @@ static long entry_of(const struct data *data, const void *table, int index) {
 }
 
 static bool measure_type(struct buffer *buffer) {
-    int type = buffer->data.type;
-    if (is_builtin_type(type)) {
-        buffer->type_bytes = buffer->type_extent = builtin_size(type);
+    handle type = buffer->data.type;
+    int size = builtin_size(type);
+    if (size) {
+        buffer->type_bytes = buffer->type_extent = size;
         buffer->is_dense = true;
         return true;
     }
-    long lower, true_lower, true_extent, pieces, covered;
-    if (type == MPI_DATATYPE_NULL || MPICH(MPI_Type_size_x, type, &buffer->type_bytes)) return false;
-    MPICH(MPI_Type_get_extent_x, type, &lower, &buffer->type_extent);
-    MPICH(MPI_Type_get_true_extent_x, type, &true_lower, &true_extent);
+    long lower, true_lower, true_extent;
+    if (type == MPI_DATATYPE_NULL || LIBRARY(MPI_Type_size_x, type, &buffer->type_bytes)) return false;
+    LIBRARY(MPI_Type_get_extent_x, type, &lower, &buffer->type_extent);
+    LIBRARY(MPI_Type_get_true_extent_x, type, &true_lower, &true_extent);
     if (!buffer->type_bytes || true_lower || buffer->type_extent != buffer->type_bytes ||
         true_extent != buffer->type_bytes)
         return true;
-    /* One without holes may still be out of order. */
-    buffer->is_dense = !MPICH(MPIX_Type_iov_len, type, buffer->type_bytes, &pieces, &covered) && pieces == 1;
+    buffer->is_dense = is_in_order(type, buffer->type_bytes);
     return true;
 }
 
@@ -51,7 +41,7 @@ bool buffer_describe(struct buffer *buffer, struct data data, int blocks) {
     }
     *buffer = (struct buffer){data, blocks, .is_dense = !elements};
     if (!elements) return true; /* the type may then be null */
-    if (elements < 0 || data.start == (char *)-1 || !measure_type(buffer)) return false;
+    if (elements < 0 || data.start == MPI_IN_PLACE || !measure_type(buffer)) return false;
     buffer->block_bytes = data.count * buffer->type_bytes;
     buffer->total_bytes = elements * buffer->type_bytes;
     return data.start || !buffer->is_dense;
@@ -84,14 +74,14 @@ static char *given_block(const struct buffer *buffer, int index) {
                                                 : index * buffer->data.count * buffer->type_extent);
 }
 
-void buffer_pack(struct buffer *buffer, int index, int comm) {
+void buffer_pack(struct buffer *buffer, int index, handle comm) {
     struct block block = buffer_block(buffer, index);
     if (!buffer->is_staged || !block.bytes) return;
-    MPICH(MPI_Pack_c, given_block(buffer, index), block.bytes / buffer->type_bytes, buffer->data.type,
-          buffer->bytes + block.at, block.bytes, &(long){0}, comm);
+    pack_elements(given_block(buffer, index), block.bytes / buffer->type_bytes, buffer->data.type,
+                  buffer->bytes + block.at, block.bytes, comm);
 }
 
-void buffer_pack_all(struct buffer *buffer, int comm) {
+void buffer_pack_all(struct buffer *buffer, handle comm) {
     for (int i = 0; buffer->is_staged && i < buffer->blocks; i++) buffer_pack(buffer, i, comm);
 }
 
@@ -99,30 +89,30 @@ void buffer_unpack_all(struct buffer *buffer) {
     for (int i = 0; buffer->is_staged && i < buffer->blocks; i++) {
         struct block block = buffer_block(buffer, i);
         if (!block.bytes) continue;
-        MPICH(MPI_Unpack_c, buffer->bytes + block.at, block.bytes, &(long){0}, given_block(buffer, i),
-              block.bytes / buffer->type_bytes, buffer->data.type, MPI_COMM_SELF);
+        unpack_elements(buffer->bytes + block.at, block.bytes, given_block(buffer, i), block.bytes / buffer->type_bytes,
+                        buffer->data.type);
     }
 }
 
 /* Not MPI_Type_dup, which would call the program's attribute functions. */
 void buffer_outlive_call(struct buffer *buffer) {
     if (!buffer->is_staged) return;
-    MPICH(MPI_Type_contiguous, 1, buffer->data.type, &buffer->data.type);
-    MPICH(MPI_Type_commit, &buffer->data.type);
+    LIBRARY(MPI_Type_contiguous, 1, buffer->data.type, &buffer->data.type);
+    LIBRARY(MPI_Type_commit, &buffer->data.type);
     buffer->owns_type = true;
 }
 
 void buffer_free(struct buffer *buffer) {
     if (buffer->is_staged) free(buffer->bytes);
     if (buffer->varied) free(buffer->varied);
-    if (buffer->owns_type) MPICH(MPI_Type_free, &buffer->data.type);
+    if (buffer->owns_type) LIBRARY(MPI_Type_free, &buffer->data.type);
 }
 
-/* Folds. The common sums are done here, since MPICH takes longer to check its arguments than a node takes to add them.
- */
+/* Folds. The common sums are done here, since a library takes longer to check its arguments than a node takes to add
+ * them. */
 
 #define SUM_OF(name, T) \
-    __attribute__((optimize("O3"))) static void name(const void *from, void *to, long count, int type, int op) { \
+    __attribute__((optimize("O3"))) static void name(const void *from, void *to, long count, long type, long op) { \
         const T *restrict terms = from; \
         T *restrict sums = to; \
         for (long i = 0; i < count; i++) sums[i] += terms[i]; \
@@ -131,26 +121,34 @@ SUM_OF(add_doubles, double)
 SUM_OF(add_floats, float)
 SUM_OF(add_ints, unsigned)
 
-static void fold_in_mpich(const void *from, void *to, long count, int type, int op) {
+static void fold_in_library(const void *from, void *to, long count, long type, long op) {
     fabric_leave();
-    MPICH(MPI_Reduce_local, from, to, (int)count, type, op);
+    LIBRARY(MPI_Reduce_local, from, to, (int)count, (handle)type, (handle)op);
     fabric_enter();
 }
 
-/* Every rank checks, or only those that fold would fail. A wrong pair is MPICH's to report, on the call's communicator.
- */
-static bool go_together(int type, int op) {
+/* Every rank checks, or only those that fold would fail. A wrong pair is the library's to report, on the call's
+ * communicator. */
+static bool go_together(handle type, handle op) {
     enum { UNKNOWN, YES, NO };
-    static _Atomic char verdicts[256][MPI_MAXLOC - MPI_MAX + 1];
-    _Atomic char *verdict = &verdicts[type & 0xff][op - MPI_MAX];
-    if (*verdict == UNKNOWN) *verdict = mpich_accepts(type, op) ? YES : NO;
+    static _Atomic char verdicts[TYPE_INDICES][LAST_OP + 1];
+    _Atomic char *verdict = &verdicts[type_index(type)][op_index(op)];
+    if (*verdict == UNKNOWN) *verdict = library_accepts(type, op) ? YES : NO;
     return *verdict == YES;
 }
 
-fold_function *fold_for(int type, int op) {
-    if (op == MPI_SUM && (type == MPI_DOUBLE || type == MPI_DOUBLE_PRECISION || type == MPI_REAL8)) return add_doubles;
-    if (op == MPI_SUM && (type == MPI_FLOAT || type == MPI_REAL || type == MPI_REAL4)) return add_floats;
-    if (op == MPI_SUM && (type == MPI_INT || type == MPI_INTEGER)) return add_ints;
-    if (!is_builtin_type(type) || !builtin_size(type) || op < MPI_MAX || op > MPI_MAXLOC) return NULL;
-    return go_together(type, op) ? fold_in_mpich : NULL;
+/* A library may have been built with wider Fortran types, so the size decides. */
+static fold_function *sum_of(int index, int size) {
+    bool is_real = index == DOUBLE_INDEX || index == DOUBLE_PRECISION_INDEX || index == REAL8_INDEX ||
+                   index == FLOAT_INDEX || index == REAL_INDEX || index == REAL4_INDEX;
+    if (is_real && size == sizeof(double)) return add_doubles;
+    if (is_real && size == sizeof(float)) return add_floats;
+    return (index == INT_INDEX || index == INTEGER_INDEX) && size == sizeof(int) ? add_ints : NULL;
+}
+
+fold_function *fold_for(handle type, handle op) {
+    int size = builtin_size(type), operation = op_index(op);
+    if (!size || operation < FIRST_OP || operation > LAST_OP) return NULL;
+    fold_function *sum = operation == SUM_OP ? sum_of(type_index(type), size) : NULL;
+    return sum ?: go_together(type, op) ? fold_in_library : NULL;
 }

@@ -1,17 +1,17 @@
-/* What the wrappers of MPICH's collectives need: its datatypes, its operations, and its way of making progress. */
-#ifndef TOWLINE_FABRIC_MPICH_COLLECTIVES_H
-#define TOWLINE_FABRIC_MPICH_COLLECTIVES_H
+/* What the wrappers of collectives need: the library's datatypes as plain bytes, and calls that are under way. */
+#ifndef TOWLINE_FABRIC_MPI_COLLECTIVES_H
+#define TOWLINE_FABRIC_MPI_COLLECTIVES_H
 #include "fabric/collectives/run.h"
-#include "mpich.h"
+#include "library.h"
 
-enum { LEFT_TO_MPICH = -1 };
+enum { LEFT_TO_LIBRARY = -1 };
 
 /* datatypes.c */
 
 /* A buffer as a call's arguments give it. */
 struct data {
     char *start;
-    int type;
+    handle type;
     long count; /* of each block, unless it `is_varied` */
     const void *counts, *offsets; /* by rank */
     bool is_varied, has_wide_counts;
@@ -28,9 +28,6 @@ struct buffer {
     struct block *varied; /* by rank, once it is staged */
 };
 
-static inline bool is_builtin_type(int type) { return (unsigned)type >> 24 == 0x4c; }
-static inline int builtin_size(int type) { return type >> 8 & 0xff; }
-
 /* From malloc, so not between fabric_enter and fabric_leave. */
 void *allocate(size_t bytes);
 /* False if the arguments are wrong. It allocates nothing. */
@@ -40,15 +37,15 @@ void buffer_stage(struct buffer *buffer, bool always);
 /* `at` counts from `bytes`, and is valid once the buffer is staged. */
 struct block buffer_block(const struct buffer *buffer, int index);
 /* These do nothing unless the bytes are a copy. */
-void buffer_pack(struct buffer *buffer, int index, int comm);
-void buffer_pack_all(struct buffer *buffer, int comm);
+void buffer_pack(struct buffer *buffer, int index, handle comm);
+void buffer_pack_all(struct buffer *buffer, handle comm);
 void buffer_unpack_all(struct buffer *buffer);
 /* Keeps what unpacking needs, since the program may free its type once a call that does not block has returned. */
 void buffer_outlive_call(struct buffer *buffer);
 void buffer_free(struct buffer *buffer);
 
 /* Null unless both are predefined, and go together. */
-fold_function *fold_for(int type, int op);
+fold_function *fold_for(handle type, handle op);
 
 /* requests.c */
 
@@ -58,17 +55,21 @@ struct pending {
     struct block *sparse_blocks;
     bool unpacks; /* `out`, at the end */
     bool sizes_differ; /* between this rank's own arguments */
-    int comm, *request_out, request, error;
+    handle comm, *request_out, request;
+    int error;
+    struct pending *next; /* for the use of `keep_advancing` */
 };
 
 enum { ALL_RANKS = -1 };
-/* Whether MPICH reduces that type with that operation. It raises no error. */
-bool mpich_accepts(int type, int op);
-/* False if the communicator's collectives are left to MPICH. */
-bool pending_begin(struct pending *pending, int comm, int *request);
+/* Whether the library reduces that type with that operation. It raises no error. */
+bool library_accepts(handle type, handle op);
+/* False if the communicator's collectives are left to the library. */
+bool pending_begin(struct pending *pending, handle comm, handle *request);
 /* A block for each rank, which lasts as long as the call: all of the buffer's, or its one block for that rank alone. */
 const struct block *pending_blocks(struct pending *pending, const struct buffer *buffer, int rank);
 /* Returns an MPI error code: when the call has ended, or if it has a request, when it has begun. */
 int pending_carry_out(struct pending *pending);
+/* Does all that needs no waiting in a call that has a request. True once that is complete: `pending` may then be freed. */
+bool advance_request(struct pending *pending);
 
 #endif

@@ -1,4 +1,4 @@
-/* Keeps the state of each of MPICH's communicators, and drives collective calls to their ends. */
+/* Keeps the state of each of the library's communicators, and drives collective calls to their ends. */
 #include "collectives.h"
 #include "fabric/libfabric/provider.h"
 #include <fnmatch.h>
@@ -6,60 +6,63 @@
 #include <string.h>
 #include <unistd.h>
 
-enum { MPI_UNDEFINED = -32766, MPI_ERR_TRUNCATE = 14, MPI_ERRORS_RETURN = 0x54000001, MPIX_ASYNC_DONE = 1 };
-enum { MPI_BYTE = 0x4c00010d, MPI_UINT64_T = 0x4c00083e, MPI_OP_MAX = 0x58000001 };
-enum { TAG_BITS = 31, CONTEXT_BITS = 20 }; /* of the word that MPICH matches */
-enum { KNOWN_COMMUNICATORS = 64, POLLS_PER_TURN_OF_MPICH = 64, POLLS_PER_SYSTEM_CALL = 8 };
-#define MPI_STATUS_IGNORE ((void *)1)
+enum { MPI_UNDEFINED = -32766 };
+enum { CONTEXT_BITS = 20 }; /* that a parcel's tag has room for */
+enum { KNOWN_COMMUNICATORS = 64, POLLS_PER_TURN_OF_LIBRARY = 64, POLLS_PER_SYSTEM_CALL = 8 };
 
 static bool is_started;
 static bool world_modes_differ; /* when MPI started, as where only one of a job's programs flushes to zero */
 static _Atomic int requests_under_way;
-static int attribute_key, quiet_self;
+static int attribute_key;
+static handle quiet_self;
 static struct known {
-    int comm;
+    handle comm;
     struct communicator *state;
-} known[KNOWN_COMMUNICATORS]; /* saves asking MPICH */
+} known[KNOWN_COMMUNICATORS]; /* saves asking the library */
 
-static struct known *known_entry(int comm) { return &known[(comm ^ comm >> 26) % (unsigned)KNOWN_COMMUNICATORS]; }
-
-static void let_mpich_progress(void) { MPICH(MPIX_Stream_progress, MPIX_STREAM_NULL); }
+static struct known *known_entry(handle comm) {
+    return &known[((uint64_t)comm * 0x9e3779b97f4a7c15 >> 32) % KNOWN_COMMUNICATORS];
+}
 
 /* Communicators */
 
-/* MPICH shows a communicator's context id only to the provider. */
-static uint32_t context_of(int comm, int other_rank) {
+uint64_t matched_word_of(handle comm, int rank) {
     int found;
-    MPICH(MPI_Iprobe, other_rank, 0, comm, &found, MPI_STATUS_IGNORE);
-    return last_peeked_tag >> TAG_BITS & ((1 << CONTEXT_BITS) - 1);
+    LIBRARY(MPI_Iprobe, rank, 0, comm, &found, MPI_STATUS_IGNORE);
+    return last_peeked_tag;
 }
 
 /* Each rank's rank in MPI_COMM_WORLD. Null if one has none. */
-static int *world_ranks_of(int comm, int ranks) {
-    int group, world, members;
+static int *world_ranks_of(handle comm, int ranks) {
+    handle group, world;
+    int members;
     int *numbers = allocate(2 * ranks * sizeof *numbers);
     for (int rank = 0; rank < ranks; rank++) numbers[ranks + rank] = rank;
-    MPICH(MPI_Comm_group, comm, &group);
-    MPICH(MPI_Comm_group, MPI_COMM_WORLD, &world);
-    MPICH(MPI_Group_size, group, &members); /* fewer where threads are ranks */
+    LIBRARY(MPI_Comm_group, comm, &group);
+    LIBRARY(MPI_Comm_group, MPI_COMM_WORLD, &world);
+    LIBRARY(MPI_Group_size, group, &members); /* fewer where threads are ranks */
     bool all_have_one =
-        members == ranks && !MPICH(MPI_Group_translate_ranks, group, ranks, numbers + ranks, world, numbers);
-    MPICH(MPI_Group_free, &group);
-    MPICH(MPI_Group_free, &world);
+        members == ranks && !LIBRARY(MPI_Group_translate_ranks, group, ranks, numbers + ranks, world, numbers);
+    LIBRARY(MPI_Group_free, &group);
+    LIBRARY(MPI_Group_free, &world);
     for (int rank = 0; all_have_one && rank < ranks; rank++) all_have_one = numbers[rank] != MPI_UNDEFINED;
     if (!all_have_one) free(numbers);
     return all_have_one ? numbers : NULL;
 }
 
-/* Null for one that is left to MPICH. */
-static struct communicator *describe(int comm) {
+/* Null for one that is left to the library. */
+static struct communicator *describe(handle comm) {
     int is_inter, ranks, me;
-    MPICH(MPI_Comm_test_inter, comm, &is_inter);
-    MPICH(MPI_Comm_size, comm, &ranks);
-    MPICH(MPI_Comm_rank, comm, &me);
+    LIBRARY(MPI_Comm_test_inter, comm, &is_inter);
+    LIBRARY(MPI_Comm_size, comm, &ranks);
+    LIBRARY(MPI_Comm_rank, comm, &me);
     int *world_ranks = is_inter || ranks == 1 ? NULL : world_ranks_of(comm, ranks);
     if (!world_ranks) return NULL;
-    uint32_t context = context_of(comm, !me);
+    uint64_t context = context_in(matched_word_of(comm, !me));
+    if (context >> CONTEXT_BITS) {
+        free(world_ranks);
+        return NULL;
+    }
     fabric_enter();
     int *peers = memcpy(pool_alloc(ranks * sizeof *peers), world_ranks, ranks * sizeof *peers);
     struct communicator *state = communicator_new(ranks, me, peers, context);
@@ -69,17 +72,17 @@ static struct communicator *describe(int comm) {
     return state;
 }
 
-static struct communicator *state_of(int comm) {
+static struct communicator *state_of(handle comm) {
     if (!is_started || comm == MPI_COMM_NULL) return NULL;
     fabric_enter();
     struct known entry = *known_entry(comm);
     fabric_leave();
     if (entry.comm == comm) return entry.state;
     int found;
-    if (MPICH(MPI_Comm_get_attr, comm, attribute_key, &entry.state, &found)) return NULL;
+    if (LIBRARY(MPI_Comm_get_attr, comm, attribute_key, &entry.state, &found)) return NULL;
     if (!found) {
         entry.state = describe(comm);
-        MPICH(MPI_Comm_set_attr, comm, attribute_key, entry.state);
+        LIBRARY(MPI_Comm_set_attr, comm, attribute_key, entry.state);
     }
     fabric_enter();
     *known_entry(comm) = (struct known){comm, entry.state};
@@ -87,9 +90,9 @@ static struct communicator *state_of(int comm) {
     return entry.state;
 }
 
-static int copy_nothing(int comm, int key, void *extra, void *state, void *copy, int *copies) { return *copies = 0; }
+static int copy_nothing(handle comm, int key, void *extra, void *state, void *copy, int *copies) { return *copies = 0; }
 
-static int forget(int comm, int key, struct communicator *state, void *extra) {
+static int forget(handle comm, int key, struct communicator *state, void *extra) {
     fabric_enter();
     if (known_entry(comm)->comm == comm) *known_entry(comm) = (struct known){0};
     if (state) communicator_free(state);
@@ -97,31 +100,24 @@ static int forget(int comm, int key, struct communicator *state, void *extra) {
     return 0;
 }
 
-/* MPICH would give the context to another communicator while calls of ours still use it, so those end first. */
-static void finish_calls_on(const int *comm) {
+/* The library would give the context to another communicator while calls of ours still use it, so those end first. */
+static void finish_calls_on(const handle *comm) {
     struct communicator *state = requests_under_way && comm ? state_of(*comm) : NULL;
     while (state) {
         fabric_enter();
         if (!state->unfinished_calls) state = NULL;
         fabric_leave();
-        let_mpich_progress();
+        let_library_progress();
     }
 }
 
-#define FREES(name) \
-    REPLACES(name, ({ \
-                 blocking_call_begins(); \
-                 finish_calls_on((int *)a); \
-                 int error = MPICH(MPI_##name, a); \
-                 blocking_call_ends(); \
-                 error; \
-             }))
+#define FREES(name) REPLACES(name, WHILE_BLOCKING((finish_calls_on((handle *)a), LIBRARY(MPI_##name, a))))
 FREES(Comm_free)
 FREES(Comm_disconnect)
 
-static bool chooses_mpichs_algorithms(void) {
+static bool chooses_librarys_algorithms(void) {
     for (char **variable = environ; variable && *variable; variable++)
-        if (!fnmatch("MPIR_CVAR_*_@(ALGORITHM|JSON_FILE|SHORT_MSG_SIZE)=*", *variable, FNM_EXTMATCH)) return true;
+        if (!fnmatch(ALGORITHM_VARIABLES, *variable, FNM_EXTMATCH)) return true;
     return false;
 }
 
@@ -133,16 +129,16 @@ void collectives_start(void) {
     if (!placement) return;
     /* All ranks have the placement of the newest epoch in which one has come here. */
     struct {
-        uint64_t epoch, keeps_mpichs;
-    } ours = {placement->epoch, chooses_mpichs_algorithms()}, highest;
-    MPICH(MPI_Allreduce, &ours, &highest, 2, MPI_UINT64_T, MPI_OP_MAX, MPI_COMM_WORLD);
-    if (highest.keeps_mpichs) return;
+        uint64_t epoch, keeps_librarys;
+    } ours = {placement->epoch, chooses_librarys_algorithms()}, highest;
+    LIBRARY(MPI_Allreduce, &ours, &highest, 2, MPI_UINT64_T, MPI_MAX, MPI_COMM_WORLD);
+    if (highest.keeps_librarys) return;
     fabric_enter();
     count_generations_from(highest.epoch);
     fabric_leave();
-    MPICH(MPI_Comm_create_keyval, copy_nothing, forget, &attribute_key, NULL);
-    MPICH(MPI_Comm_dup, MPI_COMM_SELF, &quiet_self);
-    MPICH(MPI_Comm_set_errhandler, quiet_self, MPI_ERRORS_RETURN);
+    LIBRARY(MPI_Comm_create_keyval, copy_nothing, forget, &attribute_key, NULL);
+    LIBRARY(MPI_Comm_dup, MPI_COMM_SELF, &quiet_self);
+    LIBRARY(MPI_Comm_set_errhandler, quiet_self, MPI_ERRORS_RETURN);
     is_started = true;
 }
 
@@ -154,22 +150,22 @@ void collectives_note_world(void) {
 void collectives_end(void) {
     if (!is_started) return;
     is_started = false;
-    MPICH(MPI_Comm_free, &quiet_self);
+    LIBRARY(MPI_Comm_free, &quiet_self);
 }
 
 /* No two threads may be in a collective call on one communicator. */
-bool mpich_accepts(int type, int op) {
+bool library_accepts(handle type, handle op) {
     static atomic_flag is_asking;
     char in[256] = {0}, out[256];
     while (atomic_flag_test_and_set(&is_asking)) SYS(sched_yield);
-    bool accepts = !MPICH(MPI_Allreduce, in, out, 1, type, op, quiet_self);
+    bool accepts = !LIBRARY(MPI_Allreduce, in, out, 1, type, op, quiet_self);
     atomic_flag_clear(&is_asking);
     return accepts;
 }
 
 /* Calls */
 
-bool pending_begin(struct pending *pending, int comm, int *request) {
+bool pending_begin(struct pending *pending, handle comm, handle *request) {
     struct communicator *state = state_of(comm);
     if (state) *pending = (struct pending){{state, .blocks = !request}, .comm = comm, .request_out = request};
     return state;
@@ -199,21 +195,21 @@ static int conclude(struct pending *pending) {
 
 static int end_blocking(struct pending *pending) {
     int error = conclude(pending);
-    if (error) MPICH(MPI_Comm_call_errhandler, pending->comm, error);
+    if (error) LIBRARY(MPI_Comm_call_errhandler, pending->comm, error);
     return error;
 }
 
-/* A rank reads only what it waits for, but now and then lets MPICH read everything. That is also where it sleeps. */
+/* A rank reads only what it waits for, but now and then lets the library read everything. There it also sleeps. */
 static void run_to_end(struct run *run) {
     fabric_enter();
     run_begin(run);
     for (int polls = 0; !run_advance(run);) {
-        bool is_mpichs_turn = !progress_for(run->awaited);
+        bool is_librarys_turn = !progress_for(run->awaited);
         polls += run->awaited == NO_PEER ? 1 : POLLS_PER_SYSTEM_CALL;
         fabric_leave();
-        if (is_mpichs_turn || polls >= POLLS_PER_TURN_OF_MPICH) {
+        if (is_librarys_turn || polls >= POLLS_PER_TURN_OF_LIBRARY) {
             polls = 0;
-            let_mpich_progress();
+            let_library_progress();
         }
         fabric_enter();
     }
@@ -221,11 +217,11 @@ static void run_to_end(struct run *run) {
     shim_await_lease();
 }
 
-/* A call that does not block is a generalized request, which MPICH's progress loop advances. */
+/* A call that does not block is a generalized request, which the library's progress loop advances. */
 
 static int report_status(struct pending *pending, void *status) {
-    MPICH(MPI_Status_set_cancelled, status, 0);
-    MPICH(MPI_Status_set_elements, status, MPI_BYTE, 0);
+    LIBRARY(MPI_Status_set_cancelled, status, 0);
+    LIBRARY(MPI_Status_set_elements, status, MPI_BYTE, 0);
     return pending->error;
 }
 
@@ -236,7 +232,7 @@ static int free_pending(struct pending *pending) {
 
 static int cannot_cancel(struct pending *pending, int is_complete) { return 0; }
 
-static bool advance_request(struct pending *pending) {
+bool advance_request(struct pending *pending) {
     fabric_enter();
     bool has_ended = run_advance(&pending->run);
     fabric_leave();
@@ -244,26 +240,20 @@ static bool advance_request(struct pending *pending) {
     shim_await_lease();
     pending->error = conclude(pending);
     requests_under_way--;
-    MPICH(MPI_Grequest_complete, pending->request);
+    LIBRARY(MPI_Grequest_complete, pending->request);
     return true;
-}
-
-static int poll_request(void *task) {
-    static void *(*state_of_task)(void *);
-    if (!state_of_task) state_of_task = dlsym(RTLD_NEXT, "PMPIX_Async_get_state");
-    return advance_request(state_of_task(task)) ? MPIX_ASYNC_DONE : 0;
 }
 
 static int begin_request(const struct pending *given) {
     struct pending *pending = memcpy(allocate(sizeof *pending), given, sizeof *pending);
     buffer_outlive_call(&pending->out);
     requests_under_way++;
-    MPICH(MPI_Grequest_start, report_status, free_pending, cannot_cancel, pending, &pending->request);
+    LIBRARY(MPI_Grequest_start, report_status, free_pending, cannot_cancel, pending, &pending->request);
     *given->request_out = pending->request;
     fabric_enter();
     run_begin(&pending->run);
     fabric_leave();
-    return advance_request(pending) ? 0 : MPICH(MPIX_Async_start, poll_request, pending, MPIX_STREAM_NULL);
+    return advance_request(pending) ? 0 : keep_advancing(pending);
 }
 
 int pending_carry_out(struct pending *pending) {

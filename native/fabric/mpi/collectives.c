@@ -1,32 +1,32 @@
-/* Takes over MPICH's collectives, whose own algorithms are not told which ranks share a node or a site.
+/* Takes over the library's collectives, whose own algorithms are not told which ranks share a node or a site.
  *
- * Whether a call is left to MPICH may depend only on what is the same on all of its ranks, or on an error that MPICH
- * then reports at once. So a type with holes is packed, since other ranks may describe the same data without any. */
+ * Whether a call is left to the library may depend only on what is the same on all of its ranks, or on an error that
+ * the library then reports at once. So a type with holes is packed, since other ranks may describe the same data
+ * without any. */
 #include "collectives.h"
 #include <limits.h>
 
 enum { LONGEST_BINOMIAL_BYTES = 2048 }; /* as in MPICH, whose sums are kept to the bit */
-#define MPI_IN_PLACE ((void *)-1)
 
 /* `request` is null in a blocking call. */
 #define BEGIN(comm, request) \
     struct pending pending; \
-    if (!pending_begin(&pending, comm, request)) return LEFT_TO_MPICH; \
+    if (!pending_begin(&pending, comm, request)) return LEFT_TO_LIBRARY; \
     struct call *call = &pending.run.call; \
     const struct layout *layout __attribute__((unused)) = &pending.run.communicator->layout
 
 static bool is_rank(const struct layout *layout, int rank) { return rank >= 0 && rank < layout->ranks; }
 
-static int barrier(int comm, int *request) {
+static int barrier(handle comm, handle *request) {
     BEGIN(comm, request);
     *call = (struct call){ALLREDUCE, .count = 1};
     return pending_carry_out(&pending);
 }
 
-static int broadcast(struct data data, int root, int comm, int *request) {
+static int broadcast(struct data data, int root, handle comm, handle *request) {
     BEGIN(comm, request);
     if (!is_rank(layout, root) || !buffer_describe(&pending.out, data, 1) || !pending.out.total_bytes)
-        return LEFT_TO_MPICH;
+        return LEFT_TO_LIBRARY;
     *call = (struct call){BROADCAST, root, .extent = 1, .count = pending.out.total_bytes};
     buffer_stage(&pending.out, false);
     if (root == layout->me) buffer_pack_all(&pending.out, comm);
@@ -35,18 +35,18 @@ static int broadcast(struct data data, int root, int comm, int *request) {
     return pending_carry_out(&pending);
 }
 
-/* Reductions. A user's operation stays with MPICH: it may have effects, and placement would choose the rank that calls
- * it. */
+/* Reductions. A user's operation stays with the library: it may have effects, and placement would choose the rank that
+ * calls it. */
 
-static int reduce(enum collective collective, const void *input, struct data output, int op, int root, int comm,
-                  int *request) {
+static int reduce(enum collective collective, const void *input, struct data output, handle op, int root, handle comm,
+                  handle *request) {
     BEGIN(comm, request);
     bool has_output = collective == ALLREDUCE || root == layout->me;
     if (!is_rank(layout, root) || output.count <= 0 || output.count > INT_MAX || pending.run.communicator->modes_differ)
-        return LEFT_TO_MPICH;
+        return LEFT_TO_LIBRARY;
     if (!input || (has_output ? !output.start || output.start == MPI_IN_PLACE : input == MPI_IN_PLACE))
-        return LEFT_TO_MPICH;
-    if (!(pending.run.fold = fold_for(output.type, op))) return LEFT_TO_MPICH;
+        return LEFT_TO_LIBRARY;
+    if (!(pending.run.fold = fold_for(output.type, op))) return LEFT_TO_LIBRARY;
     *call = (struct call){collective, root, PAIRED, builtin_size(output.type), output.count};
     int power_of_two = 1 << (31 - __builtin_clz(layout->ranks));
     if (collective == REDUCE && (call->count * call->extent <= LONGEST_BINOMIAL_BYTES || call->count < power_of_two))
@@ -61,7 +61,7 @@ static int reduce(enum collective collective, const void *input, struct data out
 /* Calls with a block for each rank. */
 
 /* Sets the input to this rank's block, which `in` describes unless it is in its place in the output. */
-static void stage_own_input(struct pending *pending, bool is_in_place, int comm) {
+static void stage_own_input(struct pending *pending, bool is_in_place, handle comm) {
     int me = pending->run.communicator->layout.me;
     if (is_in_place) {
         buffer_pack(&pending->out, me, comm);
@@ -79,11 +79,11 @@ static void stage_output(struct pending *pending) {
     pending->unpacks = true;
 }
 
-static int allgather(struct data in, struct data out, int comm, int *request) {
+static int allgather(struct data in, struct data out, handle comm, handle *request) {
     BEGIN(comm, request);
     bool is_in_place = in.start == MPI_IN_PLACE;
-    if (!is_in_place && !buffer_describe(&pending.in, in, 1)) return LEFT_TO_MPICH;
-    if (!buffer_describe(&pending.out, out, layout->ranks) || !pending.out.total_bytes) return LEFT_TO_MPICH;
+    if (!is_in_place && !buffer_describe(&pending.in, in, 1)) return LEFT_TO_LIBRARY;
+    if (!buffer_describe(&pending.out, out, layout->ranks) || !pending.out.total_bytes) return LEFT_TO_LIBRARY;
     stage_output(&pending);
     stage_own_input(&pending, is_in_place, comm);
     pending.sizes_differ = !is_in_place && pending.in.total_bytes != buffer_block(&pending.out, layout->me).bytes;
@@ -92,12 +92,12 @@ static int allgather(struct data in, struct data out, int comm, int *request) {
     return pending_carry_out(&pending);
 }
 
-static int alltoall(struct data in, struct data out, int comm, int *request) {
+static int alltoall(struct data in, struct data out, handle comm, handle *request) {
     BEGIN(comm, request);
     bool is_in_place = in.start == MPI_IN_PLACE;
-    if (!buffer_describe(&pending.in, is_in_place ? out : in, layout->ranks)) return LEFT_TO_MPICH;
+    if (!buffer_describe(&pending.in, is_in_place ? out : in, layout->ranks)) return LEFT_TO_LIBRARY;
     if (!buffer_describe(&pending.out, out, layout->ranks) || (!out.counts && !pending.out.total_bytes))
-        return LEFT_TO_MPICH;
+        return LEFT_TO_LIBRARY;
     stage_output(&pending);
     buffer_stage(&pending.in, is_in_place);
     buffer_pack_all(&pending.in, comm);
@@ -114,7 +114,7 @@ static int alltoall(struct data in, struct data out, int comm, int *request) {
 }
 
 /* Describes a gather or a scatter: `own` is this rank's block, and `all` is the root's buffer. False to leave it to
- * MPICH. */
+ * the library. */
 static bool describe_rooted(struct pending *pending, struct buffer *own, struct data own_data, struct buffer *all,
                             struct data all_data, int root) {
     const struct layout *layout = &pending->run.communicator->layout;
@@ -128,9 +128,9 @@ static bool describe_rooted(struct pending *pending, struct buffer *own, struct 
     return own->total_bytes;
 }
 
-static int gather(struct data in, struct data out, int root, int comm, int *request) {
+static int gather(struct data in, struct data out, int root, handle comm, handle *request) {
     BEGIN(comm, request);
-    if (!describe_rooted(&pending, &pending.in, in, &pending.out, out, root)) return LEFT_TO_MPICH;
+    if (!describe_rooted(&pending, &pending.in, in, &pending.out, out, root)) return LEFT_TO_LIBRARY;
     if (root == layout->me) stage_output(&pending);
     stage_own_input(&pending, in.start == MPI_IN_PLACE, comm);
     call->collective = out.is_varied ? PAIRWISE : GATHER;
@@ -141,9 +141,9 @@ static int gather(struct data in, struct data out, int root, int comm, int *requ
     return pending_carry_out(&pending);
 }
 
-static int scatter(struct data in, struct data out, int root, int comm, int *request) {
+static int scatter(struct data in, struct data out, int root, handle comm, handle *request) {
     BEGIN(comm, request);
-    if (!describe_rooted(&pending, &pending.out, out, &pending.in, in, root)) return LEFT_TO_MPICH;
+    if (!describe_rooted(&pending, &pending.out, out, &pending.in, in, root)) return LEFT_TO_LIBRARY;
     if (root == layout->me) {
         buffer_stage(&pending.in, false);
         buffer_pack_all(&pending.in, comm);
@@ -172,41 +172,37 @@ static int scatter(struct data in, struct data out, int root, int comm, int *req
                                                                        .has_wide_counts = sizeof(T) > sizeof(int) \
     }
 
+#define UNLESS_LIBRARYS(request, attempt) ((request) && !TAKES_VARIED_REQUESTS ? LEFT_TO_LIBRARY : attempt)
+
 #define BCAST(T, R) broadcast(PLAIN(T, a, b, c), d, e, R(f))
 #define ALLREDUCE_CALL(T, R) reduce(ALLREDUCE, (void *)a, PLAIN(T, b, c, d), e, 0, f, R(g))
 #define REDUCE_CALL(T, R) reduce(REDUCE, (void *)a, PLAIN(T, b, c, d), e, f, g, R(h))
 #define ALLGATHER_CALL(T, R) allgather(PLAIN(T, a, b, c), PLAIN(T, d, e, f), g, R(h))
-#define ALLGATHERV(T, R) allgather(PLAIN(T, a, b, c), VARIED(T, d, e, f, g), h, R(i))
+#define ALLGATHERV(T, R) UNLESS_LIBRARYS(R(i), allgather(PLAIN(T, a, b, c), VARIED(T, d, e, f, g), h, R(i)))
 #define ALLTOALL_CALL(T, R) alltoall(PLAIN(T, a, b, c), PLAIN(T, d, e, f), g, R(h))
-#define ALLTOALLV(T, R) alltoall(VARIED(T, a, b, c, d), VARIED(T, e, f, g, h), i, R(j))
+#define ALLTOALLV(T, R) UNLESS_LIBRARYS(R(j), alltoall(VARIED(T, a, b, c, d), VARIED(T, e, f, g, h), i, R(j)))
 #define GATHER_CALL(T, R) gather(PLAIN(T, a, b, c), PLAIN(T, d, e, f), g, h, R(i))
-#define GATHERV(T, R) gather(PLAIN(T, a, b, c), VARIED(T, d, e, f, g), h, i, R(j))
+#define GATHERV(T, R) UNLESS_LIBRARYS(R(j), gather(PLAIN(T, a, b, c), VARIED(T, d, e, f, g), h, i, R(j)))
 #define SCATTER_CALL(T, R) scatter(PLAIN(T, a, b, c), PLAIN(T, d, e, f), g, h, R(i))
-#define SCATTERV(T, R) scatter(VARIED(T, a, b, c, d), PLAIN(T, e, f, g), h, i, R(j))
+#define SCATTERV(T, R) UNLESS_LIBRARYS(R(j), scatter(VARIED(T, a, b, c, d), PLAIN(T, e, f, g), h, i, R(j)))
 #define NO_REQUEST(argument) NULL
-#define REQUEST(argument) (int *)argument
+#define REQUEST(argument) (handle *)argument
 
-#define OR_MPICH(name, attempt) \
+#define OR_LIBRARY(name, attempt) \
     ({ \
         int result = attempt; \
-        result == LEFT_TO_MPICH ? MPICH(MPI_##name, ARGS()) : result; \
+        result == LEFT_TO_LIBRARY ? LIBRARY(MPI_##name, ARGS()) : result; \
     })
-#define BLOCKING(name, attempt) \
-    REPLACES(name, ({ \
-                 blocking_call_begins(); \
-                 int error = OR_MPICH(name, attempt); \
-                 blocking_call_ends(); \
-                 error; \
-             }))
-#define IMMEDIATE(name, attempt) REPLACES(name, OR_MPICH(name, attempt))
+#define BLOCKING(name, attempt) REPLACES(name, WHILE_BLOCKING(OR_LIBRARY(name, attempt)))
+#define IMMEDIATE(name, attempt) REPLACES(name, OR_LIBRARY(name, attempt))
 #define ALL_FORMS(name, immediate_name, attempt) \
     BLOCKING(name, attempt(int, NO_REQUEST)) \
-    BLOCKING(name##_c, attempt(long, NO_REQUEST)) \
     IMMEDIATE(immediate_name, attempt(int, REQUEST)) \
-    IMMEDIATE(immediate_name##_c, attempt(long, REQUEST))
+    IF_WIDE_COUNTS(BLOCKING(name##_c, attempt(long, NO_REQUEST))) \
+    IF_WIDE_COUNTS(IMMEDIATE(immediate_name##_c, attempt(long, REQUEST)))
 
 BLOCKING(Barrier, barrier(a, NULL))
-IMMEDIATE(Ibarrier, barrier(a, (int *)b))
+IMMEDIATE(Ibarrier, barrier(a, (handle *)b))
 ALL_FORMS(Bcast, Ibcast, BCAST)
 ALL_FORMS(Allreduce, Iallreduce, ALLREDUCE_CALL)
 ALL_FORMS(Reduce, Ireduce, REDUCE_CALL)

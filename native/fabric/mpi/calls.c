@@ -1,0 +1,130 @@
+/* The MPI calls that the fabric must know about under any library: those that block, and the start and the end. */
+#include "library.h"
+
+/* Python loads Open MPI where RTLD_NEXT does not look. */
+static void *find_hidden(const char *name) {
+    void *found = dlsym(RTLD_NEXT, name);
+    void *library = found ? NULL : dlopen(LIBRARY_FILE, RTLD_LAZY | RTLD_NOLOAD);
+    return library ? dlsym(library, name) : found;
+}
+
+void *hidden_symbol(const char *name) {
+    void *found = find_hidden(name);
+    if (!found) die("the program calls MPI, but does not use " LIBRARY_NAME " as the rest of its job does");
+    return found;
+}
+
+void *profilers_function(const char *name) {
+    Dl_info theirs, librarys;
+    void *function = find_hidden(name);
+    bool found = dladdr(function, &theirs) && dladdr(find_hidden("PMPI_Get_version"), &librarys);
+    return found && theirs.dli_fbase != librarys.dli_fbase ? function : NULL;
+}
+
+#define COUNTED(name) \
+    BLOCKS(name) \
+    IF_WIDE_COUNTS(BLOCKS(name##_c))
+COUNTED(Send)
+COUNTED(Ssend)
+COUNTED(Rsend)
+COUNTED(Recv)
+COUNTED(Mrecv)
+COUNTED(Sendrecv)
+COUNTED(Sendrecv_replace)
+BLOCKS(Wait)
+BLOCKS(Waitall)
+BLOCKS(Waitany)
+BLOCKS(Waitsome)
+BLOCKS(Probe)
+BLOCKS(Mprobe)
+COUNTED(Scan)
+COUNTED(Exscan)
+COUNTED(Reduce_scatter)
+COUNTED(Reduce_scatter_block)
+COUNTED(Alltoallw)
+COUNTED(Neighbor_allgather)
+COUNTED(Neighbor_allgatherv)
+COUNTED(Neighbor_alltoall)
+COUNTED(Neighbor_alltoallv)
+COUNTED(Neighbor_alltoallw)
+BLOCKS(Comm_dup)
+BLOCKS(Comm_split)
+BLOCKS(Comm_create)
+BLOCKS(Cart_create)
+BLOCKS(Comm_create_group)
+BLOCKS(Comm_create_from_group)
+BLOCKS(Intercomm_create)
+BLOCKS(Win_create)
+BLOCKS(Win_allocate)
+BLOCKS(Win_fence)
+BLOCKS(Win_start)
+BLOCKS(Win_complete)
+BLOCKS(Win_wait)
+BLOCKS(Win_lock)
+BLOCKS(Win_unlock)
+BLOCKS(Win_lock_all)
+BLOCKS(Win_unlock_all)
+BLOCKS(Win_flush)
+BLOCKS(Win_flush_all)
+BLOCKS(Win_flush_local)
+BLOCKS(Win_flush_local_all)
+BLOCKS(Win_free)
+BLOCKS(File_open)
+BLOCKS(File_close)
+COUNTED(File_read_all)
+COUNTED(File_write_all)
+COUNTED(File_read_at_all)
+COUNTED(File_write_at_all)
+COUNTED(File_read_ordered)
+COUNTED(File_write_ordered)
+BLOCKS(File_set_view)
+BLOCKS(File_set_size)
+BLOCKS(File_sync)
+BLOCKS(Intercomm_merge)
+
+/* Programs count on Init and Finalize to synchronise, as they do under other launchers. */
+int PMPI_Barrier(ARGS(long));
+static void meet(void) { PMPI_Barrier(MPI_COMM_WORLD, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0); }
+
+static bool world_is_open;
+
+/* A profiler's MPI_Init calls PMPI_Init, so this may come twice. The first release then meets twice. */
+static void open_world(void) {
+    enum { MPI_THREAD_MULTIPLE = 3 };
+    if (world_is_open && shim_level() >= 1) return;
+    if (!transport_was_opened()) die(STARTED_WITHOUT_PROVIDER);
+    int level;
+    LIBRARY(MPI_Query_thread, &level);
+    if (level == MPI_THREAD_MULTIPLE) fabric_expect_threads();
+    prepare_world();
+    world_is_open = true;
+    blocking_call_begins();
+    collectives_start();
+    blocking_call_ends();
+    meet();
+    collectives_note_world();
+}
+
+#define STARTS(name) \
+    EXPORT int name(ARGS(long)) { \
+        int error = WHILE_BLOCKING(HIDDEN(name)(ARGS())); \
+        after_start(); \
+        if (!error) open_world(); \
+        return error; \
+    }
+BOTH_NAMES(STARTS, Init)
+BOTH_NAMES(STARTS, Init_thread)
+
+static void close_world(void) {
+    if (!world_is_open) return;
+    world_is_open = false;
+    meet();
+    collectives_end();
+}
+
+#define ENDS(name) \
+    EXPORT int name(void) { \
+        close_world(); \
+        return WHILE_BLOCKING(HIDDEN(name)()); \
+    }
+BOTH_NAMES(ENDS, Finalize)

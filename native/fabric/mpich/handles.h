@@ -1,0 +1,25 @@
+/* What mpi/ needs to know of MPICH's ABI. */
+#ifndef TOWLINE_FABRIC_MPICH_HANDLES_H
+#define TOWLINE_FABRIC_MPICH_HANDLES_H
+
+#define LIBRARY_NAME "MPICH"
+#define LIBRARY_FILE "libmpi.so.12"
+#define STARTED_WITHOUT_PROVIDER \
+    "the program uses an MPI library other than MPICH: rebuild it with MPICH's compiler wrappers"
+/* Whoever sets one of these wants the library's own collectives. */
+#define ALGORITHM_VARIABLES "MPIR_CVAR_*_@(ALGORITHM|JSON_FILE|SHORT_MSG_SIZE)=*"
+/* For the calls of MPI 4 whose names end in _c. */
+#define IF_WIDE_COUNTS(...) __VA_ARGS__
+enum { TAKES_VARIED_REQUESTS = true };
+
+typedef int handle;
+enum { MPI_COMM_WORLD = 0x44000000, MPI_COMM_SELF = 0x44000001, MPI_COMM_NULL = 0x04000000 };
+enum { MPI_DATATYPE_NULL = 0x0c000000, MPI_BYTE = 0x4c00010d, MPI_UINT64_T = 0x4c00083e };
+enum { MPI_MAX = 0x58000001, MPI_ERRORS_RETURN = 0x54000001, MPI_ERR_TRUNCATE = 14 };
+#define MPI_IN_PLACE ((void *)-1)
+#define MPI_STATUS_IGNORE ((void *)1)
+
+enum { DOUBLE_INDEX = 0x0b, DOUBLE_PRECISION_INDEX = 0x1f, REAL8_INDEX = 0x29 };
+enum { FLOAT_INDEX = 0x0a, REAL_INDEX = 0x1c, REAL4_INDEX = 0x27, INT_INDEX = 0x05, INTEGER_INDEX = 0x1b };
+
+#endif

@@ -1,0 +1,39 @@
+/* What mpi/ needs to know of Open MPI's ABI, which is the same in versions 3 to 5. */
+#ifndef TOWLINE_FABRIC_OPENMPI_HANDLES_H
+#define TOWLINE_FABRIC_OPENMPI_HANDLES_H
+
+#define LIBRARY_NAME "Open MPI"
+#define LIBRARY_FILE "libmpi.so.40"
+#define STARTED_WITHOUT_PROVIDER "this Open MPI has started without Towline's provider. Submit the job with --open-mpi"
+/* Whoever sets one of these wants the library's own collectives. */
+#define ALGORITHM_VARIABLES "OMPI_MCA_coll_tuned_*=*"
+#define IF_WIDE_COUNTS(...)
+/* Version 5's Fortran library writes into the request of an MPI_Igatherv or the like, as if it were one of its own. So
+ * those four calls stay with Open MPI. They only move data, so their results are the same. */
+enum { TAKES_VARIED_REQUESTS = false };
+
+/* A handle is an object's address. The program may have its own copy of a predefined one, which the library then uses. */
+typedef long handle;
+#define PREDEFINED(name) \
+    ({ \
+        static void *object_; \
+        (handle)(object_ ?: (object_ = dlsym(RTLD_DEFAULT, #name) ?: hidden_symbol(#name))); \
+    })
+#define MPI_COMM_WORLD PREDEFINED(ompi_mpi_comm_world)
+#define MPI_COMM_SELF PREDEFINED(ompi_mpi_comm_self)
+#define MPI_COMM_NULL PREDEFINED(ompi_mpi_comm_null)
+#define MPI_DATATYPE_NULL PREDEFINED(ompi_mpi_datatype_null)
+#define MPI_BYTE PREDEFINED(ompi_mpi_byte)
+#define MPI_PACKED PREDEFINED(ompi_mpi_packed)
+#define MPI_UINT64_T PREDEFINED(ompi_mpi_uint64_t)
+#define MPI_MAX PREDEFINED(ompi_mpi_op_max)
+#define MPI_ERRORS_RETURN PREDEFINED(ompi_mpi_errors_return)
+#define MPI_IN_PLACE ((void *)1)
+#define MPI_STATUS_IGNORE NULL
+enum { MPI_ERR_TRUNCATE = 15 };
+
+/* Their handles in Fortran. */
+enum { DOUBLE_INDEX = 46, DOUBLE_PRECISION_INDEX = 17, REAL8_INDEX = 15 };
+enum { FLOAT_INDEX = 45, REAL_INDEX = 13, REAL4_INDEX = 14, INT_INDEX = 39, INTEGER_INDEX = 7 };
+
+#endif

@@ -1,0 +1,136 @@
+/* What mpi/library.h asks of each library, for Open MPI. It reads none of Open MPI's objects, whose layouts vary. */
+#include "fabric/mpi/collectives.h"
+#include "openmpi.h"
+#include <limits.h>
+
+enum { MPI_COMBINER_NAMED, MPI_COMBINER_DUP, MPI_COMBINER_CONTIGUOUS };
+
+void after_start(void) {}
+
+void after_blocking_call(void) {
+    if (!owes_acknowledgements()) return;
+    fabric_enter();
+    acknowledge_claimed();
+    fabric_leave();
+}
+
+/* Progress */
+
+static _Atomic(struct pending *) newly_begun; /* newest first */
+static struct pending *under_way; /* oldest first. Only the thread that `is_polling` uses it */
+static atomic_flag is_polling;
+
+void let_library_progress(void) { HIDDEN(opal_progress)(); }
+
+int keep_advancing(struct pending *pending) {
+    pending->next = newly_begun;
+    while (!atomic_compare_exchange_weak(&newly_begun, &pending->next, pending)) continue;
+    return 0;
+}
+
+static void append_newly_begun(void) {
+    struct pending **end = &under_way;
+    while (*end) end = &(*end)->next;
+    for (struct pending *pending = atomic_exchange(&newly_begun, NULL), *older; pending; pending = older) {
+        older = pending->next;
+        pending->next = *end;
+        *end = pending;
+    }
+}
+
+/* Returns how many have ended. */
+static int poll_requests(void) {
+    if ((!under_way && !newly_begun) || atomic_flag_test_and_set(&is_polling)) return 0;
+    if (newly_begun) append_newly_begun();
+    int ended = 0;
+    for (struct pending **at = &under_way; *at;) {
+        struct pending *next = (*at)->next;
+        if (advance_request(*at)) {
+            *at = next;
+            ended++;
+        } else {
+            at = &(*at)->next;
+        }
+    }
+    atomic_flag_clear(&is_polling);
+    return ended;
+}
+
+/* The context id is at the top of the word. Where it begins depends on the version, but MPI_COMM_SELF's is always 1. */
+static int context_shift;
+
+uint64_t context_in(uint64_t matched_word) { return matched_word >> context_shift; }
+
+void prepare_world(void) {
+    context_shift = __builtin_ctzll(matched_word_of(MPI_COMM_SELF, 0));
+    HIDDEN(opal_progress_register)(poll_requests);
+}
+
+/* Datatypes and operations */
+
+static int combiner_of(handle type) {
+    int integers, addresses, types, combiner = -1;
+    LIBRARY(MPI_Type_get_envelope, type, &integers, &addresses, &types, &combiner);
+    return combiner;
+}
+
+int type_index(handle type) { return LIBRARY(MPI_Type_c2f, type); }
+
+int op_index(handle op) { return LIBRARY(MPI_Op_c2f, op); }
+
+/* An index that is a predefined type's never becomes another's, nor the other way round. */
+int builtin_size(handle type) {
+    enum { UNKNOWN = 0, NOT_BUILTIN = -1 };
+    static _Atomic int sizes[TYPE_INDICES];
+    int index = type_index(type);
+    if (index <= 0 || index >= TYPE_INDICES) return 0;
+    if (sizes[index] == UNKNOWN) {
+        long size, lower, extent;
+        LIBRARY(MPI_Type_size_x, type, &size);
+        LIBRARY(MPI_Type_get_extent_x, type, &lower, &extent);
+        sizes[index] = combiner_of(type) == MPI_COMBINER_NAMED && size && size == extent ? size : NOT_BUILTIN;
+    }
+    return MAX(sizes[index], 0);
+}
+
+/* It knows only runs of a predefined type. Any other costs a copy. */
+bool is_in_order(handle type, long bytes) {
+    int combiner = combiner_of(type), count;
+    if (combiner != MPI_COMBINER_DUP && combiner != MPI_COMBINER_CONTIGUOUS) return builtin_size(type);
+    handle element;
+    LIBRARY(MPI_Type_get_contents, type, 1, 0, 1, &count, NULL, &element);
+    bool is_ordered = builtin_size(element);
+    if (combiner_of(element) != MPI_COMBINER_NAMED) LIBRARY(MPI_Type_free, &element);
+    return is_ordered;
+}
+
+/* MPI_Pack stops at 2 GiB. A gather on one rank converts between any two types, and sends nothing. */
+
+struct plain_bytes {
+    int count;
+    handle type;
+};
+
+static struct plain_bytes describe_bytes(long bytes) {
+    if (bytes <= INT_MAX) return (struct plain_bytes){bytes, MPI_PACKED};
+    enum { PIECE_BYTES = 1 << 30 };
+    handle parts[2] = {0, MPI_BYTE}, whole;
+    LIBRARY(MPI_Type_contiguous, PIECE_BYTES, MPI_BYTE, &parts[0]);
+    int counts[2] = {bytes / PIECE_BYTES, bytes % PIECE_BYTES};
+    LIBRARY(MPI_Type_create_struct, 2, counts, (long[]){0, bytes - counts[1]}, parts, &whole);
+    LIBRARY(MPI_Type_commit, &whole);
+    LIBRARY(MPI_Type_free, &parts[0]);
+    return (struct plain_bytes){1, whole};
+}
+
+void pack_elements(const void *from, long count, handle type, void *to, long bytes, handle comm) {
+    struct plain_bytes plain = describe_bytes(bytes);
+    LIBRARY(MPI_Gather, from, (int)count, type, to, plain.count, plain.type, 0, MPI_COMM_SELF);
+    if (plain.type != MPI_PACKED) LIBRARY(MPI_Type_free, &plain.type);
+}
+
+void unpack_elements(const void *from, long bytes, void *to, long count, handle type) {
+    struct plain_bytes plain = describe_bytes(bytes);
+    LIBRARY(MPI_Gather, from, plain.count, plain.type, to, (int)count, type, 0, MPI_COMM_SELF);
+    if (plain.type != MPI_PACKED) LIBRARY(MPI_Type_free, &plain.type);
+}
