@@ -6,9 +6,11 @@ import random
 import subprocess
 import sys
 
+import msgspec
 import pytest
 
 from tests.support.memory_store import MemoryStore
+from towline.client.fetching import commit
 from towline.client.fetching.destination import Fetch, write_job
 from towline.protocol.base import Refusal
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
@@ -132,6 +134,101 @@ async def test_a_fetch_that_is_killed_at_any_step_leaves_nothing_that_a_retry_do
         if done.returncode != -9:
             break
     assert done.returncode == 0 and calls > 10
+
+
+class Killed(BaseException):
+    """Nothing clears up after it."""
+
+
+async def submitted(store, directory, text, *pieces, appended):
+    """A job that was given `table`, and left `pieces` in it. Returns what brings that back."""
+    directory.mkdir()
+    (directory / "table").write_bytes(text)
+    inputs = await read_tree(store, await TreeUploader(store).put_directory(directory))
+    assert inputs.paths
+    at = [entry.path for entry in inputs.entries].index(b"table")
+    output = Tree([await store.file(b"table", *pieces)], inputs.paths, origins=[at], rewritten=[] if appended else [0])
+    return lambda job="1", **options: write_job(Fetch(**options), store, job, inputs, output, directory)
+
+
+def append(path, text):
+    with path.open("ab") as file:
+        file.write(text)
+
+
+@pytest.mark.parametrize("error", [Killed(), OSError(28, "No space left on device")], ids=["killed", "full"])
+@pytest.mark.parametrize("after", [b"", b"later\n"])
+@pytest.mark.parametrize("done_lines", [0, 1, 3])
+async def test_an_append_that_breaks_off_repeats_and_loses_no_line(tmp_path, monkeypatch, done_lines, after, error):
+    lines, table = b"line 1\nline 2\nline 3\n", tmp_path / "in/table"
+    fetch = await submitted(Store(), table.parent, b"head\n", b"head\n", lines, appended=True)
+    append(table, b"mine\n")
+
+    def break_off(_):
+        append(table, lines[: 7 * done_lines])
+        raise error
+
+    with monkeypatch.context() as patch, pytest.raises((Killed, Refusal)):
+        patch.setattr(commit, "_append", break_off)
+        await fetch()
+    append(table, after)
+    await fetch()
+    await fetch()
+    assert contents(table.parent) == {
+        "table": b"head\nmine\n" + lines[: 7 * done_lines] + after + lines[7 * done_lines :]
+    }
+
+
+async def test_fetching_after_run_or_after_another_job_repeats_no_line(tmp_path):
+    fetch = await submitted(Store(), tmp_path / "in", b"head\n", b"head\n", b"line\n", appended=True)
+    await fetch("1", mirrors=True)
+    await fetch("1")
+    await fetch("2", mirrors=True)
+    await fetch("1")
+    assert contents(tmp_path / "in") == {"table": b"head\nline\nline\n"}
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+async def test_an_edit_just_after_a_write_in_place_was_killed_is_kept(tmp_path, monkeypatch, is_edited):
+    table = tmp_path / "in/table"
+    fetch = await submitted(Store(), table.parent, b"old old old", b"new ", b"new new", appended=False)
+
+    def break_off(*_):
+        table.write_bytes(b"new nld old")
+        raise Killed
+
+    with monkeypatch.context() as patch, pytest.raises(Killed):
+        patch.setattr(commit, "_change_in_place", break_off)
+        await fetch()
+    if is_edited:
+        table.write_bytes(b"new nld MY!")
+    await fetch()
+    assert contents(table.parent) == {"table": b"new new new"} | ({"table.yours": b"new nld MY!"} if is_edited else {})
+
+
+def edit_unseen(path, text):
+    """As within one second on Lustre, or by a tool that puts the time back."""
+    before = path.stat()
+    while path.stat().st_ctime_ns == before.st_ctime_ns:
+        path.write_bytes(text)
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+async def test_an_input_that_was_edited_with_its_size_and_time_kept_is_not_overwritten(tmp_path):
+    fetch = await submitted(Store(), tmp_path / "in", b"dt=600", b"dt=450", appended=False)
+    edit_unseen(tmp_path / "in/table", b"dt=300")
+    await fetch(mirrors=True)
+    assert contents(tmp_path / "in") == {"table": b"dt=450", "table.yours": b"dt=300"}
+
+
+async def test_nor_is_a_fetched_file_and_a_changed_mode_is_no_edit(tmp_path):
+    store, out = Store(), tmp_path / "out"
+    first = [await store.file(name, b"one") for name in (b"edited", b"locked")]
+    await store.fetch(first, out)
+    edit_unseen(out / "edited", b"own")
+    (out / "locked").chmod(0o600)
+    await store.fetch([msgspec.structs.replace(await store.file(b"", b"next"), path=f.path) for f in first], out, "2")
+    assert contents(out) == {"edited": b"next", "edited.yours": b"own", "locked": b"next"}
 
 
 async def test_drafts_of_the_first_release_are_removed(tmp_path):

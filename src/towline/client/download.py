@@ -97,4 +97,4 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
         output = await read_tree(output_reader, snapshot.files)
         # The first release's trees do not say which directory was submitted, so a fetch has no use for their inputs.
         inputs = await read_tree(reader, job.inputs.root) if output.paths or shared.mirrors else Tree([])
-        return await write_job(shared, output_reader, identity, inputs, output, directory, version)
+        return await write_job(shared, output_reader, identity, inputs, output, directory, version, reader)

@@ -2,6 +2,7 @@
 
     view      which entries belong in the directory, given where the job's links lead
     record    what earlier fetches wrote there, which tells Towline's files from the user's
+    contents  tells them apart by reading, where sizes and times cannot
     plan      what to do about each path
     transfer  brings the content that is missing into drafts
     commit    changes the directory, once all of that has arrived

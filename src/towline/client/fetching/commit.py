@@ -4,6 +4,7 @@ import contextlib
 import errno
 import filecmp
 import itertools
+import mmap
 import os
 import shutil
 import stat
@@ -81,8 +82,9 @@ class Commit:
                     if (real := os.path.join(directory, name)) not in own and real not in self._planner.wanted:
                         os.unlink(real)
 
-    def drop_carried(self) -> None:
-        for name in self._carried.values():
+    def drop_used_drafts(self) -> None:
+        """Once the record is saved. Until then they show what has been appended."""
+        for name in (*self._carried.values(), *(step.draft for step in self._plan.files if step.way is not Way.NEW)):
             with contextlib.suppress(OSError):
                 os.unlink(name)
 
@@ -100,6 +102,8 @@ class Commit:
         for step in plan.files:
             with naming(step.names[0]):
                 self._put_file(step)
+            if step.append_from is not None:
+                self._record.appended.setdefault(step.names[0], {})[self._planner.job] = step.file.size_bytes
         for link in plan.links:
             with naming(link.path):
                 self._put_link(link)
@@ -201,7 +205,8 @@ class Commit:
         else:
             for name in step.names:
                 self._link(inode, name)
-            os.unlink(step.draft)
+            if step.way is Way.NEW:
+                os.unlink(step.draft)
         for name in step.names:
             self._note(file, name)
 
@@ -241,7 +246,10 @@ class Commit:
 
     def _note(self, entry: File | Symlink, real: bytes, *, is_merged: bool = False) -> None:
         entry = msgspec.structs.replace(entry, path=real)
-        self._record.written[real] = Written(entry, self._planner.job, os.lstat(real).st_mtime_ns, is_merged)
+        status = os.lstat(real)
+        self._record.written[real] = Written(
+            entry, self._planner.job, status.st_mtime_ns, is_merged, status.st_ctime_ns
+        )
 
 
 def _set_attributes(real: bytes, file: File, old: File | None) -> None:
@@ -286,8 +294,15 @@ def _change_in_place(step: FileStep, old: File, real: bytes) -> None:
 
 
 def _append(step: FileStep) -> None:
-    with opened(step.draft, os.O_RDONLY) as draft, _opened_to_write(step.names[0], os.O_WRONLY | os.O_APPEND) as fd:
-        offset = step.append_from
-        while data := os.pread(draft, _BLOCK_BYTES, offset):
-            offset += os.write(fd, data)
-    os.unlink(step.draft)
+    """In one write where the system allows, so that no other program's lines come in between."""
+    if not step.needed:
+        return
+    with (
+        opened(step.draft, os.O_RDONLY) as draft,
+        mmap.mmap(draft, 0, prot=mmap.PROT_READ) as data,
+        _opened_to_write(step.names[0], os.O_WRONLY | os.O_APPEND) as fd,
+    ):
+        offset = step.append_from or 0
+        while offset < len(data):
+            with memoryview(data)[offset:] as rest:
+                offset += os.write(fd, rest)

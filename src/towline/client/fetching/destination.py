@@ -2,16 +2,16 @@
 
 import asyncio
 import os
-import time
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
 
 from towline.client.fetching.commit import Commit
+from towline.client.fetching.contents import Contents, settle_appends
 from towline.client.fetching.plan import Plan, Planner, Way
 from towline.client.fetching.record import (
+    Appending,
     Record,
     Written,
     drop_record,
@@ -29,7 +29,6 @@ from towline.store.tree import Directory, Progress, Symlink, Tree
 from towline.store.tree_patterns import Patterns
 
 _ATTEMPTS = 5
-_CLOCK_GRAIN_NS, _NS_A_BYTE, _NS_A_FILE = 10**9, 10, 10**6  # for how long a commit may take
 
 
 @dataclass
@@ -53,7 +52,14 @@ class Fetch:
 
 
 async def write_job(
-    fetch: Fetch, reader: Reader, job: str, inputs: Tree, output: Tree, directory: Path, version: str = ""
+    fetch: Fetch,
+    reader: Reader,
+    job: str,
+    inputs: Tree,
+    output: Tree,
+    directory: Path,
+    version: str = "",
+    inputs_reader: Reader | None = None,
 ) -> list[Path]:
     """Returns the new names of the user's files that were in the way.
 
@@ -63,16 +69,25 @@ async def write_job(
     with naming(root):
         os.makedirs(root, exist_ok=True)
     async with taking_turns(root):
-        attempts = 0
+        attempts, edited, contents = 0, set[bytes](), Contents([*filter(None, [inputs_reader]), reader])
         while True:
+            await contents.settle(record := await asyncio.to_thread(load_record, root))
+            planner, plan = await asyncio.to_thread(_plan, fetch, job, inputs, output, record, edited)
+            trusted = await asyncio.to_thread(planner.taken_on_trust, plan)
+            if changed := [file.path for file in trusted if not await contents.is_made_of(file.path, file)]:
+                edited.update(changed)
+                continue
             try:
-                return await _attempt(fetch, reader, lambda: _plan(fetch, job, inputs, output, root), version)
+                return await _attempt(fetch, reader, planner, plan, version)
             except Refusal as refusal:
                 if refusal.code != "changed_meanwhile" or (attempts := attempts + 1) == _ATTEMPTS:
                     raise
 
 
-def _plan(fetch: Fetch, job: str, inputs: Tree, output: Tree, root: bytes) -> tuple[Planner, Plan]:
+def _plan(
+    fetch: Fetch, job: str, inputs: Tree, output: Tree, record: Record, edited: set[bytes]
+) -> tuple[Planner, Plan]:
+    root = record.directory
     view = View(inputs, output, root)
     updates = fetch.mirrors or view.is_submitted_directory
     try:
@@ -83,7 +98,7 @@ def _plan(fetch: Fetch, job: str, inputs: Tree, output: Tree, root: bytes) -> tu
             sent, wanted = {}, view.for_copy(results, file_by_file=bool(fetch.patterns.include))
         if fetch.patterns:
             sent, wanted = chosen(sent, root, fetch.patterns), chosen(wanted, root, fetch.patterns)
-        planner = Planner(root, wanted, sent, load_record(root), job, updates, fetch.mirrors)
+        planner = Planner(root, wanted, sent, record, job, updates, fetch.mirrors, edited)
         if updates and inputs.paths and output.paths and inputs.paths.mode != output.paths.mode:
             os.chmod(root, output.paths.mode)
         return planner, planner.plan()
@@ -99,10 +114,7 @@ def _fetched_beside(root: bytes, view: View) -> list[bytes]:
     return [path for path in view.before if path.rpartition(b"/")[0] == parent and has_record(path)]
 
 
-async def _attempt(
-    fetch: Fetch, reader: Reader, make_plan: Callable[[], tuple[Planner, Plan]], version: str
-) -> list[Path]:
-    planner, plan = await asyncio.to_thread(make_plan)
+async def _attempt(fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, version: str) -> list[Path]:
     commit, transfer, record = Commit(planner, plan), Transfer(reader, fetch.copies, fetch.advance), planner.record
     fetch.total_bytes += sum(extent.length for step in plan.files for extent in step.needed)
     for file in (*plan.present, *(step.old for step in plan.files if step.old)):
@@ -122,11 +134,15 @@ async def _attempt(
     def finish() -> None:
         _save_intentions(record, planner.job, plan)
         commit.run()
-        commit.drop_carried()
-        record.draft_directories, record.being_written, record.being_changed_in_place = [], {}, []
+        record.being_written, record.being_changed, record.being_appended = {}, [], []
+        if any(step.way is not Way.NEW for step in plan.files):
+            save_record(record)
+            commit.drop_used_drafts()
+        record.draft_directories = []
         record.whole = version if _is_all_recorded(planner) else ""
-        if fetch.mirrors and all(written.job == planner.job for written in record.written.values()):
-            drop_record(planner.root)  # nothing fetches that job here again
+        is_only_this_jobs = all(written.job == planner.job for written in record.written.values())
+        if fetch.mirrors and is_only_this_jobs and not record.appended:
+            drop_record(planner.root)  # a later fetch finds the files equal, and has no lines to repeat
         else:
             save_record(record)
 
@@ -140,6 +156,9 @@ async def _attempt(
             if step.way is not Way.APPEND:
                 fetch.copies.add(step.file, step.names[0], record.written[step.names[0]].mtime_ns)
     except Refusal:  # such as a full disk. After an interruption or a failure of the store, the drafts are of use
+        if record.being_appended:
+            settle_appends(record)
+            save_record(record)
         commit.remove_drafts(commit.draft_directories, keep_own=False)
         raise
     finally:
@@ -159,6 +178,10 @@ def _is_all_recorded(planner: Planner) -> bool:
     return not planner.updates
 
 
+def _size_of(real: bytes) -> int:
+    return os.lstat(real).st_size if os.path.lexists(real) else 0
+
+
 def _save_intentions(record: Record, job: str, plan: Plan) -> None:
     """If the commit is killed, the next fetch must not take what it wrote for the user's."""
     steps = [step for step in plan.files if step.way is not Way.APPEND]
@@ -167,9 +190,12 @@ def _save_intentions(record: Record, job: str, plan: Plan) -> None:
         for step in steps
         for name in step.names
     }
-    record.being_changed_in_place = [step.old.path for step in steps if step.way is Way.IN_PLACE and step.old]
-    record.changed_from_ns = time.time_ns() - _CLOCK_GRAIN_NS
-    copied_bytes = sum(extent.length for step in steps if step.way is Way.IN_PLACE for extent in step.needed)
-    record.changed_until_ns = time.time_ns() + _CLOCK_GRAIN_NS + _NS_A_BYTE * copied_bytes + _NS_A_FILE * len(steps)
-    if record.being_written:
+    in_place = (step for step in steps if step.way is Way.IN_PLACE and step.append_from is None)
+    record.being_changed = [(step.old, step.file) for step in in_place if step.old]
+    record.being_appended = [
+        Appending(step.names[0], job, step.draft, step.append_from, step.file.size_bytes, _size_of(step.names[0]))
+        for step in plan.files
+        if step.append_from is not None
+    ]
+    if record.being_written or record.being_appended:
         save_record(record)

@@ -31,7 +31,7 @@ class FileStep:
     draft: bytes
     needed: list[Extent]
     old: File | None = None  # a file here whose content is known, under its real path
-    append_from: int = 0
+    append_from: int | None = None  # where the job's new lines begin, if it only appended
 
 
 @dataclass
@@ -80,6 +80,7 @@ class Planner:
     job: str
     updates: bool  # it is the submitted directory
     mirrors: bool  # what the job removed is removed here, and what the user removed stays so
+    edited: set[bytes]  # files whose content has changed, though their sizes and times have not
 
     def __post_init__(self) -> None:
         self._plan = Plan()
@@ -90,6 +91,8 @@ class Planner:
 
     def known(self, real: bytes, status: os.stat_result | None) -> File | Symlink | None:
         """What lies there, if that is as it was sent or as a fetch left it."""
+        if real in self.edited:
+            return None
         written, sent = self.record.written.get(real), self.sent.get(real)
         if status and written and not written.is_merged and is_as(written.entry, written.mtime_ns, status, real):
             return written.entry
@@ -162,13 +165,16 @@ class Planner:
                 raise Refusal(f"cannot write the file {os.fsdecode(name)}: a directory is there. Move it away")
         directory = next((each for each in parents_of(names[0]) if each not in found or self._is_directory(each)), b"")
         draft = directory + b"/" + draft_name(file)
+        start = self._appends_from(items[0])
         if old := self._same_inode(first, names):
             step = FileStep(file, names, Way.IN_PLACE, draft, differing_extents(file, old), old)
-        elif (start := self._appends_from(items[0])) is not None:
+            step.append_from = None if start is None else old.size_bytes
+        elif start is not None:
             step = FileStep(file, names, Way.APPEND, draft, _extents_from(file, start), append_from=start)
         else:
             old = knowns[0] if isinstance(knowns[0], File) else None
             step = FileStep(file, names, Way.NEW, draft, file.extents, old)
+            step.append_from = 0 if self.updates and first.was_only_appended_to else None
         self._plan.files.append(step)
 
     def holds_only_fetched(self, directory: bytes) -> bool:
@@ -185,7 +191,12 @@ class Planner:
         """A file here that the job's is a later state of: as it was sent, or as a fetch of the same job left it."""
         for real in sorted(self._sent_names.get(item.inode, ()), key=lambda real: real not in names):
             sent, status = self.sent[real].entry, self._look(real)
-            if isinstance(sent, File) and status and is_as(sent, sent.mtime_ns, status, real):
+            if (
+                isinstance(sent, File)
+                and status
+                and is_as(sent, sent.mtime_ns, status, real)
+                and real not in self.edited
+            ):
                 return sent
         written, status = self.record.written.get(names[0]), self._plan.found[names[0]]
         if written and written.job == self.job and status and status.st_nlink <= len(names):
@@ -197,15 +208,28 @@ class Planner:
         return None
 
     def _appends_from(self, item: Item) -> int | None:
-        """Where the job's own lines begin, if it only appended to a file that has also changed here."""
+        """Where the job's own lines begin, if it only appended to a file that is here."""
         real = item.entry.path
-        status, sent, written = self._plan.found[real], self.sent.get(real), self.record.written.get(real)
+        status, sent = self._plan.found[real], self.sent.get(real)
         if not (self.updates and item.was_only_appended_to and status and stat.S_ISREG(status.st_mode)):
             return None
         if sent.inode != item.inode if sent else item.inode >= 0:
             return None
-        earlier = written.entry if written and written.job == self.job else sent and sent.entry
-        return earlier.size_bytes if isinstance(earlier, File) else 0
+        sent_bytes = sent.entry.size_bytes if sent and isinstance(sent.entry, File) else 0
+        return self.record.appended.get(real, {}).get(self.job, sent_bytes)
+
+    def taken_on_trust(self, plan: Plan) -> list[File]:
+        """What the plan replaces, changes, removes or copies from, and knows only by its size and time."""
+        steps, files = plan.files, []
+        entries: list[Symlink | Directory | File] = [*plan.links, *plan.directories, *plan.present]
+        paths = [*plan.removals, *(entry.path for entry in entries)]
+        paths += [name for step in steps if step.way is not Way.APPEND for name in step.names]
+        for real in dict.fromkeys([*paths, *(step.old.path for step in steps if step.old)]):
+            status, written = plan.found.get(real), self.record.written.get(real)
+            is_proven = status and written and written.ctime_ns == status.st_ctime_ns
+            if not is_proven and isinstance(known := self.known(real, status), File):
+                files.append(known)
+        return files
 
     def _plan_directories(self) -> None:
         plan = self._plan

@@ -30,6 +30,16 @@ class Written(msgspec.Struct, array_like=True):
     job: str
     mtime_ns: int  # as the disk shows it, which may be coarser
     is_merged: bool = False  # the job's lines were appended to others, so the file is not `entry`
+    ctime_ns: int = 0  # no program can set it, so while it stays the file need not be read
+
+
+class Appending(msgspec.Struct, array_like=True):
+    real: bytes
+    job: str
+    draft: bytes
+    start: int  # of the job's lines, in the draft
+    end: int
+    size_before: int
 
 
 class Record(msgspec.Struct):
@@ -37,12 +47,12 @@ class Record(msgspec.Struct):
     directory: bytes
     written: dict[bytes, Written] = {}
     directories: set[bytes] = set()  # that fetches have made
+    appended: dict[bytes, dict[str, int]] = {}  # by file and job: up to which size that job's lines are in it
     # Saved before the work, for the next fetch to clear up if this one is killed:
     draft_directories: list[bytes] = []
     being_written: dict[bytes, Written] = {}
-    being_changed_in_place: list[bytes] = []
-    changed_from_ns: int = 0  # a change to one of those at any other time is the user's
-    changed_until_ns: int = 0
+    being_changed: list[tuple[File, File]] = []  # in place, from the first to the second
+    being_appended: list[Appending] = []
     whole: str = ""  # names the version of a job's files, if `written` is all of it and nothing else decides
 
 
@@ -100,13 +110,7 @@ def load_record(directory: bytes) -> Record:
         with contextlib.suppress(OSError):
             if is_as(written.entry, written.mtime_ns, os.lstat(real), real):
                 record.written[real] = written
-    for real in record.being_changed_in_place:
-        with contextlib.suppress(OSError):
-            status, known = os.lstat(real), record.written.get(real)
-            is_whole = known and is_as(known.entry, known.mtime_ns, status, real)
-            if not is_whole and record.changed_from_ns <= status.st_mtime_ns <= record.changed_until_ns:  # half written
-                record.written[real] = Written(File(real, 0, 0, status.st_size), "", status.st_mtime_ns)
-    record.being_written, record.being_changed_in_place = {}, []
+    record.being_written = {}
     return record
 
 
