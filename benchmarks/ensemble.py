@@ -17,6 +17,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 SOURCE = Path(__file__).parent / "programs/member.c"
@@ -42,6 +43,7 @@ def parse_arguments():
     parser.add_argument("--stock-steps", type=int, help="time only so many steps under mpiexec, and scale that up")
     parser.add_argument("--sleep", action="store_true", help="members sleep through each step, for a busy machine")
     parser.add_argument("--stories", action="store_true", help="print each member's history")
+    parser.add_argument("--logs", type=Path, help="copy the daemons' logs here")
     return parser.parse_args()
 
 
@@ -95,31 +97,26 @@ def command(args, member, steps=None, step_ms=STEP_MS):
     return [str(word) for word in words]
 
 
-def run_stock(args, top, steps, step_ms):
-    """All members at once. Returns each one's stdout and history, their mean step, and the time that they took."""
+def run_stock(args, top, member, steps, step_ms):
+    """Returns the member's stdout and history, its mean step, and the time that it took."""
+    shutil.copytree(top / "in", home := top / f"stock-{member}", dirs_exist_ok=True)
     launch = ["mpiexec.mpich", "-hosts", "127.0.0.1", "-iface", "lo", "-n", str(args.ranks)]
-    homes = [top / f"stock-{member}" for member in range(args.members)]
-    for home in homes:
-        shutil.copytree(top / "in", home, dirs_exist_ok=True)
-    began_s, runs = time.time(), []
-    for member, home in enumerate(homes):
-        with open(home / "out", "w") as out, open(home / "times", "w") as times:
-            argv, env = launch + command(args, member, steps, step_ms), os.environ | {"UCX_TLS": "self,sm"}
-            runs.append(subprocess.Popen(argv, cwd=home, env=env, stdin=subprocess.DEVNULL, stdout=out, stderr=times))
-    if any([run.wait() for run in runs]):  # noqa: C419 (every one is waited for)
-        sys.exit("a member failed under mpiexec")
-    took_s = time.time() - began_s
-    ends = [[float(word) for word in (home / "times").read_text().split()] for home in homes]
-    results = [((home / "out").read_text(), (home / "history").read_bytes()) for home in homes]
-    return results, statistics.mean((each[-1] - each[0]) / steps for each in ends), took_s
+    argv, env = launch + command(args, member, steps, step_ms), os.environ | {"UCX_TLS": "self,sm"}
+    began_s = time.time()
+    done = subprocess.run(argv, cwd=home, env=env, stdin=subprocess.DEVNULL, capture_output=True, text=True, check=True)
+    took_s, ends = time.time() - began_s, [float(word) for word in done.stderr.split()]
+    return (done.stdout, (home / "history").read_bytes()), (ends[-1] - ends[0]) / steps, took_s
 
 
 def measure_stock(args, top):
-    steps = min(args.stock_steps or args.steps, args.steps)
-    results, step_s, took_s = run_stock(args, top, steps, STEP_MS)
-    if steps < args.steps:
-        results = run_stock(args, top, args.steps, 0)[0]
-    return results, step_s, took_s + (args.steps - steps) * step_s
+    """As many members at once as there are cores for. Returns their results, their step and their run time."""
+    timed_steps, members = min(args.stock_steps or args.steps, args.steps), range(args.members)
+    at_once = max(len(os.sched_getaffinity(0)) // args.ranks, 1)
+    with ThreadPoolExecutor(at_once) as pool:
+        timed = list(pool.map(lambda member: run_stock(args, top, member, timed_steps, STEP_MS), members[:at_once]))
+        results = list(pool.map(lambda member: run_stock(args, top, member, args.steps, 0)[0], members))
+    step_s = statistics.mean(step_s for _, step_s, _ in timed)
+    return results, step_s, max(took_s for _, _, took_s in timed) + (args.steps - timed_steps) * step_s
 
 
 def limit_s(args, stock_s):
@@ -169,7 +166,7 @@ def report_member(args, towline, job, began_at, step_s):
     ends = [float(word) for word in towline("logs", job, "--stderr").split()]
     lost, moves = lost_by_cause(story, ends, began_at, step_s)
     for event in story if args.stories else ():
-        print(f"    {event['at'] - began_at:6.2f} {event['kind']}: {event.get('text', '')}")
+        print(f"    {event['at'] - began_at:6.2f} {event['kind']}: {event.get('text', '')}", event.get("figures") or "")
     causes = ", ".join(f"{cause} {seconds:.1f}" for cause, seconds in lost.items())
     counted = sum(event["kind"] == "checkpointed" for event in story)
     print(f"job {job} lost {sum(lost.values()):.1f} s: {causes}; {moves} moves, {counted} checkpoints")
@@ -206,6 +203,8 @@ def main():
         try:
             makespan_s, sent_bytes = run_ensemble(args, top, towline, expected, step_s)
         finally:
+            if args.logs:
+                shutil.copytree(top / "home/logs", args.logs, dirs_exist_ok=True)
             towline("lab", "down", "--home", top / "home")
     print(f"stock {stock_s:.1f} s, makespan {makespan_s:.1f} s (simulated {simulated_s:.1f} s), ", end="")
     print(f"{sent_bytes / 1e9:.1f} GB sent, limit {limit_s(args, stock_s):.1f} s, lost {makespan_s - stock_s:.1f} s")
