@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import functools
-import itertools
 import logging
+from collections.abc import Iterator
 from typing import Protocol
 
 import msgspec
 
+from towline.host.backoff import FIRST_WAIT_S, growing_waits
 from towline.host.clock import now_s
 from towline.net.channel import Channel
 from towline.net.network import STAGGER_S, Network
@@ -20,7 +21,7 @@ from towline.protocol.pilot import RELEASED, Join, NodeLease, NodeOrders, Redepl
 log = logging.getLogger(__name__)
 
 _RENEWALS_PER_LEASE = 5
-_FIRST_RETRY_S, _LAST_RETRY_S = 0.02, 1.0
+_LONGEST_RETRY_S = 1.0
 
 
 class Node(Protocol):
@@ -51,22 +52,25 @@ class Uplink:
 
     async def run(self) -> str:
         """Returns, with the reason, when the proxy has nothing more to wait for."""
-        retry_s = _FIRST_RETRY_S
+        retries, level = self._retries(), logging.INFO
         while now_s() - self._heard_s < self._timing.orphan_s:
             try:
                 site = self._network.identity.site
                 agents = self._network.deployment.sites[site].agents
                 attempts = [functools.partial(self._join, Endpoint(site, agent.address)) for agent in agents]
                 channel = await first_success(attempts, STAGGER_S, Channel.close)
-                retry_s = _FIRST_RETRY_S
+                retries, level = self._retries(), logging.INFO
                 await self._renew(channel)
             except (OSError, Refusal) as error:
                 if isinstance(error, Refusal) and error.code == RELEASED:
                     return str(error)
-                log.log(logging.INFO if retry_s == _FIRST_RETRY_S else logging.DEBUG, "no agent: %r", error)
-            await asyncio.sleep(retry_s)
-            retry_s = min(2 * retry_s, _LAST_RETRY_S, self._timing.lease_s / 10)
+                log.log(level, "no agent: %r", error)
+                level = logging.DEBUG
+            await asyncio.sleep(next(retries))
         return f"it has had no agent for {self._timing.orphan_s:g} s"
+
+    def _retries(self) -> Iterator[float]:
+        return growing_waits(min(_LONGEST_RETRY_S, self._timing.lease_s / 10), growth=2)
 
     async def _join(self, agent: Endpoint) -> Channel:
         link = await self._network.dial(agent, role="agent", timeout_s=self._network.silence_s)
@@ -99,7 +103,9 @@ class Uplink:
         self._renew_now.set()
 
     async def _renew(self, channel: Channel) -> None:
-        misses = itertools.count()
+        usual_gap_s = self._timing.lease_s / 2 / _RENEWALS_PER_LEASE
+        waits_for_lease = functools.partial(growing_waits, usual_gap_s, growth=1.2)
+        waits = waits_for_lease()
         try:
             while True:
                 self._renew_now.clear()
@@ -109,12 +115,12 @@ class Uplink:
                 granted = [incarnation for incarnation in asked if incarnation in lease.incarnations]
                 for incarnation in granted:
                     self._node.extend_lease(incarnation, sent_s + lease.lease_s)
-                gap_s = self._timing.lease_s / 2 / _RENEWALS_PER_LEASE
+                gap_s = usual_gap_s
                 if len(granted) < len(asked):
-                    gap_s = min(gap_s, _FIRST_RETRY_S * 1.2 ** min(next(misses), 50))
+                    gap_s = next(waits)
                 elif granted:
-                    misses = itertools.count()
-                    gap_s = min(gap_s, max(lease.lease_s / _RENEWALS_PER_LEASE, _FIRST_RETRY_S))
+                    waits = waits_for_lease()
+                    gap_s = min(gap_s, max(lease.lease_s / _RENEWALS_PER_LEASE, FIRST_WAIT_S))
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(gap_s):
                         await self._renew_now.wait()
