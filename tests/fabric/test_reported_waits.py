@@ -1,0 +1,45 @@
+"""What real ranks report for the slowdown of a job across sites. Each bound holds however busy the machine is."""
+
+import asyncio
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tests.support.mesh import Mesh, spec_of
+from towline.host.clock import now_s
+
+STEPS = 100  # so that the waits at the start count for little
+TWO_SITES = [("a", [0, 1]), ("b", [2, 3])]
+
+
+@pytest.fixture(scope="module")
+def waits(tmp_path_factory):
+    program, source = (
+        tmp_path_factory.mktemp("waits") / "waits",
+        Path(__file__).parents[2] / "benchmarks/programs/waits.c",
+    )
+    subprocess.run(["mpicc.mpich", "-O2", "-o", program, source], check=True)
+    return program
+
+
+async def delay_messages(mesh):
+    while True:
+        for relay in mesh.relays:
+            relay.flowing.set()  # which lets through only what is held already
+            relay.flowing.clear()
+        await asyncio.sleep(0.02)
+
+
+@pytest.mark.parametrize(("how", "crossings_per_step"), [("wait", 1), ("poll", 1), ("get", 2), ("server", 1)])
+async def test_the_rank_that_sets_the_pace_counts_its_waits(tmp_path, waits, how, crossings_per_step):
+    began_s = now_s()
+    async with Mesh(tmp_path, spec_of(4, waits, how, 5, STEPS), TWO_SITES) as mesh:
+        mesh.tasks.append(asyncio.create_task(delay_messages(mesh)))
+        await mesh.finish()
+        reported = min((fabric.profile() for fabric in mesh.fabrics), key=lambda traffic: traffic.waited_s)
+        own = [[float(word) for word in mesh.printed(rank).split()] for rank in range(3 if how == "server" else 4)]
+    computed_s, waited_s, waited_cpu_s = map(min, zip(*own, strict=True))
+    assert 0 <= reported.exchanges - STEPS * crossings_per_step < STEPS  # a server makes three times as many
+    # A rank that polls cannot tell time without a core from computing.
+    assert (waited_cpu_s if how == "poll" else waited_s) / 1.3 < reported.waited_s < now_s() - began_s - computed_s
