@@ -6,10 +6,11 @@ from dataclasses import dataclass
 import msgspec
 
 from tests.simulation.breach import require
-from tests.simulation.program import EMPTY_LOG, Piece, decode_piece, joined
+from tests.simulation.program import EMPTY_LOG, Piece, decode_piece, joined, pages_of
 from towline.protocol.base import Digest
 from towline.protocol.jobs import JobSpec
 from towline.protocol.snapshot import Phase, Snapshot
+from towline.store.api import digest_of
 from towline.store.manifest import Manifest, load_manifest
 
 
@@ -65,6 +66,8 @@ def judge_cut(content: Content, spec: JobSpec, what: str) -> None:
     require(sorted(state.images) == running, f"{what} is not consistent: it has images of {sorted(state.images)}")
     for rank, image in state.images.items():
         require(not image.status, f"{what} holds a rank that has failed")
+        pages = [digest_of(page) for page in pages_of(state.job, rank, image)]
+        require(state.pages[rank] == pages and {*pages} <= {*content.chunks}, f"{what} lacks a page of rank {rank}")
         lines = state.files.get(rank, EMPTY_LOG)[0], state.stdout.get(rank, EMPTY_LOG)[0]
         require(
             lines == (image.steps,) * 2, f"{what} is not consistent: rank {rank} wrote {lines} in {image.steps} steps"

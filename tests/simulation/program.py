@@ -14,6 +14,8 @@ from towline.protocol.jobs import JobSpec
 
 SCRIPT_STEPS = 2  # of a `before` or `after` step, which talks to nobody
 STEPS_PER_SET = 4
+STEPS_PER_PAGE = (1000, 6)  # for each page of a rank's memory, how often it changes
+_RANKS_PER_PAGED_RANK = 3
 
 Log = tuple[int, int]  # a file or a stream: how many lines, and a hash of them all
 EMPTY_LOG = (0, 0)
@@ -33,6 +35,7 @@ class Piece(msgspec.Struct, omit_defaults=True):
     instants: list[tuple[int, int]]  # the epoch, and how many things its ranks had done, when it was captured
     nonce: float = 0.0  # real images never come out the same twice
     images: dict[int, Rank] = {}
+    pages: dict[int, list[Digest]] = {}  # of each image, as chunks that earlier cuts may have written
     inboxes: dict[int, list[int]] = {}
     files: dict[int, Log] = {}
     restarts: dict[int, tuple[int, int]] = {}  # the steps and the value
@@ -47,9 +50,15 @@ def decode_piece(payload: bytes) -> Piece:
 def joined(pieces: list[Piece]) -> Piece:
     whole = Piece(pieces[0].job, sorted({instant for piece in pieces for instant in piece.instants}))
     for piece in pieces:
-        for field in ("images", "inboxes", "files", "restarts", "blocks", "stdout"):
+        for field in ("images", "pages", "inboxes", "files", "restarts", "blocks", "stdout"):
             getattr(whole, field).update(getattr(piece, field))
     return whole
+
+
+def pages_of(job: str, number: int, rank: Rank) -> list[bytes]:
+    """What the rank's memory holds besides its image."""
+    periods = () if number % _RANKS_PER_PAGED_RANK else STEPS_PER_PAGE
+    return [f"page {page} of {job} {number}: {rank.steps // period}".encode() for page, period in enumerate(periods)]
 
 
 def arguments(spec: JobSpec) -> tuple[int, int]:

@@ -2,8 +2,10 @@
 
 import asyncio
 import copy
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import cast
+
+import msgspec
 
 from tests.simulation.links import Place
 from tests.simulation.parts import (
@@ -13,16 +15,37 @@ from tests.simulation.parts import (
     Output,
     Workspace,
     a_while,
-    frozen,
     load_pieces,
     piece_of,
     tenant_of,
 )
-from tests.simulation.program import Piece, Rank
+from tests.simulation.program import Piece, Rank, pages_of
+from towline.host.tasks import together
 from towline.pilot.contracts import CannotCut, NodeContext
 from towline.pilot.node.verdict import Ending
 from towline.protocol.base import Digest
 from towline.protocol.snapshot import Phase
+from towline.store.api import Writer
+
+
+class FrozenImages(Frozen):
+    """As `pilot/image/page_table.py`: a page that the last stored cut has is named, and not written again."""
+
+    def __init__(self, piece: Callable[[], Piece], table: dict[bytes, Digest]) -> None:
+        self._piece, self._table = piece, table
+
+    async def store(self, writer: Writer) -> Digest:
+        piece, named = self._piece(), {}
+        for number, rank in piece.images.items():
+            pages = pages_of(piece.job, number, rank)
+            for page in pages:
+                named[page] = self._table.get(page) or await writer.put(page)
+            piece.pages[number] = [named[page] for page in pages]
+        manifest = await writer.put_manifest(msgspec.msgpack.encode(piece), named.values())
+        await writer.sync()
+        self._table.clear()
+        self._table.update(named)
+        return manifest
 
 
 class RankProcesses:
@@ -34,6 +57,7 @@ class RankProcesses:
         self.processes = self
         self._statuses: dict[int, asyncio.Future[int]] = {}
         self._unreleased = False
+        self._page_table: dict[bytes, Digest] = {}
         hosted.on_exit = lambda rank, status: hosted.node.host.after(0.001, self._statuses[rank].set_result, status)
 
     def ranks_of(self, phase: Phase) -> Sequence[int]:
@@ -50,10 +74,11 @@ class RankProcesses:
         self._hosted.wake()
 
     async def load(self, phase: Phase, saved: Sequence[Digest]) -> None:
-        images = (await load_pieces(self._context.reader, saved)).images
+        whole = await load_pieces(self._context.reader, saved)
+        await together(self._context.reader.get(page) for rank in self.ranks_of(phase) for page in whole.pages[rank])
         await a_while(self._hosted, 0.5)
         self._hosted.parked = self._unreleased = True
-        self._adopt({rank: images[rank] for rank in self.ranks_of(phase)})
+        self._adopt({rank: whole.images[rank] for rank in self.ranks_of(phase)})
 
     def _adopt(self, ranks: dict[int, Rank]) -> None:
         self._hosted.ranks = ranks
@@ -91,7 +116,8 @@ class RankProcesses:
                 raise ProcessLookupError("a rank has died, and its memory with it")
             return piece_of(self._hosted, images=images, nonce=self._world.kernel.now_s)
 
-        return Frozen(capture) if stay_parked else frozen(capture())
+        piece = None if stay_parked else capture()
+        return FrozenImages(lambda: piece or capture(), self._page_table)
 
     async def ending(self, rank: int) -> Ending:
         return Ending(f"rank {rank}", rank, await asyncio.shield(self._statuses[rank]))
@@ -112,7 +138,7 @@ class RankProcesses:
         pass
 
     def forget_stored(self) -> None:
-        pass
+        self._page_table.clear()
 
     async def close(self) -> None:
         await a_while(self._hosted, 1.0)
