@@ -7,8 +7,9 @@ import pytest
 from towline.embedded import describe_local
 from towline.net import handshake, sockets
 from towline.net.handshake import Request, Unreachable
-from towline.net.network import Network
+from towline.net.network import Network, gateway_order
 from towline.protocol.base import Endpoint
+from towline.protocol.deployment import GatewayConfig
 from towline.protocol.identity import Identity
 
 
@@ -31,6 +32,13 @@ async def test_one_gateway_at_each_end_is_enough(sites):
     await sites.start_gateways("b", indexes=[1])
     for via in range(2):
         assert await sites.round_trip(sites.network("proxy", "a"), via=via) == b"hello"
+
+
+def test_a_gateway_on_the_same_host_is_tried_first_and_the_others_take_turns():
+    gateways = [GatewayConfig(address=f"host{index}:7402") for index in range(3)]
+    assert gateway_order(gateways, via=1, beside="host0:7404") == [0, 1, 2]
+    assert gateway_order(gateways, via=2, beside="host1:7404") == [1, 2, 0]
+    assert gateway_order(gateways, via=1, beside="node:7404") == gateway_order(gateways, 1, None) == [1, 2, 0]
 
 
 async def test_a_person_enters_by_any_gateway(sites):

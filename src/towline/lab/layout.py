@@ -39,6 +39,7 @@ class Options(Record):
     timing: Timing | None = None  # by default scaled to the trace
     outbound_only: list[str] = []  # sites that accept no connection from outside
     shared_storage: list[str] | None = None  # sites whose nodes see their stores' disks; see `shares_storage`
+    stores_beside_gateways: bool = False  # each pair shares a host and its network card, and so also its faults
     shared: list[str] = []  # paths that all sites see, as if installed at each
     start: list[str] = msgspec.field(default_factory=lambda: ["coordinator", "agent", "gateway", "store"])
 
@@ -159,9 +160,10 @@ def _site(trace: Trace, site: Site, options: Options, timing: Timing) -> SiteCon
         AgentConfig(address=f"{addresses.agent(index)}:7100", path=f"sites/{name}/agent-{name}-{index}")
         for index in range(options.agents)
     ]
+    store_host = addresses.gateway if options.stores_beside_gateways else addresses.store
     config.stores = [
         StoreConfig(
-            address=f"{addresses.store(index)}:7200",
+            address=f"{store_host(index)}:7200",
             path=f"sites/{name}/store-{name}-{index}",
             quota_bytes=int(site.storage_quota_bytes / options.stores) if site.storage_quota_bytes else None,
             direct=shares_storage(site, options),

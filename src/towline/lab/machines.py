@@ -92,7 +92,8 @@ class Machines:
         signal.set_wakeup_fd(signal.set_wakeup_fd(-1), warn_on_full_buffer=False)
 
     def add(self, site: str, name: str, address: str, bytes_s: float | None = None) -> Machine:
-        machine = self.by_name[name] = Machine(site, name, self.wan.attach(site, address))
+        port = next((each.port for each in self.by_name.values() if each.port.address == address), None)
+        machine = self.by_name[name] = Machine(site, name, port or self.wan.attach(site, address))
         if bytes_s:
             machine.port.limit(bytes_s)
         with self.files.hosts.open("a") as hosts:

@@ -20,6 +20,7 @@ from towline.net.hops import Hops
 from towline.net.link import Link
 from towline.net.listener import Listener
 from towline.protocol.base import Endpoint, Refusal
+from towline.protocol.deployment import GatewayConfig
 from towline.protocol.identity import Identity, Role
 
 DIAL_LIMIT_S = 10.0
@@ -30,6 +31,16 @@ T = TypeVar("T")
 
 def rotated(items: Sequence[T], start: int) -> list[T]:
     return [items[(start + step) % len(items)] for step in range(len(items))]
+
+
+def gateway_order(gateways: Sequence[GatewayConfig], via: int, beside: str | None) -> list[int]:
+    """From gateway `via` on, but first any on the same host as the address `beside`.
+
+    What passes a gateway on another host crosses a network card twice more.
+    """
+    host = beside and beside.rpartition(":")[0]
+    indexes = rotated(range(len(gateways)), via)
+    return sorted(indexes, key=lambda index: gateways[index].address.rpartition(":")[0] != host)
 
 
 class Network:
@@ -105,11 +116,13 @@ class Network:
 
     def _entries(self, site: str, via: int) -> list[str]:
         """The gateways to ask for a relay to `site`, best first. None: dial directly."""
-        sites = self.deployment.sites
-        if site == self.identity.site:
+        sites, own_site = self.deployment.sites, self.identity.site
+        if site == own_site:
             return []
-        if (own := sites.get(self.identity.site)) and own.gateways:
-            return [gateway.address for gateway in rotated(own.gateways, via)]
+        if (own := sites.get(own_site)) and own.gateways:
+            stores = {Identity("store", str(index), own_site): each.address for index, each in enumerate(own.stores)}
+            order = gateway_order(own.gateways, via, beside=stores.get(self.identity))
+            return [own.gateways[index].address for index in order]
         if site not in sites or not sites[site].gateways:
             return []
         nearest_first = sorted(sites, key=lambda name: name != site)

@@ -17,7 +17,7 @@ from towline.net.handshake import Callee, Caller, Request, Unreachable
 from towline.net.hops import Hops
 from towline.net.link import Link
 from towline.net.listener import Listener
-from towline.net.network import DIAL_LIMIT_S, Network, rotated
+from towline.net.network import DIAL_LIMIT_S, Network, gateway_order
 from towline.protocol.base import Endpoint
 from towline.protocol.identity import Identity
 from towline.site.gateway.detours import Detours
@@ -94,16 +94,17 @@ class Gateway:
             except OSError as error:
                 raise Unreachable(f"cannot reach {target.address} at {target.site}: {error}") from None
         others = [name for name in self._sites if detours and name not in (self._site, target.site)]
-        direct = self._hops_to(target.site, request.via)
+        direct = self._hops_to(target.site, request.via, beside=target.address)
         hops = direct + [hop for name in others for hop in self._hops_to(name, request.via)]
         link = await self._hops.relay(hops, request)
         if direct and link.peer.site != target.site:
             self._detours.add(target.site, link.sock)
         return link
 
-    def _hops_to(self, site: str, via: int) -> list[Hop]:
-        gateways = rotated(list(enumerate(self._sites[site].gateways)), via)
-        return [(site, index) for index, gateway in gateways if gateway.public or self._config.public]
+    def _hops_to(self, site: str, via: int, beside: str | None = None) -> list[Hop]:
+        gateways = self._sites[site].gateways
+        order = gateway_order(gateways, via, beside)
+        return [(site, index) for index in order if gateways[index].public or self._config.public]
 
     async def _is_linked(self, site: str) -> bool:
         try:
