@@ -57,6 +57,7 @@ def measure(kind, args, scratch):
         time.sleep(50 * args.rtt_ms / 1000)  # daemons that have run for a while have their connections
         [job_id] = client.submit(job)
         wait_until(lambda: len(step_times(log)) > 100 and (kind == "planned" or client.status(job_id).checkpoints), 200)
+        time.sleep(3)  # by then its size is known, as that of any job that is worth moving
         if args.saved_before:
             client.checkpoint([job_id])
         struck_at = time.time()

@@ -5,6 +5,7 @@ import pytest
 from tests.simulation.users import User, Wish
 from tests.support.scene import Scene
 from towline.protocol import api
+from towline.store.server.forwarding import Forwarder
 
 
 def running(scene, **wish):
@@ -30,6 +31,17 @@ def test_a_checkpoint_that_is_asked_for_holds_all_the_work_so_far(every_s):
         scene.wait(5)
     scene.settle()
     assert len(scene.status(job).incarnations) == 1
+
+
+def test_a_checkpoint_that_is_asked_for_is_copied_while_it_is_written(monkeypatch):
+    offered_to = set()
+    monkeypatch.setattr(Forwarder, "add", lambda forwarder, *_: offered_to.add(forwarder._to))
+    scene = Scene("abc", compute="b")
+    job = running(scene)
+    offered_to.clear()
+    scene.ask(api.Steer(action="checkpoint", ids=[job]))
+    scene.until_checkpoints(job, 1)
+    assert offered_to == set(scene.status(job).checkpoints[0].sites) - {"b"}
 
 
 @pytest.mark.parametrize("every_s", [1000, 1])

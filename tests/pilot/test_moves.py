@@ -11,7 +11,7 @@ from towline.net.credentials import issue
 from towline.net.network import Network
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
-from towline.protocol.orders import Broken, Exited, Stalled, Started, Unpark
+from towline.protocol.orders import Broken, CutStored, Exited, Stalled, Started, Unpark
 from towline.protocol.snapshot import Follow, Printed
 
 COUNT = "for i in $(seq 60); do echo $PMI_RANK $i; echo $i >> log.$PMI_RANK; sleep 0.05; done"
@@ -190,3 +190,25 @@ async def test_nothing_later_needs_a_store_server_that_died_after_a_cut(tmp_path
         assert exited.failure is None
         assert (await rig.fetch(exited) / "data").stat().st_size == 60_000_000
         assert (await rig.printed(exited)).split() == list(map(str, range(1, 2_000_001)))
+
+
+async def test_a_move_with_a_head_start_writes_only_what_has_changed_since(two_sites, tmp_path):
+    a, b = await two_sites.add_nodes("a", "b")
+    script = f"""if True:
+        import hashlib, os, time
+        digest = hashlib.md5(state := os.urandom(40 << 20)).digest()
+        open("{tmp_path}/ready", "w").close()
+        while not os.path.exists("{tmp_path}/go"):
+            time.sleep(0.05)
+        print(hashlib.md5(state).digest() == digest)
+    """
+    spec = await two_sites.spec(1, sys.executable, "-c", script, env={"TOWLINE_WRITABLE": str(tmp_path)})
+    run = two_sites.launch(spec, [a])
+    while not (tmp_path / "ready").exists():
+        await asyncio.sleep(0.05)
+    checkpoint = await run.cut(stay_parked=True, copy_to=["a", "b"], head_start_s=4.0)
+    (stored,) = run.reports(CutStored)
+    assert stored.written_bytes < 20 << 20 < 40 << 20 < stored.size_bytes
+    await run.stop()
+    (tmp_path / "go").touch()
+    assert await two_sites.printed(await two_sites.launch(spec, [b], checkpoint).report(Exited)) == "True\n"

@@ -1,5 +1,6 @@
 """One simulated deployment, drawn from a seed: a storm of faults, then calm in which everything must finish."""
 
+import itertools
 import random
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -24,6 +25,7 @@ from towline.protocol.deployment import (
     AgentConfig,
     CoordinatorConfig,
     Deployment,
+    LinkConfig,
     SiteConfig,
     StoreConfig,
     Timing,
@@ -78,6 +80,7 @@ def draw_deployment(draw: random.Random) -> Deployment:
         name="simulated",
         coordinators=[CoordinatorConfig(site=name, address=name, path="", **members) for name in replicas],
         sites={name: site(name) for name in names},
+        links=[LinkConfig(between=pair, rtt_ms=draw.choice([20, 80])) for pair in itertools.combinations(names, 2)],
         timing=TIMING,
     )
 

@@ -51,9 +51,9 @@ def site(**settings):
 class Bench:
     """Tells a scheduler events on a clock that the test moves, and keeps all that it asks for."""
 
-    def __init__(self, timing=None, shares=None, **sites):
+    def __init__(self, timing=None, shares=None, links=(), **sites):
         self.sites = sites
-        self.scheduler = CheckedScheduler(sites, [], timing or Timing(), shares=shares)
+        self.scheduler = CheckedScheduler(sites, list(links), timing or Timing(), shares=shares)
         self.now_s = 1000.0
         self.orders = []
         self.tell(*(events.SiteChanged(site=name, reachable=True) for name in sites))

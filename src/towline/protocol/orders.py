@@ -67,6 +67,7 @@ class TakeCut(Message):
     # For a move: the proxy that each node's ranks are to go to.
     next_nodes: list[Endpoint] = field(default=[], name="heirs")
     urgency: Urgency = Urgency.PERIODIC
+    head_start_s: float = 0.0  # for a move: the ranks first run on for so long, while their present state is copied
 
 
 class Unpark(Message):

@@ -62,6 +62,7 @@ class CutJob(Record):
     why: str
     urgency: Urgency = Urgency.PERIODIC  # of the write, and of the copy
     request: int = 0  # the answer repeats it
+    head_start_s: float = 0.0  # as in TakeCut
 
 
 class CopyCut(Record):

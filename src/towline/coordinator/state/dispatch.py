@@ -31,7 +31,9 @@ class Dispatch:
             context.order(lead_site, Unpark(incarnation=incarnation, cut=run.unpark_cut))
         if run.asked_cut > run.answered_cut:
             cut = TakeCut(incarnation=incarnation, cut=run.asked_cut, copy_to=run.copy_to, whole=run.whole)
-            cut.stay_parked, cut.urgency = run.stay_parked, run.urgency
+            cut.stay_parked, cut.urgency, cut.head_start_s = run.stay_parked, run.urgency, run.head_start_s
+            if job.wanted_cut and not cut.copy_to:  # a user waits, so it is copied while it is written
+                cut.copy_to = self._replication.likely_targets(list(run.sites))
             cut.next_nodes = self._early.next_nodes(job, run) if run.stay_parked else []
             context.order(lead_site, cut)
 

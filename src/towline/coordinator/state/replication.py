@@ -156,6 +156,10 @@ class Replication:
         copying.targets, copying.urgency = targets, urgency
         self._step(copying)
 
+    def likely_targets(self, sources: Sequence[str]) -> list[str]:
+        """Where a copy with no preference goes."""
+        return [site for site in self._targets((), sources) if self.storage[site].reachable]
+
     def _targets(self, prefer: Sequence[str], sources: Sequence[str]) -> list[str]:
         return [site for site in dict.fromkeys([*prefer, *sources, *self.storage]) if site in self.storage]
 

@@ -1,6 +1,7 @@
 """When the lead cuts: on the coordinator's order, at a restart marker, or to find out whether it can."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable
 
@@ -94,6 +95,8 @@ class Checkpoints:
             taking.result()
 
     async def _take(self, order: TakeCut) -> None:
+        if order.head_start_s:
+            await self._copy_ahead(order)
         try:
             capture = await self._cutter.capture(
                 stay_parked=order.stay_parked, patience_s=self._patience_s, copy_to=order.copy_to
@@ -103,6 +106,16 @@ class Checkpoints:
             return self._refuse(order, error)
         if order.stay_parked:
             await self._changes.until(lambda: self._unparked >= order.cut or self._waiting())
+        await self._cutter.end()
+
+    async def _copy_ahead(self, order: TakeCut) -> None:
+        """Takes what will not change to the second site, and brings the connections up to speed. See the journal's
+        `early-launches.md`. It is written under the cut's own hold, so the cut may name its chunks."""
+        with contextlib.suppress(CannotCut, TimeoutError):
+            async with asyncio.timeout(2 * order.head_start_s):
+                capture = await self._cutter.capture(copy_to=order.copy_to)
+                await self._cutter.store(capture, order.cut, order.copy_to, urgency=order.urgency)
+                await asyncio.sleep(order.head_start_s)
         await self._cutter.end()
 
     async def serve_markers(self, marked: Callable[[], bool]) -> None:

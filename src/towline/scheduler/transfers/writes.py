@@ -21,6 +21,7 @@ LOAD_WHILE_LEARNING = 2.0  # times the storage's believed bandwidth, up to which
 SMALL_CUTS_AT_ONCE = 16
 STUCK_AFTER = 5  # times the length of a move, after which a cut no longer holds others up
 QUOTA_FOR_MOVES = 0.05  # periodic cuts leave this much of a quota
+SLOW_START_ROUND_TRIPS = 8  # until a connection that has been idle carries a whole chunk in one
 AIMING_S = 5.0  # a planned move waits at most so long for the placement pass that tells where its copy should go
 
 
@@ -172,6 +173,7 @@ class Writes:
         state.refile(job)
         names = [site.name for site in copy_to]
         order = CutJob(job=job.id, copy_to=names, stay_parked=cut.parked, why=why, urgency=urgency, request=cut.request)
+        order.head_start_s = _head_start_s(state, job, cut)
         state.instructions.append(order)
 
     def end(self, job: Job) -> None:
@@ -180,6 +182,19 @@ class Writes:
             for site in cut.sites:
                 site.storage.writes.pop(cut, None)
                 site.storage.settle(cut)
+
+
+def _head_start_s(state: State, job: Job, cut: Cut) -> float:
+    """A small copy over a long link is mostly TCP's slow start, so a first copy is sent while the ranks still run."""
+    assert job.gang
+    if not (cut.parked and job.state_bytes and cut.link_bytes):
+        return 0.0
+    slow_start_s = SLOW_START_ROUND_TRIPS * max(link.rtt_s for link in cut.link_bytes)
+    is_small = all(link.copy_s(size) < slow_start_s for link, size in cut.link_bytes.items())
+    has_time = job.gang.deadline_s - state.now_s > 2 * (
+        slow_start_s + costs.usual_margin_s(job, job.gang, state.timing)
+    )
+    return slow_start_s if is_small and has_time and slow_start_s > costs.LATENCY_S else 0.0
 
 
 def _demand_bytes_s(job: Job, cut: Cut, site: Site, ranks: int) -> float:
