@@ -8,6 +8,7 @@ import pytest
 from tests.support import traces
 from tests.support.scheduling import Bench, ended, only, site
 from tests.support.traces import HOUR_S, member, trace
+from towline.protocol.deployment import LinkConfig
 from towline.protocol.transfers import Urgency
 from towline.scheduler import events
 from towline.scheduler.estimates import Bandwidth
@@ -99,10 +100,11 @@ def test_a_cut_at_a_lost_site_is_waited_for_no_longer_than_it_is_worth():
     assert len(only(PlaceJob, bench.orders)) == 2
 
 
+@pytest.mark.parametrize("kind", ["batch", "on_demand"])
 @pytest.mark.parametrize("is_filled", [False, True])
-def test_a_job_waits_for_slots_at_its_own_site_only_if_other_jobs_have_left_room(is_filled):
+def test_a_job_waits_for_slots_at_its_own_site_only_if_other_jobs_have_left_room(is_filled, kind):
     links = {"uplink_bytes_s": 1e8, "storage_bytes_s": 1e10}
-    bench = Bench(a=site(node_limit=1, **links), b=site(node_limit=1, preemptions_per_pilot_hour=1, **links))
+    bench = Bench(a=site(node_limit=1, kind=kind, **links), b=site(node_limit=1, preemptions_per_pilot_hour=9, **links))
     bench.tell(bench.running("a", "1"))
     bench.submit("1", 1, state_bytes=10 * GB)
     bench.tell(events.JobStarted(job="1"))
@@ -114,6 +116,30 @@ def test_a_job_waits_for_slots_at_its_own_site_only_if_other_jobs_have_left_room
     cut = only(CopyCut, bench.orders)[-1].cut
     orders += bench.tell(events.CutCommitted(job="1", cut=cut, sites=["a", "b"]), bench.running("b", "idle"))
     assert [order.shares[0].pilot for order in only(PlaceJob, orders + bench.wait(1))] == ["idle"] * is_filled
+
+
+@pytest.mark.parametrize(
+    ("state_bytes", "rtt_ms", "notice_s", "head_start_s"),
+    [(10**7, 100, 600, 0.8), (10 * GB, 100, 600, 0), (10**7, 1, 600, 0), (10**7, 100, 3, 0)],
+)
+def test_a_small_move_over_a_long_link_is_copied_ahead_if_there_is_time(state_bytes, rtt_ms, notice_s, head_start_s):
+    links = [LinkConfig(between=("a", "b"), rtt_ms=rtt_ms)]
+    bench = Bench(links=links, a=site(node_limit=1, wall_limit_s=3600), b=site(node_limit=1))
+    bench.tell(bench.running("a", "1"))
+    bench.submit("1", 1, state_bytes=state_bytes)
+    bench.tell(events.JobStarted(job="1"))
+    (order,) = only(CutJob, bench.tell(bench.running("a", "1", ends_in_s=notice_s, warned=True)))
+    assert order.head_start_s == head_start_s
+
+
+@pytest.mark.parametrize(("time_s", "moves"), [(10**6, True), (2800, False)])
+def test_a_job_that_is_a_little_past_its_estimate_is_not_moved_to_safer_slots(time_s, moves):
+    bench = Bench(a=site(node_limit=1, preemptions_per_pilot_hour=5), b=site(node_limit=1))
+    bench.tell(bench.running("a", "1"))
+    bench.submit("1", 1, state_bytes=10 * GB, time_s=time_s, checkpoint_every_s=10**6)
+    bench.tell(events.JobStarted(job="1"))
+    bench.wait(3000)
+    assert bool(only(CutJob, bench.tell(bench.running("b", "safe")))) == moves
 
 
 def test_the_next_slots_are_announced_before_the_cut_counts_and_are_those_placed():

@@ -65,8 +65,9 @@ def worse_than_waiting(state: State, job: Job, wanted_back: Counter[Site]) -> li
     if home is None or not job.can_use(home) or job.wait.displaced_why or must_span(job):
         return []
     is_quick = home.waits.typical_s < costs.usual_move_s(job) and state.now_s >= home.retry_at_s
-    is_quick = is_quick and _has_room_for(job, home)
-    is_due = home.on_demand or is_quick or home.free_slots >= job.slots or state.has_blocked_request(home)
+    is_coming = (home.on_demand or is_quick) and _has_room_for(job, home)
+    is_waiting_anyway = home.on_demand and bool(job.cuts.stored)
+    is_due = is_coming or is_waiting_anyway or home.free_slots >= job.slots or state.has_blocked_request(home)
     if not is_due or costs.copy_s(job, home) < SHORT_S or not ((fresh := is_fresh(state, job)) or job.cuts.held):
         return []
     slack_share, held_at = costs.slack_share(job, state.now_s), holders(job)

@@ -128,7 +128,9 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
     now_s = state.now_s
     cost_s = costs.usual_move_s(job)
     left_s = job.left_s(now_s)
-    if left_s < PAYBACK * cost_s or any(_storage_may_be_restarting(state, site) for site in gang.sites):
+    if likely_stay_s(job, now_s) < PAYBACK * cost_s or any(
+        _storage_may_be_restarting(state, site) for site in gang.sites
+    ):
         return False
     slack_share = costs.slack_share(job, now_s)
     can_spend = job.stay.slack_spent_s + cost_s <= slack_share * job.done_s(now_s) or job.has_time_in_hand(now_s)
@@ -184,8 +186,11 @@ def _storage_may_be_restarting(state: State, site: Site) -> bool:
 
 
 def likely_stay_s(job: Job, now_s: float) -> float:
-    """The time in which a move has to pay for itself."""
-    return min(job.left_s(now_s), max(100 * queue.turn_s(job), job.done_s(now_s)))
+    """The time in which a move has to pay for itself. A job past its estimate is given as long again as it is over."""
+    left_s, done_s = job.left_s(now_s), job.done_s(now_s)
+    if job.spec.time_s and left_s == math.inf:
+        left_s = done_s - job.spec.time_s
+    return min(left_s, max(100 * queue.turn_s(job), done_s))
 
 
 def give_up_slow_spans(state: State) -> None:

@@ -11,8 +11,8 @@ from towline.scheduler.state import State
 
 TAIL = 0.3  # of the time that all the work would take
 WIDER = 8  # a job gives no turn to one that is smaller by more than this factor
-LIFE_BEFORE_TRADE = 0.25
-MOVES_PER_LEAD = 4  # a member trades places only with one that is behind it by this many times the cost of a move
+LIFE_BEFORE_TRADE = 0.1
+MOVES_PER_LEAD = 1  # a member trades places only with one that is behind it by this many times the cost of a move
 
 
 def with_time_in_hand(state: State, job: Job) -> Iterator[Job]:
