@@ -30,6 +30,7 @@ from towline.pilot.proxy.uplink import Uplink
 from towline.protocol.api import GetJobs
 from towline.protocol.jobs import Stored
 from towline.protocol.store import Keep
+from towline.store.server import index
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.collection import Collector
 from towline.store.server.fence import Fence
@@ -164,6 +165,26 @@ def a_store_loses_power():
     scene, job = running()
     for server in scene.stores.servers[scene.site_of(job)]:
         server.stop(1, power_off=True)
+    scene.settle()
+
+
+def a_site_rots_between_checkpoints():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(ranks=4, steps=300, checkpoint_every_s=30)
+    scene.until_checkpoints(job, 2)
+    older, newer = (scene.stores.contents[each.root].chunks for each in scene.record(job).kept)
+    reused = [chunk for chunk in newer if chunk in older]
+    assert reused
+    for server in scene.stores.servers["a"]:
+        in_files = [chunk for chunk in reused if chunk in server.disk.chunks and server.disk.has_file(chunk)]
+        scene.stores.destroy(server, in_files, silently=True)
+    scene.settle()
+
+
+def the_index_cannot_be_read_for_a_while():
+    scene, _ = running()
+    for server in scene.stores.servers["b"]:
+        server.disk.failing_until_s, server.disk.fails_index = scene.kernel.now_s + 20, True
     scene.settle()
 
 
@@ -318,9 +339,19 @@ BROKEN_BUILDS = {
         "collected",
     ),
     "copies only manifests": (
-        edited(Roots, "make_durable", "await self._bring_here(list(digests), request)", "0"),
+        edited(Roots, "make_durable", "await self._confirm(list(digests), request, asked_at_s)", "0"),
         random_faults,
         "whole only at",
+    ),
+    "counts chunks that it hashed long ago": (
+        edited(Roots, "_confirm", "max(lease_s,", "max(TRUSTED_S,"),
+        a_site_rots_between_checkpoints,
+        "whole only at",
+    ),
+    "takes an index that cannot be read for a damaged one": (
+        replaced(index, "is_damaged", lambda path, is_sound: True),
+        the_index_cannot_be_read_for_a_while,
+        "set aside",
     ),
     "hands over a pack that it has not synced": (
         replaced(shared_files.PackFile, "finish", lambda self, offset, ending: self.write(offset, [ending])),

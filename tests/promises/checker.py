@@ -230,7 +230,9 @@ class _Job:
                 since_s = self._begun_s(audit)
                 losses = self.record.all("destroyed")
                 excused = {loss.site for loss in losses if since_s < loss.at_s and loss.began_s < audit.at_s}
-                excused |= {rot.site for rot in self.record.all("rotted") if rot.began_s < audit.at_s}
+                # A site may rely on a check of one lease before it was asked. No root here is large enough for more.
+                rots = self.record.all("rotted")
+                excused |= {rot.site for rot in rots if since_s - rot.lease_s < rot.at_s and rot.began_s < audit.at_s}
                 if len(excused | {*audit.sites, *audit.unseen}) < 2:
                     text = f"its {audit.what} {audit.root[:8]} counted, but is whole only at {audit.sites}"
                     yield 1 if audit.what == "inputs" else 4, f"{text} at {audit.at_s:.1f}"

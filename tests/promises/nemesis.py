@@ -221,10 +221,7 @@ class Nemesis:
         return "damaged chunks"
 
     def rot(self, site):
-        """Under running servers, bits flip anywhere in files and packs, whose sizes and times stay.
-
-        Nothing tells a server so before it reads them, so that site's copies are judged only at the end.
-        """
+        """Under running servers, bits flip anywhere in files and packs, whose sizes and times stay."""
         users, began_s = self._stage.users, now_s()
         if not all(set(sites) - {site} for sites in users.audit(users.roots(), "audited before a loss")):
             return
@@ -235,7 +232,7 @@ class Nemesis:
                     offset = self._luck.randrange(before.st_size)
                     os.pwrite(file.fileno(), bytes(1 ^ byte for byte in os.pread(file.fileno(), 1, offset)), offset)
                     os.utime(file.fileno(), ns=(before.st_atime_ns, before.st_mtime_ns))
-        self._stage.recorder.add("rotted", site=site, began_s=began_s)
+        self._stage.recorder.add("rotted", site=site, began_s=began_s, lease_s=TIMING.lease_s)
         self._stage.recorder.add("struck", label="silent rot")
 
     def strike_sparing_stores(self):

@@ -2,14 +2,19 @@
 
 import asyncio
 import errno
-from typing import TYPE_CHECKING
+import io
+import os
+from pathlib import Path
+from types import SimpleNamespace
+from typing import TYPE_CHECKING, cast
 
+from tests.simulation.disks import flip_a_bit
 from tests.simulation.kernel import Host
 from tests.simulation.links import Network, pause
 from towline.protocol.identity import Identity
 from towline.protocol.providers import LocalConfig
 from towline.site.acting import ActingAgent
-from towline.site.saved_state import Memory, decode_memory, encode_memory
+from towline.site.saved_state import Memory, encode_memory, load_memory
 
 if TYPE_CHECKING:
     from tests.simulation.world import World
@@ -24,17 +29,24 @@ class Agent:
         self._identity, self._config = Identity("agent", str(index), site), world.deployment.sites[site].agents[index]
         self.host = Host(world.kernel, f"agent-{site}-{index}", site)
         self.host.timer_grain_s = TIMER_GRAIN_S
-        self.full_until_s = 0.0
+        self.failing_until_s, self.failing_with = 0.0, errno.ENOSPC
         self.saved = [Memory()]  # every version that its disk has held
 
-    def start(self, memory: Memory) -> None:
-        self.host.start(lambda: self._act(decode_memory(encode_memory(memory), "its disk")))
+    def start(self, memory: Memory, *, damaged: bool = False) -> None:
+        data = encode_memory(memory)
+        data = flip_a_bit(data, self._world.kernel.random) if damaged else data
+        self.host.start(lambda: self._act(data))
 
-    async def _act(self, memory: Memory) -> None:
+    async def _act(self, saved: bytes) -> None:
+        kernel = self._world.kernel
+        if self.failing_with == errno.EIO:  # it exits and is started again until it can read its file
+            await pause(self.host, max(0.0, self.failing_until_s - kernel.now_s))
+        memory = load_memory(cast(Path, SimpleNamespace(open=lambda _: io.BytesIO(saved))))
+
         async def save(memory: Memory) -> None:
-            if self._world.kernel.now_s < self.full_until_s:
+            if kernel.now_s < self.failing_until_s:
                 await pause(self.host, 0.01)
-                raise OSError(errno.ENOSPC, "No space left on device")
+                raise OSError(self.failing_with, os.strerror(self.failing_with))
             await asyncio.to_thread(self.saved.append, memory)
 
         async def may_greet() -> bool:

@@ -146,13 +146,8 @@ class Commits:
         return whole >= self._world.deployment.copies or self._stores.was_damaged(root)
 
     def _require_durable(self, root: Digest, what: str) -> None:
-        """A fault may strike a disk between its answer and the commit."""
-        stores = self._stores
-        sites = [
-            site
-            for site in self.history.holders.get(root, ())
-            if all(site in stores.destroyed.get(chunk, ()) for chunk in stores.missing(root, [site]))
-        ]
+        """A fault may strike a disk between its check and the commit, but older damage is no excuse."""
+        sites = [site for site in self.history.holders.get(root, ()) if self._stores.may_confirm(root, site)]
         require(len(sites) >= self._world.deployment.copies, f"{what} counted while whole only at {sites}")
 
     def _lost_a_manifest(self, job: Job) -> bool:

@@ -1,15 +1,35 @@
 """A store server's disk: its real SQLite index, kept in memory, and blobs that a power loss can take."""
 
 import errno
+import random
 import sqlite3
 from collections.abc import Callable, Iterable
 from types import SimpleNamespace
+from typing import Any, cast
 
+from tests.simulation.breach import Breach
 from tests.simulation.kernel import Kernel
 from towline.protocol.base import Digest
 from towline.store.api import Data
 from towline.store.pack import place_in_name
 from towline.store.server.blobs import blob_name
+
+
+def flip_a_bit(data: bytes, draw: random.Random) -> bytes:
+    flipped = bytearray(data or b"\0")
+    flipped[draw.randrange(len(flipped))] ^= 1 << draw.randrange(8)
+    return bytes(flipped)
+
+
+class Archive(dict[Digest, bytes]):
+    """Every chunk that any disk has ever held."""
+
+    def __init__(self, kernel: Kernel) -> None:
+        self._kernel, self.first_written_s = kernel, dict[Digest, float]()
+
+    def add(self, digest: Digest, data: bytes) -> None:
+        self[digest] = data
+        self.first_written_s.setdefault(digest, self._kernel.now_s)
 
 
 class Disk:
@@ -18,11 +38,12 @@ class Disk:
     inline_below_bytes = 512
     checks_itself = False
 
-    def __init__(self, kernel: Kernel, archive: dict[Digest, bytes], on_deleted: Callable[[set[Digest]], None]) -> None:
+    def __init__(self, kernel: Kernel, archive: Archive, on_deleted: Callable[[set[Digest]], None]) -> None:
         self._kernel, self._archive, self._on_deleted = kernel, archive, on_deleted
         self.parent = self
         self.full_until_s = self.failing_until_s = 0.0
-        self.failing_share = 1.0  # of the reads of blobs, until then
+        self.failing_share = 1.0  # of the reads of blobs and of the index, until then
+        self.fails_index = False
         self.chunks: dict[Digest, None] = {}  # those that are indexed and whole, as the checker sees them
         self.wipe()
 
@@ -47,6 +68,9 @@ class Disk:
     def _unreadable(self) -> bool:
         return self._kernel.now_s < self.failing_until_s
 
+    def fails_a_read(self) -> bool:
+        return self._unreadable and self._kernel.chance(self.failing_share)
+
     def damage(self, digest: Digest, *, silently: bool = False) -> None:
         """Silent damage keeps the size, so only reading the chunk shows it."""
         sql = "UPDATE chunks SET data = zeroblob(iif(?, size, size + 1)) WHERE digest = ? AND blob IS NULL"
@@ -70,7 +94,7 @@ class Disk:
         for digest, size, blob, data in self.database.execute("SELECT digest, size, blob, data FROM chunks"):
             if len(data := self._contents(blob) if blob else data) == size and (any(data) or not size):
                 self.chunks[digest] = None
-                self._archive[digest] = data
+                self._archive.add(digest, data)
         if deleted := before.keys() - self.chunks.keys():
             self._on_deleted(deleted)
 
@@ -85,6 +109,17 @@ class Disk:
             return set()
         highest = "SELECT max(value) FROM checked_facts WHERE key LIKE 'missed/%'"
         return {row[0] for row in self.database.execute(f"SELECT digest FROM chunks WHERE rowid <= ({highest})")}
+
+    def has_file(self, digest: Digest) -> bool:
+        """The index keeps the others, and those are hashed at every look."""
+        return bool(
+            self.database.execute("SELECT 1 FROM chunks WHERE digest = ? AND blob NOT NULL", [digest]).fetchall()
+        )
+
+    def has_mirror(self) -> bool:
+        """Of a lone coordinator's records."""
+        has_table = self.database.execute("SELECT 1 FROM sqlite_master WHERE name = 'records'").fetchall()
+        return bool(has_table and self.database.execute("SELECT 1 FROM records").fetchall())
 
     def leftovers(self) -> list[str]:
         """Packs in which the index has no chunk."""
@@ -120,7 +155,7 @@ class Disk:
             self._unsettled.pop(name.partition("@")[0], None)
 
     def read(self, name: str, *, cached: bool = True) -> bytes:
-        if self._unreadable and self._kernel.chance(self.failing_share):
+        if self.fails_a_read():
             raise OSError(errno.EIO, "Input/output error")
         if name.partition("@")[0] not in self._blobs:
             raise FileNotFoundError(errno.ENOENT, name)
@@ -181,7 +216,43 @@ class Disk:
 
 
 _STATUS = SimpleNamespace(st_ino=1)
+_PAGES_OF_INDEX = 20
+
+
+class _Connection:
+    """While the disk fails, so do statements, and as in SQLite a failed read is reported as corruption."""
+
+    def __init__(self, disk: Disk) -> None:
+        self._disk, self._database = disk, disk.database
+
+    def __getattr__(self, name: str) -> object:
+        if name.startswith("execute") and self._disk.fails_index and self._disk.fails_a_read():
+            error = sqlite3.DatabaseError("database disk image is malformed")
+            error.sqlite_errorcode = sqlite3.SQLITE_CORRUPT
+            raise error
+        return getattr(self._database, name)
+
+    def __enter__(self) -> object:
+        return self._database.__enter__()
+
+    def __exit__(self, *error: Any) -> object:
+        return self._database.__exit__(*error)
+
+    def close(self) -> None:
+        """The database lives as long as the disk."""
+
+    interrupt = close
 
 
 def connect(disk: Disk) -> sqlite3.Connection:
-    return disk.database
+    return cast(sqlite3.Connection, _Connection(disk))
+
+
+def read_whole(disk: Disk) -> None:
+    if disk.fails_index and any(disk.fails_a_read() for _ in range(_PAGES_OF_INDEX)):
+        raise OSError(errno.EIO, "Input/output error")
+
+
+def move_aside(disk: Disk) -> None:
+    """No fault here harms the structure of an index."""
+    raise Breach("a sound index was set aside as damaged")

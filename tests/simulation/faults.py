@@ -1,10 +1,13 @@
 """What can go wrong. Each fault picks its own victim, and mends by itself."""
 
+import errno
+import functools
 import signal
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from tests.simulation.agents import Agent
+from tests.simulation.disks import flip_a_bit
 from tests.simulation.kernel import Host
 from tests.simulation.nodes import Node
 from tests.simulation.queues import Allocation, Queue
@@ -18,6 +21,7 @@ if TYPE_CHECKING:
     from tests.simulation.world import World
 
 MAX_RANKS_KILLED = 2
+_LONE_DISK_FAULTS = ["coordinator_disk_lost", "coordinator_disk_lost", "coordinator_disk_damaged"]
 
 
 class Faults:
@@ -33,11 +37,15 @@ class Faults:
             "coordinator_crash": self._crash_coordinator,
             "coordinator_freeze": self._freeze_coordinator,
             "coordinator_disk_lost": self._lose_coordinator_disk,
+            "coordinator_disk_damaged": self._damage_coordinator_disk,
+            "coordinator_disk_unreadable": self._fail_coordinator_disk,
             "election": lambda site, for_s: world.elect(force=True),
             "clock_step": self._step_clock,
             "agent_crash": self._crash_agent,
             "agent_freeze": self._freeze_agent,
-            "agent_disk_full": self._fill_agent_disks,
+            "agent_disk_full": functools.partial(self._fail_agent_disks, errno.ENOSPC),
+            "agent_disk_unreadable": functools.partial(self._fail_agent_disks, errno.EIO),
+            "agent_disk_damaged": functools.partial(self._crash_agent, damaged=True),
             "drain": self._drain,
             "hold": self._hold,
             "site_cut_off": self._cut_off,
@@ -65,7 +73,7 @@ class Faults:
         """Each seed leaves some kinds out, so that the others get to interact more often."""
         draw = self._draw
         self._chosen = draw.sample(list(self.kinds), draw.randint(2, len(self.kinds)))
-        self._chosen += ["coordinator_disk_lost"] * (len(self._chosen) // 8 + 1) * self._world.may_lose_disk
+        self._chosen += _LONE_DISK_FAULTS * (len(self._chosen) // 12 + 1) * self._world.may_lose_disk
         self._ambush_rate = draw.choice([0.0, 0.01, 0.04])
         for _ in range(draw.randint(2, 24)):
             self._kernel.nature.after(draw.uniform(0, for_s), self.strike, draw.choice(self._chosen))
@@ -111,6 +119,25 @@ class Faults:
             if len(self._sites) > 1 and self._kernel.chance(0.5):
                 world.stores.damage(replica.host.site, 1.0)
 
+    def _damage_coordinator_disk(self, site: str, for_s: float) -> None:
+        """A bit flips under a lone coordinator, which may go on for a while. It then has only its mirrors."""
+        world = self._world
+        has_mirror = any(server.disk.has_mirror() for each in world.stores.servers.values() for server in each
+                         if server.host.site != world.replicas[0].host.site)  # fmt: skip
+        if world.may_lose_disk and world.control.records and has_mirror:
+            world.lost_a_disk = True
+            key, value = self._draw.choice(list(world.control.records.items()))
+            world.control.damaged[key] = flip_a_bit(value, self._draw)
+            self._kernel.nature.after(self._draw.choice([0.0, for_s]), self._restart_lone_coordinator)
+
+    def _restart_lone_coordinator(self) -> None:
+        if (replica := self._world.replicas[0]).host.up:
+            replica.host.crash()
+            self._kernel.nature.after(2.0, replica.start)
+
+    def _fail_coordinator_disk(self, site: str, for_s: float) -> None:
+        self._draw.choice(self._world.replicas).failing_until_s = self._kernel.now_s + for_s
+
     def _damage_storage(self, site: str, for_s: float) -> None:
         """Nothing is promised if the mirrors elsewhere are lost along with the coordinator's disk."""
         self._world.stores.damage(site, self._draw.choice([0.2, 0.9 if self._world.may_lose_disk else 1.0]))
@@ -123,15 +150,16 @@ class Faults:
     def _step_clock(self, site: str, for_s: float) -> None:
         self._draw.choice(self._world.replicas).host.wall_offset_s += self._draw.uniform(-3600, 3600)
 
-    def _crash_agent(self, site: str, for_s: float) -> None:
+    def _crash_agent(self, site: str, for_s: float, *, damaged: bool = False) -> None:
         agents = self._world.agents[site]
         for agent in [agent for agent in agents if agent.host.up]:
             agent.host.crash(silently=self._kernel.chance(0.5))
-        self._kernel.nature.after(for_s / 2, self._restart_agent, self._draw.choice(agents))
+        self._kernel.nature.after(for_s / 2, self._restart_agent, self._draw.choice(agents), damaged)
 
-    def _restart_agent(self, agent: Agent) -> None:
+    def _restart_agent(self, agent: Agent, damaged: bool) -> None:
         if not any(other.host.up for other in self._world.agents[agent.host.site]):
-            agent.start(self._draw.choice([agent.saved[-1], agent.saved[-1], self._draw.choice(agent.saved), Memory()]))
+            memory = self._draw.choice([agent.saved[-1], agent.saved[-1], self._draw.choice(agent.saved), Memory()])
+            agent.start(memory, damaged=damaged)
 
     def _freeze_agent(self, site: str, for_s: float) -> None:
         """A standby takes over, and for a while after the thaw both act."""
@@ -150,9 +178,9 @@ class Faults:
         if new.host.up:
             old.host.crash()
 
-    def _fill_agent_disks(self, site: str, for_s: float) -> None:
+    def _fail_agent_disks(self, code: int, site: str, for_s: float) -> None:
         for agent in self._world.agents[site]:
-            agent.full_until_s = self._kernel.now_s + for_s
+            agent.failing_until_s, agent.failing_with = self._kernel.now_s + for_s, code
 
     def _drain(self, site: str, for_s: float) -> None:
         """No fault, but it starts planned moves and calls them off."""
@@ -247,6 +275,7 @@ class Faults:
         for server in self._world.stores.servers[site]:
             server.disk.failing_until_s = self._kernel.now_s + for_s
             server.disk.failing_share = self._draw.choice([0.5, 1.0])
+            server.disk.fails_index = self._kernel.chance(0.5)
 
     def _fill_storage(self, site: str, for_s: float) -> None:
         for server in self._world.stores.servers[site]:

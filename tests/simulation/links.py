@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from pathlib import Path
+from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any, cast
 
 from tests.simulation.kernel import SILENCE_S, Host
@@ -15,6 +16,7 @@ from tests.simulation.loop import Call
 from towline.host.home import Home
 from towline.net import network
 from towline.net.link import Link
+from towline.net.listener import Listener
 from towline.protocol.base import Endpoint
 from towline.protocol.identity import Identity, Role
 from towline.store.api import Data
@@ -156,6 +158,30 @@ class Network(network.Network):
 
     def serve(self, address: str, on_link: Callable[[Link], object]) -> None:
         self._ports[Endpoint(self.identity.site, address)] = Port(self._host, self._host.life, self.identity, on_link)
+
+    async def listen(self, address: str, on_link: Callable[[Link], object]) -> Listener:
+        """Closing it ends the requests that it is serving."""
+        serving: list[asyncio.Future[Any]] = []
+        is_open = True
+
+        async def serve(link: Link) -> None:
+            if not is_open:  # it was accepted just before
+                return link.close()
+            serving.append(task := cast(asyncio.Future[Any], asyncio.current_task()))
+            try:
+                await cast(Awaitable[None], on_link(link))
+            finally:
+                serving.remove(task)
+
+        def close() -> None:
+            nonlocal is_open
+            is_open = False
+            del self._ports[Endpoint(self.identity.site, address)]
+            for task in serving:
+                task.cancel()
+
+        self.serve(address, serve)
+        return cast(Listener, SimpleNamespace(close=close))
 
     async def dial(
         self,

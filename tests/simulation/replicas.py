@@ -24,19 +24,24 @@ class ControlStore:
     def __init__(self, term: int = 0, records: Mapping[str, bytes] | None = None) -> None:
         self.term, self.records = term, dict(records or {})
         self.earlier: list[tuple[int, dict[str, bytes]]] = []  # as it was before each commit
+        self.damaged: dict[str, bytes] = {}  # what the disk gives for these records, until they are written again
 
     def commit(self, changes: Changes) -> None:
         self.earlier.append((self.term, self.records))
+        self.damaged = {key: value for key, value in self.damaged.items() if key not in changes}
         self.records = {key: value for key, value in {**self.records, **changes}.items() if value is not None}
 
 
 class Term:
     """Its holder learns that it is over only by asking."""
 
-    def __init__(self, world: "World", host: Host, number: int) -> None:
-        self._world, self._host, self.number = world, host, number
+    def __init__(self, world: "World", holder: "Replica", number: int) -> None:
+        self._world, self._holder, self._host, self.number = world, holder, holder.host, number
         self._control = world.control
         self.resigned = False
+
+    def _disk_fails(self) -> bool:
+        return self._world.kernel.now_s < self._holder.failing_until_s
 
     def _holds(self) -> bool:
         is_newest = self._control is self._world.control and self._control.term == self.number
@@ -44,17 +49,18 @@ class Term:
 
     async def load(self) -> dict[str, bytes]:
         await self.confirm()
-        return dict(self._world.control.records)
+        return self._world.control.records | self._world.control.damaged
 
     async def commit(self, changes: Changes) -> None:
         written, life = self._host.loop.create_future(), self._host.life
 
         def write() -> None:
-            if holds := self._holds():
+            fails = self._disk_fails()  # a commit that fails so may have reached the disk all the same
+            if holds := self._holds() and not (fails and self._world.kernel.chance(0.5)):
                 self._control.commit(changes)
                 self._world.checker.committed(changes)
             if self._host.life == life:
-                self._host.soon(resolve, written, holds)
+                self._host.soon(resolve, written, holds and not fails)
 
         if self._host.up:
             self._world.faults.tempt(self._host)
@@ -63,7 +69,7 @@ class Term:
             raise Deposed("a commit failed")
 
     async def confirm(self) -> None:
-        holds = self._holds()
+        holds = self._holds() and not self._disk_fails()
         await pause(self._host, self._world.kernel.delay_s())
         if not holds:
             raise Deposed("it has no quorum")
@@ -86,6 +92,7 @@ class Replica:
         self._identity = Identity("coordinator", str(index), self._config.site)
         self.host = Host(world.kernel, f"coordinator-{index}", self._config.site)
         self.host.timer_grain_s = TIMER_GRAIN_S
+        self.failing_until_s = 0.0  # its disk gives EIO
         self._real: replica.Replica | None = None
         self._term: Term | None = None
         self._election: asyncio.Future[Term] | None = None
@@ -137,7 +144,7 @@ class Replica:
         self._world.terms += 1
         self._world.kernel.note(self.host, f"wins term {self._world.control.term}")
         self._term, election, self._election = (
-            Term(self._world, self.host, self._world.control.term),
+            Term(self._world, self, self._world.control.term),
             self._election,
             None,
         )

@@ -17,13 +17,13 @@ from concurrent.futures import ThreadPoolExecutor
 from types import ModuleType, SimpleNamespace
 from typing import Any
 
-from tests.simulation import disks, links, shared_files
+from tests.simulation import disks, links, shared_files, stores
 from tests.simulation.kernel import Kernel
 from tests.simulation.wire import Wire
-from towline.host import disk
+from towline.host import disk, sqlite
 from towline.net import lifeline
-from towline.store import pack, wire, writer
-from towline.store.server import index
+from towline.store import fleet, pack, wire, writer
+from towline.store.server import daemon, index, requests
 
 _kernels: list[Kernel] = []  # the one that runs
 
@@ -60,7 +60,12 @@ _STAND_INS: list[tuple[object, object]] = [
     (wire.Wire, Wire),
     # The disks
     (disk.sync_directory, _nothing),
+    (daemon.open_store, stores.open_store),
+    (fleet.Fleet, stores.SparingFleet),
+    (requests.Requests, stores.WatchedRequests),
     (index.connect, disks.connect),
+    (sqlite.read_whole, disks.read_whole),
+    (sqlite.move_aside, disks.move_aside),
     (pack.is_shared, lambda _: True),
     (pack.PackFile, lambda path: shared_files.PackFile(_kernels[0], path)),
     (pack.read_range, lambda *args, **options: shared_files.read_range(_kernels[0], *args, **options)),

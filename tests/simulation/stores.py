@@ -1,33 +1,49 @@
 """The real store servers on simulated disks, and what the checker can see of them."""
 
-import asyncio
 import functools
+import math
 from pathlib import Path
 from typing import TYPE_CHECKING, cast
 
 from tests.simulation.cuts import Contents
-from tests.simulation.disks import Disk
+from tests.simulation.disks import Archive, Disk
 from tests.simulation.fencing import Fencing
-from tests.simulation.kernel import Host
-from tests.simulation.links import Network, pause
-from towline.protocol.base import Digest
+from tests.simulation.kernel import MAX_DRIFT, Host
+from tests.simulation.links import Network, Place, pause
+from towline.protocol.base import Digest, Refusal
+from towline.protocol.deployment import StoreConfig
 from towline.protocol.identity import Identity
 from towline.protocol.store import HandOver, MakeDurable, MarkRoots, OpenPacks, Put, Request, Sweep, SweepRecent
 from towline.store.fleet import Fleet
 from towline.store.server.chunk_store import ChunkStore
-from towline.store.server.daemon import make_sure
+from towline.store.server.daemon import keep_serving
 from towline.store.server.requests import Requests
-from towline.store.server.scrub import scrub
 from towline.store.wire import Chunks
 
 if TYPE_CHECKING:
     from tests.simulation.world import World
 
 
-class _WatchedRequests(Requests):
-    def __init__(self, world: "World", server: "StoreServer", fleet: Fleet, store: ChunkStore) -> None:
+def _server_at(place: Place) -> "StoreServer":
+    return next(server for server in place.world.stores.servers[place.host.site] if server.host is place.host)
+
+
+def open_store(place: Place, config: StoreConfig, name: str, suspect: bool) -> ChunkStore:
+    disk = _server_at(place).disk
+    return ChunkStore(cast(Path, disk), disk, config.quota_bytes, suspect=suspect)
+
+
+class SparingFleet(Fleet):
+    def watch(self) -> None:
+        if cast(Place, self.network.home).world.stores_watch:
+            super().watch()
+
+
+class WatchedRequests(Requests):
+    def __init__(self, fleet: Fleet, store: ChunkStore) -> None:
         super().__init__(fleet, store)
-        self._world, self._server = world, server
+        place = cast(Place, fleet.network.home)
+        self._world, self._server = place.world, _server_at(place)
 
     async def _answer(self, peer: Identity, request: Request, chunks: Chunks) -> object:
         world, server, draw = self._world, self._server, self._world.kernel.random
@@ -72,22 +88,18 @@ class StoreServer:
             self.host.start(self._serve)
 
     async def _serve(self) -> None:
-        network = Network(self._world, self.host, self._identity)
-        store = ChunkStore(cast(Path, self.disk), self.disk, self._config.quota_bytes)
-        store.index.load()
-        fleet = Fleet(network)
-        fleet.background.start(make_sure(store))
-        fleet.background.start(scrub(store, self._world.deployment.timing.lease_s, metered=False))
-        if self._world.stores_watch:
-            fleet.watch()
-        network.serve(self._config.address, _WatchedRequests(self._world, self, fleet, store).serve)
-        await asyncio.Event().wait()
+        try:
+            await keep_serving(Network(self._world, self.host, self._identity), self._config)
+        except Refusal:  # it exits if it cannot open its storage at its start, and is started again
+            if not self.disk.fails_index:
+                raise
+            self._world.kernel.nature.after(0.0, self.stop, 1.0)
 
 
 class Stores:
     def __init__(self, world: "World") -> None:
         self._world, self._kernel = world, world.kernel
-        archive: dict[Digest, bytes] = {}  # every chunk that any disk has ever held
+        self._archive = archive = Archive(world.kernel)
         self.contents = Contents(archive)
         self.servers = {
             site: [
@@ -97,6 +109,7 @@ class Stores:
             for site in world.deployment.storage_sites
         }
         self.destroyed: dict[Digest, set[str]] = {}  # chunks that a fault took from a disk, and at which sites
+        self.destroyed_at_s: dict[tuple[Digest, str], float] = {}  # the last time
         self.vanished: set[Digest] = set()  # those whose last copy that counts it took; they may be written again
 
     def chunks_at(self, site: str) -> set[Digest]:
@@ -108,6 +121,13 @@ class Stores:
 
     def is_whole(self, root: Digest, site: str) -> bool:
         return not self.missing(root, [site])
+
+    def may_confirm(self, root: Digest, site: str) -> bool:
+        """Whether all that the site lacks was destroyed too late for its check to see. No root here is large."""
+        lease_s = self._world.deployment.timing.lease_s * (1 + 2 * MAX_DRIFT)
+        checked_since_s = self._archive.first_written_s[root] - lease_s
+        times_s = (self.destroyed_at_s.get((chunk, site), -math.inf) for chunk in self.missing(root, [site]))
+        return all(at_s > checked_since_s for at_s in times_s)
 
     def was_full(self) -> bool:
         """Only then may a job's older checkpoint be given up."""
@@ -136,6 +156,7 @@ class Stores:
         for chunk in chunks:
             server.disk.damage(chunk, silently=silently)
             self.destroyed.setdefault(chunk, set()).add(server.host.site)
+            self.destroyed_at_s[chunk, server.host.site] = self._kernel.now_s
             if not any(chunk in other.disk.chunks for others in self.servers.values() for other in others):
                 self.vanished.add(chunk)
 

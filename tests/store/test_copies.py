@@ -153,6 +153,21 @@ async def test_a_silently_damaged_copy_is_never_served(stores):
     await assert_readable(stores.client("b"), chunks)
 
 
+async def test_a_new_root_does_not_count_on_chunks_that_were_damaged_silently_a_lease_ago(tmp_path):
+    async with Stores(tmp_path, servers=1, lease_s=1.0) as stores:
+        admin, (old, chunks) = stores.admin(), await write(stores.client("a"), "a")
+        await admin.make_durable(old, "b", ["a"])
+        for blob in stores.blobs("b"):
+            flip_a_bit(blob, silently=True)
+        await asyncio.sleep(1.1)
+        writer = stores.client("a").writer("a", CUT)
+        new = await writer.put_manifest(b"new", chunks)
+        await writer.sync()
+        await admin.make_durable(new, "b", ["a"])
+        stores.kill("a", 0)
+        await assert_readable(stores.client("b"), chunks)
+
+
 async def test_the_scrub_finds_silent_damage(tmp_path):
     async with Stores(tmp_path, ["a"], servers=1, lease_s=0.02) as stores:
         root, _ = await write(stores.client("a"), "a")

@@ -90,6 +90,7 @@ class Claim(Message):
     copy_to: Sites = []
     with_doubts: bool = False  # the answer may hold IN_DOUBT
     urgency: Urgency = Urgency.RESTART  # of the copy
+    hashed_within_s: Annotated[float, msgspec.Meta(ge=0)] | None = None  # else it reads them; None: as it sees fit
 
 
 class Put(Message):

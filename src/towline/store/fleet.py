@@ -263,12 +263,18 @@ class Fleet:
         return found, errors
 
     async def locate(
-        self, digests: Sequence[Digest], servers: Sequence[Server], *, patient: bool = False
+        self,
+        digests: Sequence[Digest],
+        servers: Sequence[Server],
+        *,
+        patient: bool = False,
+        hashed_within_s: float | None = None,
     ) -> tuple[dict[Digest, tuple[Server, int]], list[StoreError]]:
         """Asks the servers together, until each chunk is found. Gives holders and sizes, and the failures."""
         found: dict[Digest, tuple[Server, int]] = {}
         errors: list[StoreError] = []
-        request, patient = Claim(digests=list(digests), with_doubts=True), patient or len(digests) > MAX_PROMPT_DIGESTS
+        request = Claim(digests=list(digests), with_doubts=True, hashed_within_s=hashed_within_s)
+        patient = patient or len(digests) > MAX_PROMPT_DIGESTS
         waiting, enough = len(servers), asyncio.Event()
 
         async def ask(server: Server) -> None:

@@ -17,6 +17,7 @@ import contextlib
 import errno
 import itertools
 import logging
+import math
 import sqlite3
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Sequence
@@ -26,6 +27,7 @@ from typing import TypeVar
 
 from msgspec.structs import astuple
 
+from towline.host.clock import now_s
 from towline.host.tasks import batches, for_each, uninterrupted
 from towline.protocol.base import Digest
 from towline.protocol.store import Hold
@@ -33,7 +35,7 @@ from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 from towline.store.server.blobs import Blobs, Row, digest_in_name
 from towline.store.server.collection import Collector
 from towline.store.server.index import Change, Index
-from towline.store.server.inspection import Finding, Inspector
+from towline.store.server.inspection import TRUSTED_S, Finding, Inspector
 from towline.store.server.packs import Packs
 from towline.store.server.verifier import Verifier
 from towline.store.wire import fit_messages
@@ -126,9 +128,12 @@ class ChunkStore:
 
     # Reading and checking
 
-    def _check_copy(self, row: Row, rely: bool) -> Finding:
-        must_read = row.digest in self.unreadable or (rely and not self._inspector.is_trusted(row))
+    def _check_copy(self, row: Row, hashed_since_s: float) -> Finding:
+        must_read = row.digest in self.unreadable or not self._inspector.is_trusted(row, hashed_since_s)
         return self._inspector.check(row, must_read=must_read)
+
+    def _read_back(self, rows: Sequence[Row]) -> list[Finding]:
+        return [self._inspector.check(row, must_read=True) if row.blob else Finding(row) for row in rows]
 
     def _examine(self, digests: Sequence[Digest], look: Callable[[Row], Finding | None]) -> list[Finding]:
         """A file that is absent may only just have been replaced, so its row is read again."""
@@ -149,7 +154,6 @@ class ChunkStore:
             else:
                 self.unreadable.pop(finding.row.digest, None)
         hashed = [each for each in findings if each.is_whole and each.hashed_at]
-        self._inspector.note_hashed(each.row._replace(stamp=each.hashed_at) for each in hashed)
         stamps = [
             (each.hashed_at, each.row.digest, each.row.blob) for each in hashed if each.hashed_at != each.row.stamp
         ]
@@ -189,19 +193,20 @@ class ChunkStore:
             self._verifier.note_hashed([finding.row.digest for finding in findings if finding.hashed_at])
         return {finding.row.digest: finding.data for finding in findings if finding.data is not None}
 
-    async def sizes(self, digests: Sequence[Digest], *, rely: bool = False) -> dict[Digest, int]:
+    async def sizes(self, digests: Sequence[Digest], hashed_within_s: float = math.inf) -> dict[Digest, int]:
         """Of those chunks that are here and look whole. Ask `doubt` about the others.
 
-        `rely`: the answer stands in for a write, or makes something count, so it must have been hashed here lately.
+        With `hashed_within_s`, it reads and hashes each that it has not hashed for that long.
         """
         sizes: dict[Digest, int] = {}
         unhashed: list[Digest] = []
+        since_s = now_s() - hashed_within_s
 
         def look(row: Row) -> Finding | None:
-            if rely and not self._inspector.is_trusted(row):
+            if not self._inspector.is_trusted(row, since_s):
                 unhashed.append(row.digest)
                 return None
-            return self._check_copy(row, rely)
+            return self._check_copy(row, since_s)
 
         async def check(batch: Sequence[Digest], look: Callable[[Row], Finding | None]) -> None:
             findings = await self.off_loop(self._examine, batch, look)
@@ -209,7 +214,7 @@ class ChunkStore:
             sizes.update((finding.row.digest, finding.row.size) for finding in findings if finding.is_whole)
 
         def verify(batch: Sequence[Digest]) -> Awaitable[None]:
-            return check(batch, lambda row: self._check_copy(row, rely))
+            return check(batch, lambda row: self._check_copy(row, since_s))
 
         living = [digest for digest in digests if digest not in self._dying]
         await for_each(batches(living, _ROWS_AT_ONCE), lambda batch: check(batch, look), 4)
@@ -231,10 +236,12 @@ class ChunkStore:
         found = (row[0] for row in await self.off_loop(self.index.query, sql, digests))
         return [digest for digest in found if digest not in self._dying and digest not in self.unreadable]
 
-    async def claim(self, digests: Sequence[Digest], hold: Hold | None, *, rely: bool = True) -> dict[Digest, int]:
+    async def claim(
+        self, digests: Sequence[Digest], hold: Hold | None, hashed_within_s: float = TRUSTED_S
+    ) -> dict[Digest, int]:
         """Like `sizes`, and those chunks then stay as if they had just been written."""
         self.collector.touch(digests, hold)
-        sizes = await self.sizes(digests, rely=rely)
+        sizes = await self.sizes(digests, hashed_within_s)
         if hold is None or not sizes:
             return sizes
 
@@ -334,7 +341,7 @@ class ChunkStore:
 
         async def switch(new: list[Row]) -> None:
             nonlocal moved_bytes
-            findings = await self.off_loop(lambda: [self._inspector.read(row, cached=False) for row in new if row.blob])
+            findings = await self.off_loop(self._read_back, new)
             if not all(finding.is_whole for finding in findings):
                 raise StoreError("a chunk did not read back as it was written")
             left = await self._replace(new, old)
@@ -347,7 +354,7 @@ class ChunkStore:
         return moved_bytes
 
     async def _write(self, chunks: dict[Digest, Data], index: Callable[[list[Row]], Awaitable[None]]) -> None:
-        inline = self._blobs.inline_below_bytes
+        inline, began_s = self._blobs.inline_below_bytes, now_s()
         rows = [Row(digest, len(data), None, None, data) for digest, data in chunks.items() if len(data) < inline]
         large = [digest for digest, data in chunks.items() if len(data) >= inline]
 
@@ -360,7 +367,7 @@ class ChunkStore:
                 for outcome in await asyncio.gather(*map(write_blob, large), return_exceptions=True):
                     if outcome:
                         raise outcome
-                self._inspector.note_hashed(rows)
+                self._inspector.note_hashed(rows, began_s)
                 await index(rows)
             except StoreError as error:
                 if error.code == "full":  # after any other error, the index may name them
@@ -387,13 +394,13 @@ class ChunkStore:
             rows[:] = duplicates
             if not rows:
                 return
-            whole = await self.sizes([row.digest for row in rows], rely=True)  # a damaged copy must give way
+            whole = await self.sizes([row.digest for row in rows], TRUSTED_S)  # a damaged copy must give way
             spare = [row for row in rows if row.digest in whole]
             blocked = [row for row in rows if row.digest not in whole and row.digest in self.unreadable]
             rows[:] = [row for row in rows if row.digest not in whole and row.digest not in self.unreadable]
             await self._delete_blobs(spare)
             if blocked and not proven:  # an unverified copy never displaces another
-                findings = await self.off_loop(lambda rows: [self._check_copy(row, True) for row in rows], blocked)
+                findings = await self.off_loop(self._read_back, blocked)
                 blocked = [finding.row for finding in findings if finding.is_whole]
             if blocked:
                 old = {row.digest: self.unreadable[row.digest].row for row in blocked if row.digest in self.unreadable}

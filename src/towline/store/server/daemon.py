@@ -24,7 +24,7 @@ _FIRST_CHECK_S = 2.0  # a server that needs longer to check its disk serves mean
 log = logging.getLogger(__name__)
 
 
-def _open_store(home: Home, config: StoreConfig, name: str, suspect: bool) -> ChunkStore:
+def open_store(home: Home, config: StoreConfig, name: str, suspect: bool) -> ChunkStore:
     path = home.resolve(config.path)
     created = [directory for directory in (path, *path.parents) if not directory.exists()]
     path.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -66,7 +66,7 @@ async def _watch(store: ChunkStore, requests: Requests) -> None:
 async def _serve_store(network: Network, config: StoreConfig, *, suspect: bool) -> None:
     """Returns once the index must be examined. Raises OSError if the storage cannot be opened."""
     async with contextlib.AsyncExitStack() as stack:
-        store = await asyncio.to_thread(_open_store, network.home, config, str(network.identity), suspect)
+        store = await asyncio.to_thread(open_store, network.home, config, str(network.identity), suspect)
         stack.push_async_callback(store.close)
         try:
             await asyncio.to_thread(store.index.load)
@@ -90,15 +90,18 @@ async def serve(home: Home, site: str, index: int) -> None:
     stores = home.deployment.sites[site].stores if site in home.deployment.sites else []
     if not 0 <= index < len(stores):
         raise Refusal(f"{home.file} has no store {index} at {site}")
-    network = Network(home, Identity("store", str(index), site))
+    await keep_serving(Network(home, Identity("store", str(index), site)), stores[index])
+
+
+async def keep_serving(network: Network, config: StoreConfig) -> None:
     try:
-        await _serve_store(network, stores[index], suspect=False)
+        await _serve_store(network, config, suspect=False)
     except OSError as error:
         raise Refusal(f"{network.identity} cannot open its storage: {error}") from None
     while True:
         log.error("the index was removed or cannot be read; examining what is on the disk")
         try:
-            await _serve_store(network, stores[index], suspect=True)
+            await _serve_store(network, config, suspect=True)
         except OSError as error:
             log.error("the storage cannot be read; nothing is deleted: %s", error)
             await asyncio.sleep(_WATCH_EVERY_S)

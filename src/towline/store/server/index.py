@@ -8,6 +8,7 @@ has been examined. It is replaced only on proof of damage, and what can still be
 """
 
 import asyncio
+import functools
 import logging
 import math
 import sqlite3
@@ -92,51 +93,60 @@ def _may_be_damage(error: Exception) -> bool:
     return code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR, sqlite3.SQLITE_IOERR)
 
 
-def _open(path: Path) -> sqlite3.Connection:
+def open_prepared(path: Path, prepare: Change[object]) -> sqlite3.Connection:
     db = connect(path)
     try:
-        db.executescript("PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")
-        db.execute(f"PRAGMA journal_size_limit = {16 << 20}")
-        version = db.execute("PRAGMA user_version").fetchone()[0]
-        if not 0 <= version <= INDEX_VERSION:
-            raise Refusal(f"{path} has version {version}; this Towline reads {INDEX_VERSION}")
-        if version < INDEX_VERSION:
-            db.create_function("checksum", 2, checksum)
-            db.executescript(f"BEGIN; {''.join(_MIGRATIONS[version:])} PRAGMA user_version = {INDEX_VERSION}; COMMIT")
-        # A damaged schema can still be a valid one, with a wrong name in it.
-        db.execute("SELECT digest, size, blob, stamp, data FROM chunks LIMIT 0")
-        db.execute("SELECT name, epoch, cut, digest FROM held LIMIT 0")
-        db.execute("SELECT key, value, checksum, size_bytes, chunks FROM checked_facts, totals LIMIT 0")
-        db.execute("EXPLAIN INSERT INTO chunks VALUES (0, 0, 0, 0, 0)")
-        db.execute("EXPLAIN DELETE FROM chunks")
-        db.execute("EXPLAIN UPDATE chunks SET blob = 0")
-        db.execute("EXPLAIN INSERT INTO packs (name, size) VALUES (0, 0)")
-        db.execute("EXPLAIN DELETE FROM packs")
+        prepare(db)
     except BaseException:
         db.close()
         raise
     return db
 
 
-def _is_sound(path: Path) -> bool:
-    with closing(_open(path)) as db:
-        return db.execute("PRAGMA integrity_check(1)").fetchall() == [("ok",)] and bool(
-            db.execute("SELECT 1 FROM totals").fetchall()
-        )
+def set_aside_if_damaged(path: Path, prepare: Change[object]) -> None:
+    """`prepare` raises sqlite3.Error if the schema is not as it should be."""
+
+    def is_sound(path: Path) -> bool:
+        with closing(open_prepared(path, prepare)) as db:
+            return db.execute("PRAGMA integrity_check(1)").fetchall() == [("ok",)]
+
+    if is_damaged(path, is_sound):
+        log.error("%s is damaged, and is kept as %s; starting a new one", path, move_aside(path))
+
+
+def _prepare(db: sqlite3.Connection, path: Path) -> None:
+    db.executescript("PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")
+    db.execute(f"PRAGMA journal_size_limit = {16 << 20}")
+    version = db.execute("PRAGMA user_version").fetchone()[0]
+    if not 0 <= version <= INDEX_VERSION:
+        raise Refusal(f"{path} has version {version}; this Towline reads {INDEX_VERSION}")
+    if version < INDEX_VERSION:
+        db.create_function("checksum", 2, checksum)
+        db.executescript(f"BEGIN; {''.join(_MIGRATIONS[version:])} PRAGMA user_version = {INDEX_VERSION}; COMMIT")
+    # A damaged schema can still be a valid one, with a wrong name in it.
+    db.execute("SELECT digest, size, blob, stamp, data FROM chunks LIMIT 0")
+    db.execute("SELECT name, epoch, cut, digest FROM held LIMIT 0")
+    db.execute("SELECT key, value, checksum, size_bytes, chunks FROM checked_facts, totals LIMIT 0")
+    db.execute("EXPLAIN INSERT INTO chunks VALUES (0, 0, 0, 0, 0)")
+    db.execute("EXPLAIN DELETE FROM chunks")
+    db.execute("EXPLAIN UPDATE chunks SET blob = 0")
+    db.execute("EXPLAIN INSERT INTO packs (name, size) VALUES (0, 0)")
+    db.execute("EXPLAIN DELETE FROM packs")
+    if not db.execute("SELECT 1 FROM totals").fetchall():
+        raise sqlite3.DatabaseError("the index has lost its totals")
 
 
 def _open_examined(path: Path, suspect: bool) -> sqlite3.Connection:
+    prepare = functools.partial(_prepare, path=path)
     try:
         if not suspect:
             try:
-                return _open(path)
+                return open_prepared(path, prepare)
             except (sqlite3.Error, UnicodeError) as error:
                 if not _may_be_damage(error):
                     raise
-        if is_damaged(path, _is_sound):
-            log.error("the index is damaged; starting a new one", extra={"path": path})
-            move_aside(path)
-        return _open(path)
+        set_aside_if_damaged(path, prepare)
+        return open_prepared(path, prepare)
     except (sqlite3.Error, UnicodeError) as error:
         raise OSError(f"cannot open {path}: {error}") from None
 

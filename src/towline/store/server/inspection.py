@@ -1,7 +1,8 @@
-"""Looks at one copy of a chunk on a server's disk, and remembers which copies it has hashed. Its calls block."""
+"""Looks at one copy of a chunk on a server's disk, and remembers when it last hashed each. Its calls block."""
 
 import contextlib
 import errno
+import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -9,7 +10,8 @@ from towline.host.clock import now_s
 from towline.store.api import MAX_CHUNK_BYTES, Data, digest_of
 from towline.store.server.blobs import Blobs, Row
 
-_TRUSTED_S, _MOST_TRUSTED = 6 * 3600.0, 1 << 20  # a hash check is relied on for one to two such periods
+TRUSTED_S = 6 * 3600.0  # no older hash check is ever relied on
+_MOST_REMEMBERED = 1 << 19  # copies; it forgets the older half when it knows twice as many
 
 
 class Finding(NamedTuple):
@@ -28,20 +30,20 @@ class Finding(NamedTuple):
 class Inspector:
     def __init__(self, blobs: Blobs) -> None:
         self._blobs = blobs
-        self._hashed = set[int](), set[int]()  # lately, and a while before that
-        self._hashed_since_s = now_s()
+        self._hashed_at_s = dict[int, float](), dict[int, float]()  # the newer half, and the older
 
-    def is_trusted(self, row: Row) -> bool:
+    def is_trusted(self, row: Row, hashed_since_s: float) -> bool:
         """Whether the copy may be relied on without being read, so long as its stamp has not changed."""
-        return not row.blob or self._blobs.checks_itself or self._is_hashed(row)
+        return not row.blob or self._blobs.checks_itself or self._last_hashed_s(row) >= hashed_since_s
 
-    def _is_hashed(self, row: Row) -> bool:
-        return any(hash((row.blob, row.stamp)) in each for each in self._hashed)
+    def _last_hashed_s(self, row: Row) -> float:
+        key, (newer, older) = hash((row.blob, row.stamp)), self._hashed_at_s
+        return newer.get(key) or older.get(key, -math.inf)
 
-    def note_hashed(self, rows: Iterable[Row]) -> None:
-        if len(self._hashed[0]) > _MOST_TRUSTED or now_s() > self._hashed_since_s + _TRUSTED_S:
-            self._hashed, self._hashed_since_s = (set(), self._hashed[0]), now_s()
-        self._hashed[0].update(hash((row.blob, row.stamp)) for row in rows if row.blob)
+    def note_hashed(self, rows: Iterable[Row], at_s: float) -> None:
+        if len(self._hashed_at_s[0]) > _MOST_REMEMBERED:
+            self._hashed_at_s = {}, self._hashed_at_s[0]
+        self._hashed_at_s[0].update({hash((row.blob, row.stamp)): at_s for row in rows if row.blob})
 
     def read(self, row: Row, *, cached: bool = True) -> Finding:
         """Only the second try is believed: a cache may hold a wrong page, or a stale "no such file"."""
@@ -50,6 +52,7 @@ class Inspector:
             return Finding(row, row.data) if is_whole else Finding(row, damaged=True)
         finding = Finding(row, absent=True)
         for use_cache in (cached, False) if row.owns_blob else ():
+            began_s = now_s()
             try:
                 stamp = None if self._blobs.checks_itself else self._blobs.stamp(row.blob)
                 data = self._blobs.read(row.blob, cached=use_cache)
@@ -57,17 +60,21 @@ class Inspector:
                 finding = Finding(row, absent=True) if error.errno == errno.ENOENT else Finding(row, error=error)
                 continue
             if digest_of(data) == row.digest:
-                return Finding(row, data, stamp) if len(data) == row.size else Finding(row, absent=True)
+                if len(data) != row.size:
+                    return Finding(row, absent=True)
+                if not use_cache:
+                    self.note_hashed([row._replace(stamp=stamp)], began_s)
+                return Finding(row, data, stamp)
             finding = Finding(row, damaged=True)
         return finding
 
     def read_unchecked(self, row: Row) -> Finding:
         """For a reader that hashes it anyway. The first read does hash it, which spares `check` a read of its own."""
-        if row.blob and self._is_hashed(row):
+        if row.blob and self._last_hashed_s(row) > -math.inf:
             with contextlib.suppress(OSError):
                 if len(data := self._blobs.read(row.blob)) == row.size:
                     return Finding(row, data)
-        return self.read(row)
+        return self.read(row, cached=False)
 
     def check(self, row: Row, *, must_read: bool) -> Finding:
         """Otherwise a blob is read only if it has been rewritten."""

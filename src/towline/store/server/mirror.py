@@ -4,14 +4,10 @@ It has a file of its own. So it outlives a damaged index, and the coordinator's 
 """
 
 import asyncio
-import logging
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
-from pathlib import Path
 
 from towline.host.disk import sync_directory
-from towline.host.sqlite import is_damaged, move_aside
 from towline.protocol.mirror import (
     MIRROR_PAGE_BYTES,
     MirrorMark,
@@ -22,7 +18,7 @@ from towline.protocol.mirror import (
     UpdateMirror,
 )
 from towline.store.api import StoreError
-from towline.store.server.index import Index, connect
+from towline.store.server.index import Index, open_prepared, set_aside_if_damaged
 
 MIRROR_TABLES_VERSION = 2  # version 1 was in the index
 _SCHEMA = """
@@ -33,25 +29,12 @@ CREATE TABLE IF NOT EXISTS marks (name TEXT PRIMARY KEY, term INTEGER, revision 
 CREATE TABLE IF NOT EXISTS format (version INTEGER);
 """
 
-log = logging.getLogger(__name__)
 
-
-def _open(path: Path) -> sqlite3.Connection:
-    db = connect(path)
-    try:
-        db.executescript(_SCHEMA)
-    except BaseException:
-        db.close()
-        raise
-    return db
-
-
-def _is_sound(path: Path) -> bool:
-    with closing(_open(path)) as db:
-        # A damaged schema can still be a valid one, with a wrong name in it.
-        db.execute("SELECT name, term, revision, pages, version FROM marks, format LIMIT 0")
-        db.execute("SELECT key, value FROM records UNION SELECT key, value FROM draft LIMIT 0")
-        return db.execute("PRAGMA integrity_check(1)").fetchall() == [("ok",)]
+def _prepare(db: sqlite3.Connection) -> None:
+    db.executescript(_SCHEMA)
+    # A damaged schema can still be a valid one, with a wrong name in it.
+    db.execute("SELECT name, term, revision, pages, version FROM marks, format LIMIT 0")
+    db.execute("SELECT key, value FROM records UNION SELECT key, value FROM draft LIMIT 0")
 
 
 class MirrorFile:
@@ -95,9 +78,9 @@ class MirrorFile:
             raise StoreError(f"cannot use {self._path}: {error}", "full" if is_full else "unreachable") from None
 
     def _connect(self) -> sqlite3.Connection:
-        if self._is_suspect and is_damaged(self._path, _is_sound):
-            log.error("the coordinator's mirror is damaged, and is kept as %s", move_aside(self._path))
-        db = _open(self._path)
+        if self._is_suspect:
+            set_aside_if_damaged(self._path, _prepare)
+        db = open_prepared(self._path, _prepare)
         sync_directory(self._path.parent)
         self._inode, self._is_suspect = self._path.stat().st_ino, False
         return db

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import secrets
 from collections import defaultdict
 from collections.abc import AsyncIterator, Sequence
@@ -52,6 +53,7 @@ from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.copying import Puller
 from towline.store.server.fence import Fence
 from towline.store.server.forwarding import Forwarder, Fresh
+from towline.store.server.inspection import TRUSTED_S
 from towline.store.server.mirror import MirrorFile
 from towline.store.server.pacing import Pacer
 from towline.store.server.packs import Packs
@@ -172,8 +174,7 @@ class Requests:
             await self._fence.admit_hold(request.hold)
         match request:
             case Claim():
-                rely = request.hold is not None or peer.site == self._site  # another site hashes what it fetches
-                sizes = await self._store.claim(request.digests, request.hold, rely=rely)
+                sizes = await self._store.claim(request.digests, request.hold, self._hashed_within_s(peer, request))
                 self._forward(sizes, request)
                 doubts = filter(self._store.doubt, request.digests if request.with_doubts else ())
                 return dict.fromkeys(doubts, IN_DOUBT) | sizes
@@ -246,6 +247,13 @@ class Requests:
                 return await self._usage()
             case _:
                 assert_never(request)
+
+    def _hashed_within_s(self, peer: Identity, claim: Claim) -> float:
+        if claim.hold:  # the answer stands in for a write
+            return self._fleet.network.deployment.timing.lease_s
+        if claim.hashed_within_s is not None:
+            return claim.hashed_within_s
+        return TRUSTED_S if peer.site == self._site else math.inf  # another site hashes what it fetches
 
     def _server_of(self, peer: Identity) -> Server:
         for server in self._fleet.servers(peer.site):

@@ -1,15 +1,24 @@
-"""Work on all that a root reaches, which one server does for its whole site."""
+"""Work on all that a root reaches, which one server does for its whole site.
+
+A site confirms a root only if each of its chunks has been hashed there since shortly before the site was asked: one
+lease, or for a large root as long as the scrub takes to read that much. So a chunk that has been damaged silently is
+not reused in one checkpoint after another, and inputs that many jobs share are not read again for each of their cuts.
+"""
 
 import logging
+import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 
-from towline.host.tasks import batches, for_each
+from towline.host.clock import now_s
+from towline.host.tasks import batches, for_each, together
 from towline.protocol.base import Digest
 from towline.protocol.store import MAX_DIGESTS, MakeDurable, Mark, Marked, MarkRoots, Pull
 from towline.store.api import Data, StoreError
 from towline.store.fleet import MAX_PROMPT_DIGESTS, Fleet, not_found
 from towline.store.manifest import Manifest, load_manifest
 from towline.store.remote import Server
+from towline.store.server.inspection import TRUSTED_S
+from towline.store.server.scrub import SCRUB_BYTES_S
 
 _MANIFESTS_AT_ONCE = 32
 _ROOTS_AT_ONCE = 128
@@ -58,48 +67,58 @@ class Roots:
     def __init__(self, fleet: Fleet, site: str) -> None:
         self._fleet, self._site = fleet, site
 
-    async def _sizes_here(self, digests: Sequence[Digest]) -> dict[Digest, int]:
+    async def _sizes_here(self, digests: Sequence[Digest], hashed_since_s: float) -> dict[Digest, int]:
         servers = self._fleet.responsive(self._site)
         sizes: dict[Digest, int] = {}
         for batch in batches(digests, MAX_DIGESTS):
-            found, _ = await self._fleet.locate(batch, servers)
+            found, _ = await self._fleet.locate(batch, servers, hashed_within_s=now_s() - hashed_since_s)
             sizes.update((digest, size) for digest, (_, size) in found.items())
         return sizes
 
-    async def _bring_here(self, digests: Sequence[Digest], request: MakeDurable) -> int:
-        """Ends with a round that finds nothing missing, because a server may lose its disk during a long copy."""
-
+    async def _pull(self, digests: Sequence[Digest], request: MakeDurable, *, patient: bool) -> None:
         async def pull(server: Server, share: list[Digest]) -> None:
             await server.call(Pull(digests=share, sources=request.sources, urgency=request.urgency, root=request.root))
 
-        async def spread(share: Sequence[Digest]) -> None:
-            await self._fleet.spread(self._site, share, pull, patient=len(digests) > MAX_PROMPT_DIGESTS)
+        def spread(share: Sequence[Digest]) -> Awaitable[None]:
+            return self._fleet.spread(self._site, share, pull, patient=patient)
 
+        await for_each(batches(digests, MAX_DIGESTS), spread, 2)
+
+    async def _bring_here(self, digests: Sequence[Digest], request: MakeDurable, hashed_since_s: float) -> int:
+        """Ends with a round that finds nothing missing, because a server may lose its disk during a long copy."""
         for _ in range(_MAX_COPY_ROUNDS):
-            sizes = await self._sizes_here(digests)
+            sizes = await self._sizes_here(digests, hashed_since_s)
             if not (missing := [digest for digest in digests if digest not in sizes]):
                 return sum(sizes.values())
-            await for_each(batches(missing, MAX_DIGESTS), spread, 2)
+            await self._pull(missing, request, patient=len(digests) > MAX_PROMPT_DIGESTS)
         raise StoreError(f"the store at {self._site} keeps losing what is copied to it")
+
+    async def _confirm(self, digests: Sequence[Digest], request: MakeDurable, asked_at_s: float) -> int:
+        """What is here already is hashed while the rest is on its way."""
+        here = await self._sizes_here(digests, -math.inf)
+        lease_s = self._fleet.network.deployment.timing.lease_s
+        since_s = asked_at_s - max(lease_s, min(sum(here.values()) / SCRUB_BYTES_S, TRUSTED_S))
+        if missing := [digest for digest in digests if digest not in here]:
+            pulling = self._pull(missing, request, patient=len(digests) > MAX_PROMPT_DIGESTS)
+            await together([pulling, self._sizes_here(list(here), since_s)])
+        return await self._bring_here(digests, request, since_s)
 
     async def make_durable(self, request: MakeDurable) -> int:
         """Manifests come first, so that a collection meanwhile can see which chunks they need."""
-        root, sites = request.root, self._fleet.search_order(request.sources)
+        root, sites, asked_at_s = request.root, self._fleet.search_order(request.sources), now_s()
 
         async def bring(level: Sequence[Digest]) -> Get:
-            await self._bring_here(level, request)
-            if len(level) > _MANIFESTS_AT_ONCE:  # as for the inputs of a large array
-                return await self._read_here(level, sites)
+            await self._bring_here(level, request, asked_at_s - TRUSTED_S)
             return await self._read_here(level, sites)
 
         digests, gaps = _reach(root, await _walk([root], bring))
         if gaps:
             raise gaps[0]
-        return await self._bring_here(list(digests), request)
+        return await self._confirm(list(digests), request, asked_at_s)
 
     async def is_whole(self, root: Digest) -> bool:
         digests, gaps = _reach(root, await _walk([root], lambda level: self._read_here(level, [])))
-        return not gaps and len(await self._sizes_here(list(digests))) == len(digests)
+        return not gaps and len(await self._sizes_here(list(digests), now_s() - TRUSTED_S)) == len(digests)
 
     async def _read_here(self, digests: Sequence[Digest], elsewhere: Sequence[str]) -> Get:
         """Reads these from the site's servers, in few requests. What they lack is looked for `elsewhere`."""

@@ -6,7 +6,7 @@ import logging
 from towline.store.api import StoreError
 from towline.store.server.chunk_store import ChunkStore
 
-_BYTES_S = 50e6
+SCRUB_BYTES_S = 50e6
 _LEAST_CHUNK_S = 0.001  # so that a disk that fails at once is not hammered
 _LEAST_REST_LEASES = 30  # ten minutes by default; the lab's shorter leases speed it up
 _MOST_REST_LEASES = 30_000  # a week
@@ -45,7 +45,7 @@ async def scrub(store: ChunkStore, lease_s: float, *, metered: bool) -> None:
             digests = await store.digests_after(after, _CHUNKS_PER_STEP)
             for digest in digests:
                 found = await store.read([digest], cached=False)
-                await asyncio.sleep(max(len(found.get(digest, b"")) / _BYTES_S, _LEAST_CHUNK_S))
+                await asyncio.sleep(max(len(found.get(digest, b"")) / SCRUB_BYTES_S, _LEAST_CHUNK_S))
             after = str(digests[-1]) if digests else ""
             await store.index.note("scrubbed_to", after)
         except StoreError as error:
