@@ -131,10 +131,13 @@ class _FrozenFiles(Frozen):
     async def store(self, writer: Writer) -> Digest:
         """Puts a block only if the last cut did not, as `store/api.py` allows."""
         piece, named = self._files, {}
-        for rank, (lines, _) in piece.files.items():
-            if not rank % _RANKS_PER_BLOCK:
-                block = f"{piece.job} {rank} {lines // STEPS_PER_BLOCK}".encode().ljust(Disk.inline_below_bytes)
-                piece.blocks[rank] = named[block] = self._stored.get(block) or await writer.put(block)
+        versions = {rank: lines // STEPS_PER_BLOCK for rank, (lines, _) in piece.files.items()}
+        versions = {rank: version for rank, version in versions.items() if not rank % _RANKS_PER_BLOCK}
+        if 0 in versions:
+            versions[-1] = 0  # a file that never changes, which every cut reuses
+        for rank, version in versions.items():
+            block = f"{piece.job} {rank} {version}".encode().ljust(Disk.inline_below_bytes)
+            piece.blocks[rank] = named[block] = self._stored.get(block) or await writer.put(block)
         manifest = await writer.put_manifest(msgspec.msgpack.encode(piece), piece.blocks.values())
         await writer.sync()
         self._stored.clear()
