@@ -170,6 +170,7 @@ def a_store_loses_power():
 
 def a_site_rots_between_checkpoints():
     scene = Scene("ab", compute="b")
+    scene.has_constant_files = True
     job = scene.submit(ranks=4, steps=300, checkpoint_every_s=30)
     scene.until_checkpoints(job, 2)
     older, newer = (scene.stores.contents[each.root].chunks for each in scene.record(job).kept)

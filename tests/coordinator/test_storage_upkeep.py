@@ -72,7 +72,7 @@ def test_the_older_checkpoint_makes_room_only_while_the_newest_is_safe_and_nobod
 
 
 def test_a_copy_that_arrives_during_a_collection_is_not_taken_for_damaged(monkeypatch):
-    answer_at_once = stores._WatchedRequests._answer
+    answer_at_once = stores.WatchedRequests._answer
 
     async def answer_late(service, peer, request, chunks):
         answer = await answer_at_once(service, peer, request, chunks)
@@ -80,7 +80,7 @@ def test_a_copy_that_arrives_during_a_collection_is_not_taken_for_damaged(monkey
             await stores.pause(service._server.host, 2.0)
         return answer
 
-    monkeypatch.setattr(stores._WatchedRequests, "_answer", answer_late)
+    monkeypatch.setattr(stores.WatchedRequests, "_answer", answer_late)
     scene = Scene("abc", compute="b")
     scene.copy_s, scene.marking_rates = 1.5, [10.0]
     jobs = [scene.submit(steps=150, checkpoint_every_s=2) for _ in range(3)]

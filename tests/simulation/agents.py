@@ -4,8 +4,8 @@ import asyncio
 import errno
 import io
 import os
+from dataclasses import dataclass
 from pathlib import Path
-from types import SimpleNamespace
 from typing import TYPE_CHECKING, cast
 
 from tests.simulation.disks import flip_a_bit
@@ -21,6 +21,17 @@ if TYPE_CHECKING:
 
 SETTINGS = LocalConfig(poll_s=8.0)
 TIMER_GRAIN_S = 0.1  # keeps a run short, and is no kinder than reality
+
+
+@dataclass
+class _File:
+    data: bytes
+
+    def open(self, mode: str) -> io.BytesIO:
+        return io.BytesIO(self.data)
+
+    def __str__(self) -> str:
+        return "its disk"
 
 
 class Agent:
@@ -41,7 +52,7 @@ class Agent:
         kernel = self._world.kernel
         if self.failing_with == errno.EIO:  # it exits and is started again until it can read its file
             await pause(self.host, max(0.0, self.failing_until_s - kernel.now_s))
-        memory = load_memory(cast(Path, SimpleNamespace(open=lambda _: io.BytesIO(saved))))
+        memory = load_memory(cast(Path, _File(saved)))
 
         async def save(memory: Memory) -> None:
             if kernel.now_s < self.failing_until_s:

@@ -125,15 +125,15 @@ class Fabric(_Part):
 
 
 class _FrozenFiles(Frozen):
-    def __init__(self, piece: Piece, stored: dict[bytes, Digest]) -> None:
-        self._files, self._stored = piece, stored
+    def __init__(self, piece: Piece, stored: dict[bytes, Digest], has_constant_file: bool) -> None:
+        self._files, self._stored, self._has_constant_file = piece, stored, has_constant_file
 
     async def store(self, writer: Writer) -> Digest:
         """Puts a block only if the last cut did not, as `store/api.py` allows."""
         piece, named = self._files, {}
         versions = {rank: lines // STEPS_PER_BLOCK for rank, (lines, _) in piece.files.items()}
         versions = {rank: version for rank, version in versions.items() if not rank % _RANKS_PER_BLOCK}
-        if 0 in versions:
+        if 0 in versions and self._has_constant_file:
             versions[-1] = 0  # a file that never changes, which every cut reuses
         for rank, version in versions.items():
             block = f"{piece.job} {rank} {version}".encode().ljust(Disk.inline_below_bytes)
@@ -202,9 +202,8 @@ class Workspace(_Part):
 
     async def freeze(self) -> Frozen:
         await a_while(self._hosted, 0.3)
-        return _FrozenFiles(
-            piece_of(self._hosted, files=dict(self._hosted.files), restarts=dict(self._hosted.restarts)), self._stored
-        )
+        piece = piece_of(self._hosted, files=dict(self._hosted.files), restarts=dict(self._hosted.restarts))
+        return _FrozenFiles(piece, self._stored, self._hosted.world.has_constant_files)
 
     def forget_stored(self) -> None:
         self._stored.clear()

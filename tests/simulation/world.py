@@ -90,6 +90,7 @@ class World:
         self, seed: int, trace: Callable[[str], None] | None = None, deployment: Deployment | None = None
     ) -> None:
         self.kernel = kernel = Kernel(seed, simulated, trace)
+        self.has_constant_files = deployment is None  # a test with its own deployment may count bytes
         self.deployment = deployment = deployment or draw_deployment(kernel.random)
         self.copy_s = kernel.random.choice([0.2, 1.0, 4.0])
         self.transit_s = kernel.random.choice([0.3, 0.3, 1.5])  # the most that a message between nodes takes
