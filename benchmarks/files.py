@@ -1,6 +1,6 @@
 """Times the working directory with real proxies and ranks, beside stock mpiexec on the same disk. Reads are checked.
 
-.venv/bin/python benchmarks/files.py small|large|names|churn|rows|memory|pause|steps [--repeats N] [--counts N...]
+.venv/bin/python benchmarks/files.py small|large|calls|names|churn|rows|memory|pause|steps [--repeats N] [--counts N...]
 """
 
 import argparse
@@ -19,7 +19,7 @@ from tests.support.lab import running_lab, site, trace
 from tests.support.rig import Rig
 from towline.protocol.orders import CutStored, Exited
 
-SOURCE = Path(__file__).with_name("programs") / "files.c"
+PROGRAMS = Path(__file__).with_name("programs")
 RANKS = 4
 STEPS = 50
 
@@ -32,9 +32,9 @@ def spread(values, scale=1000):
     return f"{statistics.median(values) * scale:.1f} ({min(values) * scale:.1f}-{max(values) * scale:.1f})"
 
 
-def run_stock(inputs, arguments):
+def run_stock(inputs, arguments, ranks=RANKS):
     directory = shutil.copytree(inputs, inputs.with_name("stock"))
-    command = [Path(sys.executable).with_name("mpiexec"), "-n", str(RANKS), "./files", *arguments]
+    command = [Path(sys.executable).with_name("mpiexec"), "-n", str(ranks), "./files", *arguments]
     env = {**os.environ, "LD_LIBRARY_PATH": str(Path(sys.prefix, "lib"))}
     try:
         return phases(subprocess.check_output(command, cwd=directory, text=True, env=env))
@@ -42,8 +42,8 @@ def run_stock(inputs, arguments):
         shutil.rmtree(directory)
 
 
-async def run_towline(rig, nodes, inputs, arguments):
-    run = rig.launch(await rig.spec(RANKS, "./files", *arguments, inputs=inputs), nodes)
+async def run_towline(rig, nodes, inputs, arguments, ranks=RANKS):
+    run = rig.launch(await rig.spec(ranks, "./files", *arguments, inputs=inputs), nodes)
     exited = await run.report(Exited)
     assert exited.failure is None, exited.failure
     await run.stop()
@@ -71,6 +71,18 @@ async def compare(scratch, inputs, cases, repeats):
                     )
                     cells.append(f"{phase} {spread(mine)} {statistics.median(mine) / statistics.median(stock):.2f}x")
                 print(f"  {where:9}  {'  '.join(cells)}", flush=True)
+
+
+async def calls(scratch, inputs, repeats):
+    """One rank, alone."""
+    async with Rig(scratch / "rig") as rig:
+        nodes, stock, mine = await rig.add_nodes("a"), [], []
+        for _ in range(repeats):
+            stock.append(run_stock(inputs, [], ranks=1))
+            mine.append(await run_towline(rig, nodes, inputs, [], ranks=1))
+    for call in stock[0]:
+        cells = [statistics.median(run[call] for run in runs) for runs in (stock, mine)]
+        print(f"{call:24} stock {cells[0]:5.2f} us  Towline {cells[1]:5.2f} us")
 
 
 def resident_mb(process):
@@ -122,7 +134,8 @@ def steps(scratch, inputs, repeats):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("case", choices=["small", "large", "names", "churn", "rows", "memory", "pause", "steps"])
+    cases = ["small", "large", "calls", "names", "churn", "rows", "memory", "pause", "steps"]
+    parser.add_argument("case", choices=cases)
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--gigabytes", type=int, default=10, help="for `pause`; it needs twice that of free disk")
     parser.add_argument("--kib", type=int, nargs="+", default=[1024, 64, 4], help="for `large`: the sizes of a write")
@@ -131,8 +144,11 @@ def main():
     with tempfile.TemporaryDirectory() as name:
         scratch = Path(name)
         (inputs := scratch / "inputs").mkdir()
-        subprocess.run(["mpicc.mpich", "-O2", SOURCE, "-o", inputs / "files"], check=True)
-        if args.case == "small":
+        source = PROGRAMS / ("path_calls.c" if args.case == "calls" else "files.c")
+        subprocess.run(["mpicc.mpich", "-O2", source, "-o", inputs / "files"], check=True)
+        if args.case == "calls":
+            asyncio.run(calls(scratch, inputs, args.repeats))
+        elif args.case == "small":
             asyncio.run(compare(scratch, inputs, {"2,000 files of 4 KiB": ["small", "2000"]}, args.repeats))
         elif args.case == "large":
             cases = {f"1 GiB in writes of {kib} KiB": ["large", str(1 << 30), str(kib << 10)] for kib in args.kib}

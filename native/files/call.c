@@ -128,11 +128,6 @@ long run(struct call *call, long (*handler)(struct call *)) {
     }
 }
 
-long perform(struct call *call) {
-    long *a = call->arg;
-    return raw_syscall(call->number, a[0], a[1], a[2], a[3], a[4], a[5]);
-}
-
 long consent(struct call *call, struct request request, int64_t current) {
     int64_t answer = memcmp(&request, &call->request, sizeof request) ? 0 : call->answer;
     if (answer > 0 && answer == current) return 0;

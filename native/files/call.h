@@ -70,12 +70,20 @@ struct call {
     long result; /* of a call that has been made; or the number of a wait for a lock */
     int may_die; /* it only extends a file, which the proxy can make sense of if the process dies half way */
     int is_unmapped; /* its relative paths are tried as they are, which is right if they end in a mount */
-    int opens_job_file; /* this has just been seen, so the file need not be looked at again */
+    int is_in_mount; /* its paths are known to lead into a mount, so not to /proc or to an input from outside */
     int cancels; /* it is a point at which a thread can be cancelled */
     int ring, raced, thread, waits, appended;
 };
 
 extern struct file_table *file_table;
+
+/* For the commonest calls, since each return after a system call is mispredicted. */
+#define IN_ONE_FRAME __attribute__((flatten))
+
+__attribute__((always_inline)) static inline long perform(struct call *call) {
+    long *a = call->arg;
+    return raw_syscall(call->number, a[0], a[1], a[2], a[3], a[4], a[5]);
+}
 
 /* entry.c */
 __attribute__((noreturn)) void give_up(const char *reason);
@@ -83,7 +91,6 @@ __attribute__((noreturn)) void give_up(const char *reason);
 long run(struct call *call, long (*handler)(struct call *));
 void back_off(int tries);
 long give_to_proxy(int fd);
-long perform(struct call *call);
 void hold(struct call *call, struct lock *lock);
 long need(struct call *call, struct request request);
 /* 0 if the proxy has agreed to just this while `current` had its present value; else ASK, or the proxy's error. */
@@ -108,11 +115,16 @@ void note_status(struct entry *entry, const struct stat *status);
 
 /* data.c */
 long change_by_path(struct call *call, int kind, int at, const char *path, int flags, int64_t size);
-long on_read(struct call *), on_resize(struct call *), on_touch(struct call *);
+long run_read(struct call *), on_resize(struct call *), on_touch(struct call *);
 long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *), on_close(struct call *);
 long on_sync(struct call *), report_closed(struct call *);
 /* write_runs.c */
 void forget_descriptors(void), note_own_pid(void);
+int has_own_memory(void); /* a child of vfork has not */
+/* Under a lock, with signals blocked: the next write to `fd` may go on from `call->end`. `descriptors` is what
+ * descriptor_changes gave before `fd` was seen to be that file. */
+void begin_write_run(struct call *call, struct entry *entry, int fd, int appends, uint64_t descriptors);
+uint64_t descriptor_changes(void);
 long run_write(struct call *call);
 /* names.c */
 long on_open(struct call *), on_make(struct call *), on_link(struct call *), on_unlink(struct call *);
@@ -126,7 +138,7 @@ int raise_guard(void);
 /* locks.c */
 long on_lock(struct call *);
 /* status.c */
-long on_stat(struct call *);
+long run_stat(struct call *);
 /* listing.c */
 long on_list(struct call *);
 /* view.c */

@@ -34,7 +34,7 @@ static long perform_read(struct call *call, struct entry *entry, int fd) {
 
 /* Readers do not lock each other out. One that another node's change overtook may have read a placeholder's zeros,
  * so it reads again, under the lock. */
-long on_read(struct call *call) {
+static long on_read(struct call *call) {
     struct stat status;
     struct entry *entry = entry_of_fd(call->arg[0], &status);
     if (!entry) return PASS;
@@ -51,6 +51,8 @@ long on_read(struct call *call) {
     call->raced = 1;
     return AGAIN;
 }
+
+IN_ONE_FRAME long run_read(struct call *call) { return run(call, on_read); }
 
 long on_seek(struct call *call) {
     struct stat status;

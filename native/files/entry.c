@@ -2,6 +2,7 @@
 #include "fabric/host_name.h"
 #include "mapping.h"
 #include "mounts.h"
+#include "shortcuts.h"
 #include <link.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
@@ -107,6 +108,7 @@ static const struct {
     SAME(access),
     {"faccessat", FACCESSAT},
     SAME(chdir),
+    SAME(fchdir),
     SAME(statfs),
     SAME(chown),
     SAME(lchown),
@@ -155,6 +157,12 @@ static long close_around_root(struct call *call) {
     return result || last == ROOT_FD ? result : SYS(close_range, ROOT_FD + 1, last, call->arg[2]);
 }
 
+static long change_directory(struct call *call) {
+    long result = perform(call);
+    forget_current_directory();
+    return result;
+}
+
 static long dispatch(struct call *call) {
     int first = call->arg[0], second = call->arg[1], third = call->arg[2];
     switch (call->number) {
@@ -162,7 +170,7 @@ static long dispatch(struct call *call) {
     case SYS_pread64:
     case SYS_readv:
     case SYS_preadv:
-    case SYS_preadv2: return run(call, on_read);
+    case SYS_preadv2: return run_read(call);
     case SYS_write:
     case SYS_pwrite64:
     case SYS_writev:
@@ -186,7 +194,7 @@ static long dispatch(struct call *call) {
     case SYS_unlinkat: return run(call, on_unlink);
     case SYS_renameat2: return run(call, on_rename);
     case SYS_newfstatat:
-    case SYS_statx: return run(call, on_stat);
+    case SYS_statx: return run_stat(call);
     case SYS_readlinkat: return run(call, on_readlink);
     case SYS_getdents64: return run(call, on_list);
     case SYS_getcwd: return run(call, on_getcwd);
@@ -213,6 +221,8 @@ static long dispatch(struct call *call) {
     case SYS_close: return first == ROOT_FD ? 0 : file_table->watching ? run(call, on_close) : PASS;
     case SYS_dup2:
     case SYS_dup3: return second == ROOT_FD ? -EBUSY : file_table->watching ? run(call, on_close) : PASS;
+    case SYS_chdir:
+    case SYS_fchdir: return change_directory(call);
     case SYS_close_range: return close_around_root(call);
     default: return PASS;
     }
@@ -236,7 +246,7 @@ __attribute__((always_inline)) static inline long make_mapped_call(struct call *
         return shim_execute((char *)call->arg[0], (char *)call->arg[3], (char **)call->arg[1], (char **)call->arg[2]);
     if (result == PASS) {
         call->result = result = call->cancels && !__libc_single_threaded ? perform_cancellable(call) : perform(call);
-        int may_be_outside = number == SYS_openat && !call->opens_job_file && !(call->arg[2] & (O_PATH | O_DIRECTORY));
+        int may_be_outside = number == SYS_openat && !call->is_in_mount && !(call->arg[2] & (O_PATH | O_DIRECTORY));
         if (may_be_outside && result >= 0) run(call, on_opened);
     }
     if (changes_descriptors) forget_descriptors(); /* again, for a thread that looked meanwhile */
@@ -245,8 +255,9 @@ __attribute__((always_inline)) static inline long make_mapped_call(struct call *
 
 static long make_on_proc(void *call) { return make_mapped_call(call); }
 
-static long make_path_call(struct call *call) {
-    long result = shim_proc_call(call->number, call->arg, make_on_proc, call);
+__attribute__((always_inline)) static inline long make_path_call(struct call *call) {
+    int may_be_proc = !call->is_in_mount && !call->is_unmapped;
+    long result = may_be_proc ? shim_proc_call(call->number, call->arg, make_on_proc, call) : SHIM_NOT_PROC;
     return result == SHIM_NOT_PROC ? make_mapped_call(call) : result;
 }
 
@@ -256,7 +267,7 @@ __attribute__((always_inline)) static inline long make_call(struct call *call, i
     if (call->number == SYS_read || call->number == SYS_write)
         return make_mapped_call(call); /* in this frame, for speed */
     if (host_name_call && host_name_call(call->number, call->arg, &call->result)) return call->result;
-    return with_mapped_paths(call, make_path_call);
+    return needs_no_mapping(call) ? make_path_call(call) : with_mapped_paths(call, make_path_call);
 }
 
 /* Kernels before 5.8 take no flags. There, a job's effective user is its real one, and a link is open to all. */

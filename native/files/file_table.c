@@ -56,3 +56,28 @@ void file_table_remove(struct file_table *file_table, struct entry *entry) {
     entry->inode = 0;
     file_table->files--;
 }
+
+static uint64_t mix(uint64_t hash, uint64_t word) {
+    unsigned __int128 product = (unsigned __int128)(hash ^ word ^ 0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9;
+    return product ^ product >> 64;
+}
+
+uint64_t hash_bytes(uint64_t seed, const char *bytes, long length) {
+    uint64_t hash = mix(seed, length << 32), word;
+    for (; length >= 8; bytes += 8, length -= 8) {
+        memcpy(&word, bytes, 8);
+        hash = mix(hash, word);
+    }
+    for (word = 0; length; length--) word = word << 8 | (uint8_t)*bytes++;
+    return mix(mix(hash, word), 0);
+}
+
+_Atomic uint8_t *link_name_flag(struct file_table *file_table, const char *name, long length) {
+    return &file_table->link_names[hash_bytes(0, name, length) % LINK_NAMES];
+}
+
+void file_table_note_link(struct file_table *file_table, const char *name, const char *text) {
+    *link_name_flag(file_table, name, strcspn(name, "/")) = 1;
+    int is_absolute_outward = *text == '/' && strncmp(text, file_table->root, strlen(file_table->root));
+    if (is_absolute_outward || strstr(text, "../../../..")) file_table->has_outward_links = 1;
+}

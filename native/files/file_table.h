@@ -12,6 +12,7 @@
 #include <stdint.h>
 
 enum { SLOTS = 1 << 20, MAX_FILES = 750000, LOG_BYTES = 8 << 20, BLOCK_BYTES = 1 << 16, MAX_NODES = 1 << 14 };
+enum { LINK_NAMES = 1 << 16, PATH_FACTS = 1 << 15 };
 enum { FILTERS = 2, FILTER_STEPS = 254 };
 enum { NO_TOKEN, SHARED_TOKEN, EXCLUSIVE_TOKEN };
 enum { USED = 1, USED_SHARED_MAPPING = 2 }; /* such a mapping can be made writable, which only the file's time shows */
@@ -84,6 +85,13 @@ struct file_table {
     /* The first release's library maps the file table up to here. */
     struct attributes attributes[SLOTS];
     _Atomic uint64_t widenings; /* odd while the proxy has widened some modes, to reach a file that they forbid */
+    /* For shortcuts.c. */
+    _Atomic uint64_t directory_moves; /* grows after a directory is renamed; no value recurs within a job */
+    _Atomic uint64_t has_raw_chdir; /* some process has changed its directory without this library */
+    _Atomic uint64_t has_outward_links; /* one of the job's symbolic links may lead out of the job's directory */
+    char changeable[4064]; /* the directories outside in which the job may change names; each ends in "/\0" */
+    _Atomic uint8_t link_names[LINK_NAMES]; /* by hash; set before one of the job's symbolic links gets that name */
+    _Atomic uint64_t path_facts[PATH_FACTS];
 };
 _Static_assert(sizeof(struct entry) == 128 && sizeof(struct attributes) == 64, "as in pilot/files/file_table.py");
 _Static_assert(offsetof(struct file_table, entries) == 12288 + 8 * MAX_NODES + LOG_BYTES, "as in the first release");
@@ -114,6 +122,12 @@ struct entry *file_table_find(struct file_table *file_table, uint64_t device, ui
 struct entry *file_table_add(struct file_table *file_table, uint64_t device, uint64_t inode, uint64_t id,
                              uint64_t flags);
 void file_table_remove(struct file_table *file_table, struct entry *entry);
+
+/* Fast, and for this node's caches only. */
+uint64_t hash_bytes(uint64_t seed, const char *bytes, long length);
+_Atomic uint8_t *link_name_flag(struct file_table *file_table, const char *name, long length);
+/* Before a symbolic link gets a name, which may end in slashes. `text` is what a new link holds on the disk, or "". */
+void file_table_note_link(struct file_table *file_table, const char *name, const char *text);
 
 /* `number` in `base`, with no terminator; returns the end. */
 char *put_number(char *out, uint64_t number, int base);

@@ -4,6 +4,7 @@
  * Where it cannot go on, it leaves the rest of the path to the kernel, which then gives the right error. */
 #include "mapping.h"
 #include "mounts.h"
+#include "shortcuts.h"
 #include <unistd.h>
 
 enum { MAX_LINKS = 40 };
@@ -19,6 +20,7 @@ struct walk {
     int differs; /* the kernel, given the path as it is, would have gone another way */
     int reads; /* the call may list the directory where the walk ends */
     int may_ask; /* about a path beside the mounts, which the job may have brought with its software */
+    int may_change; /* the walk has been where the job can change names, so its result cannot be remembered */
 };
 
 static int is_at(struct walk *walk, uint32_t kind) { return walk->own_row && walk->own_row->kind == kind; }
@@ -30,6 +32,7 @@ static void move_to(struct walk *walk, long length) {
     walk->length = length;
     walk->mount = find_mount(walk->shown, length, &walk->own_row);
     walk->differs |= walk->mount != before;
+    walk->may_change |= walk->mount || is_changeable(walk->shown, length);
 }
 
 /* Puts the walk's place into `out`, as it lies in `mount` or on the node, and then `suffix`. */
@@ -47,6 +50,16 @@ static long read_link(struct walk *walk) {
     int in_root = !strncmp(walk->out, ROOT_PATH "/", sizeof ROOT_PATH);
     long length = SYS(readlinkat, ROOT_FD, walk->out + (in_root ? sizeof ROOT_PATH : 0), walk->out, walk->room);
     return length < 0 || length == walk->room ? length : show_path(walk->out, length, walk->out, walk->room);
+}
+
+/* `name` is the last component of the walk's place. */
+static long read_link_unless_known(struct walk *walk, const char *name, long name_bytes) {
+    if (walk->mount) return *link_name_flag(file_table, name, name_bytes) ? read_link(walk) : -EINVAL;
+    uint64_t key = walk->may_change ? 0 : key_of_no_link(walk->shown, walk->length);
+    if (is_remembered(key)) return -EINVAL;
+    long length = read_link(walk);
+    if (length == -EINVAL) remember(key);
+    return length;
 }
 
 static long find_start(struct walk *walk, int at) {
@@ -141,7 +154,7 @@ static long take_steps(struct walk *walk, enum use use) {
         int is_submitters = is_at(walk, LINK_ON_THE_WAY);
         if (!is_submitters && is_kernels(walk)) return 0;
         if (put_real(walk, is_submitters ? walk->own_row : walk->mount, "")) return -ENAMETOOLONG;
-        long length = read_link(walk);
+        long length = is_submitters ? read_link(walk) : read_link_unless_known(walk, name, end - name);
         if (length == -EINVAL || (length < 0 && is_at(walk, ON_THE_WAY))) continue;
         if (length < 0 || ++links > MAX_LINKS) return 0;
         if (follow_link(walk, length)) return -ENAMETOOLONG;
@@ -174,22 +187,11 @@ static int map(struct walk *walk, int at, int is_relative, enum use use) {
     return RESOLVED | (walk->mount ? IN_MOUNT : 0) | (walk->differs ? REWRITTEN : 0);
 }
 
-/* The usual case: a relative path that starts in a mount, and meets no `..` and no link, needs no walk. `copy` is
- * written to, and has room for the path. */
-static int stays_in_mount(int at, const char *path, enum use use, char *copy) {
+/* The usual case: a relative path that starts in a mount, and neither climbs nor meets a link, needs no walk. */
+static int needs_no_walk(int at, const char *path, enum use use) {
     struct stat status;
-    char text[1];
-    if (*path == '/' || strstr(path, "..") || SYS(newfstatat, at, "", &status, AT_EMPTY_PATH)) return 0;
-    if (!entry_of(&status) || !lies_in_mount(status.st_ino)) return 0;
-    strcpy(copy, path);
-    for (char *end = strchrnul(copy, '/');; end = strchrnul(end + 1, '/')) {
-        char separator = *end;
-        if (!separator && (use == NAMES || use == LOOKS)) return 1;
-        *end = 0;
-        long length = SYS(readlinkat, at, copy, text, sizeof text);
-        if (length != -EINVAL || !separator) return length < 0;
-        *end = separator;
-    }
+    if (*path == '/' || !stays_in_mount(path, use, 0) || SYS(newfstatat, at, "", &status, AT_EMPTY_PATH)) return 0;
+    return entry_of(&status) && lies_in_mount(status.st_ino);
 }
 
 int map_path_for(int at, const char *path, enum use use, int reads, char *out, long room) {
@@ -207,7 +209,9 @@ int map_path_for(int at, const char *path, enum use use, int reads, char *out, l
     *walk.rest = '/';
     memcpy(walk.rest + 1, path, length + 1);
     shim_enter(); /* what the kernel reports holds only on this node */
-    int result = stays_in_mount(at, path, use, shown) ? IN_MOUNT : map(&walk, at, *path != '/', use);
+    uint64_t key = key_of_unmapped(at, given, use, reads);
+    int result = needs_no_walk(at, path, use) ? IN_MOUNT : map(&walk, at, *path != '/', use);
+    if (result == RESOLVED && !walk.may_change && key == key_of_unmapped(at, given, use, reads)) remember(key);
     shim_leave();
     return result;
 }

@@ -25,6 +25,8 @@ static inline int map_path(int at, const char *path, enum use use, char *out, lo
 }
 /* What a new symbolic link must hold on this node's disk for the kernel to follow it rightly: `text` or `room`. */
 const char *link_on_disk(const char *text, char room[PATH_MAX]);
+/* Whether it is known already that the kernel takes all of the call's paths to the right places. */
+int needs_no_mapping(struct call *call);
 /* Maps the call's paths, if it has any, and makes it with `make`. */
 long with_mapped_paths(struct call *call, long (*make)(struct call *));
 /* Whether the program that is open as `fd` is static or written in Go, and the execve for such a program. */

@@ -70,6 +70,7 @@ static uint64_t id_for(struct place *place) {
 static long create(struct call *call, struct place *place, uint64_t id, const char *target) {
     if (file_table->files >= MAX_FILES)
         return need(call, (struct request){UNSUPPORTED, place->parent->id, .detail = TOO_MANY_FILES});
+    uint64_t descriptors = descriptor_changes();
     long result = perform(call);
     if (result < 0) return result;
     struct stat *status = &place->status;
@@ -85,6 +86,7 @@ static long create(struct call *call, struct place *place, uint64_t id, const ch
     attributes_of(entry)->nameless = place->parent->id == UNLINKED_ID;
     record(call, entry, what, place->name, target);
     entry->inode = status->st_ino; /* no record about it may come before that one */
+    if (call->number == SYS_openat) begin_write_run(call, entry, result, call->arg[2] & O_APPEND, descriptors);
     return result;
 }
 
@@ -148,6 +150,7 @@ long on_open(struct call *call) {
 __attribute__((noinline)) static long create_link(struct call *call, struct place *place) {
     char room[PATH_MAX], *text = (char *)call->arg[0];
     call->arg[0] = (long)link_on_disk(text, room);
+    file_table_note_link(file_table, place->name, (char *)call->arg[0]);
     long result = create(call, place, fresh_id(), text);
     call->arg[0] = (long)text;
     return result;
@@ -186,6 +189,7 @@ long on_link(struct call *call) {
     if (new.status.st_mode) return -EEXIST;
     struct entry *entry = entry_of(&status);
     if (!entry || !new.parent) return entry || new.parent ? -EXDEV : change_name_outside(call, new.at, new.path);
+    if (S_ISLNK(status.st_mode)) file_table_note_link(file_table, new.name, "");
     char kept[32];
     if (!SYS(newfstatat, ROOT_FD, unlinked_path(kept, entry->id), &status, AT_SYMLINK_NOFOLLOW))
         return need(call, (struct request){UNSUPPORTED, new.parent->id, .detail = NAMING_NAMELESS});
@@ -244,8 +248,10 @@ long on_rename(struct call *call) {
     if (!old.parent || !new.parent || !old.entry) return -EXDEV;
     if ((int)a[4] & ~RENAME_NOREPLACE) return -EINVAL;
     if (old.entry == new.entry) return perform(call);
+    if (S_ISLNK(old.status.st_mode)) file_table_note_link(file_table, new.name, "");
     struct record what = { RENAMED, .b = new.parent->id, .time_ns = time_of_change() };
     if ((result = hold_token(call, EXCLUSIVE_TOKEN) ?: displace(call, &new, what.time_ns))) return result;
+    if (S_ISDIR(old.status.st_mode)) file_table->directory_moves++;
     note_modified(new.parent, what.time_ns);
     record_naming(call, old.entry, what, &old, new.name);
     if (!file_table->watching) return 0;

@@ -1,10 +1,10 @@
 /* Maps the path arguments of a system call before it is made. */
 #include "mapping.h"
 #include "mounts.h"
+#include "shortcuts.h"
 #include <stddef.h>
 #include <sys/inotify.h>
 #include <sys/socket.h>
-#include <sys/sysmacros.h>
 #include <sys/un.h>
 #include <unistd.h>
 
@@ -74,6 +74,10 @@ static int find_path_arguments(const struct call *call, struct path_argument fou
     }
 }
 
+static int start_of(const struct call *call, struct path_argument argument) {
+    return argument.directory == NO_DIRECTORY ? AT_FDCWD : call->arg[argument.directory];
+}
+
 /* The program is opened through this library, which brings the content. */
 __attribute__((noinline)) static int is_unobserved(const char *path) {
     struct stat status;
@@ -127,9 +131,8 @@ __attribute__((noinline)) static long map_arguments(struct call *call, long (*ma
     long error = 0;
     shim_enter();
     for (int i = 0; i < count && !error; i++) {
-        int at = arguments[i].directory == NO_DIRECTORY ? AT_FDCWD : call->arg[arguments[i].directory];
         const char *path = (char *)call->arg[arguments[i].path];
-        mapped[i] = map_path_for(at, path, arguments[i].use, arguments[i].reads, real[i], room);
+        mapped[i] = map_path_for(start_of(call, arguments[i]), path, arguments[i].use, arguments[i].reads, real[i], room);
         if (mapped[i] == -ENAMETOOLONG && room < PATH_MAX)
             error = AGAIN;
         else if (mapped[i] == -ENAMETOOLONG && *path != '/')
@@ -165,13 +168,20 @@ static int make_relative(struct call *attempt, struct path_argument argument, ch
     return 1;
 }
 
-static int has_found_job_file(const struct call *call) {
-    if (call->number == SYS_statx) {
-        const struct statx *status = (void *)call->arg[4];
-        return S_ISREG(status->stx_mode) && !status->stx_dev_major && status->stx_dev_minor == DEVICE_MINOR;
-    }
-    const struct stat *status = (void *)call->arg[2];
-    return S_ISREG(status->st_mode) && status->st_dev == makedev(0, DEVICE_MINOR);
+static int is_job_file(const struct stat *status) { return S_ISREG(status->st_mode) && entry_of(status); }
+
+/* For reading. Opening a pipe or a device has effects, so the path is looked at first, unless none can be reached. */
+static long try_to_open(struct call *attempt, int starts_in_mount, long (*make)(struct call *)) {
+    struct stat status;
+    int at = attempt->arg[0];
+    attempt->is_in_mount = 1;
+    if (file_table->has_outward_links || !starts_in_mount)
+        return SYS(newfstatat, at, attempt->arg[1], &status, 0) || !is_job_file(&status) ? NEEDS_MAPPING : make(attempt);
+    long fd = make(attempt);
+    if (fd < 0) return NEEDS_MAPPING;
+    if (!SYS(fstat, fd, &status) && is_job_file(&status)) return fd;
+    SYS(close, fd);
+    return NEEDS_MAPPING;
 }
 
 /* Where the kernel takes a relative path to a file or directory in a mount, the walk would arrive at the same. Most
@@ -179,14 +189,13 @@ static int has_found_job_file(const struct call *call) {
 __attribute__((noinline)) static long try_unmapped(const struct call *call, long (*make)(struct call *),
                                                    const struct path_argument *arguments, int count) {
     struct call attempt = *call;
-    struct stat status;
     char paths[count][USUAL_PATH_BYTES];
     for (int i = 0; i < count; i++)
         if (!make_relative(&attempt, arguments[i], paths[i])) return NEEDS_MAPPING;
     attempt.is_unmapped = 1;
     switch (call->number) {
     case SYS_newfstatat:
-    case SYS_statx: return !make(&attempt) && has_found_job_file(call) ? 0 : NEEDS_MAPPING;
+    case SYS_statx:
     case SYS_mkdirat:
     case SYS_mknodat:
     case SYS_symlinkat:
@@ -195,17 +204,35 @@ __attribute__((noinline)) static long try_unmapped(const struct call *call, long
     case SYS_openat:
         if (call->arg[2] & (O_PATH | O_DIRECTORY)) return NEEDS_MAPPING;
         if (call->arg[2] & (O_ACCMODE | O_CREAT | O_TRUNC)) return make(&attempt);
-        if (SYS(newfstatat, attempt.arg[0], attempt.arg[1], &status, 0)) return NEEDS_MAPPING;
-        attempt.opens_job_file = S_ISREG(status.st_mode) && entry_of(&status);
-        return attempt.opens_job_file ? make(&attempt) : NEEDS_MAPPING;
+        int is_here = (int)call->arg[0] == AT_FDCWD && stays_in_mount_from_here(".", FOLLOWS);
+        return try_to_open(&attempt, is_here || *(char *)call->arg[1] == '/', make);
     default: return NEEDS_MAPPING;
     }
+}
+
+int needs_no_mapping(struct call *call) {
+    struct path_argument arguments[2];
+    if (call->number == SYS_execve) return 0;
+    if (!has_mounts()) return 1;
+    int count = find_path_arguments(call, arguments), in_mount = 0;
+    if (!count) return !names_socket_file(call);
+    for (const struct path_argument *argument = arguments; argument < arguments + count; argument++) {
+        int at = start_of(call, *argument);
+        const char *path = (char *)call->arg[argument->path];
+        if (!path || !*path) continue; /* it stands for the descriptor itself */
+        if (at == AT_FDCWD && stays_in_mount_from_here(path, argument->use))
+            in_mount++;
+        else if (!is_remembered(key_of_unmapped(at, path, argument->use, argument->reads)))
+            return 0;
+    }
+    call->is_in_mount = in_mount == count;
+    return 1;
 }
 
 static long map_and_make(struct call *call, long (*make)(struct call *)) {
     struct path_argument arguments[2];
     int count = find_path_arguments(call, arguments);
-    if (!count) return names_socket_file(call) ? map_socket(call, make) : make(call);
+    if (!count) return map_socket(call, make);
     long result = try_unmapped(call, make, arguments, count);
     if (result != NEEDS_MAPPING) return result;
     result = map_arguments(call, make, arguments, count, USUAL_PATH_BYTES);

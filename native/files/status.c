@@ -1,4 +1,5 @@
 /* What stat shows of the job's files. It must be the same on every node and after every move. */
+#include "mounts.h"
 #include "times.h"
 #include <sys/sysmacros.h>
 
@@ -36,7 +37,7 @@ static void show_in_statx(struct entry *entry, struct statx *status) {
 }
 
 /* newfstatat and statx */
-long on_stat(struct call *call) {
+static long on_stat(struct call *call) {
     int extended = call->number == SYS_statx;
     struct stat *status = (void *)call->arg[2], basics;
     struct statx *more = (void *)call->arg[4];
@@ -44,7 +45,7 @@ long on_stat(struct call *call) {
     uint64_t widenings = file_table->widenings;
     long result = perform(call);
     if (saw_widened_modes(widenings)) return AGAIN;
-    if (result) return result;
+    if (result) return call->is_unmapped ? NEEDS_MAPPING : result;
     if (extended) {
         basics.st_dev = makedev(more->stx_dev_major, more->stx_dev_minor);
         basics.st_ino = more->stx_ino;
@@ -53,6 +54,8 @@ long on_stat(struct call *call) {
         status = &basics;
     }
     struct entry *entry = entry_of(status);
+    if (call->is_unmapped && (!entry || S_ISLNK(status->st_mode) || !lies_in_mount(status->st_ino)))
+        return NEEDS_MAPPING;
     if (!entry) return 0;
     if (entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
     if (await_batch(entry)) return AGAIN;
@@ -63,3 +66,5 @@ long on_stat(struct call *call) {
         show_in_stat(entry, status);
     return 0;
 }
+
+IN_ONE_FRAME long run_stat(struct call *call) { return run(call, on_stat); }

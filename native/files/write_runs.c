@@ -18,10 +18,14 @@ static long process; /* a child of vfork shares this memory but not the descript
 
 void forget_descriptors(void) { generation++; }
 
+uint64_t descriptor_changes(void) { return generation; }
+
 void note_own_pid(void) {
     process = SYS(getpid);
     forget_descriptors();
 }
+
+int has_own_memory(void) { return SYS(getpid) == process; }
 
 /* PASS: the write needs the whole treatment. */
 static long continue_run(struct call *call, struct write_run *latest) {
@@ -47,17 +51,20 @@ static long continue_run(struct call *call, struct write_run *latest) {
     return result;
 }
 
+void begin_write_run(struct call *call, struct entry *entry, int fd, int appends, uint64_t descriptors) {
+    if (file_table->unwatched || !has_own_memory()) return;
+    runs[(unsigned)fd % RUNS] = (struct write_run){entry, entry->id, descriptors, call->end, fd, call->thread, appends};
+}
+
 static long on_write(struct call *call) {
     struct write_run *latest = &runs[(unsigned)call->arg[0] % RUNS];
     long result = call->number == SYS_pwritev2 ? PASS : continue_run(call, latest);
     if (result != PASS) return result;
     uint64_t before = generation;
     result = change_by_fd(call, WROTE, -1);
-    struct entry *entry = call->wrote; /* its lock is still held, and signals blocked */
-    if (result > 0 && entry && !file_table->unwatched && call->number != SYS_pwritev2 && SYS(getpid) == process)
-        *latest = (struct write_run){entry, entry->id, before, call->end, call->arg[0], call->thread, call->appended};
+    if (result > 0 && call->wrote && call->number != SYS_pwritev2)
+        begin_write_run(call, call->wrote, call->arg[0], call->appended, before);
     return result;
 }
 
-/* In one frame, since each return after a system call is mispredicted. */
-__attribute__((flatten)) long run_write(struct call *call) { return run(call, on_write); }
+IN_ONE_FRAME long run_write(struct call *call) { return run(call, on_write); }

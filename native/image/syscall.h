@@ -8,7 +8,7 @@
 #define SHIM_MARK 0x546f776c696e65
 static inline int is_filtered(long n) {
     return n <= SYS_open || (n >= SYS_pread64 && n <= SYS_writev) || n == SYS_truncate ||
-           (n >= SYS_rename && n <= SYS_symlink) || n == SYS_mknod || (n >= SYS_openat && n <= SYS_mknodat) ||
+           (n >= SYS_chdir && n <= SYS_symlink) || n == SYS_mknod || (n >= SYS_openat && n <= SYS_mknodat) ||
            (n >= SYS_unlinkat && n <= SYS_symlinkat) || n == SYS_preadv || n == SYS_pwritev || n == SYS_renameat2;
 }
 

@@ -232,3 +232,11 @@ async def test_a_static_program_that_finds_the_submitters_path_by_itself_fails_t
     for name in calls:
         await a.shell(f"{tmp_path}/{name} || true")
         assert str(job.inputs) in job.failures.pop(), name
+
+
+async def test_paths_are_still_mapped_after_a_raw_change_of_directory(job, raw, tmp_path, kernel):
+    (job.inputs / "data").write_text("s")
+    (elsewhere := tmp_path / "elsewhere").mkdir()
+    (elsewhere / "data").symlink_to(job.inputs / "data")
+    (a,) = await job.start(1)
+    assert await a.shell(f"echo j > data; {raw}/dynamic j {elsewhere} data || echo $?") == f"{ord('j')}\n"

@@ -1,6 +1,7 @@
 /* raw CALL PATH [PATH]: makes its own system calls. It exits with the byte that it read, or with the error. */
 #include <fcntl.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 static long raw(long number, long a, long b, long c) {
     __asm__ volatile("syscall" : "+a"(number) : "D"(a), "S"(b), "d"(c) : "rcx", "r11", "memory");
@@ -16,6 +17,13 @@ static char *map(long fd, long sharing) {
 
 static int error_of(long result) { return result < 0 ? -result : 0; }
 static int put(long fd) { return error_of(fd < 0 ? fd : raw(SYS_write, fd, (long)"x", 1)); }
+
+/* Opens a path through the C library before and after a change of directory that bypasses it. */
+static int open_from(const char *directory, const char *path) {
+    close(open(path, O_RDONLY));
+    raw(SYS_fchdir, open(directory, O_RDONLY), 0, 0);
+    return open(path, O_RDONLY);
+}
 
 int main(int count, char **words) {
     char byte = 0;
@@ -36,6 +44,7 @@ int main(int count, char **words) {
     case 'f': return error_of(raw(SYS_sendfile, 1, open(words[2], O_RDONLY), 0));
     case 'p': return *map(open(words[2], O_RDONLY), 1 /* MAP_SHARED */);
     case 'q': return *map(open(words[2], O_RDONLY), 2 /* MAP_PRIVATE */);
+    case 'j': return error_of(raw(SYS_read, open_from(words[2], words[3]), (long)&byte, 1)) ?: byte;
     case 'r': return error_of(raw(SYS_read, open(words[2], O_RDONLY), (long)&byte, 1)) ?: byte;
     }
 }

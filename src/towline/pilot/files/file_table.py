@@ -9,8 +9,8 @@ import os
 import secrets
 import struct
 import threading
-from collections.abc import Iterator
-from ctypes import c_char, c_int16, c_int32, c_int64, c_uint8, c_uint64, c_void_p
+from collections.abc import Iterable, Iterator
+from ctypes import c_char, c_char_p, c_int16, c_int32, c_int64, c_uint8, c_uint64, c_void_p
 from pathlib import Path
 from typing import Final
 
@@ -51,6 +51,7 @@ def _library() -> ctypes.PyDLL:
     library.file_table_find.argtypes = [c_void_p, c_uint64, c_uint64]
     library.file_table_add.argtypes = [c_void_p, c_uint64, c_uint64, c_uint64, c_uint64]
     library.file_table_remove.argtypes = [c_void_p, c_void_p]
+    library.file_table_note_link.argtypes = [c_void_p, c_char_p, c_char_p]
     library.file_table_find.restype = library.file_table_add.restype = c_void_p
     return library
 
@@ -139,15 +140,24 @@ class _Header(ctypes.Structure):
     )
 
 
+class _Trailer(ctypes.Structure):
+    _fields_ = (
+        *((name, c_uint64) for name in ("widenings", "directory_moves", "has_raw_chdir", "has_outward_links")),
+        ("changeable", c_uint8 * 4064),
+        ("link_names", c_uint8 * (1 << 16)),
+        ("path_facts", c_uint64 * (1 << 15)),
+    )
+
+
 _ATTRIBUTES_AT: Final = _ENTRIES_AT + SLOTS * ctypes.sizeof(Entry)
-_WIDENINGS_AT: Final = _ATTRIBUTES_AT + SLOTS * ctypes.sizeof(Attributes)
+_TRAILER_AT: Final = _ATTRIBUTES_AT + SLOTS * ctypes.sizeof(Attributes)
 
 
 class FileTable:
     def __init__(self, path: Path, root: Path, epoch: int, *, alone: bool) -> None:
         fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
         try:
-            os.ftruncate(fd, _WIDENINGS_AT + mmap.PAGESIZE)
+            os.ftruncate(fd, _TRAILER_AT + ctypes.sizeof(_Trailer))
             self._memory = mmap.mmap(fd, 0)
         finally:
             os.close(fd)
@@ -155,9 +165,9 @@ class FileTable:
         self.names: Lock = self.header.names
         self._entries = (Entry * SLOTS).from_buffer(self._memory, _ENTRIES_AT)
         self._attributes = (Attributes * SLOTS).from_buffer(self._memory, _ATTRIBUTES_AT)
-        self.widenings = c_uint64.from_buffer(self._memory, _WIDENINGS_AT)
+        self.trailer = _Trailer.from_buffer(self._memory, _TRAILER_AT)
         self.address = ctypes.addressof(self.header)
-        self._stamp = self.header.epoch = first_stamp(epoch)
+        self._stamp = self.header.epoch = self.trailer.directory_moves = first_stamp(epoch)
         self.header.root, self.header.alone, self.header.next_id = bytes(root), alone, secrets.randbits(63)
         self.header.token = Token.EXCLUSIVE if alone else Token.SHARED
         self.header.token_grants, self.header.doorbell = self._stamp, Doorbell.ALWAYS
@@ -196,6 +206,16 @@ class FileTable:
     def remove(self, slot: int) -> None:
         """Needs the lock on names, unless the inode still exists."""
         _library().file_table_remove(self.address, self.address + _ENTRIES_AT + slot * ctypes.sizeof(Entry))
+
+    def note_link(self, name: bytes, text: bytes = b"") -> None:
+        """Before a symbolic link gets this name. `text` is what a new one holds on the disk."""
+        _library().file_table_note_link(self.address, name, text)
+
+    def set_changeable(self, directories: Iterable[bytes]) -> None:
+        """Each ends in a slash. Processes remember nothing about paths there, or anywhere if the list does not fit."""
+        text = b"\0".join(directories)
+        text = text if len(text) + 2 <= len(self.trailer.changeable) else b"/"
+        self.trailer.changeable[: len(text)] = text
 
     @property
     def has_records(self) -> bool:

@@ -27,6 +27,7 @@ _ALL_THREADS, _SPEC_ALLOW, _NEW_LISTENER, _THREAD_ERRORS = 1, 4, 8, 16
 _LOADER_READ_BYTES, _SEGMENTS_AT, _SEGMENTS_BYTES = 832, 64, (784, 840)
 _LOADER_CACHE = "/etc/ld.so.cache"
 _TUXCALL = 184
+_COMMONEST = (0, 1, 257, 262)  # read, write, openat and newfstatat, which the filter tests for first
 _OPTIONAL_TRANSFERS = (40, 275, 326, 327, 328)  # sendfile, splice, copy_file_range, preadv2 and pwritev2
 
 WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
@@ -48,6 +49,7 @@ LOOKS: dict[int, tuple[int | None, int]] = {
     **dict.fromkeys((4, 6, 21, 59, 80, 89, 137), (None, 0)),  # stat, lstat, access, execve, chdir, readlink, statfs
     **dict.fromkeys((262, 267, 269, 332, 439), (0, 1)),  # newfstatat, readlinkat, faccessat, statx, faccessat2
 }
+CHANGES_DIRECTORY = (80, 81)  # chdir and fchdir
 
 
 def can_notify() -> bool:
@@ -105,16 +107,17 @@ def _program(calls: set[Call], action: int) -> bytes:
         cases[Call.MMAP] = [*harmless, *_unless_fd_marked(4, action)]
     if action == _NOTIFY:
         cases |= {number: [*unless_low, _end(action)] for number in LOOKS}
+        cases |= dict.fromkeys(CHANGES_DIRECTORY, unless_marked)
     cases[_TUXCALL] = [_end(_ERROR | _GUARDED)]
     steps = [(_LOAD, 0, 0, _ARCHITECTURE_AT), (_IF_EQUAL, 1, 0, _X86_64), _end(_KILL)]
     steps += [(_LOAD, 0, 0, _NUMBER_AT), (_IF_AT_LEAST, 0, 1, FIRST_X32_CALL), _end(_KILL)]
-    for gap in absent_ranges():
-        steps += [(_IF_AT_LEAST, 0, 2, gap.start), (_IF_AT_LEAST, 1, 0, gap.stop), _end(_ERROR | errno.ENOSYS)]
     # The file table has room for each case only once.
     numbers_of: dict[tuple[_Step, ...], list[int]] = defaultdict(list)
-    for number, case in cases.items():
-        numbers_of[tuple(case)].append(number)
+    for number in sorted(cases, key=lambda number: number not in _COMMONEST):
+        numbers_of[tuple(cases[number])].append(number)
     for shared, numbers in numbers_of.items():
         steps += [(_IF_EQUAL, len(numbers) - index, 0, number) for index, number in enumerate(numbers)]
         steps += [(_JUMP, 0, 0, len(shared)), *shared]
+    for gap in absent_ranges():
+        steps += [(_IF_AT_LEAST, 0, 2, gap.start), (_IF_AT_LEAST, 1, 0, gap.stop), _end(_ERROR | errno.ENOSYS)]
     return b"".join(struct.pack("HBBI", *step) for step in [*steps, _end(_ALLOW)])

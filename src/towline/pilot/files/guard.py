@@ -17,7 +17,7 @@ from ctypes import c_int
 
 from towline.host.tasks import Tasks
 from towline.pilot.files.errors import Unmapped, Unseen
-from towline.pilot.files.filters import LOOKS, READS, WRITES, WRITING, Call
+from towline.pilot.files.filters import CHANGES_DIRECTORY, LOOKS, READS, WRITES, WRITING, Call
 from towline.pilot.files.mounts import Mounts
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.replica import Replica
@@ -77,9 +77,13 @@ class Guard:
 
     async def _answer(self, listener: int, notice: int, thread: int, number: int, arguments: Sequence[int]) -> None:
         error = errno.EIO
+        if number in CHANGES_DIRECTORY:
+            self._replica.file_table.trailer.has_raw_chdir = True
         try:
             if where := LOOKS.get(number) or _only_reading(number, arguments):
                 error = self._judge_look(thread, where, arguments)
+            elif number in CHANGES_DIRECTORY:
+                error = 0
             else:
                 error = await self._judge(thread, Call(number), arguments)
         except PermissionError:

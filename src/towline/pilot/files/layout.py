@@ -27,6 +27,8 @@ def lay_out(replica: Replica, saved: SavedFiles, own_directories: Iterable[Path]
         ids[entry.path] = file_id = ids[entry.target] if isinstance(entry, HardLink) else file_id
         if isinstance(entry, HardLink) or file_id in model.inodes:  # a tree has no hard links to symbolic links
             model.change_names(Linked(file_id, ids[parent], name, 0))
+            if isinstance(entry, Symlink):
+                replica.file_table.note_link(name)
             replica.link(model.path(file_id), entry.path)
             continue
         if isinstance(entry, Symlink):

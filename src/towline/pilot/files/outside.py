@@ -31,6 +31,11 @@ class Outside:
         self._objects, self._first_rank = NodeObjects(context.run_dir), context.launch.nodes[context.node].ranks[0]
         self._semaphores: dict[bytes, int] = {}  # the node that made each
 
+    @property
+    def changeable(self) -> tuple[bytes, ...]:
+        """Where the job may change names."""
+        return *self._writable, _SHARED_MEMORY
+
     def is_inside(self, real_path: bytes) -> bool:
         return real_path.startswith(tuple(self._root + top + b"/" for top in TOPS.values()))
 

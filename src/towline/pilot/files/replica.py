@@ -19,6 +19,7 @@ from towline.pilot.files.changes import (
     Created,
     Linked,
     NameChange,
+    Removed,
     Renamed,
     Resized,
     Touched,
@@ -199,10 +200,13 @@ class Replica:
         is_directory = displaced is not None and stat.S_ISDIR(displaced.mode)
         if displaced and not is_directory and len(displaced.links) == 1:
             self.link(model.path(displaced.id), model.path(UNLINKED, unlinked_name(displaced.id)))
+        if not isinstance(change, Removed) and stat.S_ISLNK(model.inodes[change.id].mode):
+            self.file_table.note_link(change.new_name if isinstance(change, Renamed) else change.name)
         if isinstance(change, Linked):
             self.link(model.path(change.id), path)
         elif isinstance(change, Renamed):
             os.rename(path, model.path(change.new_parent, change.new_name), src_dir_fd=at, dst_dir_fd=at)
+            self.file_table.trailer.directory_moves += stat.S_ISDIR(model.inodes[change.id].mode)
         else:
             (os.rmdir if is_directory else os.unlink)(path, dir_fd=at)
         if displaced and is_directory:
@@ -229,7 +233,8 @@ class Replica:
             if stat.S_ISDIR(inode.mode):
                 os.mkdir(path, dir_fd=at)
             else:
-                os.symlink(self.mounts.link_on_disk(inode.target), path, dir_fd=at)
+                self.file_table.note_link(os.path.basename(path), text := self.mounts.link_on_disk(inode.target))
+                os.symlink(text, path, dir_fd=at)
             self.set_attributes(inode, path)
             self.slots[inode.id] = self.file_table.add(os.lstat(path, dir_fd=at), inode.id)
         self.show(inode)

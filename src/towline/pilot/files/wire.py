@@ -2,17 +2,15 @@
 
 import asyncio
 import contextlib
-import itertools
 from collections import deque
 from collections.abc import Callable
 
+from towline.host.backoff import growing_waits
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.contracts import Peers
 from towline.pilot.files.hub import Note
 from towline.protocol.base import Message
-
-_LONGEST_RETRY_S = 1.0
 
 
 class Numbered(Message):
@@ -74,9 +72,9 @@ class Wire:
 
 async def dial(peers: Peers, node: int, purpose: str) -> Link:
     """Tries each gateway in turn, for as long as it takes: whether a node is lost is not for this part to say."""
-    for attempt in itertools.count():
+    for attempt, wait_s in enumerate(growing_waits()):
         try:
             return await peers.dial(node, purpose, via=attempt or None)
         except OSError:
-            await asyncio.sleep(min(0.02 * (attempt + 1), _LONGEST_RETRY_S))
+            await asyncio.sleep(wait_s)
     raise AssertionError

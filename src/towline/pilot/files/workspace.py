@@ -90,6 +90,7 @@ class Workspace:
         self._unlinked = Unlinked(replica, exchange, self._on_forgotten)
         self._markers = Markers(context, replica, exchange, tasks)
         self._outside = Outside(context, root, exchange)
+        file_table.set_changeable(self._outside.changeable)
         self._requests = Requests(
             context,
             replica,
