@@ -132,7 +132,8 @@ __attribute__((noinline)) static long map_arguments(struct call *call, long (*ma
     shim_enter();
     for (int i = 0; i < count && !error; i++) {
         const char *path = (char *)call->arg[arguments[i].path];
-        mapped[i] = map_path_for(start_of(call, arguments[i]), path, arguments[i].use, arguments[i].reads, real[i], room);
+        int at = start_of(call, arguments[i]);
+        mapped[i] = map_path_for(at, path, arguments[i].use, arguments[i].reads, real[i], room);
         if (mapped[i] == -ENAMETOOLONG && room < PATH_MAX)
             error = AGAIN;
         else if (mapped[i] == -ENAMETOOLONG && *path != '/')
@@ -173,10 +174,11 @@ static int is_job_file(const struct stat *status) { return S_ISREG(status->st_mo
 /* For reading. Opening a pipe or a device has effects, so the path is looked at first, unless none can be reached. */
 static long try_to_open(struct call *attempt, int starts_in_mount, long (*make)(struct call *)) {
     struct stat status;
-    int at = attempt->arg[0];
     attempt->is_in_mount = 1;
-    if (file_table->has_outward_links || !starts_in_mount)
-        return SYS(newfstatat, at, attempt->arg[1], &status, 0) || !is_job_file(&status) ? NEEDS_MAPPING : make(attempt);
+    if (file_table->has_outward_links || !starts_in_mount) {
+        long error = SYS(newfstatat, attempt->arg[0], attempt->arg[1], &status, 0);
+        return error || !is_job_file(&status) ? NEEDS_MAPPING : make(attempt);
+    }
     long fd = make(attempt);
     if (fd < 0) return NEEDS_MAPPING;
     if (!SYS(fstat, fd, &status) && is_job_file(&status)) return fd;

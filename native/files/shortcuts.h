@@ -6,7 +6,7 @@
 /* After every change of the current directory. */
 void forget_current_directory(void);
 
-/* Whether a relative path that starts in a mount is sure to stay in it. `depth` is how far below the mount it starts. */
+/* Whether a relative path that starts `depth` directories below the top of a mount is sure to stay in it. */
 int stays_in_mount(const char *path, enum use use, int depth);
 /* The same from the current directory, and false if that lies in no mount. */
 int stays_in_mount_from_here(const char *path, enum use use);

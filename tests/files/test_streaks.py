@@ -6,6 +6,8 @@ from pathlib import Path
 import pytest
 
 from tests.files.nodes import Puppet
+from towline.pilot.files.file_table import Token
+from towline.pilot.files.requests import Kind
 
 
 @pytest.mark.parametrize(
@@ -61,3 +63,18 @@ async def test_a_signal_that_ends_a_run_of_writes_leaves_one_file_everywhere(job
     look = "{name: Path(name).read_bytes() for name in os.listdir()}"
     seen = await a(look)
     assert await b(look) == seen == {path.name: path.read_bytes() for path in (await job.fetch()).iterdir()}
+
+
+async def test_a_thread_and_its_signal_handler_that_ask_the_same_are_both_answered(job):
+    _, b = await job.start(2, delay_s=0.2)
+    ask_twice = """if True:
+        import socket
+        sockets = [socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) for _ in range(2)]
+        for each in sockets:
+            each.bind('')
+            each.settimeout(30)
+        for each in sockets:
+            each.sendto(struct.pack('qQqqqq', kind, 0, 0, 0, token, os.getpid()), '/dev/fd/800/.socket')
+    """
+    await b(ask_twice, kind=int(Kind.TOKEN), token=int(Token.EXCLUSIVE))
+    assert await b("[len(each.recv(8)) for each in sockets]") == [8, 8]

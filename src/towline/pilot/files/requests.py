@@ -123,6 +123,7 @@ class Requests:
             self._under_way[request] = task = self.tasks.start(self._decide(request))
             slow = asyncio.get_running_loop().call_later(_WARN_AFTER_S, self._warn, request)
             task.add_done_callback(lambda _: self._finish(request, slow))
+        self._answer(request, _ASK_AGAIN)  # a signal handler may ask just what its thread is waiting for
         timer = asyncio.get_running_loop().call_later(_LONGEST_WAIT_S, self._answer, request, _ASK_AGAIN)
         self._waiting[request] = sender, timer
 
