@@ -17,7 +17,7 @@ from towline.net.link import Link
 from towline.pilot.contracts import CannotCut, NodeContext, Stdio
 from towline.pilot.fabric import Fabric
 from towline.pilot.image import Processes
-from towline.pilot.node.environment import build_environment, program_of
+from towline.pilot.node.environment import build_environment
 from towline.pilot.page import NodePage
 from towline.protocol.base import Endpoint, Incarnation
 from towline.protocol.identity import Identity
@@ -168,7 +168,7 @@ class Mesh:
                 for rank in node.ranks if not self.saved else ():
                     setups = [rank_processes.rank_setup(rank), fabric.rank_setup(rank)]
                     env = build_environment(self.spec, work, None, setups, os.environ)
-                    argv = program_of(self.spec, rank).argv
+                    argv = self.spec.program_of(rank).argv
                     await rank_processes.spawn(rank, Path(shutil.which(argv[0])), argv, env, work, stdio[rank])
         for rank_processes in self.rank_processes if self.saved else ():
             rank_processes.release()

@@ -77,31 +77,44 @@ def build_job(words: Sequence[str], ranks: int | None, env: Sequence[str], **opt
     }
     if "sites" in given:
         given["sites"] = [site for text in given["sites"] for site in text.split(",")]
-    if words[0].lower().endswith(".toml"):
-        if len(words) > 1:
-            raise click.UsageError(f"Put options before the job file, and nothing after it: {' '.join(words[1:])}")
-        fields = msgspec.structs.asdict(Job.load(words[0]))
-        if ranks:
-            fields["ranks"] = ranks
-    else:
-        fields = {"programs": _commands(words, ranks), "env": {}}
     try:
+        if words[0].lower().endswith(".toml"):
+            fields = _job_file(words, ranks)
+        else:
+            fields = {"programs": _commands(words, ranks), "env": {}}
         return Job(**{**fields, **given, "env": {**fields["env"], **dict(map(_variable, env))}})
     except ValueError as error:
         raise click.UsageError(re.sub(r"`(\w+)`", lambda name: "--" + name[1].replace("_", "-"), str(error))) from None
 
 
+def _job_file(words: Sequence[str], ranks: int | None) -> dict[str, Any]:
+    if len(words) > 1:
+        raise click.UsageError(f"Put options before the job file, and nothing after it: {' '.join(words[1:])}")
+    return msgspec.structs.asdict(Job.load(words[0])) | ({"ranks": ranks} if ranks else {})
+
+
+@click.command(context_settings={"allow_interspersed_args": False}, add_help_option=False)
+@click.option("-n", "-np", "ranks", type=click.IntRange(1))
+@click.option("--cores-per-rank", type=int)
+@click.option("--memory-per-rank")
+@click.argument("command", nargs=-1, type=click.UNPROCESSED)
+def _one_program() -> None:
+    """Only parses the words of one of a job's executables."""
+
+
 def _commands(words: Sequence[str], ranks: int | None) -> list[Command]:
-    """As for mpiexec, a lone colon starts another executable: `a : -n 2 b`."""
-    starts = [index for index in range(len(words) - 1) if words[index] == ":" and words[index + 1] in ("-n", "-np")]
+    """As for mpiexec, a lone colon starts another executable: `a : -n 2 --cores-per-rank 4 b`."""
+    names = {name for option in _one_program.params for name in option.opts if name.startswith("-")}
+    starts = [at for at in range(len(words) - 1) if words[at] == ":" and words[at + 1].partition("=")[0] in names]
     commands = []
     for start, end in itertools.pairwise([-1, *starts, len(words)]):
-        argv = list(words[start + 1 : end])
-        if len(argv) > 1 and argv[0] in ("-n", "-np"):
-            ranks, argv = int(argv[1]) if argv[1].isdecimal() else None, argv[2:]
-        if not (ranks and argv and argv[0]):
+        given = _one_program.make_context("PROGRAM", list(words[start + 1 : end])).params
+        given["ranks"] = given["ranks"] or (ranks if start < 0 else None)
+        if not (given["ranks"] and given["command"] and given["command"][0]):
             raise click.UsageError("Give the number of ranks and the program, as in: -n 4 -- ./model")
-        commands.append(Command(ranks, argv))
+        commands.append(
+            Command(given["ranks"], list(given["command"]), given["cores_per_rank"], given["memory_per_rank"])
+        )
     return commands
 
 

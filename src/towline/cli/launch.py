@@ -123,7 +123,7 @@ def _expand(job: Job) -> list[Member]:
 
 
 def _slots(members: Sequence[Member]) -> int:
-    return members[0].spec.ranks * members[0].spec.cores_per_rank
+    return sum(size.ranks * size.cores for size in members[0].spec.sizes)
 
 
 def _destinations(members: Sequence[Member], output: str | None) -> list[Path]:

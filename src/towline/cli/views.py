@@ -13,7 +13,7 @@ from rich.text import Text
 from towline.cli.common import as_ranges, harmless, placement
 from towline.protocol.api import PilotStatus, SiteStatus
 from towline.protocol.ensembles import by_submission, summarise
-from towline.protocol.jobs import ENDED, JobState, JobStatus, StoryLine
+from towline.protocol.jobs import ENDED, JobState, JobStatus, ProgramSize, StoryLine
 
 _LOOKS: dict[JobState, tuple[str, str]] = {
     "completed": ("#", "green"),
@@ -138,11 +138,17 @@ def _array(jobs: Sequence[JobStatus]) -> RenderableType:
     return Group(*lines)
 
 
+def _program_size(program: ProgramSize) -> str:
+    memory = f" and {size(program.memory_bytes)}" if program.memory_bytes else ""
+    return f"{program.ranks} rank{'s' * (program.ranks > 1)} of {program.cores} core{'s' * (program.cores > 1)}{memory}"
+
+
 def job_details(job: JobStatus) -> RenderableType:
     rows: list[tuple[str, object]] = [
         ("Job", f"{job.id}: {job.name}" + ("" if job.member is None else f", member {job.member}") + f" ({job.user})"),
         ("State", state(job) + plain(f": {job.reason}" if job.reason else "")),
         ("Ranks", f"{job.ranks}" + (f" on {where(job)}" if where(job) else "")),
+        *((f"Program {number}", _program_size(each)) for number, each in enumerate(job.sizes, 1)),
         ("Submitted", _clock(job.submitted_at)),
     ]
     if job.ended_at:

@@ -28,13 +28,30 @@ _QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*\"""")
 _SHELL_SIGN = re.compile(r"[<>|&;`]|\$(?=[\w{(])")
 
 
+def _check_values(described: "Command | Job") -> None:
+    """The real limits are the coordinator's, but a message to it holds only 64-bit numbers."""
+    for field, value in msgspec.structs.asdict(described).items():
+        try:
+            if field in _PARSERS and value is not None and not (value := _PARSERS[field](value)):
+                raise ValueError("it must be above zero")
+        except ValueError as error:
+            raise ValueError(f"`{field}`: {error}") from None
+        if isinstance(value, int) and value.bit_length() > 63:
+            raise ValueError(f"`{field}` is far too large")
+    if described.cores_per_rank is not None and described.cores_per_rank < 1:
+        raise ValueError("`cores_per_rank` must be at least 1")
+
+
 class Command(msgspec.Struct, forbid_unknown_fields=True):
     """One executable of a job. A string is split into words as a shell would, but no shell runs it."""
 
     ranks: int
     command: list[str] | str
+    cores_per_rank: int | None = None  # these two take the place of the job's
+    memory_per_rank: str | None = None
 
     def __post_init__(self) -> None:
+        _check_values(self)
         if self.ranks < 1:
             raise ValueError("`ranks` must be at least 1")
         if not self.argv or not self.argv[0]:
@@ -96,15 +113,9 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             raise ValueError("`programs` takes the place of `command` and `ranks`: give one or the other")
         if not self.commands:
             raise ValueError("a job needs both `command` and `ranks`")
-        for field, parse in _PARSERS.items():
-            try:
-                if (text := getattr(self, field)) is not None and not parse(text):
-                    raise ValueError("it must be above zero")
-            except ValueError as error:
-                raise ValueError(f"`{field}`: {error}") from None
-        self._check_magnitudes()
-        if self.cores_per_rank < 1:
-            raise ValueError("`cores_per_rank` must be at least 1")
+        _check_values(self)
+        if sum(each.ranks for each in self.commands).bit_length() > 63:
+            raise ValueError("`ranks` is far too large")
         if self.max_slowdown is not None and not 1 <= self.max_slowdown < 1e9:
             raise ValueError("`max_slowdown` must be a number from 1 up, such as 1.5")
         if self.retries < 0:
@@ -120,14 +131,6 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             raise ValueError("`success_file` needs `success_text`")
         if not all(name and "=" not in name for name in self.env):
             raise ValueError("`env` has a name that is empty or holds =")
-
-    def _check_magnitudes(self) -> None:
-        """The real limits are the coordinator's, but a message to it holds only 64-bit numbers."""
-        numbers = msgspec.structs.asdict(self) | {"ranks": sum(each.ranks for each in self.commands)}
-        numbers["memory_per_rank"] = self.memory_per_rank and parse_size(self.memory_per_rank)
-        for field, value in numbers.items():
-            if isinstance(value, int) and value.bit_length() > 63:
-                raise ValueError(f"`{field}` is far too large")
 
     def _check_restart_rule(self) -> None:
         for field in ("restart_marker", "markers_per_rank", "marker_ranks", "restart_files"):

@@ -109,6 +109,9 @@ def _member(
         bundle.add_asked_for(Path(os.path.abspath(fill(path, values))))
     resolver = Resolver(directory, env, machine, bundle)
     programs = [resolver.resolve(each.ranks, fill_command(each.argv, values)) for each in job.commands]
+    for program, command in zip(programs, job.commands, strict=True):
+        program.cores_per_rank = command.cores_per_rank
+        program.memory_per_rank_bytes = parse_size(command.memory_per_rank) if command.memory_per_rank else None
     before, after = optional(job.before, shell=True), optional(job.after, shell=True)
     resolver.add_command_line([before or "", after or ""])
     if stdin := optional(job.stdin):

@@ -1,7 +1,10 @@
 """What a user asks to run, and what becomes of it."""
 
 import re
+from collections.abc import Sequence
 from typing import Literal
+
+import msgspec
 
 from towline.protocol.base import Digest, Endpoint, JobId, Record
 
@@ -24,6 +27,16 @@ class Program(Record):
     argv: list[str]
     executable: str
     source: Literal["input", "bundle", "site"] = "input"
+    cores_per_rank: int | None = None  # these two take the place of the job's
+    memory_per_rank_bytes: int | None = None
+
+
+class ProgramSize(msgspec.Struct, frozen=True):
+    """How many ranks run one of a job's programs, and what each of them gets."""
+
+    ranks: int
+    cores: int
+    memory_bytes: int | None
 
 
 class SuccessCheck(Record):
@@ -89,6 +102,36 @@ class JobSpec(Record):
     def ranks(self) -> int:
         return sum(program.ranks for program in self.programs)
 
+    @property
+    def sizes(self) -> list[ProgramSize]:
+        """Of each program."""
+        return [self._size_of(program) for program in self.programs]
+
+    @property
+    def differing_sizes(self) -> list[ProgramSize]:
+        """Empty if all ranks get the same."""
+        sizes = self.sizes if len(self.programs) > 1 else []
+        return sizes if len({(size.cores, size.memory_bytes) for size in sizes}) > 1 else []
+
+    def program_of(self, rank: int) -> Program:
+        for program in self.programs:
+            if rank < program.ranks:
+                return program
+            rank -= program.ranks
+        raise IndexError(rank)
+
+    def size_at(self, rank: int) -> ProgramSize:
+        return self._size_of(self.program_of(rank))
+
+    def slots_of(self, ranks: Sequence[int]) -> int:
+        if len(self.programs) == 1:
+            return len(ranks) * self.size_at(0).cores
+        return sum(self.size_at(rank).cores for rank in ranks)
+
+    def _size_of(self, program: Program) -> ProgramSize:
+        memory_bytes = program.memory_per_rank_bytes or self.memory_per_rank_bytes
+        return ProgramSize(program.ranks, program.cores_per_rank or self.cores_per_rank, memory_bytes)
+
 
 class Stored(Record):
     """A root manifest, and the sites whose storage holds all that it reaches."""
@@ -132,6 +175,7 @@ class JobStatus(Record):
     saving: bool = False  # a checkpoint that a user asked for has yet to count
     failed_saves: int = 0  # how many of those were given up, because the work was lost before it counted
     held: bool = False
+    sizes: list[ProgramSize] = []  # of each program, if they differ
     slowdown: float | None = None  # while it spans sites: how many times as long its steps are measured to take
     lead: Endpoint | None = None  # the proxy to ask for live output, while there is one
 

@@ -2,7 +2,10 @@
 
 import math
 
+from towline.protocol.jobs import ProgramSize
+from towline.scheduler import packing
 from towline.scheduler.events import JobSubmitted
+from towline.scheduler.jobs import Job
 from towline.scheduler.sites import Site
 
 
@@ -13,6 +16,8 @@ def ranks_per_node(sites: dict[str, Site], job: JobSubmitted) -> dict[Site, int]
         ranks = site.config.slots_per_node // job.cores_per_rank
         if job.memory_per_rank_bytes and site.node_memory_bytes < math.inf:
             ranks = min(ranks, int(site.node_memory_bytes // job.memory_per_rank_bytes))
+        if job.sizes:
+            ranks = packing.usable_slots(job.sizes, _empty_node(site))
         if ranks:
             fitting[site] = ranks
     return fitting
@@ -28,22 +33,45 @@ def refusal(sites: dict[str, Site], job: JobSubmitted) -> str | None:
     if not allowed:
         return "none of the sites that it may use runs pilots"
     most_cores = max(site.config.slots_per_node for site in allowed)
-    if job.cores_per_rank > most_cores:
-        return f"it can never fit: a rank needs {job.cores_per_rank} cores, and the largest node has {most_cores}"
+    sizes = job.sizes or [ProgramSize(job.ranks, job.cores_per_rank, job.memory_per_rank_bytes)]
+    if (cores := max(size.cores for size in sizes)) > most_cores:
+        return f"it can never fit: a rank needs {cores} cores, and the largest node has {most_cores}"
     fitting = ranks_per_node(sites, job)
     if not fitting:
-        needed_gb = (job.memory_per_rank_bytes or 0) / 1e9
+        needed_gb = max(size.memory_bytes or 0 for size in sizes) / 1e9
         return f"it can never fit: a rank needs {needed_gb:.3g} GB of memory, and no node with enough cores has that"
     most = {site.name: site.stated_node_limit * ranks for site, ranks in fitting.items()}
     if job.max_slowdown == 1 and max(most.values()) < job.ranks <= sum(most.values()):
-        return f"no one site holds its {job.ranks} ranks, and its max_slowdown of 1 forbids it to span sites"
+        return f"no one site holds its {job.ranks} {job.unit}, and its max_slowdown of 1 forbids it to span sites"
     if job.ranks > sum(most.values()):
         each = ", ".join(f"{name} {ranks}" for name, ranks in most.items())
         return (
-            f"it can never fit: it needs {job.ranks} ranks at once, "
+            f"it can never fit: it needs {job.ranks} {job.unit} at once, "
             f"and its sites together hold {sum(most.values())} ({each})"
         )
+    if job.sizes and not _packs(job, {site: site.stated_node_limit for site in fitting}):
+        return "it can never fit: its sites have enough cores, but its ranks' sizes do not add up to their nodes'"
     return None
+
+
+def with_room_to_pack(job: Job, split: dict[Site, int], room: dict[Site, int]) -> dict[Site, int]:
+    """Adds nodes to a split until ranks that differ in size fit into it. Empty if `room` has too few."""
+    grown = dict(split)
+    spare = [site for site in dict.fromkeys([*split, *room]) if room.get(site, 0) > 0]
+    while job.spec.sizes and not _packs(job.spec, {site: -(-grown[site] // job.per_node[site]) for site in grown}):
+        if not (site := next((each for each in spare if grown.get(each, 0) < room[each]), None)):
+            return {}
+        grown[site] = min(grown.get(site, 0) + job.per_node[site], room[site])
+    return grown
+
+
+def _empty_node(site: Site) -> packing.Space:
+    return packing.Space(site.config.slots_per_node, site.node_memory_bytes)
+
+
+def _packs(job: JobSubmitted, nodes: dict[Site, int]) -> bool:
+    spaces = (_empty_node(site) for site, count in nodes.items() for _ in range(min(count, job.ranks)))
+    return packing.fits(job.sizes, spaces)
 
 
 def _allowed(sites: dict[str, Site], job: JobSubmitted) -> list[Site]:

@@ -6,6 +6,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from towline.scheduler import aiming, costs, queue, uncounted
+from towline.scheduler.admission import with_room_to_pack
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Job
 from towline.scheduler.moves import LEAST_GAIN, PAYBACK, is_stranded, likely_stay_s
@@ -172,7 +173,8 @@ class Demand:
             wait_s = max(self._gathering_s(site, job.footprint(site, ranks)) for site, ranks in split.items())
             return impatience * wait_s + run_s * costs.span_cost(job, split)
 
-        return min(options, key=finish_s, default={})
+        best = min(options, key=finish_s, default={})
+        return best and with_room_to_pack(job, best, limits(job))
 
     def _gathering_s(self, site: Site, slots: float) -> float:
         """The wait until a site has so many slots at once: longer if its first pilots expire before the last start."""

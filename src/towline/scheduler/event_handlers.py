@@ -11,6 +11,7 @@ from towline.scheduler.admission import ranks_per_node, refusal
 from towline.scheduler.estimates import blend
 from towline.scheduler.instructions import RefuseJob
 from towline.scheduler.jobs import Cuts, Gang, Job, Measured, Progress, User, Wait
+from towline.scheduler.packing import described
 from towline.scheduler.sites import Node, Pilot, Site
 from towline.scheduler.spanning import is_regretted
 from towline.scheduler.state import State
@@ -156,8 +157,11 @@ class EventHandlers:
         for share in event.shares:
             pilot = state.pilots.get(share.pilot)
             if pilot and share.node < len(pilot.nodes):
-                parts.append((pilot.nodes[share.node], len(share.ranks)))
-        gang = Gang(parts)
+                parts.append((pilot.nodes[share.node], share.ranks))
+        if sizes := job.spec.sizes:
+            gang = Gang.of_packed((node, described(sizes, ranks)) for node, ranks in parts)
+        else:
+            gang = Gang([(node, len(ranks)) for node, ranks in parts])
         state.drop_claim(job)
         state.hold(job, gang)
         state.occupy(job, gang)
@@ -312,7 +316,9 @@ class EventHandlers:
         if memory_bytes <= site.node_memory_bytes < math.inf:
             return
         site.node_memory_bytes = memory_bytes
-        for job in [job for job in state.jobs.values() if job.spec.memory_per_rank_bytes and not job.gang]:
+        for job in [
+            job for job in state.jobs.values() if (job.spec.memory_per_rank_bytes or job.spec.sizes) and not job.gang
+        ]:
             if reason := refusal(state.sites, job.spec):
                 state.instructions.append(RefuseJob(job=job.id, reason=reason))
                 self.enter(events.JobEnded(job=job.id))

@@ -12,6 +12,7 @@ is stored and does not count yet. Only then call `decide`.
 import msgspec
 
 from towline.protocol.base import JobId, PilotId, Record
+from towline.protocol.jobs import ProgramSize
 from towline.protocol.orders import Profile
 from towline.protocol.site import PilotNews
 
@@ -30,6 +31,7 @@ class JobSubmitted(Record):
     ranks: int
     cores_per_rank: int = 1
     memory_per_rank_bytes: int | None = None
+    sizes: list[ProgramSize] = []  # of its programs, if they differ. packing.py says what the three above then are
     sites: list[str] = []  # where it may run; empty: anywhere
     time_s: float | None = None
     checkpoint_every_s: float | None = None
@@ -44,6 +46,11 @@ class JobSubmitted(Record):
     progress_s: float = 0.0  # `Scheduler.progress_s` as of its newest checkpoint
     checkpoint_sites: list[str] = []
     state_bytes: int = 0
+
+    @property
+    def unit(self) -> str:
+        """What `ranks` counts."""
+        return "cores" if self.sizes else "ranks"
 
 
 class JobFound(Record):

@@ -151,7 +151,7 @@ def _why_running(state: State, job: Job) -> list[str]:
 def _site_line(job: Job, site: Site, room: Room) -> str:
     if not job.can_use(site):
         return f"{_why_closed(job, site)}."
-    line = f"{site.name} has room for {room.ranks_at(site)} of its ranks, and runs {site.running_nodes} of "
+    line = f"{site.name} has room for {room.ranks_at(site)} of its {job.spec.unit}, and runs {site.running_nodes} of "
     line += f"{site.node_limit} nodes; pilots queued: {len(site.queued)}"
     if site.queued and site.waits.typical_s:
         line += f" (a typical wait is {duration(site.waits.typical_s)})"

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable
 
-from towline.scheduler import costs
+from towline.scheduler import costs, packing
 from towline.scheduler.jobs import Gang, Job
 from towline.scheduler.processors import suits
 from towline.scheduler.sites import Node, Pilot, Site
@@ -49,7 +49,11 @@ class Room:
         for node, ranks in gang.parts:
             tenants = self._tenants.get(node, [])
             for tenant, _ in tenants:
-                if self._ranks_on(node, [each for each in tenants if each[0] in leaving]) >= ranks:
+                slots, memory_bytes = _space_on(node, [each for each in tenants if each[0] in leaving])
+                needed_bytes = gang.memory_bytes(self._job, node, ranks)
+                if slots >= ranks * self._job.spec.cores_per_rank and (
+                    not needed_bytes or memory_bytes >= needed_bytes
+                ):
                     break
                 leaving[tenant] = None
         return list(leaving)[1:]
@@ -65,12 +69,14 @@ class Room:
         return sum(each.slots for each in (job, *staying, *coming)) <= max(site.most_slots, job.slots)
 
     def ranks_at(self, site: Site) -> int:
-        return sum(ranks for _, ranks, _ in self._offers_at(site))
+        if self._job.spec.sizes:
+            return packing.slots_of(self._pack(self._nodes_at([site])))
+        return self._offered_at(site)
 
     def at_one_site(self) -> Gang | None:
         job, now_s = self._job, self._state.now_s
         fitting = [site for site in job.per_node if self.might_hold(site) and self.ranks_at(site) >= job.spec.ranks]
-        gangs = [Gang(self._parts_at(site, job.spec.ranks)) for site in fitting]
+        gangs = [gang for site in fitting if (gang := self._gang({site: job.spec.ranks}, [site]))]
         if len(gangs) < 2:
             return gangs[0] if gangs else None
         return max(gangs, key=lambda gang: costs.worth(job, gang, now_s))
@@ -80,10 +86,8 @@ class Room:
         sites = [site for site in job.per_node if job.can_use(site) and (site.most_slots == math.inf or must_span(job))]
         if sum(site.free_slots + self._extra_slots.get(site, 0) for site in sites) < job.slots:
             return None
-        gangs = [
-            Gang([part for site, ranks in split.items() for part in self._parts_at(site, ranks)])
-            for split in splits(job.spec.ranks, {site: self.ranks_at(site) for site in sites})
-        ]
+        room = {site: self._offered_at(site) for site in sites}
+        gangs = [gang for split in splits(job.spec.ranks, room) if (gang := self._gang(split, sites))]
         now_s = self._state.now_s
         gangs.sort(key=lambda gang: -costs.worth(job, gang, now_s))
         return next((gang for gang in gangs if is_worth_spanning(job, gang.sites, now_s)), None)
@@ -92,12 +96,33 @@ class Room:
         """Across sites only if no one site could ever hold the job."""
         return self.across_sites() if must_span(self._job) else self.at_one_site()
 
+    def _gang(self, split: dict[Site, int], sites: list[Site]) -> Gang | None:
+        """Ranks that differ in size may not fit into exactly those slots. They then take more of `sites`."""
+        parts = [part for site, ranks in split.items() for part in self._parts_at(site, ranks)]
+        if not self._job.spec.sizes:
+            return Gang(parts)
+        offered = self._nodes_at(dict.fromkeys([*split, *sites]))
+        preferred = list(dict.fromkeys([*(node for node, _ in parts), *offered]))
+        for nodes in (preferred, offered, sorted(offered, key=self._space, reverse=True)):
+            if packing.slots_of(packed := self._pack(nodes)) == self._job.slots:
+                return Gang.of_packed(zip(nodes, packed, strict=False))
+        return None
+
+    def _offered_at(self, site: Site) -> int:
+        return sum(ranks for _, ranks, _ in self._offers_at(site))
+
+    def _nodes_at(self, sites: Iterable[Site]) -> list[Node]:
+        return [node for site in sites for _, _, parts in self._offers_at(site) for node, _ in parts]
+
+    def _pack(self, nodes: list[Node]) -> list[packing.Packed]:
+        return packing.pack(self._job.spec.sizes, list(map(self._space, nodes)))
+
+    def _space(self, node: Node) -> packing.Space:
+        return packing.Space(*_space_on(node, self._tenants.get(node, ())))
+
     def _ranks_on(self, node: Node, tenants: Iterable[tuple[Job, int]]) -> int:
         spec = self._job.spec
-        slots, memory_bytes = node.free_slots, node.free_bytes
-        for tenant, ranks in tenants:
-            slots += ranks * tenant.spec.cores_per_rank
-            memory_bytes += ranks * (tenant.spec.memory_per_rank_bytes or 0)
+        slots, memory_bytes = _space_on(node, tenants)
         ranks = slots // spec.cores_per_rank
         if spec.memory_per_rank_bytes and memory_bytes < math.inf:
             ranks = min(ranks, int(memory_bytes // spec.memory_per_rank_bytes))
@@ -156,6 +181,16 @@ class Room:
             parts += offer[2]
             wanted -= offer[1]
         return parts
+
+
+def _space_on(node: Node, tenants: Iterable[tuple[Job, int]]) -> tuple[int, float]:
+    """Its free slots and memory, once these tenants have left."""
+    slots, memory_bytes = node.free_slots, node.free_bytes
+    for tenant, ranks in tenants:
+        assert tenant.gang
+        slots += ranks * tenant.spec.cores_per_rank
+        memory_bytes += tenant.gang.memory_bytes(tenant, node, ranks)
+    return slots, memory_bytes
 
 
 def _take(offered: Parts, wanted: int) -> Parts:

@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Literal
 
 from towline.protocol.orders import Profile
 from towline.protocol.transfers import Urgency
 from towline.scheduler.events import JobSubmitted, Share
+from towline.scheduler.packing import Packed
 from towline.scheduler.processors import baseline_for, may_suit
 from towline.scheduler.sites import Link, Node, Site
 
@@ -19,10 +21,11 @@ OVERESTIMATE = 3  # users ask for up to about this many times what a job takes
 class Gang:
     """Slots for all of a job's ranks: how many ranks go on each node."""
 
-    __slots__ = ("link_loads", "main_site", "parts", "pilots", "sites")
+    __slots__ = ("link_loads", "main_site", "packed", "parts", "pilots", "sites")
 
-    def __init__(self, parts: list[tuple[Node, int]]) -> None:
+    def __init__(self, parts: list[tuple[Node, int]], packed: dict[Node, Packed] | None = None) -> None:
         self.parts = parts
+        self.packed = packed or {}  # only for a job whose programs differ in size
         self.pilots = list(dict.fromkeys(node.pilot for node, _ in parts))
         self.sites: dict[Site, int] = {}
         for node, ranks in parts:
@@ -31,9 +34,18 @@ class Gang:
             self.main_site = max(self.sites, key=self.sites.__getitem__)
         self.link_loads: dict[Link, float] = {}  # bytes a second, while it is held
 
+    @classmethod
+    def of_packed(cls, packed: Iterable[tuple[Node, Packed]]) -> Gang:
+        used = {node: each for node, each in packed if each.ranks}
+        return cls([(node, each.slots) for node, each in used.items()], used)
+
     @property
     def deadline_s(self) -> float:
         return min((pilot.deadline_s for pilot in self.pilots), default=math.inf)
+
+    def memory_bytes(self, job: Job, node: Node, ranks: int) -> int:
+        """What one of its parts takes."""
+        return self.packed[node].memory_bytes if self.packed else ranks * (job.spec.memory_per_rank_bytes or 0)
 
 
 @dataclass(eq=False, slots=True)
@@ -213,7 +225,7 @@ class Job:
     def shape(self) -> tuple[object, ...]:
         """Jobs of one shape fit in the same places."""
         spec = self.spec
-        return (spec.ranks, spec.cores_per_rank, spec.memory_per_rank_bytes, self.cpu_flags, *spec.sites)
+        return (spec.ranks, spec.cores_per_rank, spec.memory_per_rank_bytes, self.cpu_flags, *spec.sites, *spec.sizes)
 
     @property
     def traits(self) -> Profile | None:

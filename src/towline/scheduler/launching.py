@@ -50,7 +50,10 @@ def _awaits(state: State, job: Job) -> bool:
 
 
 def _shares(job: Job, claim: Claim) -> list[Share]:
-    if claim.shares is None:
+    if claim.shares is None and claim.gang.packed:
+        shares = [Share(node.pilot.id, node.index, each.ranks) for node, each in claim.gang.packed.items()]
+        claim.shares = sorted(shares, key=lambda share: share.ranks[0])
+    elif claim.shares is None:
         pairs = job.measured.profile.pairs if job.measured.profile else []
         claim.shares = neighbours.shares(claim.gang, job.spec.ranks, pairs)
     return claim.shares

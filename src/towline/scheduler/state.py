@@ -132,7 +132,7 @@ class State:
         for node, ranks in gang.parts:
             before = max(node.free_slots, 0)
             node.free_slots += sign * ranks * job.spec.cores_per_rank
-            node.free_bytes += sign * ranks * (job.spec.memory_per_rank_bytes or 0)
+            node.free_bytes += sign * gang.memory_bytes(job, node, ranks)
             pilot = node.pilot
             if pilot.id in pilot.site.running:
                 change = max(node.free_slots, 0) - before

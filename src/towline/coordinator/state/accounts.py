@@ -10,17 +10,25 @@ from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import Account, Job, Run
 from towline.protocol.api import GetAccounts, SlotHours
 from towline.protocol.identity import Identity
+from towline.protocol.jobs import JobSpec
 
 _DAY_S = 86400
 
 
+def slots_by_site(run: Run, spec: JobSpec) -> dict[str, int]:
+    slots: dict[str, int] = defaultdict(int)
+    for node in run.nodes:
+        slots[node.endpoint.site] += spec.slots_of(node.ranks)
+    return slots
+
+
 def _shares(context: Context, job: Job, run: Run) -> Iterator[tuple[str, int, float]]:
     """The slot-seconds that it has held until now, at each site and on each day since 1970."""
-    start_at, end_at, cores = run.placed_at, context.unix_s, context.tables.specs[job.id].cores_per_rank
+    start_at, end_at, slots_at = run.placed_at, context.unix_s, slots_by_site(run, context.tables.specs[job.id])
     for day in range(int(start_at // _DAY_S), int(end_at // _DAY_S) + 1):
         held_s = min(end_at, (day + 1) * _DAY_S) - max(start_at, day * _DAY_S)
-        for site, ranks in run.sites.items() if held_s > 0 else ():
-            yield site, day, ranks * cores * held_s
+        for site, slots in slots_at.items() if held_s > 0 else ():
+            yield site, day, slots * held_s
 
 
 def charge(context: Context, job: Job, run: Run) -> None:

@@ -6,7 +6,7 @@ import re
 from towline.protocol.api import MAX_JOBS_PER_REQUEST
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
-from towline.protocol.jobs import PROJECT_NAME, JobSpec
+from towline.protocol.jobs import PROJECT_NAME, JobSpec, Program
 from towline.protocol.sizes import check_size
 
 MAX_KEY_CHARS = 1000
@@ -65,8 +65,9 @@ def _check_spec(spec: JobSpec) -> None:
         _require(needed.issuperset(taken.jobs), "a job needs those that it takes files from")
         is_plain = taken.directory == "." or not {"", ".", ".."}.intersection(taken.directory.split("/"))
         _require(is_plain and "\0" not in taken.directory, "files from other jobs go into the working directory")
-    _require(spec.cores_per_rank > 0, "a rank needs at least one core")
-    _require(spec.memory_per_rank_bytes is None or spec.memory_per_rank_bytes > 0, "a rank needs some memory")
+    for each in list[JobSpec | Program]([spec, *spec.programs]):
+        _require(each.cores_per_rank is None or each.cores_per_rank > 0, "a rank needs at least one core")
+        _require(each.memory_per_rank_bytes is None or each.memory_per_rank_bytes > 0, "a rank needs some memory")
     _require(0 <= spec.retries <= MAX_RETRIES, f"retries must be 0 to {MAX_RETRIES}")
     check_priority(spec.priority)
 

@@ -46,12 +46,14 @@ def introduce(context: Context, replication: Replication, job: Job, age_s: float
 
 
 def describe(job: JobId, user: str, spec: JobSpec) -> events.JobSubmitted:
+    sizes, first = spec.differing_sizes, spec.size_at(0)
     return events.JobSubmitted(
         job=job,
         user=user,
-        ranks=spec.ranks,
-        cores_per_rank=spec.cores_per_rank,
-        memory_per_rank_bytes=spec.memory_per_rank_bytes,
+        ranks=sum(size.ranks * size.cores for size in sizes) if sizes else spec.ranks,
+        cores_per_rank=1 if sizes else first.cores,
+        memory_per_rank_bytes=None if sizes else first.memory_bytes,
+        sizes=sizes,
         sites=spec.sites,
         compiled_for=spec.compiled_for,
         any_vendor=spec.any_vendor,

@@ -8,7 +8,7 @@
 
 from dataclasses import dataclass, field
 
-from towline.coordinator.state.accounts import charge
+from towline.coordinator.state.accounts import charge, slots_by_site
 from towline.coordinator.state.agents import Agents, Fences
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.dispatch import Dispatch
@@ -217,10 +217,9 @@ class Runs:
         if job.run and (span := self._context.tables.spans.get(key := f"{job.id}/{job.epoch}")):
             self._context.tables.spans.put(key, span_of(job.run, span.end_s))  # a move's checkpoint counts last
         if (run := job.run) and run.started_at is not None and until_at > run.useful_until_at:
-            cores = self._context.tables.specs[job.id].cores_per_rank
             useful_s = (until_at - run.useful_until_at) / run.slowdown
-            for site, ranks in run.sites.items():
-                self._context.edit_site(site).useful_slot_s += ranks * cores * useful_s
+            for site, slots in slots_by_site(run, self._context.tables.specs[job.id]).items():
+                self._context.edit_site(site).useful_slot_s += slots * useful_s
             run.useful_until_at = until_at
 
     def _watch(self, active: Active) -> None:

@@ -59,7 +59,7 @@ class Submissions:
     def check(self, user: str, specs: list[JobSpec]) -> None:
         context = self._context
         check_specs(specs, context.deployment)
-        shapes = {(s.ranks, s.cores_per_rank, s.memory_per_rank_bytes, *s.sites): s for s in specs}
+        shapes = {(*s.sizes, *s.sites): s for s in specs}
         for spec in shapes.values():
             if reason := context.scheduler.refusal(describe("", user, spec)):
                 raise Refusal(reason, "never_fits")

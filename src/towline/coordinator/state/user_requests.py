@@ -20,7 +20,7 @@ from towline.coordinator.state.views import Views
 from towline.protocol import api
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
-from towline.protocol.jobs import JobStatus
+from towline.protocol.jobs import JobStatus, Program
 
 
 @dataclass
@@ -136,6 +136,10 @@ class UserRequests:
         changes = {"max_time_s": request.max_time_s, "memory_per_rank_bytes": request.memory_per_rank_bytes}
         changes = {name: value for name, value in changes.items() if value is not None}
         specs = [replace(self.context.tables.specs[job.id], **changes) for job in jobs]
+        if least_bytes := request.memory_per_rank_bytes:
+            specs = [
+                replace(spec, programs=[_unless_below(each, least_bytes) for each in spec.programs]) for spec in specs
+            ]
         for job in jobs if request.from_checkpoint else ():
             if not job.kept:
                 why = "has completed" if job.outcome == "completed" else "has no checkpoint"
@@ -193,3 +197,9 @@ class UserRequests:
 
 def _jobs_or_later(answer: list[JobId] | int) -> list[JobId] | Deferred:
     return Deferred(answer) if isinstance(answer, int) else answer
+
+
+def _unless_below(program: Program, memory_bytes: int) -> Program:
+    """A program keeps its own memory only if that is more than the job's."""
+    is_more = (program.memory_per_rank_bytes or 0) > memory_bytes
+    return program if is_more else replace(program, memory_per_rank_bytes=None)

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from towline.coordinator.state.accounts import slots_by_site
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.lifecycle import Lifecycle
@@ -76,6 +77,7 @@ class Views:
             state=state,
             reason=reason,
             ranks=spec.ranks,
+            sizes=spec.differing_sizes,
             incarnations=job.incarnations,
             checkpoints=job.checkpoints,
             user=job.user,
@@ -117,9 +119,9 @@ class Views:
             if status:
                 status.granted_slot_s += pilot.granted_slot_s(self._context.unix_s)
         for job, active in self._lifecycle.runs.active.items():
-            for site, ranks in active.run.sites.items():
+            for site, slots in slots_by_site(active.run, self._tables.specs[job]).items():
                 if site in statuses:
-                    statuses[site].slots_busy += ranks * self._tables.specs[job].cores_per_rank
+                    statuses[site].slots_busy += slots
         for name, status in statuses.items():
             config = self._context.deployment.sites[name]
             status.cost = config.price_per_slot_hour * status.granted_slot_s / 3600

@@ -17,21 +17,19 @@ _INHERITED = ("PATH", "HOME", "USER", "LOGNAME", "TZ", "LD_LIBRARY_PATH")
 _FOR_SITE_SOFTWARE = ("LANG", "PYTHONPATH")
 
 
-def program_of(spec: JobSpec, rank: int) -> Program:
-    for program in spec.programs:
-        if rank < program.ranks:
-            return program
-        rank -= program.ranks
-    raise IndexError(rank)
-
-
 def _search_path(*entries: Path | str | None) -> str:
     return ":".join(str(entry) for entry in entries if entry)
 
 
 def build_environment(
-    spec: JobSpec, cwd: Path, bundle: Path | None, setups: Sequence[RankSetup], inherited: Mapping[str, str]
+    spec: JobSpec,
+    cwd: Path,
+    bundle: Path | None,
+    setups: Sequence[RankSetup],
+    inherited: Mapping[str, str],
+    rank: int | None = None,
 ) -> dict[str, str]:
+    """`rank` is the one whose cores it shares. A `before` or `after` step has none."""
     software, settings = read_software(bundle), read_settings(bundle)
     setups = [adapted(setup, spec.mpi) for setup in setups]
     own_system = bool(software and software.loaders)
@@ -44,7 +42,7 @@ def build_environment(
             submitters[name] = ":".join(dict.fromkeys(f"{submitters[name]}:{env[name]}".split(":")))
         env |= submitters
     # Left unset, the number of threads would follow the node, and with it the program's rounding.
-    env["OMP_NUM_THREADS"] = str(spec.cores_per_rank)
+    env["OMP_NUM_THREADS"] = str(spec.cores_per_rank if rank is None else spec.size_at(rank).cores)
     env |= spec.env
     env["PWD"] = str(cwd)
     if bundle and isinstance(software, FirstSoftware):

@@ -56,9 +56,7 @@ class NodeIncarnation:
         self._watchers = Tasks(self.crash)
         self._lead_channel: Channel | None = None
         self.makers = makers = node_resources.makers
-        self._claim = makers.claim_cores(
-            len(launch.nodes[node].ranks) * self._spec.cores_per_rank, node_resources.slots
-        )
+        self._claim = makers.claim_cores(self._spec.slots_of(launch.nodes[node].ranks), node_resources.slots)
         self._cleanup.callback(self.release_cores)
         run_dir = self._make_directory(node_resources.memory_dir)
         line = node_resources.peer_connections.open(launch, node)

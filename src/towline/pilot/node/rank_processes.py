@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import itertools
 import os
 import signal
 from collections import Counter
@@ -19,7 +20,7 @@ from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
 from towline.pilot.files import Workspace
 from towline.pilot.image import Processes, layout
 from towline.pilot.node.cores import CoreClaim
-from towline.pilot.node.environment import build_environment, find_executable, program_of
+from towline.pilot.node.environment import build_environment, find_executable
 from towline.pilot.node.output import Output
 from towline.pilot.node.verdict import Ending, with_stderr
 from towline.protocol.base import Digest
@@ -80,7 +81,7 @@ class RankProcesses:
     async def spawn(self, phase: Phase) -> None:
         ranks = self.ranks_of(phase)
         if phase == "ranks":
-            programs = (program_of(self._spec, rank) for rank in ranks)
+            programs = (self._spec.program_of(rank) for rank in ranks)
             for executable in {program.executable for program in programs if program.source == "input"}:
                 await self._fetch(executable)
         await together(map(self._spawn, ranks))
@@ -109,12 +110,12 @@ class RankProcesses:
         if is_step := not 0 <= rank < self._spec.ranks:
             argv = ["sh", "-e", "-c", (self._spec.before if rank < 0 else self._spec.after) or ""]
         else:
-            argv = program_of(self._spec, rank).argv
+            argv = self._spec.program_of(rank).argv
         if rank == 0 and self._spec.stdin:
             await self._fetch(self._spec.stdin)
-        env = build_environment(self._spec, cwd, self._bundle, setups, os.environ)
+        env = build_environment(self._spec, cwd, self._bundle, setups, os.environ, None if is_step else rank)
         try:
-            executable = SHELL if is_step else find_executable(program_of(self._spec, rank), cwd, self._bundle, env)
+            executable = SHELL if is_step else find_executable(self._spec.program_of(rank), cwd, self._bundle, env)
             with self._stdio(rank) as stdio:
                 await self.processes.spawn(rank, executable, argv, env, cwd, stdio)
         except OSError as error:
@@ -139,7 +140,7 @@ class RankProcesses:
         for index, spawned_id in enumerate(self._fabric.add_spawned(root_rank, request.count)):
             setups = [self.processes.rank_setup(spawned_id), self._files.rank_setup(spawned_id)]
             setups.append(setup_for(counts, index, request.parent_port))
-            env = build_environment(self._spec, cwd, self._bundle, setups, os.environ)
+            env = build_environment(self._spec, cwd, self._bundle, setups, os.environ, root_rank)
             argv = commands[index].shell_argv
             try:
                 with self._stdio(spawned_id) as stdio:
@@ -172,16 +173,18 @@ class RankProcesses:
                 os.close(fd)
 
     def _adopt(self, ranks: Sequence[int]) -> None:
-        pids, width = self.processes.pids(), self._spec.cores_per_rank
-        for index, rank in enumerate(ranks):
+        pids, free_cores = self.processes.pids(), iter(self._claim.cores)
+        for rank in ranks:
+            cores = (
+                list(itertools.islice(free_cores, self._spec.size_at(rank).cores)) if rank in self._mpi_ranks else []
+            )
             self._statuses[rank] = asyncio.ensure_future(self.processes.wait(rank))
             self._statuses[rank].add_done_callback(lambda _: self._changes.notify())
             if is_spawned(rank):
                 self._tasks.start(self._forget_when_ended(rank))
             if pid := pids.get(rank):
                 memory.sacrifice_first(pid)
-                if rank in self._mpi_ranks:
-                    self._claim.bind(pid, self._claim.cores[index * width : (index + 1) * width])
+                self._claim.bind(pid, cores)
 
     async def park(self) -> None:
         """A restart marker may have parked them already."""
@@ -248,15 +251,15 @@ class RankProcesses:
 
     async def outgrown_memory(self) -> Failure:
         """Waits until a rank uses more than the job asked for. Meanwhile it keeps `oom_killed` up to date."""
-        limit_bytes = self._spec.memory_per_rank_bytes
+        limits = {rank: limit for rank in self._mpi_ranks if (limit := self._spec.size_at(rank).memory_bytes)}
         while True:
             await asyncio.sleep(MEMORY_CHECK_S)
             self.oom_killed()
             used_bytes: Counter[int] = Counter()
-            for each, pid in self.processes.pids().items() if limit_bytes else ():
+            for each, pid in self.processes.pids().items() if limits else ():
                 used_bytes[root_rank_of(each)] += memory.resident_bytes(pid)
             for rank, used in used_bytes.items():
-                if limit_bytes and rank in self._mpi_ranks and used > limit_bytes:
+                if (limit_bytes := limits.get(rank)) and used > limit_bytes:
                     text = f"rank {rank} ran out of memory: it uses {used >> 20} MiB of {limit_bytes >> 20} asked for"
                     return Failure(text=with_stderr(text, self._output.stderr_tail(rank)))
 

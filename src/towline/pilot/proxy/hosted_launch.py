@@ -10,7 +10,7 @@ from towline.protocol.orders import Launch, Report
 
 
 def slots_taken(launch: Launch, node: int) -> int:
-    return len(launch.nodes[node].ranks) * launch.spec.cores_per_rank
+    return launch.spec.slots_of(launch.nodes[node].ranks)
 
 
 class HostedLaunch:
