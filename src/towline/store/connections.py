@@ -44,13 +44,16 @@ class Connections:
         finally:
             self._waiting.pop(turn, None)
 
-    def give_back(self, wire: Wire) -> None:
+    def give_back(self, wire: Wire, *, is_new: bool = False) -> None:
+        """A new one is taken last, since it has TCP's slow start ahead of it."""
         if turn := self._next_turn():
             turn.set_result(wire)
-        elif len(self._idle) < _MOST_IDLE:
-            self._idle.append((wire, now_s()))
-        else:
+        elif len(self._idle) >= _MOST_IDLE:
             wire.close()
+        elif is_new and self.count_idle():
+            self._idle.appendleft((wire, self._idle[0][1]))
+        else:
+            self._idle.append((wire, now_s()))
 
     def open(self, count: int) -> list[asyncio.Task[None]]:
         """Dials until so many are idle or on their way."""
@@ -64,7 +67,7 @@ class Connections:
 
     async def _add_one(self) -> None:
         try:
-            self.give_back(await self._dial())
+            self.give_back(await self._dial(), is_new=True)
         except BaseException as error:
             if len(self._waiting) >= self._dials and (turn := self._next_turn()):  # no other dial is left for it
                 turn.set_exception(error if isinstance(error, OSError) else ConnectionError("the dial was broken off"))

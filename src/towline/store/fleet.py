@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import itertools
 import math
+import secrets
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -51,6 +52,8 @@ class Fleet:
         self.network = network
         self.background = Tasks()
         self.disk_threads = ThreadPoolExecutor(_DISK_THREADS, "packs")  # made on demand
+        # A node keeps to one server for its packs, whose connections to other sites are then up to speed.
+        self.pack_key = secrets.token_hex(4)
         self._last_with_pack: dict[str, Server] = {}  # by site
         self._known: dict[str, list[Server]] = {}
         self._lay_out()

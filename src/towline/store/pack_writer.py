@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import secrets
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -182,7 +181,7 @@ class PackWriter:
 
     async def _open_directory(self) -> bool:
         """At any one server that shares its file system with this node, has room, and is not slow."""
-        for server in self._fleet.ranked(self._site, secrets.token_hex(4)):
+        for server in self._fleet.ranked(self._site, self._fleet.pack_key):
             if not server.is_suspect() and (top := await self._fleet.shared_directory(server)):
                 try:
                     directory = await server.promptly(server.call(OpenPacks(hold=self._hold), PackDirectory))

@@ -19,7 +19,7 @@ from towline.store.api import Data, StoreError, Writer
 from towline.store.client import StoreClient
 
 IMAGES, _OUTPUT = "images", "output"
-_LEAST_WARMED_BYTES = 128 << 20
+_LEAST_WARMED_BYTES = 128 << 20  # a smaller cut fits the connections that are kept open, and handshakes would slow it
 
 
 def site_to_write(store: StoreClient, copy_to: Sequence[str]) -> str:
@@ -139,9 +139,9 @@ class NodeCuts:
         """Whether a new attempt would spoil one that is still of use."""
         return self._cut is not None and (self._cut.parked or gang.Store in self._steps)
 
-    def expect(self, size_bytes: int, copy_to: Sequence[str], *, is_move: bool) -> None:
+    def expect(self, size_bytes: int, copy_to: Sequence[str]) -> None:
         """Lets the stores get ready while the ranks are being parked."""
-        if is_move or size_bytes >= _LEAST_WARMED_BYTES:
+        if size_bytes >= _LEAST_WARMED_BYTES:
             with contextlib.suppress(StoreError):  # the write will meet the same trouble, and report it
                 self._store.warm_up(site_to_write(self._store, copy_to), copy_to)
 

@@ -14,6 +14,7 @@ from towline.store.remote import Server
 from towline.store.wire import Chunks
 
 _HOLDS_AT_ONCE = 8
+_ROUNDS_AT_ONCE = 3  # so that a cut's last chunks seldom wait for the answer to an earlier offer
 _MAX_WAITING_DIGESTS = 1 << 18
 _MAX_FRESH_BYTES = 192 << 20
 _FRESH_S = 5.0
@@ -22,7 +23,7 @@ log = logging.getLogger(__name__)
 
 
 class Forwarder:
-    """Offers chunks to one site as they are written here. What gathers during one round trip makes the next offer.
+    """Offers chunks to one site as they are written here. What gathers meanwhile makes the next offer.
 
     An offer that fails or finds the queue full is dropped: it only saves time.
     """
@@ -31,14 +32,14 @@ class Forwarder:
         self._fleet, self._to = fleet, to
         self._waiting: dict[tuple[Urgency, Hold], dict[Digest, int]] = {}
         self._waiting_digests = 0
-        self._sending = False
+        self._senders = 0
 
     def add(self, sizes: dict[Digest, int], hold: Hold, urgency: Urgency) -> None:
         if sizes and self._waiting_digests < _MAX_WAITING_DIGESTS:
             self._waiting.setdefault((urgency, hold), {}).update(sizes)
             self._waiting_digests += len(sizes)
-            if not self._sending:
-                self._sending = True
+            if self._senders < _ROUNDS_AT_ONCE:
+                self._senders += 1
                 self._fleet.background.start(self._send_waiting())
 
     def warm_up(self, request: WarmUp) -> None:
@@ -55,7 +56,7 @@ class Forwarder:
             self._waiting, self._waiting_digests = {}, 0
             log.debug("an early copy failed: %s", error)
         finally:
-            self._sending = False
+            self._senders -= 1
 
     async def _offer(self, urgency: Urgency, hold: Hold, sizes: dict[Digest, int]) -> None:
         async def offer(server: Server, share: list[Digest]) -> None:
