@@ -247,6 +247,17 @@ def test_a_silent_pilot_is_waited_for_a_lease_or_as_long_as_the_unsaved_work(uns
     assert only(StopJob, bench.wait(0.2))
 
 
+@pytest.mark.parametrize(("queue_wait_s", "is_given_up"), [(1, True), (3600, False)])
+def test_a_silent_pilot_with_no_room_beside_it_is_given_up_only_if_the_queue_is_quick(queue_wait_s, is_given_up):
+    bench = Bench(a=site(node_limit=1, queue_wait_s=queue_wait_s))
+    bench.tell(bench.running("a", "1"))
+    bench.submit("1", 1)
+    bench.tell(events.JobStarted(job="1"))
+    bench.wait(11)
+    assert not only(StopJob, silent(bench, 10) + bench.wait(9.9))
+    assert bool(only(StopJob, bench.wait(0.2))) == is_given_up
+
+
 def test_a_pilot_that_is_heard_again_keeps_its_job():
     bench = slow_links()
     silent(bench, 10)

@@ -2,7 +2,7 @@
 
 import math
 
-from towline.scheduler import costs, queue, reservations
+from towline.scheduler import aiming, costs, queue, reservations
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Claim, Gang, Job
 from towline.scheduler.placement import MOVES_AT_ONCE, busy_sites
@@ -45,15 +45,17 @@ def retire_aged_pilots(state: State, job: Job) -> None:
 
 
 def leave_silent_pilots(state: State) -> None:
-    """A job waits for a silent pilot for a lease, and then for as long as its unsaved work would take to redo."""
+    """A job waits for a silent pilot for a lease, and then for as long as giving it up would cost."""
     state.next_silence_s = math.inf
     for pilot in list(state.silent) if state.silent else ():
         for gang, job in list(pilot.gangs.items()) if pilot.site.reachable else ():
             if gang is not job.gang:
                 state.drop_claim(job)
-            elif job.phase != "stopping" and _has_room_without(job, gang, pilot):
-                unsaved_s = job.done_s(pilot.silent_since_s) - job.cuts.stored_s
-                if state.now_s < (until_s := pilot.silent_since_s + max(state.timing.lease_s, unsaved_s)):
+            elif job.phase != "stopping":
+                cost_s = job.done_s(pilot.silent_since_s) - job.cuts.stored_s
+                if not _has_room_without(job, gang, pilot):
+                    cost_s += pilot.site.waits.long_s + aiming.PATIENT_MOVES * costs.usual_move_s(job)
+                if state.now_s < (until_s := pilot.silent_since_s + max(state.timing.lease_s, cost_s)):
                     state.next_silence_s = min(state.next_silence_s, until_s)
                     continue
                 pilot.retiring = True
@@ -62,7 +64,7 @@ def leave_silent_pilots(state: State) -> None:
 
 
 def _has_room_without(job: Job, gang: Gang, pilot: Pilot) -> bool:
-    """Otherwise the job could only give up a pilot that may yet wake, and queue for its replacement."""
+    """Otherwise the job has to queue for the pilot's replacement, which can start only once the pilot has ended."""
     sites = [site for site in job.per_node if job.can_use(site)]
     spare_slots = sum(site.slot_limit - site.running_slots + site.free_slots for site in sites) - pilot.free_slots
     return spare_slots >= job.spec.cores_per_rank * sum(ranks for node, ranks in gang.parts if node.pilot is pilot)
