@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import json
 import random
 import time
 from collections import Counter
@@ -239,5 +240,17 @@ def tally(record):
     for event in record.lab_events:
         if event.event == "ended":
             counts[f"pilots {event.ending}"] += 1
+    counts.update(_proxies_deeds(record.directory / "lab" / "logs"))
     counts["faults"] = len(record.all("struck"))
     return counts
+
+
+def _proxies_deeds(logs):
+    lines = (line for log in logs.glob("pilots-*.log") for line in log.read_text(errors="replace").splitlines())
+    for line in lines:
+        with contextlib.suppress(ValueError):  # a proxy was killed as it wrote
+            entry = json.loads(line)
+            if entry["text"].startswith("preparing as node 0 "):
+                yield "early launches"
+            elif entry.get("written_bytes", 0) < entry.get("size_bytes", 0) / 2:
+                yield "cuts that mostly named earlier chunks"

@@ -16,6 +16,7 @@ def test_random_faults_under_load_break_no_promise(tmp_path):
     assert judge(record) == []
     counts = campaign.tally(record)
     assert counts["jobs completed"] > 5 and counts["processes restored"] and counts["checkpoint audited on disk"]
+    assert counts["early launches"] and counts["cuts that mostly named earlier chunks"]
 
 
 def test_steered_jobs_keep_their_work_through_faults_under_a_quota(tmp_path):

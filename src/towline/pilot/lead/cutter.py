@@ -172,16 +172,14 @@ class Cutter:
         root = await writer.put_manifest(msgspec.msgpack.encode(snapshot), manifests=manifests)
         await writer.sync()
         capture.steps.note("root")
-        log.info(
-            "stored cut %d, for %s",
-            cut,
-            " and ".join(copy_to[:2]) or "this site",
-            extra=self._gang.own.facts | {"steps_s": capture.steps.ends_s},
-        )
+        size_bytes, written_bytes = sum(node.size_bytes for node in nodes), sum(node.written_bytes for node in nodes)
+        facts = {"steps_s": capture.steps.ends_s, "size_bytes": size_bytes, "written_bytes": written_bytes}
+        holders = " and ".join(copy_to[:2]) or "this site"
+        log.info("stored cut %d, for %s", cut, holders, extra=self._gang.own.facts | facts)
         if len(self._written_at) > len(sites):  # so that later cuts do not depend on a site that they no longer use
             self.start_afresh()
         stored = Stored(root=root, sites=sorted(self._written_at))
-        return Written(stored, sum(node.size_bytes for node in nodes), sum(node.written_bytes for node in nodes))
+        return Written(stored, size_bytes, written_bytes)
 
     async def end(self) -> None:
         await self._gang.ask_all(gang.EndCut(attempt=self._attempt))
