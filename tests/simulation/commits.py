@@ -73,11 +73,18 @@ class Commits:
             elif isinstance(row, JobSpec):
                 history.specs[name] = row
             elif table == "copies":
+                if isinstance(row, Copies):
+                    self._judge_verdict(name, row.sites)
                 history.holders[name] = row.sites if isinstance(row, Copies) else []
         for job in jobs:
             assert isinstance(job, Job)
             self._judge_change(history.jobs.get(job.id), job, meta.epoch_floor)
             history.jobs[job.id] = job
+
+    def _judge_verdict(self, root: Digest, holders: list[str]) -> None:
+        for site in set(self.history.holders.get(root, ())).difference(holders):
+            is_excused = self._world.lost_a_disk or any(site in sites for sites in self._stores.destroyed.values())
+            require(is_excused, f"the copy of {root[:6]} at {site} was struck off, though no fault had touched it")
 
     def _judge_change(self, old: Job | None, job: Job, epoch_floor: int) -> None:
         if old is None:
