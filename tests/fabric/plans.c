@@ -1,6 +1,7 @@
 /* Runs every rank's plan in one process, with a fold that neither commutes nor associates. Build it with the planner.
  *   plans TRIALS   random calls on random layouts
- *   plans          prints how many messages pass between nodes in an allreduce of 512 ranks on 8 */
+ *   plans          prints how many messages pass between nodes for 512 ranks on 8: in an allreduce, and in a small
+ *                  alltoallv, gatherv and scatterv */
 #include "fabric/collectives/plan.h"
 #include <assert.h>
 #include <stdio.h>
@@ -12,7 +13,7 @@ struct message { struct message *next; size_t size; int ordinal, crossings; uint
 struct value { uint64_t word; uint8_t mode; };
 static struct message *queues[MOST][MOST];
 static int node[MOST], site[MOST];
-static struct rank { struct plan plan; char *bases[BASES]; int at, received, crossings; } ranks[MOST];
+static struct rank { struct plan plan; char *bases[BASES]; int at, received, crossings; bool is_varied; } ranks[MOST];
 static struct tally { long between_nodes, site_bytes; int crossings; } tally;
 static struct tuning tuning = {8, 8, 4, 256, 4, 4, 8 << 10, 64 << 10, 16 << 10};
 
@@ -41,27 +42,45 @@ static uint64_t wanted_sum(const struct call *call, int size, long i) {
     return values->word;
 }
 
+static struct message *post(int from, int to, int ordinal, const char *bytes, size_t size) {
+    struct message *message = malloc(sizeof *message + size);
+    *message = (struct message){queues[from][to], size, ordinal};
+    memcpy(message->bytes, bytes, size);
+    return queues[from][to] = message;
+}
+
+static struct bundle_reader bundles_of(const struct rank *r, const struct step *step) {
+    return (struct bundle_reader){r->bases[SCRATCH] + step->from.at, step->bundles.count, step->bundles.room};
+}
+
 static void send_step(int me, const struct step *step) {
     struct rank *r = &ranks[me];
-    struct message **end = &queues[me][step->rank], *message = malloc(sizeof *message + step->bytes);
+    char *bytes = r->bases[step->to.base] + step->to.at;
+    size_t size = step->bundles.count ? bundle_select(bundles_of(r, step), step->rank, bytes, step->bytes) : step->bytes;
+    struct message *message = post(me, step->rank, step->ordinal, bytes, size);
     bool far = site[me] != site[step->rank];
-    *message = (struct message){NULL, step->bytes, step->ordinal, r->crossings + far};
+    message->crossings = r->crossings + far;
     if (step->from_mode_at != NO_MODE) message->mode = r->bases[SCRATCH][step->from_mode_at];
-    memcpy(message->bytes, r->bases[step->from.base] + step->from.at, step->bytes);
-    while (*end) end = &(*end)->next;
-    *end = message;
-    tally.between_nodes += node[me] != node[step->rank], tally.site_bytes += far * step->bytes;
+    tally.between_nodes += node[me] != node[step->rank], tally.site_bytes += far * size;
+}
+
+static void open_step(int me, const struct step *step) {
+    struct bundle_reader reader = bundles_of(&ranks[me], step);
+    struct label label;
+    for (const char *block; (block = bundle_next(&reader, me, &label));) post(label.sender, me, 0, block, label.bytes);
 }
 
 static bool receive_step(int me, const struct step *step) {
     struct rank *r = &ranks[me];
-    struct message *message = queues[step->rank][me];
+    struct message **at = &queues[step->rank][me];
+    while (*at && (*at)->ordinal != step->ordinal) at = &(*at)->next;
+    struct message *message = *at;
     if (!message) return false;
-    assert(message->size == step->bytes && message->ordinal == step->ordinal);
+    assert(r->is_varied ? message->size <= step->bytes : message->size == step->bytes);
     memcpy(r->bases[step->to.base] + step->to.at, message->bytes, message->size);
     if (step->to_mode_at != NO_MODE) r->bases[SCRATCH][step->to_mode_at] = message->mode;
     r->crossings = MAX(r->crossings, message->crossings);
-    queues[step->rank][me] = message->next, free(message);
+    *at = message->next, free(message);
     return true;
 }
 
@@ -75,6 +94,8 @@ static bool advance(int me) {
         assert(step->to.base != INPUT || step->verb == SEND);
         if (step->verb == COPY) memmove(to, from, step->bytes);
         if (step->verb == SEND) send_step(me, step);
+        if (step->verb == PACK) bundle_pack((char *)to, (struct label){me, step->rank, step->bytes}, (char *)from);
+        if (step->verb == OPEN) open_step(me, step);
         for (size_t i = 0; step->verb == FOLD && i < step->bytes / 8; i++)
             to[i] = fold((struct value){from[i], modes[step->from_mode_at]}, (struct value){to[i], modes[step->to_mode_at]}).word;
         if (step->verb == FOLD) modes[step->to_mode_at] = MIN(modes[step->to_mode_at], modes[step->from_mode_at]);
@@ -84,9 +105,27 @@ static bool advance(int me) {
     return r->at > began;
 }
 
+/* In a varied call. A receiver gives room for a whole block wherever it gets anything. */
+static long bytes_sent(const struct call *call, int from, int to) {
+    if ((call->collective == GATHERV && to != call->root) || (call->collective == SCATTERV && from != call->root)) return 0;
+    return 8 * ((word(from * MOST + to, call->count) >> 20) % (call->count / 8 + 1));
+}
+
+static struct plan plan_of(int size, int me, struct call call) {
+    struct block sends[MOST], receives[MOST];
+    for (int rank = 0; is_varied(call.collective) && rank < size; rank++) {
+        sends[rank] = (struct block){rank * call.count, bytes_sent(&call, me, rank)};
+        receives[rank] = (struct block){rank * call.count, bytes_sent(&call, rank, me) ? call.count : 0};
+        call.sends = sends, call.receives = receives;
+    }
+    return plan_for(&(struct layout){size, me, node, site, &tuning}, &call);
+}
+
 static uint64_t wanted_word(const struct call *call, int me, long count, long i, const uint64_t *sums) {
     uint64_t untouched = word(me, i);
     bool is_root = me == call->root;
+    if (is_varied(call->collective))
+        return i % count * 8 < bytes_sent(call, i / count, me) ? word(i / count, me * count + i % count) : untouched;
     if (call->receives && i % count * 8 >= call->receives[i / count].bytes) return untouched;
     if (call->collective == ALLGATHER || (call->collective == GATHER && is_root)) return word(i / count, i % count);
     if (call->collective == ALLTOALL) return word(i / count, me * count + i % count);
@@ -99,8 +138,9 @@ static void run(int size, struct call call) {
     long count = call.count * call.extent / 8, words = count * (call.collective >= ALLGATHER ? size : 1);
     tally = (struct tally){0};
     for (int me = 0; me < size; me++) {
-        struct plan plan = plan_for(&(struct layout){size, me, node, site, &tuning}, &call);
-        ranks[me] = (struct rank){plan, {malloc(8 * words), malloc(8 * words), calloc(plan.scratch_bytes, 1)}};
+        struct plan plan = plan_of(size, me, call);
+        ranks[me] = (struct rank){plan, {malloc(8 * words), malloc(8 * words), memset(malloc(plan.scratch_bytes), 0x55, plan.scratch_bytes)},
+                                  .is_varied = is_varied(call.collective)};
         ranks[me].bases[SCRATCH][OWN_MODE_AT] = mode_of(me);
         for (long i = 0; i < words; i++) ((uint64_t *)ranks[me].bases[INPUT])[i] = word(me, i);
         memcpy(ranks[me].bases[OUTPUT], ranks[me].bases[INPUT], 8 * words);
@@ -135,9 +175,9 @@ static int place_at_random(int size) {
 }
 
 static void try_at_random(int size) {
-    int sites = place_at_random(size), collective = rand() % PAIRWISE;
+    int sites = place_at_random(size), collective = rand() % (SCATTERV + 1);
     tuning = (struct tuning){2 + rand() % 8, 2 + rand() % 8, 2 + rand() % 4, 64, 2 << rand() % 5, rand() % 6, 64 << rand() % 6, 128 << rand() % 6, 8 << rand() % 8,
-                             8 << rand() % 8};
+                             .lent_bytes = 8 << rand() % 8};
     long count = 1 + rand() % (1 << rand() % (collective < ALLGATHER ? 12 : 6));
     bool has_root = collective != ALLREDUCE && collective != ALLGATHER && collective != ALLTOALL;
     struct call call = {collective, has_root ? rand() % size : 0, collective == REDUCE && rand() % 2 ? BINOMIAL : PAIRED, 8, count};
@@ -145,6 +185,7 @@ static void try_at_random(int size) {
     struct block blocks[MOST];
     for (int rank = 0; rank < size; rank++) blocks[rank] = (struct block){rank * call.count, 8 * (rand() % (count + 1))};
     if (collective == ALLGATHER && rand() % 2) call.receives = blocks;
+    call.avoids_bundles = collective == ALLTOALLV && rand() % 4 == 0;
     run(size, call);
     assert(tally.crossings <= 1);
     assert(collective != BROADCAST || tally.site_bytes == call.count * (sites - 1));
@@ -155,5 +196,8 @@ int main(int argc, char **argv) {
     if (argc > 1) return 0;
     for (int rank = 0; rank < MOST; rank++) node[rank] = rank / 64 * 64;
     run(MOST, (struct call){ALLREDUCE, .extent = 8, .count = 1});
-    printf("%ld\n", tally.between_nodes);
+    printf("%ld", tally.between_nodes);
+    tuning.bundled_block_bytes = 64;
+    for (int collective = ALLTOALLV; collective <= SCATTERV; collective++)
+        run(MOST, (struct call){collective, .extent = 1, .count = 64}), printf(" %ld", tally.between_nodes);
 }

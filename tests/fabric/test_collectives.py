@@ -20,9 +20,8 @@ ROUNDS = 24
 @pytest.fixture(scope="module")
 def plans(tmp_path_factory):
     program = tmp_path_factory.mktemp("plans") / "plans"
-    planner = (
-        NATIVE / "fabric" / "collectives" / f"{name}.c" for name in ("plan", "levels", "reductions", "exchanges")
-    )
+    names = "plan", "levels", "reductions", "exchanges", "bundles"
+    planner = (NATIVE / "fabric" / "collectives" / f"{name}.c" for name in names)
     options = ["-O1", "-D_GNU_SOURCE", f"-I{NATIVE}", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
     subprocess.run(["cc", *options, "-o", program, Path(__file__).with_name("plans.c"), *planner], check=True)
     return program
@@ -33,8 +32,9 @@ def test_any_layout_folds_one_tree_and_crosses_between_sites_once(plans):
     assert run.returncode == 0, run.stderr
 
 
-def test_an_allreduce_on_eight_nodes_sends_one_message_for_each_pair(plans):
-    assert subprocess.check_output([plans], text=True, env={"ASAN_OPTIONS": "detect_leaks=0"}) == "56\n"
+def test_small_calls_on_eight_nodes_send_few_messages_between_them(plans):
+    counts = subprocess.check_output([plans], text=True, env={"ASAN_OPTIONS": "detect_leaks=0"}).split()
+    assert list(map(int, counts)) == [8 * 7, 512 * 7, 7, 7]  # allreduce, alltoallv, gatherv, scatterv
 
 
 async def lines_on_one_node(path, spec):
@@ -91,6 +91,49 @@ async def test_a_communicator_that_only_broadcasts_learns_of_a_move(tmp_path, st
     async with Mesh(tmp_path, spec, [("a", [0]), ("b", [1, 2, 3, 4, 5])], store, saved) as mesh:
         await mesh.finish()
         assert 200 <= mesh.fabrics[0].profile().cross_site_bytes / 10000 < 240  # and 1,000 in the old layout
+
+
+@pytest.mark.parametrize("call", ["Reduce(data, sums)", "Ireduce(data, sums).Wait()"])
+async def test_a_communicator_that_only_reduces_learns_of_a_move_once_all_have_caught_up(tmp_path, stop, call):
+    script = f"""if 1:
+        import os, time, numpy
+        from mpi4py import MPI
+        comm, sums = MPI.COMM_WORLD.Dup(), numpy.zeros(250)
+        for turn in range(400):
+            if turn == (30 if comm.rank == 5 else 10):  # the last rank is a leaf, and can run ahead
+                print("paused", flush=True)
+                while not os.path.exists(os.environ["STOP"]): time.sleep(0.01)
+            data = numpy.full(250, 1.0 * turn)
+            comm.{call}
+            assert comm.rank or set(sums) == {{6 * turn}}
+    """
+    store, spec = MemoryStore(), spec_of(6, sys.executable, "-c", script, env=stop)
+    async with Mesh(tmp_path, spec, [("a", list(range(6)))], store) as mesh:
+        await until(lambda: all(map(mesh.printed, range(6))))
+        saved = await mesh.cut()
+    async with Mesh(tmp_path, spec, [("a", [0, 1]), ("b", [2, 3, 4, 5])], store, saved) as mesh:
+        await mesh.finish()
+        pairs = mesh.fabrics[1].profile().pairs
+    calls = {sender: sent // 2000 for sender, receiver, sent in pairs if receiver == 0}
+    assert calls[2] > 700  # two partial sums in each call
+    assert 20 < calls[3] < 70  # straight to the root, as on one node, until the last rank's calls have ended
+
+
+async def test_alltoallv_uses_bundles_only_while_they_save_messages(tmp_path):
+    script = """if 1:
+        import sys, numpy
+        from mpi4py import MPI
+        world, room = MPI.COMM_WORLD, numpy.zeros(400)
+        counts = [100 * (sys.argv[1] == "all" or rank == 3 - world.rank) for rank in range(4)]
+        for _ in range(300): world.Alltoallv([numpy.ones(400), counts], [room, counts])
+        print(room.sum())
+    """
+    for partners, total, least_bytes, most_bytes in ("all", 400, 0, 1000), ("one", 100, 290 * 800, 300 * 900):
+        spec = spec_of(4, sys.executable, "-c", script, partners)
+        async with Mesh(tmp_path, spec, [("a", [0, 1]), ("a", [2, 3])]) as mesh:
+            assert await mesh.finish() == [f"{total}.0\n"] * 4
+            sent = {(sender, receiver): size for sender, receiver, size in mesh.fabrics[0].profile().pairs}
+        assert least_bytes <= sent.get((0, 3), 0) <= most_bytes  # bundles go from 0 to 2, and from 1 to 3
 
 
 @pytest.mark.parametrize("layout", [[("a", [0, 1])], [("a", [0]), ("b", [1])]], ids=["together", "apart"])

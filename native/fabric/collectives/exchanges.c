@@ -13,8 +13,7 @@ static struct spot output_of(const struct planner *p, int rank) {
 }
 static size_t bytes_from(const struct planner *p, int rank) { return block_of(p, p->call->receives, rank).bytes; }
 
-/* For each rank: the member of `host`'s group that has its index, counting round if that group is smaller. */
-static int *counterparts(struct planner *p, const int *group, int host) {
+int *counterparts(struct planner *p, const int *group, int host) {
     int *members = temporary(p, p->ranks, sizeof(int)), *seen = temporary(p, p->ranks, sizeof(int));
     int *result = temporary(p, p->ranks, sizeof(int)), count = members_of(p, group, host, members);
     EACH (rank) result[rank] = members[seen[group[rank]]++ % count];
@@ -26,22 +25,20 @@ static bool goes_late(const struct planner *p, int to, size_t bytes) {
     return p->node[to] == p->node[p->me] && bytes < (size_t)p->tuning->lent_bytes;
 }
 
-/* Each block straight to its receiver. */
-void plan_pairwise(struct planner *p) {
-    int receivers = 0;
-    EACH (to) receivers += block_of(p, p->call->sends, to).bytes > 0;
-    p->plan.is_large = true;
-    p->plan.spares_receiver = receivers == 1;
-    EACH (from)
-        if (from != p->me && bytes_from(p, from)) receive_from(p, from, output_of(p, from), bytes_from(p, from));
+void send_blocks(struct planner *p, const bool *is_sent) {
     for (int is_late = 0; is_late <= 1; is_late++)
         for (int turn = 1; turn < p->ranks; turn++) {
             int to = (p->me + turn) % p->ranks;
-            size_t bytes = block_of(p, p->call->sends, to).bytes;
+            size_t bytes = is_sent && is_sent[to] ? 0 : block_of(p, p->call->sends, to).bytes;
             if (bytes && goes_late(p, to, bytes) == is_late) send_to(p, to, input_for(p, to), bytes);
         }
     copy(p, input_for(p, p->me), output_of(p, p->me),
          MIN(bytes_from(p, p->me), (size_t)block_of(p, p->call->sends, p->me).bytes));
+}
+
+void receive_blocks(struct planner *p) {
+    EACH (from)
+        if (from != p->me && bytes_from(p, from)) receive_from(p, from, output_of(p, from), bytes_from(p, from));
 }
 
 /* Allgather */
@@ -193,10 +190,10 @@ static bool bundles_blocks(const struct planner *p) {
 }
 
 void plan_alltoall(struct planner *p) {
-    if (bundles_blocks(p))
-        plan_alltoall_by_nodes(p);
-    else
-        plan_pairwise(p);
+    if (bundles_blocks(p)) return plan_alltoall_by_nodes(p);
+    p->plan.is_large = true;
+    send_blocks(p, NULL);
+    receive_blocks(p);
 }
 
 /* Gather and scatter. Small blocks of another node travel in one message, between its first rank and the root. */

@@ -77,7 +77,8 @@ struct plan plan_for(const struct layout *layout, const struct call *call) {
     static void (*const MAKERS[])(struct planner *) = {
         [ALLREDUCE] = plan_reduction, [REDUCE] = plan_reduction,  [BROADCAST] = plan_broadcast,
         [ALLGATHER] = plan_allgather, [ALLTOALL] = plan_alltoall, [GATHER] = plan_gather,
-        [SCATTER] = plan_scatter,     [PAIRWISE] = plan_pairwise};
+        [SCATTER] = plan_scatter,     [ALLTOALLV] = plan_varied, [GATHERV] = plan_varied,
+        [SCATTERV] = plan_varied};
     struct planner planner = {.call = call,
                               .tuning = layout->tuning,
                               .ranks = layout->ranks,
@@ -93,7 +94,7 @@ struct plan plan_for(const struct layout *layout, const struct call *call) {
     scratch(p, 1); /* at OWN_MODE_AT */
     MAKERS[call->collective](p);
     wait_for_all(p);
-    number_messages(p);
+    if (!is_varied(call->collective)) number_messages(p);
     for (struct temporary *block; (block = p->temporaries); pool_free(block, block->bytes))
         p->temporaries = block->next;
     return p->plan;

@@ -20,8 +20,13 @@ enum collective {
     ALLTOALL,
     GATHER,
     SCATTER,
-    PAIRWISE, /* only the two ends of each block know its size, as in MPI_Alltoallv, MPI_Gatherv and MPI_Scatterv */
+    ALLTOALLV,
+    GATHERV,
+    SCATTERV,
 };
+
+/* Only the two ends of each block know its size. */
+static inline bool is_varied(enum collective collective) { return collective >= ALLTOALLV; }
 
 /* The order of a reduction's operands. Both trees join neighbours first, and are those of MPICH 5.0. PAIRED first joins
  * ranks 2i and 2i + 1, for as many i as leave a power of two. BINOMIAL counts from the root. */
@@ -37,8 +42,9 @@ struct call {
     enum tree tree;
     int extent; /* of an element. 1 unless it is a reduction */
     long count; /* of the elements in one rank's block */
-    /* By rank, where blocks differ: both for PAIRWISE, and `receives` for an ALLGATHER. Otherwise null. */
+    /* By rank, where blocks differ: both if it `is_varied`, and `receives` for an ALLGATHER. Otherwise null. */
     const struct block *sends, *receives;
+    bool avoids_bundles; /* an ALLTOALLV, after one in which they paid for no rank */
 };
 
 enum base { INPUT, OUTPUT, SCRATCH, BASES };
@@ -51,14 +57,29 @@ struct spot {
  * modes, which its result then has. So it does not matter which rank folds, even if the ranks' own modes differ. */
 enum { OWN_MODE_AT = 0, NO_MODE = -1 };
 
+/* A bundle is a row of blocks, each after a label. A label with no bytes ends it. */
+struct label {
+    int32_t sender, receiver;
+    uint32_t bytes;
+};
+
+/* Bundles that lie at equal distances. */
+struct bundles {
+    int count;
+    size_t room;
+};
+
+/* WAIT is for all that has begun. FOLD: to = from OP to. PACK copies a block for `rank`, and puts a label before it.
+ * OPEN delivers this rank's blocks from `bundles`. A SEND that has `bundles` first collects the blocks for `rank`. */
 struct step {
-    enum { SEND, RECEIVE, WAIT, COPY, FOLD } verb; /* WAIT is for all that has begun. FOLD: to = from OP to */
+    enum { SEND, RECEIVE, WAIT, COPY, FOLD, PACK, OPEN } verb;
     int rank;
     int ordinal; /* how many messages the two have had before in this call, in this direction */
     struct spot from, to;
     size_t bytes;
     long from_mode_at,
         to_mode_at; /* a SEND carries the first beside its bytes, and a RECEIVE stores it in the second */
+    struct bundles bundles; /* at `from` */
 };
 
 struct plan {
@@ -67,10 +88,24 @@ struct plan {
     size_t scratch_bytes;
     bool is_large; /* no message can come before its room is free, so all receives may be posted at the start */
     bool spares_receiver; /* many send to one, so they lend it nothing: it copies faster out of a ring */
+    bool has_bundles, bundles_pay; /* the second: they save this rank some messages between nodes */
 };
 
 /* Both use the pool. */
 struct plan plan_for(const struct layout *layout, const struct call *call);
 void plan_free(struct plan *plan);
+
+/* bundles.c. None of these goes outside the room that it is given, whatever a bundle holds. */
+struct bundle_reader {
+    const char *bundle;
+    int count;
+    size_t room, at;
+};
+
+void bundle_pack(char *at, struct label label, const char *block);
+/* The next block for `receiver`, or null. */
+const char *bundle_next(struct bundle_reader *reader, int receiver, struct label *label);
+/* Makes a bundle of all the blocks for `receiver`, and returns its size. */
+size_t bundle_select(struct bundle_reader reader, int receiver, char *to, size_t room);
 
 #endif

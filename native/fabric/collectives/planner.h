@@ -73,6 +73,13 @@ void plan_allgather(struct planner *p);
 void plan_alltoall(struct planner *p);
 void plan_gather(struct planner *p);
 void plan_scatter(struct planner *p);
-void plan_pairwise(struct planner *p);
+/* For each rank: the member of `host`'s group that has its index, counting round if that group is smaller. */
+int *counterparts(struct planner *p, const int *group, int host);
+/* Each block straight to its receiver, unless `is_sent`, which is by rank and may be null. */
+void send_blocks(struct planner *p, const bool *is_sent);
+void receive_blocks(struct planner *p);
+
+/* bundles.c */
+void plan_varied(struct planner *p);
 
 #endif

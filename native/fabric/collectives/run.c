@@ -9,7 +9,7 @@ enum { NUMBER_BITS = 24, ORDINAL_BITS = 20 }; /* of a parcel's tag, below the co
 union note {
     struct {
         uint8_t operand_mode, sender_mode;
-        bool modes_differ;
+        bool modes_differ, bundles_pay;
         int32_t generation;
     };
     uint64_t word;
@@ -43,11 +43,34 @@ static char *address_of(const struct run *run, struct spot spot) {
     return (spot.base == SCRATCH ? run->scratch : spot.base == INPUT ? (char *)run->input : run->output) + spot.at;
 }
 
+static uint64_t tag_of(const struct run *run, int ordinal) {
+    uint64_t call = (uint64_t)run->communicator->context << NUMBER_BITS | run->number % (1 << NUMBER_BITS);
+    return call << ORDINAL_BITS | ordinal;
+}
+
 static struct parcel parcel_of(const struct run *run, int at) {
     const struct step *step = &run->plan->plan.steps[at];
-    uint64_t call = (uint64_t)run->communicator->context << NUMBER_BITS | run->number % (1 << NUMBER_BITS);
-    return (struct parcel){run->communicator->peers[step->rank], call << ORDINAL_BITS | step->ordinal,
-                           address_of(run, step->to), step->bytes, &run->receipts[at]};
+    return (struct parcel){run->communicator->peers[step->rank], tag_of(run, step->ordinal), address_of(run, step->to),
+                           step->bytes, &run->receipts[at]};
+}
+
+static struct bundle_reader bundles_of(const struct run *run, const struct step *step) {
+    return (struct bundle_reader){address_of(run, step->from), step->bundles.count, step->bundles.room};
+}
+
+static void pack_step(const struct run *run, const struct step *step) {
+    struct label label = {run->communicator->layout.me, step->rank, step->bytes};
+    bundle_pack(address_of(run, step->to), label, address_of(run, step->from));
+}
+
+static void open_step(const struct run *run, const struct step *step) {
+    const struct communicator *c = run->communicator;
+    struct bundle_reader reader = bundles_of(run, step);
+    struct label label;
+    for (const char *block; (block = bundle_next(&reader, c->layout.me, &label));) {
+        if (label.sender < 0 || label.sender >= c->layout.ranks) die("a damaged message has come from another rank");
+        whole_parcel_arrives(c->peers[label.sender], tag_of(run, 0), 0, block, label.bytes);
+    }
 }
 
 static void send_step(struct run *run, const struct step *step) {
@@ -56,7 +79,9 @@ static void send_step(struct run *run, const struct step *step) {
     note.sender_mode = run->mode;
     note.modes_differ = run->modes_differ;
     note.generation = run->heard_generation;
+    note.bundles_pay = run->bundles_pay;
     struct parcel parcel = parcel_of(run, run->next_step);
+    if (step->bundles.count) parcel.size = bundle_select(bundles_of(run, step), step->rank, parcel.buffer, parcel.size);
     parcel_send(&parcel, note.word, !run->plan->plan.spares_receiver);
 }
 
@@ -64,6 +89,7 @@ static void take_note(struct run *run, const struct step *step, const struct rec
     union note note = {.word = receipt->note};
     if (step->to_mode_at != NO_MODE) run->scratch[step->to_mode_at] = note.operand_mode;
     run->modes_differ |= note.modes_differ || note.sender_mode != run->mode;
+    run->bundles_pay |= note.bundles_pay;
     run->heard_generation = MAX(run->heard_generation, note.generation);
     run->too_long |= receipt->size > step->bytes;
     run->too_short |= receipt->size < step->bytes;
@@ -125,6 +151,8 @@ static bool take_steps(struct run *run) {
         if (step->verb == SEND) send_step(run, step);
         if (step->verb == RECEIVE) post_if_large(run, run->next_step);
         if (step->verb == FOLD) fold_step(run, step, &thread_mode);
+        if (step->verb == PACK) pack_step(run, step);
+        if (step->verb == OPEN) open_step(run, step);
         if (step->verb != COPY) continue;
         char *from = address_of(run, step->from), *to = address_of(run, step->to);
         if (from != to) memmove(to, from, step->bytes);
@@ -152,21 +180,33 @@ void run_begin(struct run *run) {
     run->number = c->calls_begun++;
     run->mode = current_mode();
     run->awaited = ANY_PEER;
-    bool is_heard = all_hear_all(&run->call) || (all_hear_root(&run->call) && run->call.root == c->layout.me);
-    run->heard_generation = is_heard ? newest_generation() : 0;
+    c->silent_calls = all_hear_all(&run->call) || all_hear_root(&run->call) ? 0 : c->silent_calls + 1;
+    if (c->silent_calls)
+        run->heard_generation = generation_for_call(c->context + c->peers[0], c->silent_calls);
+    else if (all_hear_all(&run->call) || run->call.root == c->layout.me)
+        run->heard_generation = newest_generation();
     c->unfinished_calls++;
+}
+
+/* All ranks do this at the same point in their calls. */
+static void learn_from(struct communicator *c, const struct recent_call *ended) {
+    c->agreed_generation = MAX(c->agreed_generation, ended->heard);
+    if (ended->bundles_were_useless) c->unbundled_calls = c->layout.tuning->unbundled_calls;
 }
 
 /* False if earlier calls may yet change the layout that this one must use. */
 static bool start_steps(struct run *run) {
     struct communicator *c = run->communicator;
-    __typeof__(&c->recent[0]) recent = &c->recent[run->number % MOST_OVERLAPPING];
+    struct recent_call *recent = &c->recent[run->number % MOST_OVERLAPPING];
     if (run->number != c->calls_planned || recent->is_running) return false;
-    c->agreed_generation = MAX(c->agreed_generation, recent->heard);
+    learn_from(c, recent);
     c->calls_planned++;
     recent->is_running = true;
+    run->call.avoids_bundles = run->call.collective == ALLTOALLV && c->unbundled_calls;
+    c->unbundled_calls -= run->call.avoids_bundles;
     run->plan = plan_acquire(c, &run->call);
     const struct plan *plan = &run->plan->plan;
+    run->bundles_pay = plan->bundles_pay;
     run->scratch = pool_alloc(memory_bytes(plan));
     run->scratch[OWN_MODE_AT] = run->mode;
     run->receipts = memset(run->scratch + plan->scratch_bytes, 0, plan->count * sizeof(struct receipt));
@@ -177,8 +217,11 @@ static bool start_steps(struct run *run) {
 
 static void finish(struct run *run) {
     struct communicator *c = run->communicator;
-    c->recent[run->number % MOST_OVERLAPPING] = (__typeof__(*c->recent)){false, run->heard_generation};
-    if (run->blocks) c->agreed_generation = MAX(c->agreed_generation, run->heard_generation);
+    struct recent_call *recent = &c->recent[run->number % MOST_OVERLAPPING];
+    /* In an alltoallv with bundles, all hear from all. */
+    bool were_useless = run->call.collective == ALLTOALLV && run->plan->plan.has_bundles && !run->bundles_pay;
+    *recent = (struct recent_call){false, were_useless, run->heard_generation};
+    if (run->blocks) learn_from(c, recent);
     if (run->blocks && all_hear_all(&run->call)) c->modes_differ |= run->modes_differ;
     c->unfinished_calls--;
     pool_free(run->scratch, memory_bytes(&run->plan->plan));

@@ -3,7 +3,8 @@
  *
  * A communicator's layout is only a hint, but its ranks must agree on it, and after a move they go on with the old one.
  * Each parcel names the newest placement that its sender has heard of in this call. After a call in which all hear from
- * all, or all from the root, they have heard the same, and so they change together at no cost. */
+ * all, or all from the root, they have heard the same, and so they change together at no cost. Any other call takes the
+ * newest placement before which no rank can have begun it: see `generation_for_call`. */
 #ifndef TOWLINE_FABRIC_RUN_H
 #define TOWLINE_FABRIC_RUN_H
 #include "fabric/transport/transport.h"
@@ -21,8 +22,10 @@ struct communicator {
     int generation; /* of the placement that `layout` shows */
     int agreed_generation;
     uint32_t calls_begun, calls_planned, unfinished_calls;
-    struct {
-        bool is_running;
+    uint64_t silent_calls; /* in a row, in which not all ranks hear from one */
+    int64_t unbundled_calls; /* how many more alltoallv calls will go without bundles */
+    struct recent_call {
+        bool is_running, bundles_were_useless;
         int heard;
     } recent[MOST_OVERLAPPING]; /* by the calls' numbers */
     struct cached_plan *plans[CACHED_PLANS];
@@ -51,7 +54,7 @@ struct run {
     int next_step, first_awaited;
     int heard_generation;
     uint8_t mode;
-    bool modes_differ;
+    bool modes_differ, bundles_pay;
 };
 
 /* Takes over `peers`, which is from the pool. */

@@ -103,7 +103,7 @@ static int alltoall(struct data in, struct data out, handle comm, handle *reques
     buffer_pack_all(&pending.in, comm);
     pending.run.input = pending.in.bytes;
     if (out.counts) {
-        *call = (struct call){PAIRWISE, .extent = 1};
+        *call = (struct call){ALLTOALLV, .extent = 1};
         call->sends = pending_blocks(&pending, &pending.in, ALL_RANKS);
         call->receives = pending_blocks(&pending, &pending.out, ALL_RANKS);
     } else {
@@ -133,7 +133,7 @@ static int gather(struct data in, struct data out, int root, handle comm, handle
     if (!describe_rooted(&pending, &pending.in, in, &pending.out, out, root)) return LEFT_TO_LIBRARY;
     if (root == layout->me) stage_output(&pending);
     stage_own_input(&pending, in.start == MPI_IN_PLACE, comm);
-    call->collective = out.is_varied ? PAIRWISE : GATHER;
+    call->collective = out.is_varied ? GATHERV : GATHER;
     if (out.is_varied) {
         call->sends = pending_blocks(&pending, &pending.in, root);
         call->receives = pending_blocks(&pending, &pending.out, ALL_RANKS);
@@ -153,7 +153,7 @@ static int scatter(struct data in, struct data out, int root, handle comm, handl
         pending.run.output = pending.in.bytes + buffer_block(&pending.in, root).at;
     else
         stage_output(&pending);
-    call->collective = in.is_varied ? PAIRWISE : SCATTER;
+    call->collective = in.is_varied ? SCATTERV : SCATTER;
     if (in.is_varied) {
         call->sends = pending_blocks(&pending, &pending.in, ALL_RANKS);
         call->receives = pending_blocks(&pending, &pending.out, root);

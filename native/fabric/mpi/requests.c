@@ -185,7 +185,7 @@ const struct block *pending_blocks(struct pending *pending, const struct buffer 
 /* As under MPICH, a block with a count of its own may be shorter than its room. */
 static int conclude(struct pending *pending) {
     const struct run *run = &pending->run;
-    bool is_wrong = pending->sizes_differ || run->too_long || (run->too_short && run->call.collective != PAIRWISE);
+    bool is_wrong = pending->sizes_differ || run->too_long || (run->too_short && !is_varied(run->call.collective));
     if (pending->unpacks && !is_wrong) buffer_unpack_all(&pending->out);
     buffer_free(&pending->in);
     buffer_free(&pending->out);

@@ -105,8 +105,6 @@ bool messages_are_held_up(void);
 /* receiving.c */
 /* Makes room for senders that have been held back for long. */
 void messages_relieve(void);
-/* For one that did not come in the stream. */
-void whole_parcel_arrives(int peer, uint64_t tag, uint64_t note, const void *bytes, size_t size);
 
 /* parcels.c */
 /* Copies a lent parcel into its buffer. False if its sender must send it. */

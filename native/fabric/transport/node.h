@@ -36,6 +36,8 @@ struct node {
     OWN_LINE int64_t mailbox_of[]; /* by rank; -1 for a rank on another node */
 };
 
+enum { CALL_COUNTERS = 11 };
+
 /* A record starts on a multiple of 64 and never wraps. It is valid once `stamp` is its position XOR the salt. */
 struct record {
     _Atomic uint64_t stamp;
@@ -55,7 +57,8 @@ struct mailbox {
     OWN_LINE uint64_t phase;
     uint64_t exchanges, waited_ns;
     uint64_t plane; /* the one that reads TO_ROUTER */
-    int64_t pid; /* the kernel's, in a job of level 1 or more. It lies in what was padding */
+    int64_t pid; /* the kernel's, in a job of level 1 or more. This and the next lie in what was padding */
+    uint64_t highest_calls[CALL_COUNTERS]; /* see `generation_for_call`. At a restore, the highest of all ranks' */
     struct ring {
         OWN_LINE _Atomic uint64_t reserved;
         OWN_LINE _Atomic uint64_t consumed;
@@ -77,6 +80,7 @@ AT_WORD(record, bytes, 2);
 AT_WORD(mailbox, router_wants_room, 2);
 AT_WORD(mailbox, phase, 16);
 AT_WORD(mailbox, plane, 19);
+AT_WORD(mailbox, highest_calls, 21);
 AT_WORD(mailbox, rings, 32);
 AT_WORD(mailbox, rings[1].consumed, 80);
 AT_WORD(mailbox, peers, 32 + 32 * 13);

@@ -4,6 +4,7 @@
 static struct history {
     struct history *older;
     struct placement *placement;
+    uint64_t highest_calls[CALL_COUNTERS]; /* when it began */
 } * newest_placement;
 static int placement_count;
 
@@ -21,6 +22,7 @@ void placement_load(void) {
     if (!is_sound_placement(file, size)) die("the file fabric.placement is damaged");
     struct history *entry = pool_alloc(sizeof *entry);
     *entry = (struct history){newest_placement, memcpy(pool_alloc(size), file, size)};
+    memcpy(entry->highest_calls, own->highest_calls, sizeof own->highest_calls);
     SYS(munmap, file, size);
     newest_placement = entry;
     placement_count++;
@@ -34,6 +36,14 @@ const struct placement *placement_of(int generation) {
     struct history *entry = newest_placement;
     for (int newer = newest_generation() - generation; newer; newer--) entry = entry->older;
     return entry->placement;
+}
+
+int generation_for_call(uint32_t key, uint64_t number) {
+    int counter = key % CALL_COUNTERS, generation = newest_generation();
+    own->highest_calls[counter] = MAX(own->highest_calls[counter], number);
+    for (struct history *entry = newest_placement; generation && number <= entry->highest_calls[counter]; generation--)
+        entry = entry->older;
+    return generation;
 }
 
 void count_generations_from(uint64_t epoch) {

@@ -14,6 +14,7 @@ struct tuning {
     int64_t slice_bytes; /* the least that is worth an owner of its own */
     int64_t large_allgather_bytes; /* in all */
     int64_t bundled_block_bytes; /* blocks up to this size travel between nodes in bundles */
+    int64_t unbundled_calls; /* after an alltoallv in which bundles paid for no rank, so many go without */
     int64_t lent_bytes; /* a parcel of this size in a node is read straight from its sender's memory */
     int64_t light_spin_ns; /* how long a rank with a core of its own polls while the routers have little to do, */
     int64_t light_bytes; /* which is while it has passed them fewer bytes than this in each recent exchange */
@@ -30,12 +31,15 @@ struct placement {
     struct tuning tuning;
     struct place places[]; /* by rank */
 };
-_Static_assert(offsetof(struct placement, places) == 15 * 8, "see placement.py");
+_Static_assert(offsetof(struct placement, places) == 16 * 8, "see placement.py");
 
 /* A process keeps each placement that it has had. They are numbered from 0, and null is returned if there is none. */
 const struct placement *placement_of(int generation);
 int newest_generation(void);
 /* Makes the numbers the same in all ranks, which may have started MPI in different incarnations. */
 void count_generations_from(uint64_t epoch);
+/* For a call that begins now, and whose ranks all give the same `key` and `number`. They all get the same answer: the
+ * newest generation before whose cut no rank had come to that number under a like key. */
+int generation_for_call(uint32_t key, uint64_t number);
 
 #endif

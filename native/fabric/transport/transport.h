@@ -80,6 +80,8 @@ void parcel_send(const struct parcel *parcel, uint64_t note, bool may_lend);
 /* Posts a receive, which is optional. Whoever awaits a parcel must call `parcel_look` until it has ended. */
 void parcel_receive(const struct parcel *parcel);
 void parcel_look(const struct parcel *parcel);
+/* For one that did not come in the peer's stream. */
+void whole_parcel_arrives(int peer, uint64_t tag, uint64_t note, const void *bytes, size_t size);
 /* Call it for all awaited peers before looking for any, so that the cache misses overlap. */
 void parcel_prefetch(int peer, size_t size);
 

@@ -10,14 +10,14 @@ from pathlib import Path
 
 import msgspec
 
-from towline.pilot.fabric.router.node_file import NodeFile, Phase
+from towline.pilot.fabric.router.node_file import Mailbox, NodeFile, Phase
 from towline.protocol.base import Digest, Record
 from towline.protocol.spawned import is_spawned, root_rank_of
 from towline.protocol.versions import decode_versioned
 from towline.store.api import MAX_CHUNK_BYTES, Reader, Writer
 
 VERSION = 4
-_OLDEST_VERSION = 3  # the same, but holds no records of parcels
+_OLDEST_VERSION = 3  # the same, but holds no records of parcels and no counts of calls
 
 
 class Receiver(Record):
@@ -25,6 +25,7 @@ class Receiver(Record):
     phase: Phase
     chunks: list[Digest]
     spawned: int  # how many spawned processes a rank has had
+    highest_calls: list[int] = []
 
 
 class _Manifest(Record):
@@ -35,18 +36,21 @@ class _Manifest(Record):
 class InFlight:
     """A `Frozen`."""
 
-    def __init__(self, records: dict[int, bytes], phases: Mapping[int, Phase], spawned: Mapping[int, int]) -> None:
+    def __init__(self, records: dict[int, bytes], mailboxes: Mapping[int, Mailbox], spawned: Mapping[int, int]) -> None:
         self._records = records
-        self._phases = phases
-        self._spawn_counts = spawned
+        self._receivers = {
+            rank: Receiver(
+                rank=rank, phase=box.phase, chunks=[], spawned=spawned.get(rank, 0), highest_calls=box.highest_calls
+            )
+            for rank, box in mailboxes.items()
+        }
 
     async def store(self, writer: Writer) -> Digest:
         receivers = []
         for rank, records in self._records.items():
             starts = range(0, len(records), MAX_CHUNK_BYTES)
             chunks = [await writer.put(memoryview(records)[at : at + MAX_CHUNK_BYTES]) for at in starts]
-            spawned = self._spawn_counts.get(rank, 0)
-            receivers.append(Receiver(rank=rank, phase=self._phases[rank], chunks=chunks, spawned=spawned))
+            receivers.append(msgspec.structs.replace(self._receivers[rank], chunks=chunks))
         payload = msgspec.msgpack.encode(_Manifest(version=VERSION, receivers=receivers))
         return await writer.put_manifest(payload, [chunk for receiver in receivers for chunk in receiver.chunks])
 
@@ -60,7 +64,7 @@ def saved_path(run_dir: Path, rank: int) -> Path:
 
 
 async def read(saved: Sequence[Digest], reader: Reader, ranks: Sequence[int]) -> list[Receiver]:
-    """Of `ranks`, and of their spawned processes that were alive."""
+    """Of `ranks`, and of their spawned processes that were alive. Each gets the highest calls of all ranks."""
     receivers: dict[int, Receiver] = {}
     for payload in await asyncio.gather(*map(reader.get_manifest, saved)):
         manifest = decode_versioned(
@@ -70,7 +74,9 @@ async def read(saved: Sequence[Digest], reader: Reader, ranks: Sequence[int]) ->
     homes = set(ranks)
     if missing := homes - receivers.keys():
         raise ValueError(f"the checkpoint has no record of the messages for rank {min(missing)}")
-    return [receiver for rank, receiver in receivers.items() if root_rank_of(rank) in homes]
+    highest = [max(numbers) for numbers in zip(*(each.highest_calls for each in receivers.values()), strict=False)]
+    local = (receiver for rank, receiver in receivers.items() if root_rank_of(rank) in homes)
+    return [msgspec.structs.replace(receiver, highest_calls=highest) for receiver in local]
 
 
 async def restore(receivers: Sequence[Receiver], reader: Reader, run_dir: Path, file: NodeFile) -> None:
@@ -78,6 +84,7 @@ async def restore(receivers: Sequence[Receiver], reader: Reader, run_dir: Path, 
         if is_spawned(receiver.rank):
             file.add_spawned(receiver.rank)
         file.mailboxes[receiver.rank].phase = receiver.phase
+        file.mailboxes[receiver.rank].highest_calls = receiver.highest_calls
         for chunk in receiver.chunks:
             data = await reader.get(chunk)
             with open(saved_path(run_dir, receiver.rank), "ab") as unread:

@@ -276,8 +276,7 @@ class Fabric:
             pieces = [saved.read_bytes() if saved.exists() else b"", held.get(rank, b""), spilled.get(rank, b"")]
             pieces += (pack_record(*record) for ring in mailbox.from_node for record in ring.records(consume=False))
             records[rank] = b"".join([*pieces, parcels.get(rank, b"")])
-        phases = {rank: mailbox.phase for rank, mailbox in self._mailboxes.items()}
-        return in_flight.InFlight(records, phases, dict(self._spawn_counts))
+        return in_flight.InFlight(records, self._mailboxes, self._spawn_counts)
 
     def thaw(self) -> None:
         if self._direct:

@@ -25,6 +25,7 @@ class Tuning(NamedTuple):
     slice_bytes: int = 16 << 10
     large_allgather_bytes: int = 64 << 10
     bundled_block_bytes: int = 8 << 10
+    unbundled_calls: int = 100
     lent_bytes: int = 96 << 10
     light_spin_ns: int = 100_000_000
     light_bytes: int = 64 << 10
@@ -37,5 +38,5 @@ TUNING = Tuning()
 def write(run_dir: Path, epoch: int, node_of: Sequence[int], sites: Sequence[str], tuning: Tuning) -> None:
     """`sites` is by node."""
     site_of = [sites.index(site) for site in sites]
-    header = struct.pack("<15Q", epoch, len(sites), *tuning)
+    header = struct.pack(f"<{2 + len(tuning)}Q", epoch, len(sites), *tuning)
     (run_dir / NAME).write_bytes(header + b"".join(struct.pack("<ii", node, site_of[node]) for node in node_of))

@@ -29,6 +29,7 @@ _ALIGNMENT = 64
 # Positions in 64-bit words: in the file, and then in a mailbox.
 _OWN_CORES, _SPIN_NS, _ROUTER_SLEEPS, _SPAWNED_CHANGED, _MAILBOX_OF = 7, 8, 32, 32 + MAX_PLANES, 48
 _SLEEPS, _NOTICES, _ROUTER_WANTS_ROOM, _PHASE, _EXCHANGES, _WAITED_NS, _PLANE = 0, 1, 2, 16, 17, 18, 19
+_HIGHEST_CALLS = range(21, 32)
 _FIRST_RING, _RING_WORDS, _CONSUMED = 32, 32, 16
 _PEERS = _FIRST_RING + RINGS * _RING_WORDS
 
@@ -168,6 +169,16 @@ class Mailbox:
     @property
     def waited_s(self) -> float:
         return self._words[_WAITED_NS] / 1e9
+
+    @property
+    def highest_calls(self) -> list[int]:
+        """How far the rank has come in its collectives: see `generation_for_call` in transport/placement.h."""
+        return [self._words[at] for at in _HIGHEST_CALLS]
+
+    @highest_calls.setter
+    def highest_calls(self, numbers: Sequence[int]) -> None:
+        for at, number in zip(_HIGHEST_CALLS, numbers, strict=False):  # format 3 has none
+            self._words[at] = number
 
     def sent_bytes(self) -> list[int]:
         """By receiver."""
