@@ -7,6 +7,7 @@ To time another commit, run this file with that commit's interpreter.
 """
 
 import argparse
+import itertools
 import os
 import statistics
 import subprocess
@@ -59,16 +60,17 @@ def limits(bench, sites):
     ranks, local = bench.ranks, bench.ranks // nodes
     small_us = machine["allreduce_8"] if nodes > 1 else min(machine["all_slots"], machine["one_answer"])
     result = dict.fromkeys(["allreduce:8", "allreduce:1024", "barrier"], small_us)
+    if nodes == 1:
+        result["allreduce:1024"] = machine["allreduce_1k"]
     result["pingpong:8"] = machine["one_way" if nodes > 1 else "line"]
     if sites > 1:
-        return result | {"halo:1024": machine["swap_1k"]}
+        return result | {"halo:1024": machine["grid_halo_1k"]}
     socket_us_per_byte = machine["all_swap_128k"] / (128 << 10) if nodes > 1 else 0
-    remote_neighbours = 2  # in a grid whose rows lie on one node
     return result | {
         f"allreduce:{MB}": machine["allreduce_1m"] + 2 * MB * (nodes - 1) / ranks * socket_us_per_byte,
         f"bcast:{MB}": machine["bcast_1m"] + MB / local * socket_us_per_byte,
         "alltoall:4096": machine["alltoall_4k"] + (ranks - local) * 4096 * socket_us_per_byte,
-        "halo:1024": remote_neighbours * machine["three_swaps"] if nodes > 1 else machine["halo_1k"],
+        "halo:1024": machine["grid_halo_1k" if nodes > 1 else "halo_1k"],
     }
 
 
@@ -101,7 +103,7 @@ def figure(value):
     return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
 
 
-def report(shape, results, cases, only_summary):
+def report(shape, results, cases, only_summary, verbose):
     medians = {
         who: {case: statistics.median(run[case] for run in runs) for case in cases if all(case in run for run in runs)}
         for who, runs in results.items()
@@ -115,6 +117,8 @@ def report(shape, results, cases, only_summary):
             print(shape, who, *cells, flush=True)
         elif who not in ("stock", "limit") and medians.get("stock"):
             ratios = {case: us / medians["stock"][case] for case, us in medians[who].items()}
+            for name, group in itertools.groupby(cases if verbose else (), lambda case: case.split(":")[0]):
+                print(name, *(f"{figure(medians[who][case])}({ratios[case]:.1f})" for case in group))
             worst = [f"{case} {ratios[case]:.2f}" for case in sorted(ratios, key=ratios.get)[:-9:-1]]
             mean = statistics.geometric_mean(ratios.values())
             print(f"{shape} {who} over stock: {mean:.2f}; worst {', '.join(worst)}", flush=True)
@@ -128,6 +132,7 @@ def main():
     )
     parser.add_argument("--cases", nargs="+", default=MAIN_CASES.split(), help="see programs/collectives.c")
     parser.add_argument("--all", action="store_true", help="every collective: the geometric mean and the worst")
+    parser.add_argument("--verbose", action="store_true", help="with --all: each case's time, and its ratio to stock")
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--rtt-ms", type=float, default=20)
     parser.add_argument("--timed-s", type=float, default=0.1, help="for each case, after as long a warm-up")
@@ -137,7 +142,7 @@ def main():
         print(*cases)
     for shape in args.shapes:
         sites, nodes, ranks = map(int, shape.split("x"))
-        results, arguments = defaultdict(list), [args.timed_s, *cases]
+        results, arguments = defaultdict(list), [args.timed_s, *["connect"] * args.all, *cases]
         with in_the_lab(sites, nodes, ranks, args.rtt_ms) as bench:
             build = ["mpicc.mpich", "-O2", "-o", bench.inputs / "traffic", PROGRAMS / "collectives.c"]
             subprocess.run(build, check=True)
@@ -148,7 +153,7 @@ def main():
                     results[who].append(under_stock(bench, arguments))
                 else:
                     results[who].append(under_towline(bench, arguments, [] if who == "towline" else who.split(",")))
-        report(shape, results, cases, args.all)
+        report(shape, results, cases, args.all, args.verbose)
 
 
 if __name__ == "__main__":

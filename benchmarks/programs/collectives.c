@@ -4,7 +4,8 @@
  * Rank 0 prints one line of JSON: for each case, the median batch's microseconds for one call on the slowest rank. A call
  * with a root is followed by a barrier, so that calls cannot overlap. Every result is checked.
  *
- * Two cases time the solver's first 0.25 s instead: `started`, which must come first, and `moved`, which waits for a move. */
+ * Two cases time the solver's first 0.25 s instead: `started`, which must come first, and `moved`, which waits for a move.
+ * `connect` has every pair of ranks talk for half a second, so that later cases find their connections open. */
 #include "clock.h"
 #include <mpi.h>
 #include <stdio.h>
@@ -153,11 +154,19 @@ static double moved_us(void (*run)(void), double timed_s) {
     return cold_us(run, timed_s);
 }
 
+static double connect_us(void (*run)(void), double timed_s) {
+    for (double start = now(); slowest(now() - start) < 2 * COLD_S;)
+        for (int step = 1; step < ranks; step++)
+            MPI_Sendrecv(in, 1, D, (me + step) % ranks, 0, out, 1, D, (me + ranks - step) % ranks, 0, WORLD, MPI_STATUS_IGNORE);
+    return 0;
+}
+
 #define WARM(name) {#name, name, warm_us}
 static const struct kind { const char *name; void (*run)(void); double (*time_us)(void (*)(void), double); } KINDS[] = {
     WARM(barrier), WARM(ibarrier), WARM(allreduce), WARM(iallreduce), WARM(reduce), WARM(bcast), WARM(ibcast), WARM(allgather),
     WARM(allgatherv), WARM(alltoall), WARM(alltoallv), WARM(gather), WARM(gatherv), WARM(scatter), WARM(scatterv), WARM(pingpong),
-    WARM(put), WARM(get), WARM(halo), WARM(solver), {"started", solver, cold_us}, {"moved", solver, moved_us}, {NULL}};
+    WARM(put), WARM(get), WARM(halo), WARM(solver), {"started", solver, cold_us}, {"moved", solver, moved_us},
+    {"connect", NULL, connect_us}, {NULL}};
 
 static double time_case(const char *text, double timed_s, MPI_Comm halves) {
     size_t name_length = strcspn(text, ":/");
