@@ -1,10 +1,11 @@
 """Run time lost per checkpoint: real proxies, stores and ranks on one node, with all memory rewritten at every step.
 
-.venv/bin/python benchmarks/checkpoint.py [--ranks 16] [--megabytes 256] [--cuts 5] [--stay-parked] [--no-spare-core]
+.venv/bin/python benchmarks/checkpoint.py [--ranks 16] [--megabytes 256] [--cuts 12] [--stay-parked] [--no-spare-core]
 
-Lost time is the length of a window around the cut, less its steps at the pace of the seconds before and after. It so
-includes page faults, and whatever storing the checkpoint in the background takes from the ranks. At the end the last
-checkpoint is restored three times, from the launch until the ranks run.
+Lost time is the length of a window from the order until the cut is stored, less its steps at the pace just before and
+after. It so includes page faults, and whatever storing in the background takes from the ranks. The pace drifts, so the
+figure is a mean over many cuts, and windows without a cut show what the method finds where nothing is lost. At the end
+the last checkpoint is restored five times, from the launch until the ranks run.
 """
 
 import argparse
@@ -26,9 +27,9 @@ from tests.support.rig import Rig
 from towline.protocol.deployment import Timing
 from towline.protocol.orders import CutStored, Exited, Started, Unpark
 
-QUIET_S = 2.0
-AFTERMATH_S = 0.5
-RESTORES = 3
+QUIET_S = 0.5
+AFTERMATH_S = 0.1
+RESTORES = 5
 CORES = sorted(os.sched_getaffinity(0))
 
 
@@ -46,6 +47,16 @@ def step_times(log):
 def steps_between(times, start_s, end_s):
     """The lengths of the steps that end in the window."""
     return [end - start for start, end in itertools.pairwise(times) if start_s < end <= end_s]
+
+
+def lost_s(times, start_s, end_s):
+    quiet = steps_between(times, start_s - QUIET_S, start_s) + steps_between(times, end_s, end_s + QUIET_S)
+    steps = steps_between(times, start_s, end_s)
+    return sum(steps) - len(steps) * statistics.mean(quiet)
+
+
+def mean_and_error(values):
+    return f"{statistics.mean(values):.3f} +- {statistics.stdev(values) / len(values) ** 0.5:.3f} s"
 
 
 @contextlib.contextmanager
@@ -73,18 +84,19 @@ async def measure(directory, args):
         await run.report(Started)
         while len(step_times(log)) < 10:
             await asyncio.sleep(0.1)
-        windows = []
+        windows, costs = [], []
         for cut in range(1, args.cuts + 1):
-            await asyncio.sleep(QUIET_S)
+            await asyncio.sleep(3 * QUIET_S)  # the middle third is the window without a cut
             before, start_s = spent(directory), time.time()
             stored = await run.cut(stay_parked=args.stay_parked)
             if args.stay_parked:
                 run.nodes[0].order(Unpark(incarnation=run.incarnation, cut=cut))
             await asyncio.sleep(AFTERMATH_S)
             windows.append((start_s, time.time()))
-            after = spent(directory)
-            await asyncio.sleep(QUIET_S)
-        print_cost(before, after, args.ranks * args.megabytes << 20)  # of the last cut
+            costs.append((before, spent(directory)))
+        await asyncio.sleep(QUIET_S)
+        later = [{name: sum(each[name] for each in side) for name in before} for side in zip(*costs[1:], strict=True)]
+        print_cost(*later, (args.cuts - 1) * args.ranks * args.megabytes << 20)
         times, cuts = step_times(log), run.reports(CutStored)
         for _ in range(RESTORES):
             await run.stop()
@@ -101,24 +113,23 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--ranks", type=int, default=16)
     parser.add_argument("--megabytes", type=int, default=256, help="of each rank")
-    parser.add_argument("--cuts", type=int, default=5)
+    parser.add_argument("--cuts", type=int, default=12)
     parser.add_argument("--stay-parked", action="store_true", help="until the checkpoint is stored, as for a move")
     parser.add_argument("--no-spare-core", action="store_true", help="the proxy shares the ranks' cores")
     parser.add_argument("--directory", help="for the store")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=args.directory) as directory:
         times, windows, cuts = asyncio.run(measure(Path(directory), args))
-    losses = []
-    for (start_s, end_s), cut in zip(windows, cuts, strict=True):
-        quiet = steps_between(times, start_s - QUIET_S, start_s) + steps_between(times, end_s, end_s + QUIET_S)
-        step_s, steps = statistics.mean(quiet), steps_between(times, start_s, end_s)
-        losses.append(sum(steps) - len(steps) * step_s)
+    losses = [lost_s(times, *window) for window in windows]
+    for loss, cut in zip(losses, cuts, strict=True):
         print(
-            f"cut {cut.cut}: lost {losses[-1]:.2f} s (longest step +{max(steps) - step_s:.2f} s of {step_s:.3f}),"
-            f" pause {cut.pause_s:.2f} s, {cut.size_bytes / 1e9:.2f} GB stored in {cut.store_s:.2f} s"
+            f"cut {cut.cut}: lost {loss:.2f} s, pause {cut.pause_s:.3f} s,"
+            f" {cut.size_bytes / 1e9:.2f} GB stored in {cut.store_s:.2f} s"
         )
+    controls = [lost_s(times, start_s - 2 * QUIET_S, start_s - QUIET_S) for start_s, _ in windows]
     print(
-        f"first {losses[0]:.2f} s, worst later {max(losses[1:]):.2f} s, median {statistics.median(losses):.3f} s lost"
+        f"the first cut lost {losses[0]:.2f} s, and later ones {mean_and_error(losses[1:])};"
+        f" without a cut {mean_and_error(controls)}"
     )
 
 
