@@ -89,6 +89,10 @@ static struct call_shape shape_of(long number, const long *argument) {
     case SYS_recvmsg: return (struct call_shape){MESSAGE, 1};
     case SYS_sendfile: return (struct call_shape){COUNT, 3};
     case SYS_copy_file_range: return (struct call_shape){COUNT, 4};
+    case SYS_accept:
+    case SYS_accept4:
+    case SYS_recvmmsg:
+    case SYS_sendmmsg: return (struct call_shape){NO_BYTES};
     default: return (struct call_shape){UNCHANGED};
     }
 }
@@ -136,6 +140,7 @@ static const struct iovec *parts_of(const struct interrupted_call *call, long *c
 
 static int is_cut_short(const struct interrupted_call *call) {
     unsigned long wanted_bytes = 0;
+    if (call->shape.kind == NO_BYTES) return 0;
     if (call->shape.kind == BUFFER || call->shape.kind == COUNT) {
         wanted_bytes = call->argument[call->shape.at + (call->shape.kind == BUFFER)];
     } else {
@@ -171,16 +176,49 @@ static void note_time_limit(struct interrupted_call *call) {
     }
 }
 
-/* A socket's own time limit starts again with each call, so continue_call ends the transfer once it has passed. */
+static int receives(const struct interrupted_call *call) {
+    switch (call->number) {
+    case SYS_read:
+    case SYS_readv:
+    case SYS_preadv2:
+    case SYS_recvfrom:
+    case SYS_recvmsg:
+    case SYS_recvmmsg:
+    case SYS_accept:
+    case SYS_accept4: return 1;
+    default: return 0;
+    }
+}
+
 static void note_socket_limit(struct interrupted_call *call) {
-    long number = call->number;
-    int receives = number == SYS_read || number == SYS_readv || number == SYS_recvfrom || number == SYS_recvmsg;
     struct timeval limit = {0};
-    SYS(getsockopt, call->argument[0], SOL_SOCKET, receives ? SO_RCVTIMEO : SO_SNDTIMEO, &limit, &(int){sizeof limit});
-    if (limit.tv_sec || limit.tv_usec)
-        call->end_ns = program_ns(CLOCK_MONOTONIC) + limit.tv_sec * NS_PER_S + limit.tv_usec * 1000;
-    else
-        call->shape.kind = UNCHANGED;
+    int option = receives(call) ? SO_RCVTIMEO : SO_SNDTIMEO;
+    SYS(getsockopt, call->argument[0], SOL_SOCKET, option, &limit, &(int){sizeof limit});
+    if (!limit.tv_sec && !limit.tv_usec) return;
+    long began_ns = wait_note.began_ns ?: program_ns(CLOCK_MONOTONIC);
+    call->end_ns = began_ns + limit.tv_sec * NS_PER_S + limit.tv_usec * 1000;
+}
+
+/* The kernel's own limit for a sender starts again whenever some bytes have gone. */
+static int has_socket_limit(const struct interrupted_call *call) {
+    return is_transfer(call) && call->end_ns && (receives(call) || !call->done_bytes);
+}
+
+/* A socket's time limit starts again with each call. So a timer brings the thread back into the park handler when the
+ * first call's limit is up, and the handler ends the call. A child of fork inherits this memory but not the timer. */
+static TLS struct { int owner_tid, timer; } wake_up;
+
+static void wake_up_after(long delay_ns) {
+    struct sigevent event = {.sigev_signo = SIG_PARK, .sigev_notify = SIGEV_THREAD_ID, ._sigev_un._tid = SYS(gettid)};
+    if (SYS(timer_create, CLOCK_MONOTONIC, &event, &wake_up.timer)) return;
+    wake_up.owner_tid = event._sigev_un._tid;
+    SYS(timer_settime, wake_up.timer, 0, &(struct itimerspec){.it_value = from_ns(delay_ns)});
+}
+
+void cancel_wake_up(void) {
+    if (!wake_up.owner_tid || wake_up.owner_tid != SYS(gettid)) return;
+    SYS(timer_delete, wake_up.timer);
+    wake_up.owner_tid = 0;
 }
 
 static long leave_out_done_parts(const struct interrupted_call *call, struct iovec *left) {
@@ -217,6 +255,7 @@ static void ask_for_the_rest(const struct interrupted_call *call, struct continu
         argument[at + 1] -= call->done_bytes;
         if (call->number == SYS_sendto && call->done_bytes) argument[3] |= MSG_NOSIGNAL; /* as after any bytes */
         break;
+    case NO_BYTES: break;
     case COUNT: argument[at] -= call->done_bytes; break;
     case VECTOR:
         argument[1] = (long)room->parts;
@@ -256,8 +295,6 @@ static int can_give_eintr(const greg_t *r) {
     case SYS_waitid:
     case SYS_flock:
     case SYS_fcntl:
-    case SYS_accept:
-    case SYS_accept4:
     case SYS_connect: return 1;
     default: return shape_of(r[REG_RAX], (long[6]){0}).kind >= BUFFER && !S_ISREG(status_of(r[REG_RDI]).st_mode);
     }
@@ -283,6 +320,7 @@ void note_interrupted_call(ucontext_t *frame, struct interrupted_call *call) {
     greg_t *r = frame->uc_mcontext.gregs;
     long result = r[REG_RAX];
     *call = (struct interrupted_call){.shape = {FINISHED}};
+    cancel_wake_up();
     if (leave_rest_of_call(r, call, &result)) {
         if (result != -EINTR && !(result > 0 && is_transfer(call) && is_cut_short(call))) call->shape.kind = FINISHED;
         return;
@@ -307,8 +345,10 @@ void note_interrupted_call(ucontext_t *frame, struct interrupted_call *call) {
     if (result > 0) {
         call->done_bytes = result;
         if (!is_transfer(call) || !is_cut_short(call)) call->shape.kind = FINISHED;
+        if (is_transfer(call)) note_socket_limit(call);
     } else if (is_transfer(call)) {
         note_socket_limit(call);
+        if (!call->end_ns) call->shape.kind = UNCHANGED;
     } else if (call->shape.kind > UNCHANGED) {
         note_time_limit(call);
     }
@@ -322,9 +362,13 @@ void continue_call(ucontext_t *frame, const struct interrupted_call *call) {
         if (to_ns(deadline) + call->offset_ns == call->end_ns) kind = UNCHANGED;
     }
     if (kind == FINISHED || (kind != UNCHANGED && !own_area)) return;
-    if (is_transfer(call) && !call->done_bytes && program_ns(CLOCK_MONOTONIC) >= call->end_ns) {
-        r[REG_RAX] = -EAGAIN;
-        return;
+    if (has_socket_limit(call)) {
+        long left_ns = call->end_ns - program_ns(CLOCK_MONOTONIC);
+        if (left_ns <= 0) {
+            r[REG_RAX] = call->done_bytes ?: -EAGAIN;
+            return;
+        }
+        wake_up_after(left_ns);
     }
     r[REG_RAX] = call->number;
     if (kind == UNCHANGED) {

@@ -15,7 +15,8 @@ enum call_kind {
     BUFFER, /* bytes: an address and a length, a length alone, an array of iovecs, or a msghdr */
     COUNT,
     VECTOR,
-    MESSAGE
+    MESSAGE,
+    NO_BYTES /* another call that a socket's time limit can end */
 };
 
 struct call_shape {
@@ -51,7 +52,7 @@ extern TLS struct thread_area *own_area; /* null in a thread that is ending, or 
 struct thread {
     struct thread *next;
     _Atomic int order;
-    int tid, is_main;
+    int tid, program_tid, is_main;
     ucontext_t *frame;
     struct interrupted_call call;
     long fs, robust_list, robust_length;
@@ -66,6 +67,7 @@ enum { STAY_PARKED, GO_ON, TAKE_PENDING_SIGNALS }; /* orders */
 /* For the park handler: first, and just before it returns. */
 void note_interrupted_call(ucontext_t *frame, struct interrupted_call *call);
 void continue_call(ucontext_t *frame, const struct interrupted_call *call);
+void cancel_wake_up(void); /* for a thread that is ending */
 /* Before a handler of the program's runs: leaves the call as this signal would have left it without any parking. */
 void interrupt_call(ucontext_t *frame, int handler_flags);
 

@@ -49,10 +49,10 @@ static long change_mask(int how, const unsigned long *wanted, unsigned long *old
     return result;
 }
 
-/* libc's syscall() loses the call's number, so it is noted for continuation.c. */
+/* libc's syscall() loses the call's number, so it is noted for continuation.c, as is the time. */
 static long pass_on(long number, long a, long b, long c, long d, long e, long f) {
     wait_note.call_plus_one = number + 1;
-    long result = NEXT(syscall)(number, a, b, c, d, e, f);
+    long result = TIMED(1, NEXT(syscall)(number, a, b, c, d, e, f));
     wait_note.call_plus_one = 0;
     return result;
 }
@@ -63,10 +63,9 @@ EXPORT long wrapped_syscall(long number, long a, long b, long c, long d, long e,
     switch (number) {
     case SYS_futex:
         if (is_monotonic_futex_wait(b)) d = (long)host_deadline(CLOCK_MONOTONIC, (void *)d);
-        return TIMED(d && ((int)b & FUTEX_CMD_MASK) == FUTEX_WAIT, pass_on(number, a, b, c, d, e, f));
+        return pass_on(number, a, b, c, d, e, f);
     case SYS_clock_nanosleep: return with_errno(-clock_nanosleep(a, b, (void *)c, (void *)d));
     case SYS_nanosleep: return nanosleep((void *)a, (void *)b);
-    case SYS_poll: return TIMED((int)c > 0, pass_on(number, a, b, c, d, e, f));
     case SYS_clock_gettime: return clock_gettime(a, (void *)b);
     case SYS_getrusage: return getrusage(a, (void *)b);
     case SYS_times: return times((void *)a);

@@ -32,6 +32,7 @@ void *find_hidden(struct hidden_function *function);
 
 /* Ignored by default, so it cannot kill a process that is inside exec or has no shim. */
 enum { SIG_PARK = SIGURG };
+enum { SIG_CANCEL = 32 }; /* libc keeps it for cancelling threads, and for timers that start threads */
 enum { RUN_DIR_FD = 1023, MAX_HIDDEN_FD = 65536, MAX_EXCLUDED = 2048, VDSO_CALLS = 6, XSAVE_PARTS = 8 };
 #define RUN_DIR "/proc/self/fd/1023"
 
@@ -42,7 +43,7 @@ static inline int fail_with(int error) {
 
 /* What a parked process tells the proxy that /proc cannot. Mirrored in layout.py. */
 extern struct report {
-    long scratch[4]; /* for the results of the proxy's system calls */
+    long scratch[4]; /* the first release's proxy put results here */
     long rank, resume, brk, vdso, registers_used, pending_signals, channel, excluded_count;
     unsigned char hidden_fds[MAX_HIDDEN_FD / 8];
     struct range {
@@ -155,8 +156,13 @@ void fix_sender(siginfo_t *info);
 /* signal_requests.c */
 void to_host_event(struct sigevent *event);
 
+/* timer_callbacks.c */
+int create_callback_timer(clockid_t clock, const struct sigevent *event, timer_t *timer);
+void forget_callback(timer_t timer);
+
 /* pids.c */
 void load_pids(void);
+void publish_thread_id(int program_tid); /* of the calling thread, which has just been restored */
 int program_pid(int pid);
 int host_pid(int pid);
 int host_task(int id); /* also of a thread */

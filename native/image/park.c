@@ -46,6 +46,7 @@ void release_threads(void) {
 
 static void note_thread(struct thread *self) {
     self->tid = SYS(gettid);
+    self->program_tid = program_pid(self->tid);
     self->is_main = self->tid == SYS(getpid);
     SYS(arch_prctl, ARCH_GET_FS, &self->fs);
     SYS(get_robust_list, 0, &self->robust_list, &self->robust_length);

@@ -1,6 +1,6 @@
-/* Process ids that stay the same across restores, without a pid namespace. A restored process keeps its id through a
- * table that the proxy writes. A process born after the n-th restore is its host pid plus n << 22, so that no id is
- * used twice and a stale one names nobody. Mirrored in pids.py.
+/* Process and thread ids that stay the same across restores, without a pid namespace. A restored process keeps its id
+ * through a table that the proxy writes, and to which its other threads add theirs. One that is born after the n-th
+ * restore is its host id plus n << 22, so that no id is used twice and a stale one names nobody. Mirrored in pids.py.
  *
  * A host pid must never rest in the program's memory at a cut, so whatever holds one cannot be parked. */
 #include "internal.h"
@@ -10,21 +10,33 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
-enum { HOST_PID_BITS = 22, NOBODY = 1 << HOST_PID_BITS, MAX_RESTORED = 1024 };
+enum { HOST_PID_BITS = 22, NOBODY = 1 << HOST_PID_BITS, MAX_RESTORED = 16384 };
 static struct {
-    int generation, count;
-    struct {
+    int generation, count; /* in the file, the count leaves out the threads, since the first release has no room */
+    struct id_pair {
         int program, host;
     } pair[MAX_RESTORED];
 } table;
 
-void load_pids(void) {
+static long open_table(int flags) {
     char path[64] = RUN_DIR "/pids-", *end = path + strlen(path);
     for (unsigned digits = shim_rank(), i = 0; i < 8; i++, digits <<= 4) *end++ = "0123456789abcdef"[digits >> 28];
-    long fd = SYS(open, path, O_RDONLY);
-    SYS(read, fd, &table, sizeof table);
+    return SYS(open, path, flags);
+}
+
+void load_pids(void) {
+    long fd = open_table(O_RDONLY);
+    long bytes = SYS(read, fd, &table, sizeof table);
     SYS(close, fd);
-    if ((unsigned)table.count > MAX_RESTORED || table.generation < 0) abort();
+    table.count = bytes > 0 ? (bytes - 1) / sizeof(struct id_pair) : 0; /* all but the two leading numbers */
+    if (table.generation < 0) abort();
+}
+
+void publish_thread_id(int program_tid) {
+    long fd = open_table(O_WRONLY | O_APPEND);
+    struct id_pair pair = {program_tid, SYS(gettid)};
+    if (SYS(write, fd, &pair, sizeof pair) != sizeof pair) give_up("towline: a thread's id could not be restored\n");
+    SYS(close, fd);
 }
 
 int program_pid(int pid) {

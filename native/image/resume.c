@@ -66,6 +66,7 @@ static void finish_process(void) {
     SYS(sendto, channel, &(long){0}, sizeof(long), MSG_NOSIGNAL);
     serve(channel);
     SYS(close, channel);
+    load_pids(); /* again, now that all of the rank's threads are in it */
     resume_interval_timers();
     run_hooks();
     release_threads();
@@ -81,6 +82,7 @@ static int revive(void *thread) {
     if (&__rseq_size && __rseq_size)
         SYS(rseq, self->fs + __rseq_offset, __rseq_size < 32 ? 32 : __rseq_size, 0, RSEQ_SIGNATURE);
     note_revived(self);
+    if (!self->is_main) publish_thread_id(self->program_tid);
     resume_thread_clocks(self);
     resume_deadline();
     no_cut_depth = 1; /* until finish_return: the thread is not back in the program yet */

@@ -19,6 +19,7 @@ static stack_t parking_stack(void) { return (stack_t){own_area->stack, 0, sizeof
 
 static void free_area(void *area) {
     unsigned long mask = block_signals();
+    cancel_wake_up();
     if (!SYS(sigaltstack, &((stack_t){.ss_flags = SS_DISABLE}))) {
         own_area = 0;
         SYS(munmap, area, sizeof *own_area);

@@ -1,11 +1,12 @@
 /* Thread ids. libc caches each thread's id, and held mutexes record it, so a restore leaves those copies as they
  * were. The calls that would aim a cached id at the kernel are redirected. */
 #include "continuation.h"
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <threads.h>
 
-enum { MAX_CACHED_TIDS = 4096, UNLIKE_ANY_TID = 1 << 29, SIG_CANCEL = 32 };
+enum { MAX_CACHED_TIDS = 4096, UNLIKE_ANY_TID = 1 << 29, NAME_BYTES = 16 };
 static int cached_tids[MAX_CACHED_TIDS], cached_tid_count;
 static TLS struct identity { int host_tid, *cached_tid; } own; /* zero while libc's copy is right */
 
@@ -147,6 +148,43 @@ EXPORT int pthread_getaffinity_np(pthread_t thread, size_t size, cpu_set_t *set)
     memset(set, 0, size);
     return REDIRECT(thread, SYS(sched_getaffinity, tid, size, set),
                     NEXT_AT(pthread_getaffinity_np, "GLIBC_2.3.4")(thread, size, set));
+}
+
+EXPORT int pthread_setschedparam(pthread_t thread, int policy, const struct sched_param *settings) {
+    return REDIRECT(thread, SYS(sched_setscheduler, tid, policy, settings),
+                    NEXT(pthread_setschedparam)(thread, policy, settings));
+}
+
+EXPORT int pthread_setschedprio(pthread_t thread, int priority) {
+    return REDIRECT(thread, SYS(sched_setparam, tid, &priority), NEXT(pthread_setschedprio)(thread, priority));
+}
+
+EXPORT int pthread_getschedparam(pthread_t thread, int *policy, struct sched_param *settings) {
+    return REDIRECT(thread, SYS(sched_getparam, tid, settings) ?: (*policy = SYS(sched_getscheduler, tid)),
+                    NEXT(pthread_getschedparam)(thread, policy, settings));
+}
+
+/* `call` is read or write. What is read ends with a newline. */
+static long transfer_name(long call, int tid, char *name, long bytes) {
+    char path[64];
+    stpcpy(put_decimal(stpcpy(path, "/proc/self/task/"), tid), "/comm");
+    long fd = SYS(open, path, O_RDWR | O_CLOEXEC);
+    long result = fd < 0 ? fd : raw_syscall(call, fd, (long)name, bytes, 0, 0, 0);
+    SYS(close, fd);
+    if (call == SYS_read && result > 0) name[result - 1] = 0;
+    return result;
+}
+
+EXPORT int pthread_setname_np(pthread_t thread, const char *name) {
+    if (strlen(name) >= NAME_BYTES) return ERANGE;
+    return REDIRECT(thread, transfer_name(SYS_write, tid, (char *)name, strlen(name) + 1),
+                    NEXT(pthread_setname_np)(thread, name));
+}
+
+EXPORT int pthread_getname_np(pthread_t thread, char *name, size_t room_bytes) {
+    if (room_bytes < NAME_BYTES) return ERANGE;
+    return REDIRECT(thread, transfer_name(SYS_read, tid, name, NAME_BYTES),
+                    NEXT(pthread_getname_np)(thread, name, room_bytes));
 }
 
 /* The kernel would look for such a mutex's owner by its cached id. A rank has no real-time priority to inherit. */

@@ -1,18 +1,33 @@
-/* Timers. The proxy saves and rebuilds them; here their signals and deadlines are translated for the kernel. */
+/* Timers. The proxy saves and rebuilds them; here their signals, clocks and deadlines are translated for the kernel. */
 #include "internal.h"
 #include <sys/timerfd.h>
 
-enum { TIMER_IDS = 1 << 16 };
-static unsigned char timer_clocks[TIMER_IDS];
+enum { TIMER_IDS = 1 << 16, THREAD_CPU_CLOCK = 6, CLOCK_ID_SHIFT = 3 };
+static clockid_t timer_clocks[TIMER_IDS];
 
-static unsigned char *clock_of(timer_t timer) { return &timer_clocks[(unsigned long)timer % TIMER_IDS]; }
+static clockid_t *clock_of(timer_t timer) { return &timer_clocks[(unsigned long)timer % TIMER_IDS]; }
+
+/* A thread's clock names that thread, or the proxy could not tell whose it is. */
+static clockid_t host_clock(clockid_t clock) {
+    if (clock == CLOCK_THREAD_CPUTIME_ID) return (unsigned)~SYS(gettid) << CLOCK_ID_SHIFT | THREAD_CPU_CLOCK;
+    if (clock < 0) cpu_offset_ns(&clock);
+    return clock;
+}
 
 EXPORT int timer_create(clockid_t clock, struct sigevent *event, timer_t *timer) {
+    if (event && event->sigev_notify == SIGEV_THREAD && shim_active()) return create_callback_timer(clock, event, timer);
     struct sigevent host = event ? *event : (struct sigevent){0};
+    shim_enter();
     to_host_event(&host);
-    int result = NEXT_AT(timer_create, "GLIBC_2.3.3")(clock, event ? &host : 0, timer);
+    int result = NEXT_AT(timer_create, "GLIBC_2.3.3")(host_clock(clock), event ? &host : 0, timer);
+    shim_leave();
     if (result == 0) *clock_of(*timer) = clock;
     return result;
+}
+
+EXPORT int timer_delete(timer_t timer) {
+    forget_callback(timer);
+    return NEXT_AT(timer_delete, "GLIBC_2.3.3")(timer);
 }
 
 /* The caller is in a no-cut section, so that the offset stays right until the kernel has the setting. */

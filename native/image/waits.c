@@ -6,6 +6,8 @@
 #include <semaphore.h>
 #include <sys/epoll.h>
 #include <sys/select.h>
+#include <sys/socket.h>
+#include <sys/uio.h>
 #include <threads.h>
 
 /* ---- waits for a time ---- */
@@ -69,6 +71,34 @@ EXPORT int aio_suspend(const struct aiocb *const requests[], int count, const st
 EXPORT int aio_suspend64(const struct aiocb64 *const requests[], int count, const struct timespec *limit) {
     return aio_suspend((const struct aiocb *const *)requests, count, limit);
 }
+
+/* ---- waits that a socket's own time limit can end ---- */
+
+static int has_socket_limits; /* until then these calls are spared reading the clock */
+
+EXPORT int setsockopt(int fd, int level, int option, const void *value, socklen_t size) {
+    if (level == SOL_SOCKET && (option == SO_RCVTIMEO || option == SO_SNDTIMEO)) has_socket_limits = 1;
+    return NEXT(setsockopt)(fd, level, option, value, size);
+}
+
+#define ON_SOCKET(type, name, parameters, ...) \
+    EXPORT type name parameters { return TIMED(has_socket_limits, NEXT(name)(fd, __VA_ARGS__)); }
+ON_SOCKET(ssize_t, read, (int fd, void *at, size_t size), at, size)
+ON_SOCKET(ssize_t, __read_chk, (int fd, void *at, size_t size, size_t room), at, size, room)
+ON_SOCKET(ssize_t, readv, (int fd, const struct iovec *parts, int count), parts, count)
+ON_SOCKET(ssize_t, write, (int fd, const void *at, size_t size), at, size)
+ON_SOCKET(ssize_t, writev, (int fd, const struct iovec *parts, int count), parts, count)
+ON_SOCKET(ssize_t, recv, (int fd, void *at, size_t size, int flags), at, size, flags)
+ON_SOCKET(ssize_t, __recv_chk, (int fd, void *at, size_t size, size_t room, int flags), at, size, room, flags)
+ON_SOCKET(ssize_t, recvfrom, (int fd, void *at, size_t size, int flags, __SOCKADDR_ARG from, socklen_t *length), at,
+          size, flags, from, length)
+ON_SOCKET(ssize_t, recvmsg, (int fd, struct msghdr *message, int flags), message, flags)
+ON_SOCKET(ssize_t, send, (int fd, const void *at, size_t size, int flags), at, size, flags)
+ON_SOCKET(ssize_t, sendto, (int fd, const void *at, size_t size, int flags, __CONST_SOCKADDR_ARG to, socklen_t length),
+          at, size, flags, to, length)
+ON_SOCKET(ssize_t, sendmsg, (int fd, const struct msghdr *message, int flags), message, flags)
+ON_SOCKET(int, accept, (int fd, __SOCKADDR_ARG from, socklen_t *length), from, length)
+ON_SOCKET(int, accept4, (int fd, __SOCKADDR_ARG from, socklen_t *length, int flags), from, length, flags)
 
 /* ---- waits until an instant ---- */
 

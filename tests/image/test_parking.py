@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import subprocess
+import sys
 
 import psutil
 import pytest
@@ -29,6 +30,35 @@ async def test_every_interrupted_call_gives_its_full_result(job, moves):
             rounds += 1
             await (job.move() if moves and rounds % 4 == 2 else park_briefly(job))
     assert sorted((await job.output()).splitlines()) == expected
+
+
+SOCKET_LIMIT = """
+import os, socket, struct, time
+a, b = socket.socketpair(); listener = socket.socket(socket.AF_UNIX); listener.bind(''); listener.listen()
+for each in a, listener: each.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack('qq', 4, 0))
+print('ready', flush=True); began_s = time.monotonic()
+try: print({})
+except BlockingIOError: print('timed out')
+print(time.monotonic() - began_s)
+"""
+
+
+@pytest.mark.parametrize(
+    ("call", "result"),
+    [
+        ("os.read(a.fileno(), 1)", "timed out"),
+        ("listener.accept()", "timed out"),
+        ("b.send(b'1') and a.recv(2, socket.MSG_WAITALL)", "b'1'"),
+    ],
+)
+async def test_the_time_limit_of_a_socket_does_not_start_again_at_a_cut(job, call, result):
+    await job.start(sys.executable, "-c", SOCKET_LIMIT.format(call))
+    await job.until_printed("ready")
+    await asyncio.sleep(3)
+    await job.move()
+    await park_briefly(job)
+    _, printed, waited_s = (await job.output()).splitlines()
+    assert printed == result and 4 <= float(waited_s) < 7  # starting again would take at least 7 s
 
 
 @pytest.mark.parametrize(

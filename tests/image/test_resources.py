@@ -111,6 +111,32 @@ SURVIVORS = {
         a.send(b'4'); assert b.recv(200000) == b'1' * 100000 + b'4' and not os.get_blocking(b.fileno())
         assert [a.recv(9), a.recv(9), c.recv(9), c.recv(9)] == [b'2', b'', b'3', b'']""",
     ),
+    "pairs of datagram and packet sockets": (
+        """
+        sent = [b'1', b'22' * 30000, *(b'%d' % n for n in range(100))]
+        pairs = [socket.socketpair(type=kind) for kind in (socket.SOCK_DGRAM, socket.SOCK_SEQPACKET) * 2]
+        for a, b in pairs: [b.send(message) for message in sent]
+        for a, b in pairs[2:]: b.close()""",
+        """
+        for a, b in pairs: assert a.recv(9, socket.MSG_PEEK) == b'1' and [a.recv(99999) for _ in sent] == sent
+        for a, b in pairs[:2]: a.send(b''); a.send(b'back'); assert (b.recv(9), b.recv(9)) == (b'', b'back')
+        assert not select.select([a for a, _ in pairs[:3]], [], [], 0)[0] and pairs[3][0].recv(9) == b''""",
+    ),
+    "the ids of threads": (
+        """
+        done, seen = threading.Event(), []
+        def ask(): done.wait(); seen.append(threading.get_native_id())
+        thread = threading.Thread(target=ask, daemon=True); thread.start()
+        tid, libc = thread.native_id, ctypes.CDLL(None)""",
+        """
+        assert libc.tgkill(os.getpid(), tid, 0) == 0 and os.sched_getaffinity(tid)
+        handle, name, policy = ctypes.c_ulong(thread.ident), ctypes.create_string_buffer(16), ctypes.c_int()
+        assert libc.pthread_setname_np(handle, b'solver') == libc.pthread_getname_np(handle, name, 16) == 0
+        assert libc.pthread_setschedparam(handle, os.SCHED_BATCH, bytes(4)) == 0
+        assert libc.pthread_getschedparam(handle, ctypes.byref(policy), ctypes.byref(ctypes.c_int())) == 0
+        assert (name.value, policy.value) == (b'solver', os.SCHED_BATCH)
+        done.set(); thread.join(); assert seen == [tid]""",
+    ),
     "an event loop": (
         """
         import asyncio; loop = asyncio.new_event_loop()
@@ -224,7 +250,10 @@ SURVIVORS = {
         """
         import multiprocessing as mp, _posixshmem as shm
         lock = mp.get_context('spawn').Semaphore(3); lock.acquire(); name = f'/towline-test-{os.getpid()}'
-        fd = shm.shm_open(name, os.O_CREAT | os.O_RDWR); os.write(fd, b'kept'); os.close(fd)""",
+        fd = shm.shm_open(name, os.O_CREAT | os.O_RDWR); os.write(fd, b'kept'); os.close(fd)
+        import multiprocessing.resource_tracker as tracker, termios  # it reads its pipe once it has done its imports
+        pipe = tracker.getfd()
+        while any(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4))): time.sleep(0.01)""",
         """
         opened_by_name = type(lock._semlock)._rebuild(0, lock._semlock.kind, 9, lock._semlock.name)
         opened_by_name.acquire(); assert lock.get_value() == 1
@@ -318,10 +347,12 @@ REFUSED = {
     "has mapped the device": """
         context = ctypes.c_long()
         assert ctypes.CDLL(None).syscall(206, 1, ctypes.byref(context)) == 0  # io_setup, which maps a ring""",
-    "tied to a thread": """
-        event = (ctypes.c_int * 16)(0, 0, signal.SIGPROF, 4, threading.get_native_id())  # SIGEV_THREAD_ID
-        assert ctypes.CDLL(None).timer_create(1, event, ctypes.byref(ctypes.c_void_p())) == 0""",
-    "to processor time": "ctypes.CDLL(None).timer_create(2, None, ctypes.byref(ctypes.c_void_p()))",
+    "processor time of another process": """
+        clock = ~subprocess.Popen(['sleep', '100']).pid << 3 | 2
+        assert ctypes.CDLL(None).timer_create(clock, None, ctypes.byref(ctypes.c_void_p())) == 0""",
+    "holds a socket whose": """
+        server, client = (socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) for _ in range(2))
+        server.bind('../s'); client.connect('../s'); server.connect(client.bind('') or client.getsockname())""",
     "removed its current directory": "os.mkdir('d'); os.chdir('d'); os.rmdir('../d')",
     "passing a descriptor": "a, b = socket.socketpair(); socket.send_fds(a, [b'x'], [0])",
     "holds a lock on": "f = open('/proc/self/statm'); fcntl.flock(f, fcntl.LOCK_EX)",
@@ -339,6 +370,26 @@ async def test_is_refused_and_runs_on(job, cause):
     assert refusal.value.lasting == cause.startswith(("System V", "POSIX"))
     job.go_on()
     await job.output(status=-9)
+
+
+async def test_timers_of_threads_and_of_processor_time_go_on(job):
+    await job.start(build("timers.c", job.inputs).name)
+    await job.until_printed("ready")
+    await job.move()
+    await job.move(stay_parked=True)
+    job.go_on()
+    assert await job.output() == "ready\nall expired\n"
+
+
+async def test_an_empty_datagram_is_not_lost_by_a_second_cut(job):
+    before = "a, b = socket.socketpair(type=socket.SOCK_DGRAM); a.send(b'1'); a.send(b'')"
+    await start_python(job, before, "print([b.recv(1), b.recv(1)], flush=True); time.sleep(1000)")
+    for _ in range(2):
+        with pytest.raises(CannotCut, match="an empty message"):
+            await job.cut()
+    job.go_on()
+    await job.until_printed("[b'1', b'']")
+    await job.move()
 
 
 async def test_memory_with_an_unknown_flag_is_refused(job, monkeypatch):
@@ -376,9 +427,12 @@ async def test_a_process_that_uses_amx_is_refused(job, monkeypatch):
 
 async def test_a_thread_that_blocks_every_signal_is_refused(job, monkeypatch):
     monkeypatch.setattr(parking, "_LIMIT_S", 2)
-    timer = "ctypes.CDLL(None).timer_create(1, (ctypes.c_int * 16)(0, 0, 0, 2), ctypes.byref(ctypes.c_void_p()))"
-    await start_python(job, timer)
-    with pytest.raises(CannotCut, match="SIGEV_THREAD timer"):
+    before = """
+        block, blocked = ctypes.CDLL('libc.so.6').sigprocmask, threading.Event()
+        def hide(): block(signal.SIG_BLOCK, b'\\xff' * 128, None); blocked.set(); time.sleep(1000)
+        threading.Thread(target=hide, daemon=True).start(); blocked.wait()"""
+    await start_python(job, before)
+    with pytest.raises(CannotCut, match="a thread that blocks all signals"):
         await job.cut()
     job.go_on()
     assert await job.output() == "ready\n"
@@ -432,6 +486,20 @@ async def test_an_obstacle_that_stays_becomes_lasting(job, monkeypatch):
     monkeypatch.setattr(refusals, "_LASTING_AFTER_S", 0)
     await start_python(job, REFUSED["holds a socket"])
     assert await verdicts_of_three_cuts(job) == [False, False, True]
+
+
+@pytest.mark.parametrize(
+    ("before", "lasting"),
+    [
+        ("os.openpty()", True),
+        (REFUSED["holds a socket"], False),
+        ("p = subprocess.Popen(['sh', '-c', 'exec 3</dev/ptmx; echo; sleep 100'], stdout=-1); p.stdout.read(1)", False),
+    ],
+)
+async def test_unknown_state_of_the_program_itself_is_not_waited_for(job, monkeypatch, before, lasting):
+    monkeypatch.setattr(refusals, "_PROBING_S", 0)
+    await start_python(job, before)
+    assert await verdicts_of_three_cuts(job) == [False, False, lasting]
 
 
 async def test_a_late_obstacle_lasts_only_after_two_restarts_in_vain(job, monkeypatch):

@@ -17,7 +17,7 @@ from towline.pilot.image.pagemap import Run, is_nearly_full, own_and_guard_pages
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.procfs import Region
 from towline.pilot.image.records import Mapping, Place
-from towline.pilot.image.refusals import Unsupported
+from towline.pilot.image.refusals import UnknownState, Unsupported
 from towline.pilot.image.remote_process import RemoteProcess
 
 _MAP_GROWSDOWN, _MAP_NORESERVE, _MADV_WIPEONFORK = 0x100, 0x4000, 18
@@ -56,7 +56,7 @@ def _mapping_for(region: Region) -> Mapping:
     permissions, vm_flags = region.permissions, region.flags
     for flag in set(vm_flags.split()) - _KNOWN_FLAGS:
         what = _REFUSED_FLAGS.get(flag, f"the kernel's flag {flag.decode()!r}")
-        raise Unsupported(f"has memory with {what}, which no checkpoint can hold. Run without it")
+        raise UnknownState(f"has memory with {what}, which no checkpoint can hold. Run without it")
     protection = sum(1 << bit for bit in range(3) if permissions[bit] != ord("-"))
     flags = mmap.MAP_PRIVATE | sum(flag for name, flag in _FLAGS.items() if name in vm_flags)
     advice = [advice for name, advice in _ADVICE.items() if name in vm_flags]
@@ -123,7 +123,7 @@ class AddressSpace:
         if region.path == b"[vdso]":
             return everything
         if b"io" in region.flags or b"pf" in region.flags or region.path.startswith((b"anon_inode:", b"/[aio]")):
-            raise Unsupported(f"has mapped the device {os.fsdecode(region.path)}. Run without it")
+            raise UnknownState(f"has mapped the device {os.fsdecode(region.path)}. Run without it")
         is_shared = region.permissions.endswith(b"s")
         mapping.opened_for_writing = is_shared and b"mw" in region.flags
         if is_shared or (region.inode and region.path != b"/dev/zero"):

@@ -18,15 +18,15 @@ from towline.pilot.image.pagemap import Run
 from towline.pilot.image.parking import Parked
 from towline.pilot.image.pending import read_pending
 from towline.pilot.image.pids import MAX_PROCESSES, PidTable
-from towline.pilot.image.records import OpenFile, Place, ProcessImage, ProcessState, RankImage, Timer
-from towline.pilot.image.refusals import Unsupported
-from towline.pilot.image.remote_process import Call, RemoteProcess
+from towline.pilot.image.records import OpenFile, Place, ProcessImage, ProcessState, RankImage
+from towline.pilot.image.refusals import LikelyToStay, UnknownState, Unsupported
+from towline.pilot.image.remote_process import RemoteProcess
+from towline.pilot.image.timers import read_timers
+from towline.protocol.levels import FIRST_LEVEL
 
 _PORTABLE_REGISTERS = 0x2FF  # x87 to AVX-512, and the protection keys, which are left as the new host sets them
 _QUEUE_SIGNALS = sum(layout.signal_bit(number) for number in layout.SHIELDED if number != layout.PARK_SIGNAL)
 _IGNORED_SIGNALS = sum(map(layout.signal_bit, (*layout.SHIELDED, signal.SIGCONT, signal.SIGTSTP)))
-_TIMER = re.compile(rb"ID: (\d+)\nsignal: (\d+)/(\w+)\nnotify: (\w+)/(\w+)\.\d+\nClockID: (-?\d+)")
-_SIGEV_SIGNAL, _SIGEV_NONE = 0, 1
 
 
 class Report:
@@ -34,12 +34,12 @@ class Report:
 
     def __init__(self, remote: RemoteProcess) -> None:
         with remote.session():
-            self.address: int = struct.unpack("q", remote.receive(8))[0]
-            *numbers, self._hidden = layout.REPORT.unpack(remote.read(self.address, layout.REPORT.size))
+            address = struct.unpack("q", remote.receive(8))[0]
+            *numbers, self._hidden = layout.REPORT.unpack(remote.read(address, layout.REPORT.size))
             self.rank, self.resume, self.brk, self.vdso, self.registers, self.pending, self._channel, count = numbers
             if not 0 <= count <= layout.MAX_EXCLUDED:
                 raise CannotCut("a process has overwritten the memory of Towline's library. Check it for stray writes")
-            ranges = remote.read(self.address + layout.REPORT.size, count * layout.RANGE.size)
+            ranges = remote.read(address + layout.REPORT.size, count * layout.RANGE.size)
         self.excluded: list[Run] = sorted(run for run in layout.RANGE.iter_unpack(ranges) if run[0])
 
     def __contains__(self, fd: object) -> bool:
@@ -79,6 +79,7 @@ class NodeAtCut:
     mapped: MappedFiles
     isolation: Isolation
     made_in_shared_memory: dict[int, list[bytes]]  # by rank
+    level: int
 
     def read_ahead(self, pids: Iterable[int]) -> None:
         """The part that waits for the kernel or the process rather than the interpreter, and so suits many threads."""
@@ -109,9 +110,11 @@ def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, no
             node.isolation.check(pid, status, parked.remotes)
             space = AddressSpace(remote, node.smaps.pop(pid), report.vdso, report.excluded, node.mapped)
             process.state = _capture_process(remote, report, found, status, space, captured.files)
+            process.state.timers = read_timers(remote, pids, keeps_thread_ids=node.level > FIRST_LEVEL)
             process.state.pending_infos = read_pending(remote, _pending_signals(pid, report, found, status), pids)
         except Unsupported as error:
-            raise CannotCut(f"rank {captured.rank} ({procfs.name(pid)}) {error}", lasting=error.lasting) from None
+            kind = LikelyToStay if isinstance(error, UnknownState) and _is_the_program(pid, tree) else CannotCut
+            raise kind(f"rank {captured.rank} ({procfs.name(pid)}) {error}", lasting=error.lasting) from None
         captured.processes.append(CapturedProcess(remote, space, process.state))
     try:
         captured.files.sockets.match()
@@ -128,6 +131,11 @@ def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, no
     image.shared_memory_names = captured.files.name_shared_memory(node.made_in_shared_memory.get(captured.rank, ()))
 
 
+def _is_the_program(pid: int, tree: Sequence[int]) -> bool:
+    """As against a command that its script runs on the way, which will end."""
+    return pid == tree[0] or b"/libmpi" in procfs.read(pid, "maps")
+
+
 def _capture_process(
     remote: RemoteProcess,
     report: Report,
@@ -138,7 +146,7 @@ def _capture_process(
 ) -> ProcessState:
     pid = remote.pid
     if report.registers & ~_PORTABLE_REGISTERS:
-        raise Unsupported("is using AMX or other registers that images do not hold. Turn them off in its libraries")
+        raise UnknownState("is using AMX or other registers that images do not hold. Turn them off in its libraries")
     if int(status[b"SigCgt"], 16) & _QUEUE_SIGNALS:
         raise Unsupported(
             "catches signals without going through sigaction or signal, so the batch queue's would reach it."
@@ -160,7 +168,7 @@ def _capture_process(
         umask=int(status[b"Umask"], 8),
         limits=limits,
         hard_limits=hard_limits,
-        timers=_capture_timers(remote, report),
+        timers=[],
         descriptors=files.note(remote, report),
         mappings=space.mappings,
     )
@@ -181,28 +189,6 @@ def _pending_signals(pid: int, report: Report, found: procfs.Stat, status: dict[
     if own and found.threads > 1:
         raise Unsupported("has a thread that leaves a blocked signal pending. Let the thread take the signal")
     return own | int(status[b"ShdPnd"], 16) & ~_IGNORED_SIGNALS
-
-
-def _capture_timers(remote: RemoteProcess, report: Report) -> list[Timer]:
-    timers = []
-    for number, signal_number, value, how, whom, clock in _TIMER.findall(procfs.read(remote.pid, "timers")):
-        if whom == b"tid" or int(clock) < 0:
-            raise Unsupported("has a timer that is tied to a thread or to processor time. Run without the profiler")
-        with remote.session():
-            remote.call(Call.TIMER_GETTIME, int(number), report.address)
-            setting = remote.read(report.address, 32)
-        notify = _SIGEV_NONE if how == b"none" else _SIGEV_SIGNAL
-        timers.append(
-            Timer(
-                id=int(number),
-                clock=int(clock),
-                notify=notify,
-                signal=int(signal_number),
-                value=int(value, 16),
-                setting=setting,
-            )
-        )
-    return sorted(timers, key=lambda timer: timer.id)
 
 
 def check_nothing_is_shared(ranks: Sequence[CapturedRank]) -> None:

@@ -5,7 +5,7 @@ import os
 from collections.abc import Container, Iterable
 
 from towline.pilot.image import procfs
-from towline.pilot.image.refusals import Unsupported
+from towline.pilot.image.refusals import UnknownState
 
 # A process without privileges can enter the other kinds of namespace only by way of the first.
 _LINKS = {"ns/user": "a namespace", "ns/mnt": "a namespace", "root": "a root directory"}
@@ -35,12 +35,12 @@ class Isolation:
     def check(self, pid: int, status: dict[bytes, bytes], job_pids: Container[int]) -> None:
         for name, target in _links(pid, self._names).items():
             if target != self._links[name]:
-                raise Unsupported(f"has {_LINKS[name]} of its own, as in a container. Run it directly")
+                raise UnknownState(f"has {_LINKS[name]} of its own, as in a container. Run it directly")
         if _filters(status) > self._filters:
-            raise Unsupported("has a seccomp filter of its own. Turn its sandbox off")
+            raise UnknownState("has a seccomp filter of its own. Turn its sandbox off")
         if int(status[b"TracerPid"]) in job_pids:
-            raise Unsupported("is being traced. Run without the debugger")
+            raise UnknownState("is being traced. Run without the debugger")
         if (parent := int(status[b"PPid"])) in job_pids:
             for kind, what in _SHARED_WITH_PARENT.items():
                 if procfs.shares(pid, parent, kind):
-                    raise Unsupported(f"shares its {what} with its parent, by clone(). Use fork or threads")
+                    raise UnknownState(f"shares its {what} with its parent, by clone(). Use fork or threads")

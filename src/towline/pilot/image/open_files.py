@@ -17,7 +17,7 @@ from towline.pilot.image import event_files, procfs
 from towline.pilot.image.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.records import Descriptor, Lock, OpenFile, Pipe, Place
-from towline.pilot.image.refusals import Unsupported
+from towline.pilot.image.refusals import UnknownState, Unsupported
 from towline.pilot.image.remote_process import RemoteProcess
 from towline.pilot.image.sockets import Sockets
 
@@ -107,7 +107,7 @@ class OpenFiles:
         path, handle = procfs.link(pid, f"fd/{fd}"), f"/proc/{pid}/fd/{fd}"
         place = self.roots.place(path)
         if file.flags & os.O_ASYNC:
-            raise Unsupported(f"has asked for signals from {os.fsdecode(path)} with O_ASYNC. Use poll")
+            raise UnknownState(f"has asked for signals from {os.fsdecode(path)} with O_ASYNC. Use poll")
         if path in _PLAIN_DEVICES:
             file.place, file.offset = place, 0
         elif identity(found) in self._stdio and not place.root:
@@ -124,7 +124,7 @@ class OpenFiles:
                 file.offset = _directory_offset(handle, file.offset, path)
         elif path.startswith(b"pipe:"):
             if file.flags & os.O_DIRECT:
-                raise Unsupported("has a pipe in packet mode. Make it without O_DIRECT")
+                raise UnknownState("has a pipe in packet mode. Make it without O_DIRECT")
             file.kind, file.number = "pipe", self._pipe_numbers.setdefault(identity(found), len(self.pipes))
             if file.number == len(self.pipes):
                 self.pipes.append(_peek(handle))
@@ -149,7 +149,7 @@ class OpenFiles:
             self._check_address(pid, self.sockets.ends[file.number].listens_at)
         else:
             kind = "the named pipe " if stat.S_ISFIFO(found.st_mode) else ""
-            raise Unsupported(f"has {kind}{os.fsdecode(path)} open, which no checkpoint can hold. Run without it")
+            raise UnknownState(f"has {kind}{os.fsdecode(path)} open, which no checkpoint can hold. Run without it")
 
     def _check_address(self, pid: int, address: bytes | None) -> None:
         """A listener comes back only if its path will lead to the same place on the next node."""

@@ -110,7 +110,7 @@ def _give_up_on(running: list[int], waited_s: float) -> None:
             if waited_s > _LIMIT_S:
                 raise CannotCut(
                     f"{procfs.name(pid)} did not stop within {_LIMIT_S:.0f} s: it is suspended, waits for a file"
-                    " system, or has a thread that blocks all signals, as that of a SIGEV_THREAD timer does"
+                    " system, or has a thread that blocks all signals without going through libc"
                 )
     if waited_s > 2 * _LIMIT_S:
         raise CannotCut("the job's processes did not come to rest")

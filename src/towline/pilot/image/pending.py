@@ -5,10 +5,9 @@ one thread are in the process's own memory by then (native/image/pending.c).
 """
 
 import contextlib
-import mmap
 import signal
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 from towline.pilot.image import layout
 from towline.pilot.image.pids import PidTable
@@ -19,22 +18,11 @@ _HEAD = struct.Struct("iii4xi")  # of siginfo_t: the signal, errno, the code and
 _CODES_WITH_SENDER = (0, -1, -4, -6)  # SI_USER, SI_QUEUE, SI_ASYNCIO and SI_TKILL
 
 
-@contextlib.contextmanager
-def _page(remote: RemoteProcess) -> Iterator[int]:
-    flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
-    with remote.session():
-        address = remote.call(Call.MMAP, 0, layout.PAGE_BYTES, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0)
-        try:
-            yield address
-        finally:
-            remote.call(Call.MUNMAP, address, layout.PAGE_BYTES)
-
-
 def read_pending(remote: RemoteProcess, mask: int, pids: PidTable) -> list[bytes]:
     """A siginfo_t for each signal of `mask`, with the sender's id as the program knows it."""
     infos: list[bytes] = []
     if mask:
-        with _page(remote) as page:
+        with remote.scratch_page() as page:
             wanted = remote.write(page + _INFO_BYTES, struct.pack("Q16x", mask))  # and a time limit of zero
             with contextlib.suppress(BlockingIOError):
                 while remote.call(Call.RT_SIGTIMEDWAIT, wanted, page, wanted + 8, 8):
@@ -52,7 +40,7 @@ def _fix_sender(info: bytes, pids: PidTable) -> bytes:
 
 def queue_pending(remote: RemoteProcess, infos: Sequence[bytes]) -> None:
     if infos:
-        with _page(remote) as page:
+        with remote.scratch_page() as page:
             _queue(remote, page, infos)
 
 

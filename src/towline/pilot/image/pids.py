@@ -1,4 +1,4 @@
-"""The process ids that a program knows, which stay the same across restores. Mirrors native/image/pids.c."""
+"""The process and thread ids that a program knows, which stay the same across restores. Mirrors native/image/pids.c."""
 
 import struct
 from dataclasses import dataclass, field
@@ -24,4 +24,13 @@ class PidTable:
     def publish(self, run_dir: Path, rank: int) -> None:
         pairs = [pid for host_pid, program_pid in self.restored.items() for pid in (program_pid, host_pid)]
         table = struct.pack(f"{2 + len(pairs)}i", self._generation, len(self.restored), *pairs)
-        (run_dir / f"pids-{rank & 0xFFFF_FFFF:08x}").write_bytes(table)
+        _path(run_dir, rank).write_bytes(table)
+
+    def add_threads(self, run_dir: Path, rank: int) -> None:
+        """Each restored thread but a process's first has appended its ids to the file."""
+        _, *pairs = struct.iter_unpack("2i", _path(run_dir, rank).read_bytes())
+        self.restored = {host_id: program_id for program_id, host_id in pairs}
+
+
+def _path(run_dir: Path, rank: int) -> Path:
+    return run_dir / f"pids-{rank & 0xFFFF_FFFF:08x}"

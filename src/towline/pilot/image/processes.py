@@ -259,7 +259,8 @@ class Processes:
             if report.rank not in tops:
                 raise CannotCut(f"{procfs.name(orphan)} belongs to no rank. Leave TOWLINE_RANK as it is")
             tops[report.rank].append(orphan)
-        node = NodeAtCut(parked, reports, {}, MappedFiles(self._roots), self._isolation, self._objects.check())
+        made, level = self._objects.check(), self._context.launch.level
+        node = NodeAtCut(parked, reports, {}, MappedFiles(self._roots), self._isolation, made, level)
 
         async def describe(rank: CapturedRank) -> None:
             await self._run(node.read_ahead, parked.family(tops[rank.rank]))

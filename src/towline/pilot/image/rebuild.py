@@ -17,16 +17,16 @@ from towline.pilot.image import layout, limits, procfs
 from towline.pilot.image.filling import Filling
 from towline.pilot.image.layout import SCRATCH_START
 from towline.pilot.image.pending import queue_pending
-from towline.pilot.image.records import CannotRestore, Mapping, Place, ProcessImage, ProcessState, RankImage, Timer
+from towline.pilot.image.records import CannotRestore, Mapping, Place, ProcessImage, ProcessState, RankImage
 from towline.pilot.image.remote_process import Call, RemoteProcess
 from towline.pilot.image.reopen import open_despite_modes
+from towline.pilot.image.timers import create_timers
 
 _MAP_FIXED_NOREPLACE, _MREMAP_TO = 0x100000, 3
 _MADV_GUARD_INSTALL = 102
 _CLONE_PARENT = 0x8000
 _PR_SET_MM, _PR_SET_MM_MAP = 35, 14
 _HUGE_PAGE_BYTES = 2 << 20
-_MAX_TIMER_ID = 100_000
 _READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
 
 
@@ -154,11 +154,14 @@ def resume(remote: RemoteProcess, state: ProcessState, vdso: Sequence[int]) -> N
     auxv = remote.write(SCRATCH_START + layout.PAGE_BYTES, state.auxv)
     addresses = struct.pack("12QIi", *state.layout, auxv, len(state.auxv), -1)
     remote.call(Call.PRCTL, _PR_SET_MM, _PR_SET_MM_MAP, remote.write(SCRATCH_START, addresses), len(addresses))
-    for timer in state.timers:
-        _create_timer(remote, timer)
     handover = layout.HANDOVER.pack(*vdso, layout.RESTORER_START, layout.VDSO_START - layout.RESTORER_START)
     remote.post(Call.CALL, state.resume_address, remote.write(SCRATCH_START, handover))
     remote.result()
+
+
+def finish(remote: RemoteProcess, state: ProcessState, host_ids: dict[int, int]) -> None:
+    """Once all of the rank's threads are back. `host_ids` are by the ids that the program knows."""
+    create_timers(remote, state.timers, host_ids)
     for number in state.pending_signals:
         os.kill(remote.pid, number)
     queue_pending(remote, state.pending_infos)
@@ -180,16 +183,3 @@ def _protect(remote: RemoteProcess, mapping: Mapping) -> None:
     with contextlib.suppress(OSError):  # a kernel before 6.10
         if mapping.sealed:
             remote.call(Call.MSEAL, mapping.start, mapping.size_bytes, 0)
-
-
-def _create_timer(remote: RemoteProcess, timer: Timer) -> None:
-    """The kernel numbers a process's timers in turn, so it is asked until it gives the number that the program has."""
-    event = remote.write(SCRATCH_START, struct.pack("Qii48x", timer.value, timer.signal, timer.notify))
-    answer = event + 64
-    for _ in range(_MAX_TIMER_ID):
-        remote.call(Call.TIMER_CREATE, timer.clock, event, answer)
-        if (number := struct.unpack("i", remote.read(answer, 4))[0]) == timer.id:
-            remote.call(Call.TIMER_SETTIME, number, 0, remote.write(SCRATCH_START, timer.setting))
-            return
-        remote.post(Call.TIMER_DELETE, number)
-    raise CannotRestore(f"this kernel would not give a timer the number {timer.id}")

@@ -1,5 +1,6 @@
 """The stored format of process images: a manifest for each node, which names a manifest for each of its ranks."""
 
+import socket
 from typing import Literal, TypeVar
 
 import msgspec
@@ -123,7 +124,9 @@ class Pipe(Record):
 
 class SocketEnd(Record):
     peer: int | None = None  # None: the other end has hung up
+    type: int = socket.SOCK_STREAM.value
     data: bytes = b""  # yet to be read here
+    messages: list[bytes] = []  # in its place, for the other types
     at_end: bool = False  # nothing can follow that
     listens_at: bytes | None = None  # the address, if it is not connected but waits for connections
     options: dict[int, bytes] = {}  # of SOL_SOCKET
@@ -136,6 +139,8 @@ class Timer(Record):
     signal: int
     value: int
     setting: bytes  # struct itimerspec
+    thread: int = 0  # that is signalled, if it is not the whole process
+    clock_thread: int = 0  # whose processor time it counts
 
 
 class ProcessState(Record):

@@ -7,6 +7,7 @@ from towline.pilot.contracts import CannotCut
 
 FALLBACK = "or submit the job with --checkpoint files"
 _LASTING_AFTER_CUTS, _LASTING_AFTER_S = 3, 60.0
+_PROBING_S = 2.0
 _TRIAL_S = 300.0
 _RESTARTS_IN_VAIN = 2
 
@@ -17,6 +18,14 @@ class Unsupported(Exception):
     def __init__(self, text: str, *, lasting: bool = False) -> None:
         super().__init__(text)
         self.lasting = lasting
+
+
+class UnknownState(Unsupported):
+    """Of a kind that programs set up once and keep, such as a device, a sandbox or a kernel feature."""
+
+
+class LikelyToStay(CannotCut):
+    """The rank's program itself has such state. It is given a moment, in case it was only probing for a feature."""
 
 
 class WillStay(CannotCut):
@@ -43,7 +52,8 @@ class Patience:
         if not self._failures:
             self._since_s = now_s()
         self._failures += 1
-        stayed = self._failures >= _LASTING_AFTER_CUTS and now_s() - self._since_s >= _LASTING_AFTER_S
+        limit_s = _PROBING_S if isinstance(error, LikelyToStay) else _LASTING_AFTER_S
+        stayed = self._failures >= _LASTING_AFTER_CUTS and now_s() - self._since_s >= limit_s
         stayed = stayed or isinstance(error, WillStay)
         lasting = error.lasting or (stayed and self._since_s < self._on_trial_until_s)
         return CannotCut(f"{error}, {FALLBACK}", lasting=lasting)

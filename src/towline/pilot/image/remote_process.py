@@ -1,6 +1,7 @@
 """The proxy's end of native/image/remote_process.h: makes another process run system calls. Its calls block."""
 
 import contextlib
+import mmap
 import os
 import socket
 import struct
@@ -81,6 +82,17 @@ class RemoteProcess:
         finally:
             if self._dismissed:
                 self.dismiss()
+
+    @contextlib.contextmanager
+    def scratch_page(self) -> Iterator[int]:
+        """A session, with the address of a page of the process's for the calls' arguments and results."""
+        flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
+        with self.session():
+            address = self.call(Call.MMAP, 0, mmap.PAGESIZE, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0)
+            try:
+                yield address
+            finally:
+                self.call(Call.MUNMAP, address, mmap.PAGESIZE)
 
     def dismiss(self) -> None:
         """Hangs up, which releases a parked process. Does not block."""

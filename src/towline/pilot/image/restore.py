@@ -118,6 +118,10 @@ class Restoration:
         time.publish(self.context.run_dir, rank)
         for known, state in states.items():
             await self._run(rebuild.resume, remotes[known], state, vdso)
+        pids.add_threads(self.context.run_dir, rank)
+        host_ids = {known: host_id for host_id, known in pids.restored.items()}
+        for known, state in states.items():
+            await self._run(rebuild.finish, remotes[known], state, host_ids)
         return Restored(pid, ending, pids, time)
 
     async def _restore_unnamed(self, rank: int, image: RankImage, number: int, stack: contextlib.ExitStack) -> BinaryIO:

@@ -1,8 +1,11 @@
-"""The sockets that an image can hold: Unix streams within one rank, and connections to the host's own services."""
+"""The sockets that an image can hold: Unix sockets within one rank, and connections to the host's own services."""
 
 import array
+import contextlib
+import errno
 import fcntl
 import os
+import re
 import select
 import socket
 import termios
@@ -14,6 +17,10 @@ from towline.pilot.image.refusals import Unsupported
 HOST_SERVICES = ("/var/lib/sss/", "/run/nscd/", "/var/run/nscd/", "/var/run/nslcd/", "/run/systemd/", "/dev/log")
 _OPTIONS = (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO, socket.SO_RCVLOWAT, socket.SO_PASSCRED)
 _FOREIGN = "holds a socket whose other end no checkpoint can save. Communicate through MPI or files"
+_SO_PEEK_OFF = 42
+_MOST_MESSAGE_BYTES = 8 << 20
+_MESSAGE_OVERHEAD_BYTES = 1024  # that each takes of its sender's buffer
+_with_empty_message: set[int] = set()  # by inode
 
 
 class Sockets:
@@ -28,29 +35,36 @@ class Sockets:
         """Takes over a copy of the process's descriptor, and returns the socket's number."""
         number, copy = len(self.ends), socket.socket(fileno=fd)
         self._unmatched[number] = copy
-        is_unix_stream = (copy.family, copy.type) == (socket.AF_UNIX, socket.SOCK_STREAM)
-        if is_unix_stream and copy.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
+        if copy.family != socket.AF_UNIX:
+            raise Unsupported(_FOREIGN)
+        end = SocketEnd(type=copy.type.value, options=_options(copy))
+        if copy.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
             if _events(copy, select.POLLIN):
                 raise Unsupported(_FOREIGN)
-            self.ends.append(SocketEnd(listens_at=os.fsencode(copy.getsockname()), options=_options(copy)))
+            end.listens_at = os.fsencode(copy.getsockname())
+            self.ends.append(end)
             self._unmatched.pop(number).close()
             return number
         try:
             peer = copy.getpeername()
         except OSError:
             raise Unsupported(_FOREIGN) from None
-        if copy.family == socket.AF_UNIX and isinstance(peer, str) and peer.startswith(HOST_SERVICES):
+        if isinstance(peer, str) and peer.startswith(HOST_SERVICES):
             self.ends.append(SocketEnd())
             self._unmatched.pop(number).close()
             return number
-        if not is_unix_stream:
-            raise Unsupported(_FOREIGN)
+        if copy.type == socket.SOCK_DGRAM and not _is_anonymous(copy.getsockname(), peer):
+            raise Unsupported(_FOREIGN)  # others could send to it by its name
         # Nothing in /proc links the ends of a pair. Given a name of the kernel's choosing, each is known to the other.
         if not copy.getsockname():
             copy.bind("")
         self._numbers.setdefault(os.fsencode(copy.getsockname()), []).append(number)
-        at_end = bool(_events(copy, select.POLLRDHUP) & select.POLLRDHUP)
-        self.ends.append(SocketEnd(data=_peek(copy), at_end=at_end, options=_options(copy)))
+        end.at_end = bool(_events(copy, select.POLLRDHUP) & select.POLLRDHUP)
+        if copy.type == socket.SOCK_STREAM:
+            end.data = _peek(copy, _waiting_bytes(copy)) if _waiting_bytes(copy) else b""
+        else:
+            end.messages = _peek_messages(copy)
+        self.ends.append(end)
         return number
 
     def match(self) -> None:
@@ -59,7 +73,7 @@ class Sockets:
             for other in self._numbers.get(os.fsencode(copy.getpeername()), ()):
                 if self._unmatched[other].getpeername() == copy.getsockname():
                     self.ends[number].peer = other
-            if self.ends[number].peer is None and not _events(copy, select.POLLHUP):
+            if self.ends[number].peer is None and not _has_lost_peer(copy):
                 raise Unsupported(_FOREIGN)
         self.close()
 
@@ -78,15 +92,55 @@ def _events(copy: socket.socket, wanted: int) -> int:
     return sum(events for _, events in poll.poll(0))
 
 
-def _peek(copy: socket.socket) -> bytes:
+def _is_anonymous(*names: str | bytes) -> bool:
+    """Whether each is no name, or one of the kernel's choosing."""
+    return all(re.fullmatch(rb"(\0[0-9a-f]{5})?", os.fsencode(name)) for name in names)
+
+
+def _has_lost_peer(copy: socket.socket) -> bool:
+    """A datagram socket is not told. A peer that any rank still holds gets a name in this cut, and answers to it."""
+    if copy.type != socket.SOCK_DGRAM:
+        return bool(_events(copy, select.POLLHUP))
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as probe:
+        return not copy.getpeername() or probe.connect_ex(copy.getpeername()) == errno.ECONNREFUSED
+
+
+def _waiting_bytes(copy: socket.socket) -> int:
     waiting = array.array("i", [0])
     fcntl.ioctl(copy, termios.FIONREAD, waiting)
-    if not waiting[0]:
-        return b""
-    data, _, flags, _ = copy.recvmsg(waiting[0], 0, socket.MSG_PEEK | socket.MSG_DONTWAIT)
-    if len(data) != waiting[0] or flags & socket.MSG_CTRUNC:
+    return waiting[0]
+
+
+def _peek(copy: socket.socket, most_bytes: int) -> bytes:
+    data, _, flags, _ = copy.recvmsg(most_bytes, 0, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    if (copy.type == socket.SOCK_STREAM and len(data) != most_bytes) or flags & socket.MSG_CTRUNC:
         raise Unsupported("is passing a descriptor through a socket. Let the receiver take it")
+    if flags & socket.MSG_TRUNC:
+        raise Unsupported(f"has a message of more than {most_bytes >> 20} MiB in a socket. Let the receiver take it")
     return data
+
+
+def _peek_messages(copy: socket.socket) -> list[bytes]:
+    """Linux shows an empty message to only one such walk through the queue, so a socket that had one is remembered."""
+    messages: list[bytes] = []
+    inode = os.fstat(copy.fileno()).st_ino
+    if not _events(copy, select.POLLIN):
+        _with_empty_message.discard(inode)
+        return messages
+    before = copy.getsockopt(socket.SOL_SOCKET, _SO_PEEK_OFF)
+    copy.setsockopt(socket.SOL_SOCKET, _SO_PEEK_OFF, 0)
+    try:
+        with contextlib.suppress(BlockingIOError):
+            while message := _peek(copy, _MOST_MESSAGE_BYTES):
+                messages.append(message)
+            is_the_end = copy.type == socket.SOCK_SEQPACKET and _events(copy, select.POLLRDHUP) & select.POLLRDHUP
+            if not (is_the_end and sum(map(len, messages)) == _waiting_bytes(copy)):
+                _with_empty_message.add(inode)
+    finally:
+        copy.setsockopt(socket.SOL_SOCKET, _SO_PEEK_OFF, before)
+    if inode in _with_empty_message:
+        raise Unsupported("has an empty message waiting in a socket. Let the receiver take it")
+    return messages
 
 
 def reconnect(ends: list[SocketEnd]) -> list[socket.socket]:
@@ -95,23 +149,31 @@ def reconnect(ends: list[SocketEnd]) -> list[socket.socket]:
     lone = []
     for number, end in enumerate(ends):
         if end.listens_at is not None:
-            made[number] = socket.socket(socket.AF_UNIX)
+            made[number] = socket.socket(socket.AF_UNIX, end.type)
             continue
         if number not in made:
-            made[number], other = socket.socketpair()
+            made[number], other = socket.socketpair(type=end.type)
             if end.peer is None:
                 lone.append(other)
             else:
                 made[end.peer] = other
         sender = lone[-1] if end.peer is None else made[end.peer]
-        sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, max(len(end.data), 1 << 17))
-        if end.data and sender.send(end.data, socket.MSG_DONTWAIT) != len(end.data):
-            raise OSError("a socket's contents do not fit this node's limit, net.core.wmem_max")
+        _fill(sender, [end.data] if end.data else end.messages)
+    for number, end in enumerate(ends):
         if end.at_end:
-            sender.shutdown(socket.SHUT_WR)
+            made[number].shutdown(socket.SHUT_RD)
     for other in lone:
         other.close()
     for number, end in enumerate(ends):
         for option, value in end.options.items():
             made[number].setsockopt(socket.SOL_SOCKET, option, value)
     return [made[number] for number in range(len(ends))]
+
+
+def _fill(sender: socket.socket, messages: list[bytes]) -> None:
+    size_bytes = sum(len(message) + _MESSAGE_OVERHEAD_BYTES for message in messages)
+    sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, max(size_bytes, 1 << 17))
+    with contextlib.suppress(BlockingIOError):
+        if all(sender.send(message, socket.MSG_DONTWAIT) == len(message) for message in messages):
+            return
+    raise OSError("a socket's contents do not fit this node's limit, net.core.wmem_max")

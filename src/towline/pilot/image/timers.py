@@ -1,0 +1,89 @@
+"""A process's POSIX timers. native/image/timers.c translates what the program gives. Blocking, so for threads."""
+
+import os
+import re
+import struct
+import time
+from collections.abc import Mapping, Sequence
+
+from towline.pilot.image import procfs
+from towline.pilot.image.pids import PidTable
+from towline.pilot.image.records import CannotRestore, Timer
+from towline.pilot.image.refusals import UnknownState
+from towline.pilot.image.remote_process import Call, RemoteProcess
+
+_TIMER = re.compile(rb"ID: (\d+)\nsignal: (\d+)/(\w+)\nnotify: (\w+)/(\w+)\.(\d+)\nClockID: (-?\d+)")
+_SIGEV_SIGNAL, _SIGEV_NONE, _SIGEV_THREAD_ID = 0, 1, 4
+_EVENT = struct.Struct("Qiii44x")
+_SETTING_BYTES = 32
+_MAX_TIMER_ID = 100_000
+# A clock of processor time is negative. Above these bits it has the complement of its owner's id, or of 0 for oneself.
+_OWNER_SHIFT, _KIND_BITS, _IS_OF_THREAD = 3, 7, 4
+
+
+def read_timers(remote: RemoteProcess, pids: PidTable, *, keeps_thread_ids: bool) -> list[Timer]:
+    """The C of the first release gives threads new ids, so its timers cannot be tied to them."""
+    timers = []
+    for number, signal_number, value, how, whom, target, clock in _TIMER.findall(procfs.read(remote.pid, "timers")):
+        with remote.scratch_page() as page:
+            remote.call(Call.TIMER_GETTIME, int(number), page)
+            setting = remote.read(page, _SETTING_BYTES)
+        timer = Timer(
+            id=int(number),
+            clock=int(clock),
+            notify=_SIGEV_NONE if how == b"none" else _SIGEV_THREAD_ID if whom == b"tid" else _SIGEV_SIGNAL,
+            signal=int(signal_number),
+            value=int(value, 16),
+            setting=setting,
+        )
+        _name_threads(timer, remote.pid, int(target), pids)
+        if (timer.thread or timer.clock_thread) and not keeps_thread_ids:
+            raise UnknownState("has a timer that is tied to a thread, and is from an older Towline. Submit it again")
+        timers.append(timer)
+    return sorted(timers, key=lambda timer: timer.id)
+
+
+def _name_threads(timer: Timer, pid: int, target: int, pids: PidTable) -> None:
+    """By the ids that the program knows. A timer whose thread has ended stays, but does nothing."""
+
+    def known_id(thread: int) -> int:
+        return pids.program_pid(thread) if os.path.exists(f"/proc/{pid}/task/{thread}") else 0
+
+    if timer.notify == _SIGEV_THREAD_ID:
+        timer.thread = known_id(target)
+        timer.notify = timer.notify if timer.thread else _SIGEV_NONE
+    if timer.clock < 0:
+        owner, timer.clock = ~(timer.clock >> _OWNER_SHIFT), _clock_of(0, timer.clock)
+        if timer.clock & _IS_OF_THREAD and owner:
+            timer.clock_thread = known_id(owner)
+            if not timer.clock_thread:
+                timer.clock, timer.setting = time.CLOCK_MONOTONIC, bytes(_SETTING_BYTES)
+        elif timer.clock & _IS_OF_THREAD or owner not in (0, pid):
+            raise UnknownState(
+                "has a timer on the processor time of another process, or made without libc. Run without the profiler"
+            )
+
+
+def _clock_of(owner: int, like: int) -> int:
+    return ~owner << _OWNER_SHIFT | like & _KIND_BITS
+
+
+def create_timers(remote: RemoteProcess, timers: Sequence[Timer], host_ids: Mapping[int, int]) -> None:
+    """Once the process's threads are back."""
+    for timer in timers:
+        clock = _clock_of(host_ids[timer.clock_thread], timer.clock) if timer.clock_thread else timer.clock
+        event = _EVENT.pack(timer.value, timer.signal, timer.notify, timer.thread and host_ids[timer.thread])
+        with remote.scratch_page() as page:
+            _create(remote, timer.id, clock, remote.write(page, event))
+            remote.call(Call.TIMER_SETTIME, timer.id, 0, remote.write(page, timer.setting))
+
+
+def _create(remote: RemoteProcess, wanted: int, clock: int, event: int) -> None:
+    """The kernel numbers a process's timers in turn, so it is asked until it gives the number that the program has."""
+    answer = event + _EVENT.size
+    for _ in range(_MAX_TIMER_ID):
+        remote.call(Call.TIMER_CREATE, clock, event, answer)
+        if (number := struct.unpack("i", remote.read(answer, 4))[0]) == wanted:
+            return
+        remote.post(Call.TIMER_DELETE, number)
+    raise CannotRestore(f"this kernel would not give a timer the number {wanted}")
