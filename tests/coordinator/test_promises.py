@@ -7,6 +7,7 @@ import pytest
 
 from tests.simulation import parts, ranks
 from tests.simulation.disks import Disk
+from tests.simulation.program import Rank, pages_of
 from tests.simulation.rank_processes import RankProcesses
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
@@ -503,6 +504,8 @@ def test_the_story_gives_each_checkpoints_size_pause_and_time_to_count():
     scene.until_checkpoints(job, 6)
     figures = [line.figures for line in scene.ask(api.GetStory(id=job)) if line.kind == "checkpointed"]
     assert len(figures) >= 6 and all(each["pause_s"] > 0 and each["count_s"] > 0 for each in figures)
-    # Rank 0's file has one block, which changes only every tenth step.
-    assert {each["size_bytes"] for each in figures} == {Disk.inline_below_bytes}
-    assert {each["written_bytes"] for each in figures} == {0, Disk.inline_below_bytes}
+    # Rank 0's file has one block, which changes every tenth step. One of its two pages changes every sixth.
+    block, page = Disk.inline_below_bytes, len(pages_of(job, 0, Rank(value=0))[0])
+    assert {each["size_bytes"] for each in figures} == {block + 2 * page}
+    first, *later = (each["written_bytes"] for each in figures)
+    assert first == block + 2 * page and {0} < set(later) <= {0, page, block, block + page}
