@@ -109,7 +109,8 @@ static int is_kernels(struct walk *walk) {
  * node's own path will do, or else the bits for the one in `out`. */
 static long ask_about_rest(struct walk *walk, enum use use) {
     static const char *const machines[] = {"/proc", "/sys", "/dev"};
-    for (size_t i = 0; i < sizeof machines / sizeof *machines; i++) {
+    int is_shared_memory = walk->length >= 8 && !memcmp(walk->shown, "/dev/shm", 8); /* people keep inputs there too */
+    for (size_t i = 0; !is_shared_memory && i < sizeof machines / sizeof *machines; i++) {
         long bytes = strlen(machines[i]);
         if (!strncmp(walk->shown, machines[i], bytes) && (walk->length == bytes || walk->shown[bytes] == '/')) return 0;
     }

@@ -62,16 +62,25 @@ static int is_towlines(const char *library) {
     return !strncmp(rest, "native/", 7) || (!strncmp(rest, "lib", 3) && rest[3] >= '0' && rest[3] <= '9');
 }
 
+/* The loader takes a library that it has under a name, before it searches any run path. They stay open for life. */
+static void open_first(const char *name, const char *end) {
+    for (; name < end; name += strlen(name) + 1)
+        if (!NEXT(dlopen)(name, RTLD_LAZY))
+            ask_about_software((const char *[]){"unloaded", name, 0}, NEVER_KEPT, (char[1]){0}, 1);
+}
+
 __attribute__((noinline)) static const char *ask(const char *name, const char *user) {
     char answer[PATH_MAX], directory[PATH_MAX];
     const char *words[] = {"dlopen", name, user, shim_program(), is_loaders_argument() ? "1" : "", "", library_path, 0};
     for (;;) {
         int restores_before = restores;
         words[5] = current_directory(directory, sizeof directory);
-        if (ask_about_software(words, NEVER_KEPT, answer, sizeof answer) < 0 || *answer == '=') return name;
+        long bytes = ask_about_software(words, NEVER_KEPT, answer, sizeof answer);
+        if (bytes < 0 || *answer == '=') return name;
         struct opening *opening = remember(words, answer);
         if (!opening) return name;
         latest[turn++ % REMEMBERED] = opening;
+        open_first(answer + strlen(answer) + 1, answer + bytes);
         if (restores == restores_before) return opening->answer;
     }
 }

@@ -7,9 +7,11 @@
  * half of a descriptor, which the kernel ignores. */
 #define SHIM_MARK 0x546f776c696e65
 static inline int is_filtered(long n) {
-    return n <= SYS_open || (n >= SYS_pread64 && n <= SYS_writev) || n == SYS_truncate ||
-           (n >= SYS_chdir && n <= SYS_symlink) || n == SYS_mknod || (n >= SYS_openat && n <= SYS_mknodat) ||
-           (n >= SYS_unlinkat && n <= SYS_symlinkat) || n == SYS_preadv || n == SYS_pwritev || n == SYS_renameat2;
+    enum { FACCESSAT2 = 439 };
+    return n <= SYS_lstat || (n >= SYS_pread64 && n <= SYS_access) || n == SYS_execve || n == SYS_truncate ||
+           (n >= SYS_chdir && n <= SYS_readlink) || n == SYS_mknod || n == SYS_statfs ||
+           (n >= SYS_openat && n <= SYS_faccessat) || n == SYS_preadv || n == SYS_pwritev || n == SYS_renameat2 ||
+           n == SYS_statx || n == FACCESSAT2;
 }
 
 static inline long marked_fd(long fd) { return (SHIM_MARK & -1UL << 32) | (unsigned)fd; }

@@ -173,10 +173,14 @@ def test_optional_settings_that_a_program_names_are_read(run, top):
         ("for file in ../common/*; do echo found; done", "common"),
         ("n=rides; cd ..; cd common; cat over$n", "common/overrides"),
         ("n=cks; n$n", "tools/ncks"),
+        ('n=at; c$n "$HOME/.modelrc"$n"" 2>/dev/null', "home/.modelrcat"),
+        ('n=grid; cat "$HOME/.cache/model/$n" 2>/dev/null', "home/.cache/model/grid"),
+        ('n=env; [ ! -f "../.$n" ] || echo found', ".env"),
     ],
 )
 def test_what_was_left_behind_never_passes_as_absent(run, top, monkeypatch, lines, missed):
     write(top, {"common/overrides": "found\n", "home/.modelrc": "found\n", "tools/ncks": "#!/bin/sh\necho found\n"})
+    write(top, dict.fromkeys(("home/.modelrcat", "home/.cache/model/grid", ".env"), "found\n"))
     (top / "tools/ncks").chmod(0o755)
     monkeypatch.setenv("PATH", f"{top}/tools:{os.environ['PATH']}")
     script(top / "in/go", f"#!/bin/sh\n{lines}\necho went on\n".encode())
@@ -187,7 +191,15 @@ def test_what_was_left_behind_never_passes_as_absent(run, top, monkeypatch, line
 
 @pytest.mark.parametrize(
     ("mounted", "below"),
-    [("/etc/opt", "model.conf"), ("/var/opt", "model/grid"), ("/usr/share/misc", "a/b/c"), ("/usr/share/doc", "a/b/c")],
+    [
+        ("/etc/opt", "model.conf"),
+        ("/var/opt", "model/grid"),
+        ("/usr/share/misc", "a/b/c"),
+        ("/usr/share/doc", "a/b/c"),
+        ("/etc/opt", "data_version"),
+        ("/var/cache", "model/grid"),
+        ("/usr/share/fonts", "a.ttf"),
+    ],
 )
 def test_a_file_that_only_the_submitters_system_has_never_passes_as_absent(run, top, mounted, below):
     """The last lies where the survey does not go."""
@@ -199,9 +211,9 @@ def test_a_file_that_only_the_submitters_system_has_never_passes_as_absent(run, 
 
 
 def test_what_did_not_exist_is_absent_and_secrets_are_unreadable(run, top):
-    write(top, {"common/other": "", "home/.aws/credentials": "key", "home/.cache/tool/index": ""})
+    write(top, {"common/other": "", "home/.aws/credentials": "key", "home/.cache/pip/index": ""})
     tests = "; ".join(
-        f"[ -e {path} ] || echo absent" for path in ("../common/none", "~/.none", "~/.cache/$(echo tool)/index")
+        f"[ -e {path} ] || echo absent" for path in ("../common/none", "~/.none", "~/.cache/$(echo pip)/index")
     )
     assert run("--", "sh", "-c", f"{tests}; LC_ALL=C cat ~/.aws/credentials 2>&1; true").split("\n") == [
         *["absent"] * 3,

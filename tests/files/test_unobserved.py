@@ -4,6 +4,7 @@ import asyncio
 import errno
 import fcntl
 import itertools
+import shlex
 import shutil
 import subprocess
 from pathlib import Path
@@ -12,7 +13,7 @@ import pytest
 
 from tests.support.rig import Rig
 from towline.pilot.contracts import CannotCut
-from towline.pilot.files import filters, unwatched
+from towline.pilot.files import filters, guard, tracer, unwatched
 from towline.pilot.files.unobserved import reads_by_itself
 from towline.protocol.orders import Exited, Started
 
@@ -221,22 +222,64 @@ async def test_a_static_program_reads_the_jobs_copy_by_the_absolute_paths_that_i
         assert await a.shell(f"{raw}/static r {path} || echo $?") == f"{ord(letter)}\n"
 
 
-@new_kernel
-async def test_a_static_program_that_finds_the_submitters_path_by_itself_fails_the_job(job, tmp_path):
-    calls = {"open": "open(PATH, O_RDONLY | O_CLOEXEC)", "stat": "stat(PATH, room)", "chdir": "chdir(PATH)"}
+def build_with_path(tmp_path, path, call, *flags):
+    """It exits with what the call returns."""
+    head = "#include <fcntl.h>\n#include <sys/stat.h>\n#include <sys/syscall.h>\nstruct stat status; char byte;"
+    raw = 'long raw(long n, long a, long b, long c) { register long d asm("r10") = 0; asm volatile("syscall" : "+a"(n)'
+    raw += ' : "D"(a), "S"(b), "d"(c), "r"(d) : "rcx", "r11", "memory"); return n; }'
+    code = f'{head}\n{raw}\n#define PATH "{path}"\nint main() {{ return {call}; }}'
+    subprocess.run(["cc", "-w", *flags, "-x", "c", "-", "-o", tmp_path / "finder"], input=code.encode(), check=True)
+    return tmp_path / "finder"
+
+
+SIZE_BY = {
+    "open": "lseek(open(PATH, O_RDONLY | O_CLOEXEC), 0, 2)",
+    "stat": "stat(PATH, &status) ?: status.st_size",
+    "chdir": 'chdir(PATH "/..") < 0 ? 7 : 0',
+}
+
+
+@pytest.mark.parametrize("link", ["-static", "-static-pie"])
+@pytest.mark.parametrize("call", ["open", "stat"])
+async def test_a_static_program_that_finds_the_submitters_path_gets_the_jobs_copy(job, tmp_path, kernel, call, link):
     (job.inputs / "data").touch()
-    for name, call in calls.items():
-        code = f'#include <fcntl.h>\n#define PATH "{job.inputs}/data"\nchar room[999]; int main() {{ {call}; }}'
-        subprocess.run(["cc", "-w", "-static", "-x", "c", "-", "-o", tmp_path / name], input=code.encode(), check=True)
+    finder = build_with_path(tmp_path, job.inputs / "data", SIZE_BY[call], link)
     (a,) = await job.start(1)
-    for name in calls:
-        await a.shell(f"{tmp_path}/{name} || true")
-        assert str(job.inputs) in job.failures.pop(), name
+    assert await a.shell(f"printf 1234567 > data; {finder} || echo $?") == "7\n"
+    await job.cut()
 
 
-async def test_paths_are_still_mapped_after_a_raw_change_of_directory(job, raw, tmp_path, kernel):
-    (job.inputs / "data").write_text("s")
-    (elsewhere := tmp_path / "elsewhere").mkdir()
-    (elsewhere / "data").symlink_to(job.inputs / "data")
+@new_kernel
+@pytest.mark.parametrize(
+    ("call", "link"),
+    [
+        *itertools.product(SIZE_BY.values(), ["-static", "-static-pie"]),
+        ("raw(SYS_openat, AT_FDCWD, PATH, O_RDONLY | O_CLOEXEC)", "-pie"),
+        ("raw(SYS_newfstatat, AT_FDCWD, PATH, &status)", "-pie"),
+        ("raw(SYS_access, PATH, 0, 0)", "-pie"),
+    ],
+)
+async def test_a_call_that_cannot_be_led_to_the_jobs_copy_fails_the_job(job, tmp_path, monkeypatch, call, link):
+    monkeypatch.setattr(tracer, "_ptrace", lambda *_: -1)  # as under Yama's scope 3
+    (job.inputs / "data").mkdir()
+    finder = build_with_path(tmp_path, job.inputs / "data", call, link)
     (a,) = await job.start(1)
-    assert await a.shell(f"echo j > data; {raw}/dynamic j {elsewhere} data || echo $?") == f"{ord('j')}\n"
+    await a.shell(f"{finder} || true")
+    assert str(job.inputs) in job.failures.pop()
+
+
+@new_kernel
+async def test_neither_the_loader_nor_the_shim_waits_for_the_guard(job, monkeypatch):
+    (a,) = await job.start(1)
+    monkeypatch.setattr(guard.Guard, "_judge_path", None)
+    assert await a.shell("ls -lR /etc/ld.so.conf.d >/dev/null; python3 -c 'import ssl, sqlite3; print(1)'") == "1\n"
+
+
+async def test_a_traced_program_keeps_its_signals_children_and_status(job, kernel):
+    (a,) = await job.start(1)
+    script = (
+        "trap 'echo caught' ALRM; kill -ALRM $$; (busybox sleep 9 & kill -STOP $!; kill -KILL $!); /bin/grep Tracer"
+    )
+    printed = await a.shell(f"busybox sh -c {shlex.quote(script + ' /proc/self/status; exit 3')} || echo $?")
+    assert printed.split() == ["caught", "TracerPid:", "0", "3"]
+    await job.cut()

@@ -26,7 +26,7 @@ def member(directory, *command, **fields):
 
 def brought(found):
     """The submitter's files and directories in a member's bundle."""
-    return {source for name, source in found.bundle.items() if name.startswith("root/") and source != b""}
+    return {source for name, source in found.bundle.items() if name.startswith("root/") and not isinstance(source, bytes)}
 
 
 @pytest.fixture

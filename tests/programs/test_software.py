@@ -13,8 +13,16 @@ from towline.programs import glibc
 def test_named_commands_travel_but_not_those_that_belong_to_a_site(tmp_path):
     script(tmp_path / "run.sh", b"#!/bin/bash\n# uses tr\nsed 1d in | /usr/bin/sort; perl -v; gcc -v; su\n")
     names = {os.path.basename(name) for name in member(tmp_path, "./run.sh", software="mine").bundle}
-    assert {"bash", os.path.basename(os.path.realpath("/bin/sh")), "sed", "sort", "libc.so.6", "libm.so.6"} <= names
-    assert not {"tr", "perl", "gcc", "su", "python3"} & names
+    assert {
+        "bash",
+        os.path.basename(os.path.realpath("/bin/sh")),
+        "sed",
+        "sort",
+        "perl",
+        "libc.so.6",
+        "libm.so.6",
+    } <= names
+    assert not {"tr", "gcc", "su", "python3"} & names
     assert not brought(member(tmp_path, "./run.sh", software="site"))
 
 

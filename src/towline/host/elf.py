@@ -56,6 +56,10 @@ class Loaded:
         inherited = [] if self.linkage.runpath else self._inherited_rpath()
         return [*inherited, *library_path, *self._expanded(self.linkage.runpath)]
 
+    def users(self) -> list["Loaded"]:
+        """The file that needs it, the one that needs that, and so on."""
+        return [self.needed_by, *self.needed_by.users()] if self.needed_by else []
+
     def _inherited_rpath(self) -> list[str]:
         return [*self._expanded(self.linkage.rpath), *(self.needed_by._inherited_rpath() if self.needed_by else ())]
 

@@ -33,6 +33,13 @@ from towline.protocol.software import (
 
 Files = dict[str, Path | bytes]  # by name in the bundle; a path may be a directory
 
+# Libraries read these by habit, under names that cannot be found in their code.
+_SYSTEM_SETTINGS = (
+    *("/etc/ld.so.cache", "/etc/papersize", "/etc/magic"),
+    *(f"/etc/{directory}mime.types" for directory in ("", "httpd/", "httpd/conf/", "apache/", "apache2/")),
+)
+_FONTS = ("/etc/fonts", "/usr/share/fonts", "/usr/local/share/fonts", "~/.fonts", "~/.local/share/fonts")
+
 
 @dataclass(frozen=True)
 class Scope:
@@ -68,6 +75,7 @@ class Bundle:
         self._binaries: set[tuple[str, bool]] = set()
         self._libraries: dict[str, str] = {}
         self._loaders: dict[str, Path] = {}
+        self._locales: set[str] = set()
         self.stdin: Path | None = None
 
     def add(self, part: Part | None) -> None:
@@ -95,6 +103,10 @@ class Bundle:
         return COPIES + part.path
 
     def add_asked_for(self, path: Path) -> None:
+        if path.parent.is_relative_to(glibc.LOCALE_DIR) and not path.exists():
+            name = path.relative_to(glibc.LOCALE_DIR).parts[0]
+            if name in glibc.archived_locales():
+                return self._locales.add(name)
         if not os.access(path, os.R_OK):
             raise Refusal(
                 f"{path}, which the job is to bring, {'cannot be read' if path.exists() else 'does not exist'}"
@@ -157,12 +169,27 @@ class Bundle:
 
     def add_named_in(self, text: str) -> None:
         """For a script or a command line."""
+        self._locales.update(glibc.LOCALE_NAME.findall(text))
         if self.scope.elsewhere:
             self._add_named(mentions.in_text(text, self._env), None)
 
     def _add_named(self, named: mentions.Mentions, user: Loaded | None) -> None:
         parts = self._installations.named_by(named, user, self._directory, self.library_path, self._env)
         self._add_all(part for part in parts if not any(is_within(part.path, top) for top in self._left_to_sites))
+
+    def add_sites_command(self, path: Path) -> None:
+        if self.scope.elsewhere:
+            self._add_all(self._installations.of_sites_command(str(path)))
+
+    def add_data(self, paths: Iterable[str]) -> None:
+        """Files and directories that need not exist. What is too large fails a job that uses it, with the remedy."""
+        self._add_all(filter(None, map(self._installations.data, paths)))
+
+    def add_fonts(self) -> bool:
+        """Returns whether the job has a library that looks for them."""
+        if draws_text := self.scope.elsewhere and any(map(self._installations.draws_text, self._parts)):
+            self.add_data(_FONTS)
+        return draws_text
 
     def _add_all(self, parts: Iterable[Part]) -> None:
         for part in parts:
@@ -174,7 +201,12 @@ class Bundle:
             self._add_all(map(self._installations.file, glibc.time_zone_files(self._env)))
             self._add_all(map(self._installations.way_to, searched_directories(self._env)))
         if self.scope.own_system:
-            locales = glibc.locale_variables(self._env).values()
+            locales = {*glibc.locale_variables(self._env).values(), *self._locales}
+        if self.scope.own_system and self.scope.elsewhere:
+            iconv = filter(None, [_iconv_directory(self._loaders.items())])
+            self.add_data(
+                [*_SYSTEM_SETTINGS, *glibc.locale_data(frozenset(locales), self._env.get("LANGUAGE", "")), *iconv]
+            )
         return Contents(
             self.scope,
             frozenset(self._parts),
@@ -183,6 +215,10 @@ class Bundle:
             frozenset(locales),
             self.stdin,
         )
+
+
+def _iconv_directory(loaders: Iterable[tuple[str, Path]]) -> str | None:
+    return next((glibc.iconv_directory(libc) for _, libc in loaders), None)
 
 
 def searched_directories(env: Mapping[str, str]) -> list[str]:
@@ -213,6 +249,12 @@ def files_of(contents: Contents, shell: Shell) -> Files:
         files |= {f"locale/{name}": part for name, part in glibc.locale_files(locale, glibc.locale_dirs()).items()}
     if contents.scope.own_system:
         software.env["LOCPATH"] = f"{BUNDLE_PATH}/locale"
+    if (directory := _iconv_directory(contents.loaders)) and os.path.realpath(directory) in software.whole:
+        software.iconv_modules = os.path.realpath(directory)
+        if cache := glibc.iconv_cache(directory):
+            files[f"{COPIES}{software.iconv_modules}/{glibc.ICONV_CACHE}"] = cache
+        else:
+            software.env["GCONV_PATH"] = f"{BUNDLE_PATH}/{COPIES}{software.iconv_modules}"
     return files | {SOFTWARE_FILE: encode_software(software)}
 
 
@@ -250,4 +292,5 @@ def survey_for(contents: Iterable[Contents], inputs: Iterable[Path]) -> Files:
     if not parts:
         return {}
     searched = {part.path if os.path.isdir(part.path) else os.path.dirname(part.path) for part in parts}
-    return {SURVEY_FILE: survey(set(inputs), searched, {path for part in parts for path in part.whole})}
+    trees = {tree for part in parts for tree in part.surveyed}
+    return {SURVEY_FILE: survey(set(inputs), searched, trees, {path for part in parts for path in part.whole})}

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from towline.host.elf import Loaded, is_elf
 from towline.programs.bundle import Bundle
-from towline.programs.elf import follow_needs, linkage
+from towline.programs.elf import follow_needs, is_static, linkage
 from towline.programs.machine import Machine
 from towline.programs.mpi import Evidence
 from towline.protocol.base import Refusal
@@ -17,9 +17,10 @@ MAX_SCRIPT_BYTES = 1 << 20
 _PYTHON = re.compile(r"python(3[\d.]*)?")
 # These work only with the rest of their installation, or speak for the site.
 _OF_THE_SITE = re.compile(
-    r"(pypy|python2|perl|ruby|julia|R|Rscript|java|node|zsh|lua|tclsh|git|ssh|scp|modulecmd|ldd|mpi\w+(\.\w+)?)[\d.]*"
+    r"(pypy|python2|ruby|julia|R|Rscript|java|node|zsh|lua|tclsh|git|ssh|scp|modulecmd|ldd|mpi\w+(\.\w+)?)[\d.]*"
     r"|(cc|c\+\+|gcc|g\+\+|gfortran|f77|f95|clang|ld|as)(-\d+)?|s(run|batch|queue|control|info|acct|cancel)|q(sub|stat|del)"
 )
+_PERL = re.compile(r"perl[\d.]*")
 _WORD = re.compile(r"[\w.+/-]{1,255}")
 _STARTS_A_PROCESS = re.compile(r"subprocess|\b(system|[pP]open|run|call|check_\w+|exec\w*|spawn\w*)\(")
 
@@ -79,9 +80,13 @@ class Commands:
     def _carry(self, word: str, path: Path) -> str | None:
         if _PYTHON.fullmatch(path.name):
             travels = self._add_python(path)
-        else:
-            is_input = path.is_relative_to(self._directory) and "/" in word
-            travels = not is_input and not _OF_THE_SITE.fullmatch(path.name) and self._add_needs(path)
+        elif path.is_relative_to(self._directory) and "/" in word:
+            return None
+        elif _OF_THE_SITE.fullmatch(path.name):
+            self._bundle.add_sites_command(path)
+            return None
+        elif (travels := self._add_needs(path)) and _PERL.fullmatch(path.name):
+            self._bundle.add_data(self._machine.perl_path(path))
         return self._bundle.add_file(path) if travels else None
 
     def _add_python(self, path: Path) -> bool:
@@ -118,7 +123,7 @@ class Commands:
         try:
             binary = self._machine.binary(path, self._bundle.library_path)
         except Refusal:
-            return False
+            return own_system and is_static(path)
         if own_system or binary.uses_mpi:
             self._bundle.add_binary(binary, Evidence.NAMED)
         return own_system or binary.uses_mpi

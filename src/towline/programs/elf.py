@@ -68,6 +68,12 @@ def examine(path: Path, library_path: LibraryPath) -> Binary:
     return binary
 
 
+def is_static(path: Path | str) -> bool:
+    with contextlib.suppress(OSError, ValueError):
+        return (own := read_linkage(path)).machine == X86_64 and not own.loader and not own.is_library
+    return False
+
+
 def follow_needs(first: Loaded, library_path: LibraryPath) -> Binary:
     """In the loader's order. `ldd` would not do: it shows only the first name of a library that has two."""
     binary, waiting = Binary(first), deque([first])

@@ -17,7 +17,7 @@ from towline.programs.elf import LIBRARY_NAME, LibraryPath, find_library, follow
 from towline.programs.environment import Shell, holds_secret
 from towline.programs.mentions import Mentions
 from towline.programs.parts import Part, is_common, is_private, is_within
-from towline.protocol.software import MACHINES_PATH, SECRET_PATH, SYSTEM_PATH
+from towline.protocol.software import LIBC_DATA, MACHINES_PATH, SECRET_PATH, SYSTEM_PATH
 
 # The most that goes unasked
 PROGRAM_DIRECTORY_BYTES = 4 << 30  # in each directory of the installation of a job's own program
@@ -30,9 +30,10 @@ _BELOW_A_PREFIX = re.compile(r"(.*)/(?:s?bin|lib|lib64|libexec)(?:/[^/]+){0,2}")
 _INSTALLED_DATA = re.compile(r".*/(lib|lib64|libexec|share|etc|plugins?)(/.*)?")
 # The system's libraries name these too, and mean those of the machine that they run on.
 _OF_THE_MACHINE = re.compile(
-    rf"{MACHINES_PATH.pattern}|/(usr/)?s?bin/.*|/usr/share/zoneinfo(/.*)?"
+    rf"{MACHINES_PATH.pattern}|{LIBC_DATA.pattern}|/(usr/)?s?bin/.*|/usr/share/zoneinfo(/.*)?"
     r"|.*/(openmpi|pmix2?|ucx|libfabric|libibverbs|krb5|sasl2)(/.*)?"
 )
+_DRAWS_TEXT = re.compile(r"/(libfontconfig|ft2font)[^/]*$")
 _SECRET_FILE = re.compile(r"secret|token|passw|credential|\.(pem|key|p12|keytab)$", re.IGNORECASE)
 
 
@@ -44,13 +45,21 @@ class Installations:
         self._variables = frozenset(name for name, value in shell.env.items() if "/" in value and len(name) > 3)
         self.file = functools.cache(parts.one_file)
         self.way_to = functools.cache(parts.way_to)
+        self.to_survey = functools.cache(parts.to_survey)
         self.directory = functools.cache(parts.directory)
         self.without_files = functools.cache(lambda part: Part(part.path, links=part.links, libraries=part.libraries))
+        self.data = functools.cache(self._data)
+        self.draws_text = functools.cache(lambda part: any(map(_DRAWS_TEXT.search, part.libraries)))
         self.around = functools.cache(self._around)
         self.needs_of = functools.cache(self._needs_of)
         self.mentions_in = functools.cache(lambda path: mentions.in_binary(path, self._variables))
         self._plugins_in = functools.cache(self._find_plugins)
         self._named = functools.cache(self._find_named)
+
+    def _data(self, name: str) -> Part | None:
+        if os.path.isdir(path := os.path.expanduser(name)):
+            return None if is_common(os.path.realpath(path)) else self.directory(path, LIBRARY_DIRECTORY_BYTES)
+        return self.file(path) if os.access(path, os.R_OK) else None
 
     def _around(self, binary: Loaded, *, is_program: bool) -> list[Part]:
         """The rest of its installation. A library, or a command that a script only names, takes less of it along."""
@@ -119,14 +128,24 @@ class Installations:
         if _OF_THE_MACHINE.fullmatch(real) or SECRET_PATH.search(real) or not os.access(real, os.R_OK):
             return None
         if os.path.isdir(real):
-            is_installed = _INSTALLED_DATA.fullmatch(real) and not is_common(real)
-            return self.directory(path, DATA_BYTES) if is_installed else None
+            brought = _INSTALLED_DATA.fullmatch(real) and not is_common(real) and self.directory(path, DATA_BYTES)
+            return brought or (None if is_common(real) else self.to_survey(path))
         if _SECRET_FILE.search(os.path.basename(real)) or is_private(real, self._shell.umask):
             return None
         if not os.path.isfile(real) or (size_bytes := os.path.getsize(real)) > DATA_BYTES:
             return None
         is_setting = "/." in real and size_bytes < _SETTINGS_BYTES  # as ~/.bashrc, where people export their keys
-        return None if is_setting and holds_secret(os.fsdecode(Path(real).read_bytes())) else self.file(path)
+        if is_setting and holds_secret(os.fsdecode(Path(real).read_bytes())):
+            return Part(real, left_behind=[real])
+        return self.file(path)
+
+    def of_sites_command(self, path: str) -> list[Part]:
+        """Where a compiler or an interpreter that does not travel may look, so that what a site lacks there shows."""
+        real = os.path.realpath(path)
+        prefix, name = os.path.dirname(os.path.dirname(real)), re.sub(r"script$|-?[\d.]+$", "", os.path.basename(path))
+        below = ("include", "local/include", "lib/gcc", *(f"{top}/{name}" for top in ("lib", "local/lib", "share")))
+        trees = [os.path.join(prefix, each) for each in below] if is_common(prefix) else [prefix]
+        return [self.to_survey(tree) for tree in trees if os.path.isdir(tree)]
 
 
 NO_BINARY = Loaded("/", Linkage(X86_64))

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 import shutil
+import subprocess
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -23,6 +24,7 @@ class Machine:
         self._binaries: dict[tuple[Path, LibraryPath], Binary | Refusal] = {}
         self._pythons: dict[tuple[Path, str | None], Python] = {}
         self.which = functools.cache(shutil.which)
+        self.perl_path = functools.cache(_perl_path)
         self.binaries_in = functools.cache(_binaries_in)
         self._checked: set[tuple[object, ...]] = set()
         self.shell = Shell()
@@ -53,6 +55,13 @@ class Machine:
         if key not in self._pythons:
             self._pythons[key] = examine_python(path, env, self.installations)
         return self._pythons[key]
+
+
+def _perl_path(perl: Path) -> list[str]:
+    """Where it looks for modules."""
+    command = [str(perl), "-e", r'print join "\0", @INC']
+    printed = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, check=False).stdout
+    return list(filter(os.path.isabs, os.fsdecode(printed).split("\0")))
 
 
 def _binaries_in(directory: Path) -> list[Path]:

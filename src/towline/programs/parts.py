@@ -39,6 +39,7 @@ class Part:
     listable: list[str] = field(default_factory=list)
     wrappers: dict[str, str] = field(default_factory=dict)
     libraries: list[str] = field(default_factory=list)  # among its files: the job may load any of them
+    surveyed: list[str] = field(default_factory=list)  # directories that stay here, and in which the job may look
     size_bytes: int = 0
 
 
@@ -79,6 +80,12 @@ def way_to(path: str) -> Part:
     """Only the links."""
     part = Part(path)
     part.path = follow(path, part.links)
+    return part
+
+
+def to_survey(path: str) -> Part:
+    part = way_to(path)
+    part.surveyed.append(part.path)
     return part
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from towline.host.elf import is_elf
 from towline.programs.bundle import Bundle
 from towline.programs.commands import Commands, read_script, words_in
-from towline.programs.elf import Binary, linkage
+from towline.programs.elf import Binary, is_static, linkage
 from towline.programs.machine import Machine
 from towline.programs.mpi import Evidence
 from towline.programs.python import modules_in
@@ -94,6 +94,8 @@ class Resolver:
                     bundle.add_file(path)
         if bundle.scope.own_system:
             self._commands.add("/bin/sh")  # for `system`, `popen` and the steps
+        if bundle.add_fonts():
+            self._commands.add("fc-list")  # by which matplotlib finds them
         mpi, preloads = bundle.add_mpi(), bundle.add_preloads()
         for binary in self._programs:
             self._machine.check_start(binary, mpi, preloads)
@@ -158,6 +160,8 @@ class Resolver:
             raise Refusal(f"{path} is neither a binary nor a script that starts with a line such as #!/bin/sh")
         if must_name_interpreter and text.partition("\n")[0].endswith("\r"):
             raise Refusal(f"{path} has Windows line endings, which its interpreter cannot read: run dos2unix on it")
+        if must_name_interpreter and is_static(interpreter := next(iter(text[2:].split()), "")):
+            raise Refusal(f"{path} is run by {interpreter}, which is statically linked: name a dynamically linked one")
         if not (text.startswith("#!") or path.suffix in (".sh", ".py")):
             return False
         self.code.add(path.resolve())

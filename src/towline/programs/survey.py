@@ -1,6 +1,7 @@
 """Lists the directories near a job, so that a node can tell a file that was left behind from one that did not exist.
 
-Only hashes of names leave this machine. Where the survey does not reach, a node takes nothing for absent.
+Only hashes of names leave this machine, but for those of commands and of the system's directories. Where the
+survey does not reach, a node takes nothing for absent.
 """
 
 import contextlib
@@ -8,13 +9,14 @@ import itertools
 import os
 import re
 from collections import deque
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
 
 from towline.host.clock import now_s
-from towline.host.elf import SYSTEM_LIBRARY_DIRS
+from towline.host.elf import SYSTEM_LIBRARY_DIRS, system_libraries
+from towline.programs import glibc
 from towline.protocol.software import (
     MACHINES_PATH,
     SECRET_PATH,
@@ -22,6 +24,8 @@ from towline.protocol.software import (
     Listing,
     Survey,
     identity_of,
+    kind_of,
+    link_hash,
     name_hash,
 )
 
@@ -32,13 +36,16 @@ _MOST_IDENTITIES = 1_000
 _SYSTEM_TREES = ("/etc", "/usr", "/var")
 _NOT_WORTH_LISTING = re.compile(
     rf"^({MACHINES_PATH.pattern})$|{SECRET_PATH.pattern}"
-    r"|^/(usr|var)/(.*/)?(doc|man|info|include|src|tmp|node_modules|(site|dist)-packages)$"
+    r"|^/(usr|var)/(.*/)?(doc|man|info|include|src|tmp|node_modules|(site|dist)-packages)$|^/usr/share/locale/|/\.git$"
 )
 _SYSTEM = (*SYSTEM_LIBRARY_DIRS, "/usr/share", "/usr/local/share", "/usr/local/lib", "/usr/libexec", "/opt")
+_LISTED_BY_HABIT = re.compile(r"/(etc|usr(/[^/]+)?|s?bin)")
 
 
 class _Surveyor:
     def __init__(self) -> None:
+        searched = (*os.get_exec_path(), *SYSTEM_LIBRARY_DIRS)
+        self._searched = {os.path.realpath(path) for path in searched if path.startswith("/")}
         self.listings: dict[bytes, Listing] = {}
         self.names = 0
         self._subdirectories: dict[str, list[str]] = {}
@@ -55,10 +62,21 @@ class _Surveyor:
             if len(entries) <= MOST_NAMES_IN_ONE:
                 folders = [entry for entry in entries if entry.is_dir(follow_symlinks=False)]
                 others = [entry for entry in entries if not entry.is_dir(follow_symlinks=False)]
-                self.listings[name_hash(directory)] = Listing(_hashes(folders), _identities(folders), _hashes(others))
+                listing = Listing(_hashes(folders), _identities(folders), _hashes(others), b"".join(_links(others)))
+                if directory in self._searched or _LISTED_BY_HABIT.fullmatch(directory):
+                    listing.kinds = {os.fsencode(entry.name): kind_of(entry) for entry in entries}
+                self.listings[name_hash(directory)] = listing
                 self.names += len(entries)
                 self._subdirectories[directory] = [entry.path for entry in folders]
         return self._subdirectories[directory]
+
+    def add_archived_locales(self) -> None:
+        """A job's programs look for each as a directory, and not in the archive."""
+        self.visit(glibc.LOCALE_DIR)
+        if listing := self.listings.get(name_hash(glibc.LOCALE_DIR)):
+            names = glibc.archived_locales()
+            listing.directories += b"".join(map(name_hash, names))
+            listing.identities += [UNKNOWN_IDENTITY] * len(names)
 
     def spread(self, starts: Iterable[str], known: set[str], most: int) -> None:
         """Breadth first, so that the nearest come first. Adds the directories that it meets to `known`."""
@@ -75,6 +93,12 @@ def _hashes(entries: Iterable[os.DirEntry[str]]) -> bytes:
     return b"".join(name_hash(entry.name) for entry in entries)
 
 
+def _links(entries: Iterable[os.DirEntry[str]]) -> Iterator[bytes]:
+    for entry in filter(os.DirEntry.is_symlink, entries):
+        with contextlib.suppress(OSError):
+            yield link_hash(entry.path)
+
+
 def _identities(folders: Sequence[os.DirEntry[str]]) -> list[int]:
     """Each takes a trip to a file server, which is too much for a directory of homes."""
     with contextlib.suppress(OSError):
@@ -83,16 +107,25 @@ def _identities(folders: Sequence[os.DirEntry[str]]) -> list[int]:
     return [UNKNOWN_IDENTITY] * len(folders)
 
 
-def survey(inputs: Collection[Path], searched: Iterable[str], whole: Collection[str]) -> bytes:
-    """The content of a bundle's SURVEY_FILE. The job may look in `searched`, and has all of `inputs` and `whole`."""
+def survey(inputs: Collection[Path], searched: Iterable[str], trees: Iterable[str], whole: Collection[str]) -> bytes:
+    """The content of a bundle's SURVEY_FILE.
+
+    The job may look in `searched` and anywhere below `trees`. It has all of `inputs` and `whole`.
+    """
+    library_dirs = sorted({os.path.realpath(os.path.dirname(path)) for path in system_libraries().values()})
     surveyor, known = _Surveyor(), {*whole, *map(str, inputs)}
     home = os.path.realpath(os.path.expanduser("~"))
     parents = sorted({str(path.parent) for path in inputs})
-    for path in {Path(os.path.realpath(each)) for each in (home, *parents, *searched, *_SYSTEM)}:
+    for path in {
+        Path(os.path.realpath(each)) for each in (home, *parents, *searched, *_SYSTEM, *library_dirs, "/dev/shm")
+    }:
         for directory in itertools.takewhile(lambda each: each not in known, map(str, (*reversed(path.parents), path))):
             surveyor.visit(directory)
+    surveyor.spread((tree for tree in sorted(trees) if tree not in known), known, MOST_OF_THE_SYSTEM)
     # /tmp and /home are other people's too.
     starts = [*parents[:1], home, *(os.path.dirname(parent) for parent in parents[:1])]
     surveyor.spread((start for start in starts if start.count("/") > 1 or start == home != "/"), known, MOST_NEARBY)
     surveyor.spread(_SYSTEM_TREES, known, MOST_OF_THE_SYSTEM)
-    return msgspec.msgpack.encode(Survey(listings=dict(sorted(surveyor.listings.items()))))
+    surveyor.add_archived_locales()
+    listings = dict(sorted(surveyor.listings.items()))
+    return msgspec.msgpack.encode(Survey(listings=listings, library_dirs=list(map(os.fsencode, library_dirs))))

@@ -11,6 +11,7 @@ The first release wrote bin/NAME and lib/NAME, and a `FirstSoftware` if the job 
 import json
 import os
 import re
+import stat
 
 import msgspec
 from blake3 import blake3
@@ -23,6 +24,8 @@ SOFTWARE_FILE = "software.json"
 SURVEY_FILE = "survey.msgpack"
 COPIES = "root"
 OPEN_MPI_COMPONENTS = "/towline-open-mpi"  # as if the submitter had had such a directory
+LISTINGS = "/towline-listings"  # the same, for directories whose names a node shows without having their files
+ICONV_LINK = "gc"  # in the run directory. Its path must be no longer than that of any system's modules
 NAME_HASH_BYTES = 8
 UNKNOWN_IDENTITY = 1
 
@@ -33,19 +36,24 @@ JOB_PATH = "/dev/fd/800"
 
 # What an operating system installs. Every machine has its own, and no two are alike.
 SYSTEM_PATH = re.compile(r"/(usr|s?bin|lib\w*|etc|var|run)(/|$)")
-# What describes the machine that a program runs on, or is a cache. It is always the site's, and may be absent there.
+# What describes the machine that a program runs on. It is always the site's, and may be absent there.
 MACHINES_PATH = re.compile(
-    r"/(proc|sys|dev|run|boot)(/.*)?|.*/(\.cache|__pycache__|\.git|\.fonts|\.terminfo|\.nv|gconv)(/.*)?"
-    r"|/var/(run|cache|log|lock|spool|db|lib/(sss|nscd|dpkg|apt|rpm|dbus|systemd|ca-certificates))(/.*)?"
-    r"|/usr/(local/)?(share|lib)/(locale.*|ssl|ca-certificates|terminfo|fonts|fontconfig|mime|icons|debug|os-release)(/.*)?"
+    r"/(proc|sys|boot)(/.*)?|/dev(/(?!shm(/|$)).*)?|/run(/(?!media(/|$)).*)?|/dev/shm/(sem\.|mpich|__KMP|pym-|ucx).*"
+    r"|/var/(run|log|lock|spool|(db|cache)/(nscd|ldconfig)|lib/(sss|nscd|dpkg|apt|rpm|dbus|systemd|ca-certificates))(/.*)?"
+    r"|/usr/(local/)?(share|lib)/(ssl|ca-certificates|crypto-policies|terminfo|debug|os-release)(/.*)?|/lib/terminfo(/.*)?"
     # Accounts, names and the network; the system's identity; security; shells and terminals; devices, MPI and queues
-    r"|/etc/(passwd|group|g?shadow|login\.defs|host\w*(\.conf)?|resolv.*|nss.*|gai\.conf|net\w+|protocols|services|rpc"
-    r"|ld\.so.*|[mf]s?tab|machine-id|.*[-_](release|version)|issue|alternatives|default|sysconfig|systemd|dpkg|apt"
-    r"|ssl|pki|ssh|selinux|security|pam\.d|krb5.*|gss|sasl2|(open)?ldap|gcrypt|gnutls|crypto-policies|system-fips|pip\.conf"
-    r"|profile.*|bash.*|csh.*|zsh|inputrc|shells|terminfo|locale.*|fonts|mime\.types|magic|papersize|(httpd|apache2?)"
-    r"|libibverbs\.d|libnl(-3)?|rdma|ucx|OpenCL|hwloc|mpich\.conf|openmpi|pmix|libfabric\.conf|slurm|munge|pbs\.conf|towline"
-    r")(/.*)?"
+    r"|/etc/(passwd|group|g?shadow|login\.defs|hosts(\.\w+)?|host(name|id|\.conf)|resolv\.conf|nsswitch\.conf|default/nss"
+    r"|gai\.conf|net(works|group|config|svc\.conf)|protocols|services|rpc|ld\.so\.[\w.]+|[mf]s?tab|machine-id"
+    r"|[\w.-]+-release|(debian|slackware)[-_]version|issue|sysconfig/network[\w-]*|systemd|dpkg|apt|locale\.(conf|gen)"
+    r"|ssl|pki|ssh|selinux|security|pam\.d|krb5\.[\w.]+|gss|sasl2|(open)?ldap|gcrypt|gnutls|crypto-policies|system-fips"
+    r"|pip\.conf|gitconfig|profile(\.d)?|bash(rc|\.bashrc|\.bash_logout|_completion(\.d)?)|csh(\.\w+)?|zsh|inputrc|shells"
+    r"|terminfo|libibverbs\.d|libnl(-3)?|rdma|ucx|OpenCL|hwloc|mpich\.conf|openmpi|pmix|libfabric\.conf|slurm|munge"
+    r"|pbs\.conf|towline)(/.*)?"
+    # Caches that their owners are known to make again from what they are given
+    r"|.*/(__pycache__|\.terminfo|\.nv|\.fontconfig|\.?cache/(fontconfig|matplotlib|pip|numba|ccache|fenics|pyop2))(/.*)?"
 )
+# These suit only the C library that they were made for.
+LIBC_DATA = re.compile(r"/usr/(lib|share)/locale(-langpack)?(/.*)?|/etc/locale\.alias|.*/gconv(/.*)?")
 # Never brought unasked.
 SECRET_PATH = re.compile(
     r"/\.(ssh|aws|azure|gnupg|kube|docker|globus|towline|netrc|pgpass|git-credentials|env|cdsapirc|s3cfg|\w*_history)(/|$)"
@@ -67,6 +75,7 @@ class Software(Record):
     libraries: dict[str, str] = {}  # where the job's libraries were found, by name
     wrappers: dict[str, str] = {}  # scripts such as pyenv's that choose a Python, and the one that each chose
     imposed: list[str] = []  # the names of those that are used whatever a search would find
+    iconv_modules: str = ""  # a directory whose files glibc loads unseen, so that they are fetched together
 
 
 class Listing(msgspec.Struct, array_like=True):
@@ -75,16 +84,28 @@ class Listing(msgspec.Struct, array_like=True):
     directories: bytes
     identities: list[int]  # of those directories, or UNKNOWN_IDENTITY
     others: bytes
+    links: bytes = b""  # see `link_hash`
+    kinds: dict[bytes, int] = {}  # by the names themselves, as in st_mode. Only for the system's directories and PATH
 
 
 class Survey(Record):
     """What else the submitter had near the job. It tells a file that was not brought from one that did not exist."""
 
     listings: dict[bytes, Listing]  # by the hash of each directory's path
+    library_dirs: list[bytes] = []  # those that the loader's cache leads to
 
 
 def name_hash(name: str) -> bytes:
     return blake3(os.fsencode(name)).digest(NAME_HASH_BYTES)
+
+
+def link_hash(path: str) -> bytes:
+    """Of a link's name and text."""
+    return name_hash(f"{os.path.basename(path)}/{os.readlink(path)}")
+
+
+def kind_of(entry: os.DirEntry[str]) -> int:
+    return stat.S_IFLNK if entry.is_symlink() else stat.S_IFDIR if entry.is_dir() else stat.S_IFREG
 
 
 def identity_of(status: os.stat_result) -> int:

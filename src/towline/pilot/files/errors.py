@@ -23,7 +23,8 @@ class Unseen(CannotFollow):
 class Unmapped(CannotFollow):
     def __init__(self, shown: bytes) -> None:
         super().__init__(
-            f"a process used {readable(shown)} by its absolute path without going through the C library, so Towline"
-            " could not lead it to the job's copy. The usual causes are a statically linked or Go program, and raw"
-            " system calls. Give that program a relative path."
+            f"a process used {readable(shown)} without going through the C library, so Towline could not lead it to"
+            " the job's copy. The usual causes are raw system calls, and a statically linked or Go program that starts"
+            " another, or runs on a node that forbids ptrace. Link to the file from the input directory and give that"
+            " program a relative path, or use a dynamically linked program."
         )

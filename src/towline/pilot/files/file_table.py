@@ -9,7 +9,7 @@ import os
 import secrets
 import struct
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from ctypes import c_char, c_char_p, c_int16, c_int32, c_int64, c_uint8, c_uint64, c_void_p
 from pathlib import Path
 from typing import Final
@@ -171,7 +171,10 @@ class FileTable:
         self.header.root, self.header.alone, self.header.next_id = bytes(root), alone, secrets.randbits(63)
         self.header.token = Token.EXCLUSIVE if alone else Token.SHARED
         self.header.token_grants, self.header.doorbell = self._stamp, Doorbell.ALWAYS
-        for place, (flags, code) in zip(self.header.filters, filters(), strict=False):
+
+    def set_filters(self, loader_calls: Collection[tuple[int, int]] | None) -> None:
+        """For the processes that are started or restored from now on."""
+        for place, (flags, code) in zip(self.header.filters, filters(loader_calls), strict=False):
             place.flags, place.length = flags, len(code) // 8
             place.code[: place.length] = memoryview(code).cast("Q")
 

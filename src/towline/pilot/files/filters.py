@@ -11,6 +11,7 @@ import os
 import re
 import struct
 from collections import defaultdict
+from collections.abc import Collection
 
 from towline.pilot.system_calls import FIRST_X32_CALL, absent_ranges
 
@@ -18,8 +19,10 @@ _MARK = 0x546F776C696E65  # SHIM_MARK in native/image/syscall.h
 _GUARDED = 800  # in native/files/guard.c
 
 _LOAD, _IF_EQUAL, _IF_AT_LEAST, _IF_ANY_BIT, _RETURN, _JUMP = 0x20, 0x15, 0x35, 0x45, 0x06, 0x05
+_AND, _SHIFT_LEFT, _OR_X, _TO_X = 0x54, 0x64, 0x4C, 0x07
 _ALLOW, _KILL, _NOTIFY, _ERROR = 0x7FFF0000, 0x80000000, 0x7FC00000, 0x50000
-_NUMBER_AT, _ARCHITECTURE_AT, _ADDRESS_HIGH_AT, _ARGUMENTS_AT = 0, 4, 12, 16
+_NUMBER_AT, _ARCHITECTURE_AT, _ADDRESS_AT, _ADDRESS_HIGH_AT, _ARGUMENTS_AT = 0, 4, 8, 12, 16
+_NUMBER_BITS, _MOST_LOADER_CALLS = 16, 48
 _X86_64 = 0xC000003E
 # SPEC_ALLOW: or kernels before 5.16 would turn on a mitigation that slows all computing.
 _ALL_THREADS, _SPEC_ALLOW, _NEW_LISTENER, _THREAD_ERRORS = 1, 4, 8, 16
@@ -56,12 +59,17 @@ def can_notify() -> bool:
     return tuple(map(int, re.findall(r"[0-9]+", os.uname().release)[:2])) >= (5, 8)
 
 
-def filters() -> list[tuple[int, bytes]]:
-    """Flags and code, in the order in which a process tries them. A container may have taken the only listener."""
+def filters(loader_calls: Collection[tuple[int, int]] | None) -> list[tuple[int, bytes]]:
+    """Flags and code, in the order in which a process tries them. A container may have taken the only listener.
+
+    `loader_calls` are as in `loader_calls.py`, or None for a job of the first release, whose shim marks no look.
+    """
     flags = _ALL_THREADS | _SPEC_ALLOW
     killing = flags, _program(set(Call) - READS - WRITES, _KILL)
     return (
-        [(flags | _NEW_LISTENER | _THREAD_ERRORS, _program(set(Call), _NOTIFY)), killing] if can_notify() else [killing]
+        [(flags | _NEW_LISTENER | _THREAD_ERRORS, _program(set(Call), _NOTIFY, loader_calls)), killing]
+        if can_notify()
+        else [killing]
     )
 
 
@@ -77,7 +85,18 @@ def _unless_fd_marked(index: int, action: int) -> list[_Step]:
     return [_argument(index, 1), (_IF_EQUAL, 0, 1, _MARK >> 32), _end(_ALLOW), _end(action)]
 
 
-def _program(calls: set[Call], action: int) -> bytes:
+def _unless_loaders(loader_calls: Collection[tuple[int, int]] | None) -> list[_Step]:
+    """The loader's calls pass unseen. It does not lie in the lowest 4 GiB, as most static and Go programs do."""
+    tests: list[_Step] = []
+    if loader_calls is not None:
+        keys = [offset << _NUMBER_BITS | number for number, offset in loader_calls][:_MOST_LOADER_CALLS]
+        tests += [(_LOAD, 0, 0, _NUMBER_AT), (_TO_X, 0, 0, 0), (_LOAD, 0, 0, _ADDRESS_AT)]
+        tests += [(_AND, 0, 0, mmap.PAGESIZE - 1), (_SHIFT_LEFT, 0, 0, _NUMBER_BITS), (_OR_X, 0, 0, 0)]
+        tests += [*((_IF_EQUAL, len(keys) - index, 0, key) for index, key in enumerate(keys)), (_JUMP, 0, 0, 1)]
+    return [(_LOAD, 0, 0, _ADDRESS_HIGH_AT), (_IF_EQUAL, len(tests) + 1, 0, 0), *tests, _end(_ALLOW)]
+
+
+def _program(calls: set[Call], action: int, loader_calls: Collection[tuple[int, int]] | None = None) -> bytes:
     """It looks at the number first, so that the kernel can remember that all other calls are allowed."""
     unless_marked = [
         *(_argument(5), (_IF_EQUAL, 0, 3, _MARK & 0xFFFFFFFF), _argument(5, 1), (_IF_EQUAL, 0, 1, _MARK >> 32)),
@@ -92,12 +111,6 @@ def _program(calls: set[Call], action: int) -> bytes:
             *((_IF_EQUAL, 1, 0, _SEGMENTS_BYTES[0]), (_IF_EQUAL, 0, 1, _SEGMENTS_BYTES[1]), _end(_ALLOW)),
         ],
     }
-    if action == _NOTIFY:
-        # A read by the submitter's own path would reach the wrong file. Only the loader's opens pass unseen: they have
-        # these flags, and come from a library, which does not lie in the lowest 4 GiB as a static or Go program does.
-        unless_low = [(_LOAD, 0, 0, _ADDRESS_HIGH_AT), (_IF_EQUAL, 1, 0, 0), _end(_ALLOW)]
-        first[Call.OPEN] = []
-        first[Call.OPENAT] = [_argument(2), (_IF_EQUAL, 0, len(unless_low), os.O_RDONLY | os.O_CLOEXEC), *unless_low]
     cases: dict[int, list[_Step]] = {call: [*first.get(call, []), *unless_marked] for call in sorted(calls)}
     cases |= {number: _unless_fd_marked(0, _ERROR | errno.ENOSYS) for number in _OPTIONAL_TRANSFERS}
     if Call.MMAP in calls:  # the loader's pass, since it could not bear EINTR: its libraries, and its cache
@@ -106,7 +119,12 @@ def _program(calls: set[Call], action: int) -> bytes:
             harmless += [_argument(1), (_IF_EQUAL, 0, 1, os.path.getsize(_LOADER_CACHE)), _end(_ALLOW)]
         cases[Call.MMAP] = [*harmless, *_unless_fd_marked(4, action)]
     if action == _NOTIFY:
-        cases |= {number: [*unless_low, _end(action)] for number in LOOKS}
+        # Any other look at a path could reach another file than the submitter's.
+        looks = [*unless_marked[:-1], *_unless_loaders(loader_calls), _end(action)]
+        cases |= dict.fromkeys((*LOOKS, Call.OPEN, Call.OPENAT), looks)
+        if loader_calls is None:
+            other_flags = (_IF_EQUAL, 0, len(low := _unless_loaders(None)), os.O_RDONLY | os.O_CLOEXEC)
+            cases |= {Call.OPEN: unless_marked, Call.OPENAT: [_argument(2), other_flags, *low, *unless_marked]}
         cases |= dict.fromkeys(CHANGES_DIRECTORY, unless_marked)
     cases[_TUXCALL] = [_end(_ERROR | _GUARDED)]
     steps = [(_LOAD, 0, 0, _ARCHITECTURE_AT), (_IF_EQUAL, 1, 0, _X86_64), _end(_KILL)]

@@ -16,24 +16,28 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from ctypes import c_int
 
 from towline.host.tasks import Tasks
-from towline.pilot.files.errors import Unmapped, Unseen
+from towline.pilot.files.errors import Unseen
 from towline.pilot.files.filters import CHANGES_DIRECTORY, LOOKS, READS, WRITES, WRITING, Call
 from towline.pilot.files.mounts import Mounts
 from towline.pilot.files.outside import Outside
+from towline.pilot.files.raw_paths import PATH_CALLS, PathArguments, RawPaths, path_given, resolve
 from towline.pilot.files.replica import Replica
 
 _NOTICE, _RESPONSE = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
 _RECEIVE, _RESPOND, _GO_ON = 0xC0502100, 0xC0182101, 1
-_AT_CWD, _PATH_BYTES, _MOST_LINKS = -100, 4096, 40
 
-_Path = tuple[int | None, int]  # which arguments are a directory's descriptor and a path from there
-_OPENS: dict[Call, _Path] = {Call.OPEN: (None, 0), Call.CREAT: (None, 0), Call.TRUNCATE: (None, 0), Call.OPENAT: (0, 1)}
-_REMOVES: dict[Call, _Path] = {
+_OPENS: dict[Call, PathArguments] = {
+    Call.OPEN: (None, 0),
+    Call.CREAT: (None, 0),
+    Call.TRUNCATE: (None, 0),
+    Call.OPENAT: (0, 1),
+}
+_REMOVES: dict[Call, PathArguments] = {
     **dict.fromkeys((Call.UNLINK, Call.RMDIR, Call.RENAME), (None, 0)),
     **dict.fromkeys((Call.UNLINKAT, Call.RENAMEAT, Call.RENAMEAT2), (0, 1)),
 }
-_REPLACES: dict[Call, _Path] = {Call.RENAME: (None, 1), Call.RENAMEAT: (2, 3), Call.RENAMEAT2: (2, 3)}
-_MAKES: dict[Call, _Path] = {
+_REPLACES: dict[Call, PathArguments] = {Call.RENAME: (None, 1), Call.RENAMEAT: (2, 3), Call.RENAMEAT2: (2, 3)}
+_MAKES: dict[Call, PathArguments] = {
     **dict.fromkeys((Call.MKDIR, Call.MKNOD), (None, 0)),
     **dict.fromkeys((Call.MKDIRAT, Call.MKNODAT), (0, 1)),
     **dict.fromkeys((Call.LINK, Call.SYMLINK), (None, 1)),
@@ -44,9 +48,14 @@ _MAKES: dict[Call, _Path] = {
 
 class Guard:
     def __init__(
-        self, replica: Replica, outside: Outside, bring: Callable[[int, bool], Awaitable[None]], tasks: Tasks
+        self,
+        replica: Replica,
+        outside: Outside,
+        paths: RawPaths,
+        bring: Callable[[int, bool], Awaitable[None]],
+        tasks: Tasks,
     ) -> None:
-        self._replica, self._outside, self._tasks = replica, outside, tasks
+        self._replica, self._outside, self._paths, self._tasks = replica, outside, paths, tasks
         self._bring = bring  # a file by its id, and whether to keep it current
         self._listeners: set[int] = set()  # one for each process that was started or restored, with its children
         # A listener polls as failed if a signal comes at the wrong moment, and uvloop would then never poll it again.
@@ -68,24 +77,23 @@ class Guard:
             if events & select.EPOLLIN:  # or the ioctl would block, whatever the flags
                 with contextlib.suppress(FileNotFoundError, InterruptedError):  # by a signal there, or here
                     received = fcntl.ioctl(listener, _RECEIVE, bytes(_NOTICE.size))
-                    notice, thread, _, number, _, _, *arguments = _NOTICE.unpack(received)
-                    self._tasks.start(self._answer(listener, notice, thread, number, arguments))
+                    notice, thread, _, number, _, address, *arguments = _NOTICE.unpack(received)
+                    self._tasks.start(self._answer(listener, notice, thread, address, number, arguments))
             elif events & select.EPOLLHUP:
                 self._poll.unregister(listener)
                 self._listeners.remove(listener)
                 os.close(listener)
 
-    async def _answer(self, listener: int, notice: int, thread: int, number: int, arguments: Sequence[int]) -> None:
+    async def _answer(
+        self, listener: int, notice: int, thread: int, address: int, number: int, arguments: Sequence[int]
+    ) -> None:
         error = errno.EIO
         if number in CHANGES_DIRECTORY:
             self._replica.file_table.trailer.has_raw_chdir = True
         try:
-            if where := LOOKS.get(number) or _only_reading(number, arguments):
-                error = self._judge_look(thread, where, arguments)
-            elif number in CHANGES_DIRECTORY:
-                error = 0
-            else:
-                error = await self._judge(thread, Call(number), arguments)
+            changes = number not in (*LOOKS, *CHANGES_DIRECTORY) and not _only_reads(number, arguments)
+            refusal = await self._judge(thread, Call(number), arguments) if changes else 0
+            error = refusal or await self._judge_path(thread, address, number, arguments)
         except PermissionError:
             self._outside.refuse_unknown()
         except OSError:  # the process has gone, or the call is about to fail by itself
@@ -94,13 +102,13 @@ class Guard:
             if listener in self._listeners:
                 _respond(listener, _RESPONSE.pack(notice, 0, -error, 0 if error else _GO_ON))
 
-    def _judge_look(self, thread: int, where: _Path, arguments: Sequence[int]) -> int:
+    async def _judge_path(self, thread: int, address: int, number: int, arguments: Sequence[int]) -> int:
         """Raises Unmapped if the path leads to another file than it would through the C library."""
-        mounts = self._replica.mounts
-        with contextlib.suppress(PermissionError):  # the process's memory cannot be read
-            path = resolve(thread, _path_given(thread, where, arguments), True, mounts)
-            if mounts.is_stand_in(path) and not os.path.lexists(path) and os.path.lexists(mounts.shown_path(path)):
-                raise Unmapped(mounts.shown_path(path))
+        try:
+            if number in PATH_CALLS and (detour := await self._paths.detour(thread, address, number, arguments)):
+                await self._paths.check(detour)
+        except OSError as error:
+            return error.errno or errno.EIO
         return 0
 
     async def _judge(self, thread: int, call: Call, arguments: Sequence[int]) -> int:
@@ -144,8 +152,8 @@ def _respond(listener: int, response: bytes) -> None:
 def _changed_paths(thread: int, call: Call, arguments: Sequence[int], mounts: Mounts) -> Iterator[tuple[bytes, bool]]:
     """The real paths that a call would change, and whether that is certain: a file that is opened may only be read."""
 
-    def find(where: _Path, *, follow: bool = False) -> bytes:
-        return resolve(thread, _path_given(thread, where, arguments), follow, mounts)
+    def find(where: PathArguments, *, follow: bool = False) -> bytes:
+        return resolve(thread, path_given(thread, where, arguments), follow, mounts)
 
     def may_change_name(path: bytes) -> bool:
         return os.access(os.path.dirname(path), os.W_OK)
@@ -168,37 +176,6 @@ def _changed_paths(thread: int, call: Call, arguments: Sequence[int], mounts: Mo
             yield path, True
 
 
-def _only_reading(number: int, arguments: Sequence[int]) -> _Path | None:
-    """Where the path is, if the call opens a file that it cannot change."""
-    where = _OPENS[Call(number)] if number in (Call.OPEN, Call.OPENAT) else None
-    return where if where and not arguments[where[1] + 1] & WRITING else None
-
-
-def _path_given(thread: int, where: _Path, arguments: Sequence[int]) -> bytes:
-    at = _AT_CWD if where[0] is None else c_int(arguments[where[0]]).value
-    start = b"cwd" if at == _AT_CWD else b"fd/%d" % at
-    return os.path.join(b"/proc/self", start, _text_at(thread, arguments[where[1]]))
-
-
-def _text_at(thread: int, address: int) -> bytes:
-    fd = os.open(f"/proc/{thread}/mem", os.O_RDONLY)
-    try:
-        return os.pread(fd, _PATH_BYTES, address % 2**63).partition(b"\0")[0]
-    finally:
-        os.close(fd)
-
-
-def resolve(thread: int, path: bytes, follow: bool, mounts: Mounts | None = None) -> bytes:
-    """Like `realpath`, but /proc/self, through which /dev/fd leads, is the thread's."""
-    real, names, links = b"/", [name for name in path.split(b"/") if name], 0
-    while names:
-        real = os.path.normpath(os.path.join(real, names.pop(0)))
-        if mounts and mounts.is_mounted(real) and not mounts.leads_to_own(real):
-            raise Unmapped(real)
-        if real in (b"/proc/self", b"/proc/thread-self"):
-            real = b"/proc/%d" % thread
-        elif (names or follow) and os.path.islink(real) and (links := links + 1) <= _MOST_LINKS:
-            target = os.readlink(real)
-            real = b"/" if target.startswith(b"/") else os.path.dirname(real)
-            names[:0] = [name for name in target.split(b"/") if name]
-    return real
+def _only_reads(number: int, arguments: Sequence[int]) -> bool:
+    """Whether the call opens a file that it cannot change."""
+    return number in (Call.OPEN, Call.OPENAT) and not arguments[_OPENS[Call(number)][1] + 1] & WRITING

@@ -113,6 +113,11 @@ class Mounts:
         place = follow_links(shown, self._link_at)
         return Path(os.fsdecode(self._copy + place)) if self.is_mounted(place) else None
 
+    def past_own_links(self, shown: bytes) -> bytes:
+        """Where an absolute path leads if it meets one of the job's links. Otherwise the path as it is."""
+        place = follow_links(shown, self._link_at)
+        return shown if place == follow_links(shown, lambda _: None) else place
+
     def _link_at(self, shown: bytes) -> bytes | None:
         if (row := self._rows.get(shown)) and row.kind is Kind.LINK_ON_THE_WAY:
             real = self._root + row.real.removeprefix(SHOWN_ROOT)

@@ -39,6 +39,10 @@ class Outside:
     def is_inside(self, real_path: bytes) -> bool:
         return real_path.startswith(tuple(self._root + top + b"/" for top in TOPS.values()))
 
+    def is_compared(self, real_path: bytes) -> bool:
+        """Whether what is read there must be the same on every node."""
+        return not self.is_inside(real_path) and not self.is_named(real_path)
+
     def judge(self, real_path: bytes, *, certain: bool = True, rank: int | None = None, is_file: bool = True) -> int:
         """The error for a call that changes the path, or 0. Not `certain`: it only opens it for reading and writing."""
         if self.is_one_ranks(real_path):

@@ -42,6 +42,9 @@ class OutsideInputs:
         path = os.path.normpath(given_path) if given_path.startswith(b"/") else real_path
         if not _is_data(real_path) or real_path.startswith(self._own) or path.startswith(self._home_settings):
             return
+        await self.check(real_path, path)
+
+    async def check(self, real_path: bytes, path: bytes) -> None:
         if real_path not in self._under_way:
             self._under_way[real_path] = asyncio.ensure_future(asyncio.to_thread(_fingerprint, real_path))
             self._under_way[real_path].add_done_callback(lambda _: self._under_way.pop(real_path))
@@ -51,9 +54,13 @@ class OutsideInputs:
         self.compare(read)
 
     def compare(self, read: ReadOutside) -> None:
-        if len(self.fingerprints) < _MOST_FILES:
-            self.fingerprints.setdefault(read.path, read.fingerprint)
-        if self.fingerprints.get(read.path, read.fingerprint) != read.fingerprint:
+        if read.path not in self.fingerprints and len(self.fingerprints) >= _MOST_FILES:
+            self._fail(
+                f"the program has read more than {_MOST_FILES:,} files outside its directory, too many to compare"
+                f" between nodes. The last was {readable(read.path)}. Link to their directory from the input directory,"
+                f" or if they are the same everywhere, name it in --env {WRITABLE_VARIABLE}=DIR."
+            )
+        elif self.fingerprints.setdefault(read.path, read.fingerprint) != read.fingerprint:
             self._fail(
                 f"{readable(read.path)}, which the program reads, differs between its nodes or has changed since it"
                 " was first read, so the result would depend on where the ranks run. Link to it from the input"

@@ -34,8 +34,10 @@ from towline.pilot.files.locks import Locks
 from towline.pilot.files.markers import Markers
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.outside_inputs import OutsideInputs
+from towline.pilot.files.raw_paths import RawPaths
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.token_holder import TokenHolder
+from towline.pilot.files.tracer import Tracer
 from towline.pilot.files.unobserved import interpreter_of, is_code, reads_by_itself
 from towline.pilot.files.unwatched import Unwatched
 from towline.pilot.image.node_objects import is_shared_memory
@@ -85,10 +87,12 @@ class Requests:
     outside: Outside
     inputs: OutsideInputs
     deadlocks: Deadlocks
+    raw_paths: RawPaths
+    tracer: Tracer
     tasks: Tasks
 
     def __post_init__(self) -> None:
-        self._guard = Guard(self.replica, self.outside, self._bring, self.tasks)
+        self._guard = Guard(self.replica, self.outside, self.raw_paths, self._bring, self.tasks)
         self._unwatched = Unwatched(self.replica, self.claims, self.content, self.tasks)
         self._header = self.replica.file_table.header
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
@@ -244,8 +248,6 @@ class Requests:
     async def _prepare_to_execute(self, path: bytes, thread: int, *, preloaded: bool) -> None:
         await self.bring_whole(path)
         for _ in range(_MOST_INTERPRETERS):
-            if not (self.replica.missing or self.claims.any_foreign):
-                return
             preloaded = preloaded and not reads_by_itself(path)
             if not preloaded or (interpreter := interpreter_of(path)) is None:
                 break
@@ -255,10 +257,12 @@ class Requests:
                 await self.bring_whole(path)
             if not is_script:
                 break
-        if not preloaded:
+        if not preloaded and (self.replica.missing or self.claims.any_foreign):
             for file_id in list(self.replica.model.inodes):
                 await self.claims.recall(file_id)
             await self.content.bring_all(self.replica.missing)
+        if not preloaded and self.replica.mounts.paths:
+            await self.tracer.follow(thread)
 
     async def _write_outside(self, path: bytes, detail: int, rank: int | None, *, is_file: bool) -> int:
         is_name = detail == _OUTSIDE_NAME

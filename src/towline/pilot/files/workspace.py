@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 from towline.host.heap import release_unused_memory
@@ -33,6 +33,7 @@ from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import OUTSIDE, FileTable
 from towline.pilot.files.hub import Grant, Note, Probe, Probed, Revoke
 from towline.pilot.files.layout import lay_out
+from towline.pilot.files.loader_calls import SYSTEMS_LOADER, calls_of
 from towline.pilot.files.locks import Locks
 from towline.pilot.files.looking import Looking
 from towline.pilot.files.markers import Markers
@@ -40,10 +41,12 @@ from towline.pilot.files.model import Inode, is_library
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.outside_inputs import NOT_DATA, OutsideInputs
 from towline.pilot.files.packing import Repacking
+from towline.pilot.files.raw_paths import Finder, RawPaths
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
 from towline.pilot.files.snapshot import get_saved
 from towline.pilot.files.token_holder import TokenHolder
+from towline.pilot.files.tracer import Tracer
 from towline.pilot.files.unlinked import Unlinked
 from towline.pilot.files.unobserved import is_code
 from towline.protocol.base import Digest
@@ -91,6 +94,9 @@ class Workspace:
         self._markers = Markers(context, replica, exchange, tasks)
         self._outside = Outside(context, root, exchange)
         file_table.set_changeable(self._outside.changeable)
+        self._raw_paths = RawPaths(replica, self._outside, self._inputs)
+        self._loader_calls: dict[tuple[int, int], None] = {}
+        self.add_loaders([SYSTEMS_LOADER])
         self._requests = Requests(
             context,
             replica,
@@ -104,6 +110,8 @@ class Workspace:
             self._outside,
             self._inputs,
             self._deadlocks,
+            self._raw_paths,
+            Tracer(self._raw_paths, self._on_error),
             tasks,
         )
         exchange.on_note, exchange.on_change = self._on_note, self._on_change
@@ -172,6 +180,19 @@ class Workspace:
         await self._requests.bring_whole(bytes(path))
         if not is_code(bytes(path)):
             await self._requests.bring_whole(bytes(path), keep_current=True)
+
+    async def compare_between_nodes(self, path: bytes) -> None:
+        """For a site's file that a process reads. The job fails if another node has read other bytes there."""
+        with contextlib.suppress(OSError):
+            await self._inputs.check(path, os.path.normpath(path))
+
+    def follow_raw_calls(self, find: Finder) -> None:
+        self._raw_paths.find = find
+
+    def add_loaders(self, paths: Iterable[bytes]) -> None:
+        """Before processes that run on them are started or restored."""
+        self._loader_calls |= {call: None for path in paths for call in sorted(calls_of(os.path.realpath(path)))}
+        self._replica.file_table.set_filters(self._loader_calls if self._context.launch.level >= 1 else None)
 
     def all_readable(self) -> contextlib.AbstractContextManager[None]:
         """For while processes are restored: they may have files open that their modes no longer let anyone reach."""

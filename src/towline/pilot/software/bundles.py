@@ -8,9 +8,10 @@ import asyncio
 import contextlib
 import functools
 import os
+import stat
 import tempfile
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from towline.host.tasks import Tasks, for_each
@@ -139,6 +140,19 @@ class BundleFiles:
         if name not in self._here:
             os.makedirs(f"{self.path}/{name}", exist_ok=True)
             self._here.add(name)
+
+    def make_names(self, directory: str, kinds: Mapping[bytes, int]) -> None:
+        """Empty files, directories and links, by their kinds."""
+        self.make_directory(directory)
+        for name, kind in kinds.items():
+            path = os.path.join(os.fsencode(self.path / directory), os.path.basename(name))
+            with contextlib.suppress(FileExistsError):
+                if kind == stat.S_IFDIR:
+                    os.mkdir(path)
+                elif kind == stat.S_IFLNK:
+                    os.symlink(name, path)
+                else:
+                    os.close(os.open(path, os.O_CREAT | os.O_EXCL, 0o400))
 
     def make_link(self, name: str, text: str) -> None:
         """An absolute link is made to lead to the copy. A process that reads it is shown the original."""

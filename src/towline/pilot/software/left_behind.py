@@ -4,6 +4,7 @@ The site's file is used if there is one. Otherwise the survey that was taken at 
 not reach, the path counts as absent only if the site is on the submitter's file system.
 """
 
+import contextlib
 import enum
 import errno
 import functools
@@ -20,22 +21,23 @@ from towline.protocol.software import (
     NAME_HASH_BYTES,
     SECRET_PATH,
     SURVEY_FILE,
-    SYSTEM_PATH,
+    Listing,
     Survey,
     identity_of,
+    link_hash,
     name_hash,
 )
 
-# Programs look for a machine's devices, compilers and queue, and do without them.
-_OPTIONAL = re.compile(
-    rf"{MACHINES_PATH.pattern}|.*/lib(cuda|nvidia-|amdhip|hsa-|ze_loader|OpenCL|ibverbs|rdmacm|psm|cxi|nss_)[^/]*"
-    r"|/(usr/)?s?bin/((\w+-linux-gnu-)?(cc|c\+\+|gcc|g\+\+|gfortran|clang|ld|as|objdump)(-\d+)?|nvidia-smi|lsb_release"
-    r"|s(run|batch|queue|control|info|acct|cancel)|q(sub|stat|del)|mpi(run|exec)[\w.]*)"
+# Programs look for a machine's devices and its name, and rightly do without them.
+_OF_THE_MACHINE = re.compile(
+    rf"{MACHINES_PATH.pattern}|/(usr/)?s?bin/(nvidia-smi|lsb_release)"
+    r"|.*/lib(cuda|nvidia-[\w-]+|amdhip64|hsa-runtime64|ze_loader|OpenCL|ibverbs|rdmacm|psm\w*|cxi|nss_\w+)\.so[\d.]*"
 )
 # A login shell prepares for the machine that it runs on.
 _LOGIN_FILE = re.compile(
     r"\.((bash_|z)?(profile|login|logout)|(bash|zsh|t?csh|ksh|input|module)rc|zshenv|lmod\.d(/.*)?)"
 )
+_GITS_SETTING = re.compile(r"\.(gitconfig|config/git(/.*)?)")
 _COMMAND = re.compile(r".*/s?bin/([^/]+)")
 
 
@@ -48,16 +50,26 @@ class Was(enum.Enum):
     UNKNOWN = enum.auto()
 
 
-class NotBrought(Exception):
-    """Its text is the reason for which the job fails."""
+class CannotShow(Exception):
+    """The job would see other software or data than its submitter. The text is the reason for which it fails."""
 
+
+class Misled(CannotShow):
+    def __init__(self, library: str) -> None:
+        super().__init__(
+            f"an absolute DT_RPATH leads to the site's {library}, which differs from the one that went with the job. "
+            "Link the library that needs it with -Wl,--enable-new-dtags, or keep the job off that site."
+        )
+
+
+class NotBrought(CannotShow):
     def __init__(self, path: str, was: Was, site: str) -> None:
         doubt = "may have existed" if was is Was.UNKNOWN else "existed"
         shown = os.fsencode(path).decode(errors="backslashreplace")
         super().__init__(
             f"the program looked for {shown}, which {doubt} where the job was submitted, but did not go with it and is "
             f"not the same at {site}. Submit it again with --bring {shown}, or a directory above that. To leave it to "
-            "each site, name it in --env TOWLINE_WRITABLE=PATH."
+            "each site, also where it is missing, name it in --env TOWLINE_WRITABLE=PATH."
         )
 
 
@@ -71,28 +83,52 @@ class LeftBehind:
         self._home = home.rstrip("/") + "/"
         self._file, self._site = bundle / SURVEY_FILE, site
         self.is_surveyed = self._file.exists()  # if not, the job runs where it was submitted
+        self._hashes_of_links = functools.lru_cache(maxsize=256)(self._read_links)
         self._listing = functools.lru_cache(maxsize=4096)(self._read_listing)
 
     @functools.cached_property
     def _survey(self) -> Survey:
         return msgspec.msgpack.decode(self._file.read_bytes(), type=Survey)
 
+    @functools.cached_property
+    def library_dirs(self) -> list[str]:
+        """Where the submitter's loader looked last."""
+        cached = map(os.fsdecode, self._survey.library_dirs if self.is_surveyed else ())
+        return list(dict.fromkeys((*SYSTEM_LIBRARY_DIRS, *cached)))
+
+    def _stored(self, directory: str) -> Listing | None:
+        return self._survey.listings.get(name_hash(directory)) if self.is_surveyed else None
+
     def _read_listing(self, directory: str) -> dict[bytes, int | None] | None:
         """Each name's hash, with its identity if it is a directory."""
-        if not self.is_surveyed or not (listing := self._survey.listings.get(name_hash(directory))):
+        if not (listing := self._stored(directory)):
             return None
         return dict.fromkeys(_hashes(listing.others)) | dict(
             zip(_hashes(listing.directories), listing.identities, strict=True)
         )
 
+    def _read_links(self, directory: str) -> set[bytes]:
+        return set(_hashes(listing.links)) if (listing := self._stored(directory)) else set()
+
+    def shared_link(self, path: str) -> str | None:
+        """The text of the site's link, if the submitter had the same."""
+        with contextlib.suppress(OSError):
+            if (hashes := self._hashes_of_links(os.path.dirname(path))) and link_hash(path) in hashes:
+                return os.readlink(path)
+        return None
+
+    def _nearest_listed(self, path: str) -> tuple[str, dict[bytes, int | None] | None]:
+        """The path, or the last directory on the way to it, that a listing would hold; and that listing."""
+        while (names := self._listing(os.path.dirname(path))) is None and path != "/":
+            path = os.path.dirname(path)
+        return path, names
+
     def was(self, path: str) -> Was:
-        if not self.is_surveyed or _OPTIONAL.fullmatch(path):
+        if not self.is_surveyed or is_of_the_machine(path):
             return Was.NOTHING
         if self._listing(path) is not None:
             return Was.DIRECTORY
-        child = path
-        while (names := self._listing(os.path.dirname(child))) is None and child != "/":
-            child = os.path.dirname(child)
+        child, names = self._nearest_listed(path)
         key = name_hash(os.path.basename(child))
         if names is not None and key not in names:
             return Was.NOTHING
@@ -102,14 +138,14 @@ class LeftBehind:
         return Was.NOTHING if _is_same(child, identity) else Was.UNKNOWN
 
     def sites_setting(self, path: str, *, own: bool) -> str | None:
-        """A site's program, such as git, and a login shell read their settings from the site's account."""
+        """A login shell and the site's git read their settings from the site's account."""
         name = path.removeprefix(self._home)
-        if self.is_surveyed and name.startswith(".") and (not own or _LOGIN_FILE.fullmatch(name)):
+        if self.is_surveyed and (_LOGIN_FILE.fullmatch(name) or (not own and _GITS_SETTING.fullmatch(name))):
             return os.path.join(os.path.expanduser("~"), name)
         return None
 
     def is_in_sites_installation(self, path: str) -> bool:
-        """A site's program, such as its Python, looks for optional files around itself. Only the site's can count."""
+        """A site's program, such as its Python, looks for optional files around itself."""
         prefixes = (str(prefix) for prefix in Path(path).parents[:-1] if not self._home.startswith(f"{prefix}/"))
         return any(os.path.isdir(f"{prefix}/bin") and os.path.isdir(f"{prefix}/lib") for prefix in prefixes)
 
@@ -117,28 +153,34 @@ class LeftBehind:
         """For a path that the site lacks. Returns one to use in its place, or raises."""
         if was is Was.NOTHING:
             return None
-        if SECRET_PATH.search(path):  # libraries try for these by habit
+        if SECRET_PATH.search(path) and not path.endswith("/.env"):  # libraries try for keys by habit
             raise PermissionError(errno.EACCES, os.strerror(errno.EACCES))
         if (command := _COMMAND.fullmatch(path)) and (sites := shutil.which(command[1])):
             return sites
         raise NotBrought(path, was, self._site)
 
-    def check_listing(self, path: str, sites: str | None) -> None:
-        """The job is about to list a directory that it did not bring, or else the site's in its place."""
-        if not self.is_surveyed or _OPTIONAL.fullmatch(path) or (sites and _is_every_machines(path)):
-            return
-        names, siblings = self._listing(path), self._listing(os.path.dirname(path)) or {}
-        if sites and (names is None or _is_same(sites, siblings.get(name_hash(os.path.basename(path))))):
-            return
+    def check_listing(self, path: str, sites: str | None) -> dict[bytes, int]:
+        """The job is about to list a directory that it did not bring, or else the site's in its place.
+
+        Raises if that may lack some of the submitter's names. If these are known, it returns them instead, as `kinds`.
+        """
+        if not self.is_surveyed or is_of_the_machine(path):
+            return {}
+        child, siblings = self._nearest_listed(path)
+        identity = (siblings or {}).get(name_hash(os.path.basename(child)))
+        if sites and _is_same(sites if child == path else child, identity):
+            return {}
         here = set(map(name_hash, os.listdir(sites))) if sites else set()
-        if names is None or not here.issuperset(names):
-            self.judge_missing(path, Was.DIRECTORY)
+        if (names := self._listing(path)) is not None and here.issuperset(names):
+            return {}
+        if (listing := self._stored(path)) and listing.kinds:
+            return listing.kinds
+        self.judge_missing(path, Was.UNKNOWN if names is None and child != path else Was.DIRECTORY)
+        return {}
 
 
-def _is_every_machines(directory: str) -> bool:
-    """Such as /tmp or /usr/bin, whose names differ between any two."""
-    depth = directory.count("/")
-    return depth < 2 or directory in SYSTEM_LIBRARY_DIRS or (depth == 2 and bool(SYSTEM_PATH.match(directory)))
+def is_of_the_machine(path: str) -> bool:
+    return bool(_OF_THE_MACHINE.fullmatch(path))
 
 
 def _is_same(directory: str, identity: int | None) -> bool:

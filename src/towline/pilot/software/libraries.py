@@ -5,12 +5,14 @@ where that lies: by a search path, and through a directory of links for whatever
 """
 
 import contextlib
+import dataclasses
+import filecmp
 import os
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from towline.host.elf import GLIBC, SYSTEM_LIBRARY_DIRS, X86_64, Linkage, Loaded, read_linkage, system_places
+from towline.host.elf import GLIBC, X86_64, Linkage, Loaded, read_linkage, system_places
 from towline.host.mpich import supplied
 from towline.host.tasks import together
 from towline.pilot.software.left_behind import Was
@@ -48,6 +50,12 @@ class Search:
         linkage = user.linkage
         return linkage.has_fixed_rpath or bool(linkage.rpath and self.replaced.intersection(linkage.needed))
 
+    def is_hidden_by_rpath(self, library: Library) -> bool:
+        """Whether an absolute DT_RPATH would lead the loader to another file of that name on this node."""
+        entries = (entry for user in library.loaded.users() for entry in user.linkage.rpath if entry.startswith("/"))
+        sites = filter(os.path.isfile, (f"{entry}/{library.name}" for entry in entries))
+        return any(not filecmp.cmp(path, library.found.real, shallow=False) for path in sites)
+
     async def add_needs(self, users: Sequence[Loaded]) -> None:
         """Breadth first, as the loader goes."""
         seen = set(self.libraries)
@@ -76,7 +84,7 @@ class Search:
             return await self._try(name, self.software.libraries[name], user)
         searched = [os.path.join(self.cwd, directory, name) for directory in user.search_path(self.library_path)]
         known = [self.software.libraries[name]] if name in self.software.libraries else []
-        system = [f"{directory}/{name}" for directory in SYSTEM_LIBRARY_DIRS]
+        system = [f"{directory}/{name}" for directory in self.view.left_behind.library_dirs]
         at_site, missed = [], []
         for path in (*searched, *known, *system):
             found, _ = self.view.peek(path, own=self.own)
@@ -94,6 +102,8 @@ class Search:
             if library := await self._try(name, path, user):
                 return library
         if missed and not any(map(os.path.exists, system_places(name))):
+            if not self.own:  # the job may have brought it
+                return await dataclasses.replace(self, own=True).find(name, user)
             self.view.left_behind.judge_missing(*missed[0])
         return None
 

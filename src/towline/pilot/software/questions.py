@@ -4,6 +4,7 @@ A question is words that each end in a zero byte: a kind, a key, and then
 
     path      a `Use`; "1" from a program of the job's own; the path
     dlopen    the name; the calling library; the program; "1" if it is the loader's argument; a `Caller`
+    unloaded  a library that the answer to a dlopen named, and that could not be opened
     exec      the real path; the mapped path; the path as given; argv[0]; a `Caller`
 
 An answer that cannot change is also left under its key in the run directory, where the next process finds it without
@@ -23,17 +24,18 @@ from towline.net.sockets import short_path
 from towline.pilot.contracts import NodeContext
 from towline.pilot.software.bundles import BundleFiles, read_settings, read_software
 from towline.pilot.software.first_release import FirstStarter
-from towline.pilot.software.left_behind import LeftBehind, NotBrought
+from towline.pilot.software.left_behind import CannotShow, LeftBehind, Misled
 from towline.pilot.software.starting import SHARED_LINKS, Caller, Start, Starter
-from towline.pilot.software.view import JobFiles, Use, View
+from towline.pilot.software.view import Found, JobFiles, Use, View
 from towline.protocol.jobs import WRITABLE_VARIABLE
-from towline.protocol.software import COPIES, SOFTWARE_VERSION, FirstSoftware, Software
+from towline.protocol.software import COPIES, ICONV_LINK, SOFTWARE_VERSION, FirstSoftware, Software
 
 _SOCKET_NAME, _ANSWERS, _ALL_PATHS = "software.sock", "answers", "all-paths"
 _MAX_QUESTION_BYTES = 1 << 18
 _MOST_KEPT = {"path": 200_000, "exec": 4_000}
 _AS_IT_IS, _IN_COPIES, _ERROR = "=", "+", "!"
 _RESTORED_AT_ONCE = 16
+_DLOPEN_ANSWER_BYTES = 4096
 _PROGRAMS_ERRORS = (errno.EACCES, errno.ELOOP, errno.ENAMETOOLONG, errno.ENOTDIR)  # any other is this node's fault
 
 
@@ -51,6 +53,7 @@ class JobSoftware:
         self._tasks = Tasks(lambda error: context.break_off(f"the job's software could not be fetched: {error}"))
         self._kept = dict.fromkeys(_MOST_KEPT, 0)
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._job, self._always_restored = job, list[str]()
         self._view: View | None = None
         self._starter: Starter | None = None
         self.library_dirs: list[Path] = []
@@ -79,6 +82,12 @@ class JobSoftware:
         )
         self.library_dirs = [context.run_dir / SHARED_LINKS]
         (context.run_dir / _ANSWERS).mkdir()
+        job.follow_raw_calls(self._find_for_raw_call)
+        job.add_loaders(bytes(bundle / loader) for loader in software.loaders.values())
+        if software.iconv_modules:
+            (context.run_dir / ICONV_LINK).symlink_to(f"{bundle}/{COPIES}{software.iconv_modules}")
+        if "GCONV_PATH" in software.env:  # no image shows that a process has read the list of modules
+            self._always_restored.append(COPIES + software.iconv_modules)
         if left_behind.is_surveyed:
             (context.run_dir / _ALL_PATHS).touch()
 
@@ -95,7 +104,7 @@ class JobSoftware:
         try:
             given = self._view.shown(name) if self._view and not self._first else name
             return await self._start(os.path.realpath(executable), name, given, argv0, caller)
-        except NotBrought as error:
+        except CannotShow as error:
             raise OSError(str(error)) from None
 
     async def _start(self, real: str, path: str, name: str, argv0: str, caller: Caller) -> Start:
@@ -103,8 +112,10 @@ class JobSoftware:
             return self._first.start(real, path, argv0, caller.library_path)
         return await self._starter.start(real, path, name, argv0, caller) if self._starter else Start(path, [argv0])
 
-    async def restore(self, names: Iterable[bytes]) -> None:
-        """Fetches the bundle's files and directories that an image has mapped or open."""
+    async def restore(self, names: Iterable[bytes], loaders: Iterable[bytes] = ()) -> None:
+        """Fetches the bundle's files and directories that an image has mapped or open. `loaders` are other sites'."""
+        if self._job:
+            self._job.add_loaders(loaders)
         view, prefix = self._view, f"{COPIES}/"
 
         async def bring(name: str) -> None:
@@ -113,7 +124,7 @@ class JobSoftware:
                     self._files.make_directory(name)  # it stood in for one that the site lacked
                 await view.bring(name.removeprefix(COPIES), [], with_children=True)
 
-        await for_each(map(os.fsdecode, set(names)), bring, _RESTORED_AT_ONCE)
+        await for_each({*map(os.fsdecode, names), *self._always_restored}, bring, _RESTORED_AT_ONCE)
 
     def _receive(self) -> None:
         with contextlib.suppress(BlockingIOError):
@@ -123,7 +134,7 @@ class JobSoftware:
     async def _answer(self, question: list[str], sender: bytes) -> None:
         try:
             answer = await self._decide(question)
-        except NotBrought as error:
+        except CannotShow as error:
             self._context.fail(str(error))
             return  # it waits until it is killed, so it cannot go on as if the file were absent
         except OSError as error:
@@ -141,7 +152,12 @@ class JobSoftware:
                 if self._first and "/" not in name and (self._files.path / "lib" / name).exists():
                     return name
                 caller = Caller(cwd, library_path)
-                return await self._starter.open_library(name, user, program, caller, via_loader=bool(via_loader))
+                names = await self._starter.open_library(name, user, program, caller, via_loader=bool(via_loader))
+                if len(os.fsencode(answer := "\0".join(names))) >= _DLOPEN_ANSWER_BYTES and names[1:]:
+                    raise Misled(names[1])
+                return answer
+            case ["unloaded", _, name]:
+                raise Misled(name)
             case ["exec", key, real, path, name, argv0, cwd, library_path, preload]:
                 start = await self._start(real, path, name, argv0, Caller(cwd, library_path, preload))
                 if start.is_lasting and self._may_keep("exec"):
@@ -153,8 +169,24 @@ class JobSoftware:
                 return _words_of(self._first.start(real, name, argv0, library_path))
         return _AS_IT_IS
 
-    async def _find(self, view: View, key: str, path: str, use: Use, *, own: bool) -> str:
+    async def _find_data(self, view: View, path: str, use: Use, *, own: bool) -> Found:
         found = await view.find_data(path, use, own=own)
+        if self._job and Use.READ in use and view.must_be_same_everywhere(found, own=own):
+            await self._job.compare_between_nodes(os.fsencode(found.real))
+        return found
+
+    async def _find_for_raw_call(self, path: bytes, follows: bool, reads: bool, own: bool) -> bytes:
+        """Returns the real path. Raises OSError with an error for the call."""
+        assert self._view
+        use = (Use.FOLLOW if follows else Use.KEEP_LINK) | (Use.READ if reads else Use.FOLLOW)
+        try:
+            return os.fsencode((await self._find_data(self._view, os.fsdecode(path), use, own=own)).real)
+        except CannotShow as error:
+            self._context.fail(str(error))
+            return await asyncio.Future[bytes]()  # as in `_answer`, the process waits until it is killed
+
+    async def _find(self, view: View, key: str, path: str, use: Use, *, own: bool) -> str:
+        found = await self._find_data(view, path, use, own=own)
         answer = view.stable(found.real) + "/" * path.endswith(("/", "/."))
         if found.where == "site" and found.real == path:
             answer = _AS_IT_IS

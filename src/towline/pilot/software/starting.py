@@ -4,6 +4,7 @@ A program is the job's own if it lies in the bundle or the job's directory. It r
 the job brought, if any. A site's program runs on the site's.
 """
 
+import asyncio
 import contextlib
 import os
 import re
@@ -13,6 +14,7 @@ from pathlib import Path
 
 from towline.host.elf import ELF_MAGIC, SYSTEM_LIBRARY_DIRS, Loaded, read_linkage
 from towline.host.mpich import MPICH_NAMES
+from towline.pilot.software.left_behind import Misled
 from towline.pilot.software.libraries import NO_FILE, Library, Search, link_all
 from towline.pilot.software.plain_commands import is_plain_command, without_mpi
 from towline.pilot.software.view import Found, View
@@ -52,6 +54,33 @@ class Caller:
 
 def _entries(text: str, separators: str = "[:;]") -> list[str]:
     return [entry for entry in re.split(separators, text) if entry]
+
+
+def _needed_first(libraries: Sequence[Library], search: Search) -> list[Library]:
+    """In an order in which each comes after those that it needs, also through others."""
+    ordered, seen = [], set[str]()
+
+    def visit(name: str) -> None:
+        if name not in seen and (library := search.libraries.get(name)):
+            seen.add(name)
+            for needed in library.loaded.linkage.needed:
+                visit(needed)
+            ordered.append(library)
+
+    for each in libraries:
+        visit(each.name)
+    return [library for library in ordered if library in libraries]
+
+
+def _those_that_mislead(users: dict[Loaded, str], search: Search) -> list[str]:
+    """For a program with more run paths than an answer can name. Of `users`, those whose paths matter on this node."""
+    hidden = [library for library in search.libraries.values() if search.is_hidden_by_rpath(library)]
+    misleading = {user for user in users if user.linkage.rpath and search.replaced.intersection(user.linkage.needed)}
+    misleading.update(user for library in hidden for user in library.loaded.users() if user.linkage.has_fixed_rpath)
+    names = [name for user, name in users.items() if user in misleading]
+    if hidden and len(":".join(names)) > _LONGEST_SEARCH_PATH // 2:
+        raise Misled(hidden[0].name)
+    return names
 
 
 class Starter:
@@ -162,13 +191,12 @@ class Starter:
         sites = caller.own_library_path
         path = [f"{RUN_PATH}/{links}", *glibc, *towlines, *directories]
         path += sites if len(":".join(sites)) < _LONGEST_SEARCH_PATH else []
-        fixed = [""] * search.must_ignore_rpath(program) + [
-            f"{RUN_PATH}/{links}/{library.name}" if library in linked else library.file
-            for library in libraries
-            if search.must_ignore_rpath(library.loaded)
-        ]
-        while len(":".join(fixed)) > _LONGEST_SEARCH_PATH // 2:
-            fixed.pop()
+        users = {program: ""} | {
+            each.loaded: f"{RUN_PATH}/{links}/{each.name}" if each in linked else each.file for each in libraries
+        }
+        fixed = [name for user, name in users.items() if search.must_ignore_rpath(user)]
+        if len(":".join(fixed)) > _LONGEST_SEARCH_PATH // 2:
+            fixed = _those_that_mislead(users, search)
         return [*(["--inhibit-rpath", ":".join(fixed)] if fixed else []), "--library-path", ":".join(path)]
 
     def _directories_of(self, libraries: Sequence[Library]) -> dict[str, str]:
@@ -194,23 +222,27 @@ class Starter:
                 return False
         return False
 
-    async def open_library(self, name: str, user: str, program: str, caller: Caller, *, via_loader: bool) -> str:
-        """The name to give dlopen. `user` is the library that calls it, or empty for the program."""
+    async def open_library(self, name: str, user: str, program: str, caller: Caller, *, via_loader: bool) -> list[str]:
+        """The name to give dlopen, and then libraries to open before it, lest a DT_RPATH lead to the site's.
+
+        `user` is the library that calls it, or empty for the program.
+        """
         search = self._search(caller, own=bool(program))
         loaded = NO_FILE
         for path in filter(None, (program, user)):
             loaded = await self._already_loaded(os.path.join(search.cwd, path), loaded)
         if not (library := await search.find(name, loaded)):
-            return self._view.stable(self._view.peek(name, own=search.own)[0].real) if name.startswith("/") else name
+            return [self._view.stable(self._view.peek(name, own=search.own)[0].real) if name.startswith("/") else name]
         await search.add_needs([library.loaded])
-        linked: dict[Loaded, Library] = {}
+        hidden = await asyncio.to_thread(list, filter(search.is_hidden_by_rpath, search.libraries.values()))
+        linked = {each.loaded: each for each in hidden}
         for each in search.libraries.values():
             is_found = each.is_beside_its_user or (each.found.where == "site" and library.found.where == "site")
             if not is_found or each.loaded.needed_by in linked:
                 linked[each.loaded] = each
         links = self._links_of(program, caller) if via_loader else SHARED_LINKS
         link_all(self._run_dir / links, list(linked.values()))
-        return library.file
+        return [library.file, *(each.name for each in _needed_first(hidden, search))]
 
     async def _already_loaded(self, path: str, needed_by: Loaded) -> Loaded:
         """Its run paths count for what it opens."""

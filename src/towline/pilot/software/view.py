@@ -8,19 +8,20 @@ import enum
 import errno
 import os
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, Protocol
 
 from towline.pilot.software.bundles import BundleFiles
-from towline.pilot.software.left_behind import LeftBehind, Was
-from towline.protocol.software import BUNDLE_PATH, COPIES, JOB_PATH, SYSTEM_PATH, Software
+from towline.pilot.software.left_behind import LeftBehind, NotBrought, Was, is_of_the_machine
+from towline.protocol.software import BUNDLE_PATH, COPIES, JOB_PATH, LIBC_DATA, LISTINGS, SYSTEM_PATH, Software, kind_of
 from towline.store.tree import MAX_LINKS, Directory, Symlink
 
-# A site's program runs on the site's C library, and must not meet the submitter's system libraries or their data.
+# A site's program runs on the site's C library, and meets the submitter's system files only where the site lacks them.
 _FOR_ALL_PROGRAMS = re.compile(r"/(usr/(local/)?)?s?bin(/|$)|/etc/|/usr/share/zoneinfo/")
 _KERNELS = ("/proc/", "/sys/", "/dev/")
+_SOFTWARE = re.compile(r"/(usr|etc|s?bin|lib\w*)/")
 
 
 class JobFiles(Protocol):
@@ -31,6 +32,12 @@ class JobFiles(Protocol):
     def shown_path(self, real: bytes, /) -> bytes: ...
 
     async def materialize(self, path: Path, /) -> None: ...
+
+    async def compare_between_nodes(self, path: bytes, /) -> None: ...
+
+    def follow_raw_calls(self, find: Callable[[bytes, bool, bool, bool], Awaitable[bytes]], /) -> None: ...
+
+    def add_loaders(self, paths: Iterable[bytes], /) -> None: ...
 
 
 class Use(enum.IntFlag):
@@ -71,6 +78,7 @@ class View:
         self._sites_own, self.stable = sites_own, stable
         self._links, self._whole = software.links, set(software.whole)
         self._withheld, self._listable = set(software.left_behind), set(software.listable)
+        self._has_own_system, self._iconv_modules = bool(software.loaders), software.iconv_modules
         self._copies = f"{files.path}/{COPIES}"
         bundle, job_root = files.path, roots["job"]
         self._copies_names = (
@@ -83,9 +91,9 @@ class View:
 
     def shown(self, path: str) -> str:
         """The submitter's name for a path that may be this node's."""
-        for name in self._copies_names:
+        for name in (*self._copies_names, LISTINGS):
             if _is_within(path, name):
-                return path[len(name) :] or "/"
+                return self.shown(path[len(name) :] or "/")
         for name in self._job_names:
             if _is_within(path, name):
                 return os.fsdecode(self._job.shown_path(os.fsencode(self._job_names[1] + path[len(name) :])))
@@ -111,7 +119,8 @@ class View:
         place = place or "/"
         if self._is_brought(place, own):
             return Found("bundle", place, self._copies + place), links
-        return Found("site", place, path if os.path.lexists(path) else place), links
+        is_here = os.path.lexists(path) if use & Use.KEEP_LINK else os.path.exists(path)
+        return Found("site", place, path if is_here else place), links
 
     def _walk_to_link(self, place: str, names: list[str], use: Use, own: bool) -> tuple[str, str | None]:
         """Takes steps off `names`. Returns where they end, and the text of the link there if it is to be followed."""
@@ -126,9 +135,10 @@ class View:
 
     def _link_at(self, path: str, own: bool) -> str | None:
         if not self._is_visible(path, own):
-            return None
-        entry = self._files.entries.get(COPIES + path)
-        return self._links.get(path) or (os.fsdecode(entry.target) if isinstance(entry, Symlink) else None)
+            return self.left_behind.shared_link(path)
+        if isinstance(entry := self._files.entries.get(COPIES + path), Symlink):
+            return os.fsdecode(entry.target)
+        return self._links.get(path) or self.left_behind.shared_link(path)
 
     def _is_visible(self, path: str, own: bool) -> bool:
         if path.startswith(_KERNELS) and not path.startswith("/dev/shm/"):
@@ -154,24 +164,52 @@ class View:
 
     def was(self, path: str, *, own: bool) -> Was:
         """What the submitter had at a path that did not come."""
-        if not self._is_visible(path, own):
+        is_sites_libc = not (own and self._has_own_system)
+        if not self._is_visible(path, own=True) or (is_sites_libc and LIBC_DATA.fullmatch(path)):
             return Was.NOTHING
-        if isinstance(self._files.entries.get(COPIES + path), Directory):
+        was = self._was(path)
+        is_sites_by_choice = not own and not self._has_own_system  # so only a file that is known to be missing counts
+        if is_sites_by_choice and (not self._is_visible(path, own) or self.left_behind.is_in_sites_installation(path)):
+            return was if was is Was.FILE else Was.NOTHING
+        return was
+
+    def _was(self, path: str) -> Was:
+        entry = self._files.entries.get(COPIES + path)
+        if isinstance(entry, Directory):
             return Was.DIRECTORY
-        if self._is_left_to_site(path) or (not own and self.left_behind.is_in_sites_installation(path)):
+        if self._is_left_to_site(path) or not self.left_behind.is_surveyed:
             return Was.NOTHING
         if not self._withheld.isdisjoint((path, *map(str, Path(path).parents))):
-            return Was.UNKNOWN if self.left_behind.is_surveyed else Was.NOTHING
-        return self.left_behind.was(path)
+            return Was.UNKNOWN
+        return Was.FILE if entry and not is_of_the_machine(path) else self.left_behind.was(path)
 
     async def find(self, path: str, use: Use = Use.FOLLOW, *, own: bool = True) -> Found:
         """Fetches what the bundle has there. Raises NotBrought, or OSError with an error for the caller's call."""
         found, links = self.peek(path, use, own=own)
-        if found.where == "site":
-            return self._judge(found, use, own)
         if found.where == "bundle":
             await self.bring(found.shown, links, with_children=Use.READ in use)
-        return found
+        try:
+            return self._judge(found, use, own) if found.where == "site" else found
+        except NotBrought:
+            if own:
+                raise
+            return await self.find(path, use)
+
+    def must_be_same_everywhere(self, found: Found, *, own: bool) -> bool:
+        """Whether a file that a process reads is data from the site, though it may lie among software."""
+        path = found.shown
+        if found.where != "site" or not self._has_own_system or not self.left_behind.is_surveyed:
+            return False
+        if (
+            self._is_left_to_site(path)
+            or is_of_the_machine(path)
+            or LIBC_DATA.fullmatch(path)
+            or ".so" in Path(path).suffixes
+        ):
+            return False
+        if path.startswith("/dev/") or not os.path.isfile(found.real) or os.access(found.real, os.X_OK):
+            return False
+        return own or not (_SOFTWARE.match(path) or self.left_behind.is_in_sites_installation(path))
 
     async def find_data(self, path: str, use: Use, *, own: bool) -> Found:
         """As `find`, but where the job has left a directory to the sites, their files come first."""
@@ -189,6 +227,8 @@ class View:
             await files.bring(COPIES + path)
         elif isinstance(files.entries.get(parent := os.path.dirname(COPIES + path)), Directory):
             files.make_directory(parent)  # so that an attempt to create the file is seen, and refused
+        if os.path.dirname(path) == self._iconv_modules:
+            await files.bring_all(files.children(COPIES + self._iconv_modules))
         is_directory = path in self._listable or isinstance(files.entries.get(COPIES + path), Directory)
         if with_children and is_directory and self._is_brought(path, own=True):
             files.make_directory(COPIES + path)
@@ -207,11 +247,13 @@ class View:
         path, is_here = found.shown, os.path.lexists(found.real)
         if is_here and not (Use.READ in use and os.path.isdir(found.real)):
             return found
-        if not is_here and (setting := self.left_behind.sites_setting(path, own=own)):
+        if not is_here and path not in self._withheld and (setting := self.left_behind.sites_setting(path, own=own)):
             return Found("site", setting, setting)
-        if (was := self.was(path, own=own)) is Was.DIRECTORY:
-            if Use.READ in use:
-                self.left_behind.check_listing(path, found.real if is_here else None)
+        was = self.was(path, own=own)
+        if was is Was.DIRECTORY or (is_here and was is not Was.NOTHING):
+            sites = found.real if is_here else None
+            if Use.READ in use and (kinds := self.left_behind.check_listing(path, sites)):
+                return self._only_names(path, kinds, sites)
             return found if is_here else self._stand_in(path, path)
         if not is_here and (other := self.left_behind.judge_missing(path, was)):
             return Found("site", other, other)
@@ -219,6 +261,12 @@ class View:
         if not is_here and not os.path.isdir(parent) and self.was(parent, own=own) is Was.DIRECTORY:
             return self._stand_in(path, parent)
         return found
+
+    def _only_names(self, path: str, kinds: Mapping[bytes, int], sites: str | None) -> Found:
+        """A directory to list, as csh lists those on PATH. A path through it leads where it would without LISTINGS."""
+        here = {os.fsencode(entry.name): kind_of(entry) for entry in list(os.scandir(sites))} if sites else {}
+        self._files.make_names(COPIES + LISTINGS + path, {**here, **kinds})
+        return Found("bundle", LISTINGS + path, self._copies + LISTINGS + path)
 
     def _stand_in(self, path: str, directory: str) -> Found:
         """For a directory that the site lacks, which a process may enter or pass through."""

@@ -1,0 +1,230 @@
+"""However a job looks for a file of the submitter's, it finds that file or fails. It never goes on without it.
+
+The sites share this machine's system directories, so a submitter who has more is given it in a mount namespace.
+"""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from tests.end_to_end.test_installed_programs import HOST, build, lab, run, top, write
+from tests.programs.test_resolve import script
+from tests.support.scenario import LabJob
+
+__all__ = ["lab", "run", "top"]
+
+# Each prints the file whose name is in `name`, or says that it is absent.
+IN_C = r"""
+#include <fcntl.h>
+#include <stdio.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+int main(void) {
+    char name[4096], text[64] = "absent\n";
+    struct stat status;
+    fscanf(fopen("name", "r"), "%s", name);
+    long result = SYS_stat;
+    asm volatile("syscall" : "+a"(result) : "D"(name), "S"(&status) : "rcx", "r11", "memory");
+    if (!result) text[read(open(name, O_RDONLY | O_CLOEXEC), text, 63)] = 0;
+    fputs(text, stdout);
+}
+"""
+IN_GO = """package main
+import ("fmt"; "os"; "sync")
+func main() {
+    name, _ := os.ReadFile("name")
+    texts, group := make([]string, 16), sync.WaitGroup{}
+    for i := range texts {
+        group.Add(1)
+        go func(i int) {
+            defer group.Done()
+            text, err := os.ReadFile(string(name))
+            if texts[i] = string(text); err != nil { texts[i] = "absent\\n" }
+        }(i)
+    }
+    group.Wait()
+    for _, text := range texts { if text != texts[0] { panic(text) } }
+    fmt.Print(texts[0])
+}
+"""
+ICONV = r"""
+#include <iconv.h>
+#include <stdio.h>
+int main(void) {
+    char text[] = "\xa4\xa2", out[9] = "", line[4096], *from = text, *to = out;
+    size_t left = 2, room = 8;
+    iconv(iconv_open("UTF-8", "EUC-JP"), &from, &left, &to, &room);
+    puts(out);
+    for (FILE *maps = fopen("/proc/self/maps", "r"); fgets(line, sizeof line, maps);)
+        if (strstr(line, "/gconv/")) puts(strstr(line, "/bundle-") ? "brought" : "site");
+}
+"""
+
+
+def submitter_has(mounted, commands):
+    """A prefix for `towline`. `commands` run in that directory, and change it for the submitter alone."""
+    copy = f"mkdir -p ../copy; mount -t tmpfs tmpfs ../copy; cd ../copy; cp -RP {mounted}/. ."
+    return ["unshare", "-rm", "sh", "-ec", f'({copy}; {commands}; mount --bind . {mounted}); exec "$@"', "-"]
+
+
+def build_reader(top, kind):
+    if kind.startswith("go"):
+        write(top, {"reader.go": IN_GO.replace('"sync"', '"sync"; _ "os/user"') if kind == "go-dynamic" else IN_GO})
+        subprocess.run(["go", "build", "-o", "in/reader", "reader.go"], cwd=top, check=True)
+    else:
+        build(top, "in/reader", IN_C, kind)
+    script(top / "in/go", b"#!/bin/sh\nn=der; ./rea$n\necho went on\n")
+
+
+@pytest.mark.parametrize("kind", ["-static", "-static-pie", "go", "go-dynamic"])
+def test_a_static_or_go_program_sees_what_the_submitter_had(run, top, kind):
+    build_reader(top, kind)
+    write(top, {"common/overrides": "found\n", "in/name": str(top / "common/overrides")})
+    reason = run("--", "./go", fails=True)
+    assert f"--bring {top}/common/overrides," in reason and "absent" not in reason
+    assert run("--bring", top / "common", "--", "./go") == "found\nwent on\n"
+    write(top, {"in/name": "../common/overrides"})
+    assert run("--bring", top / "common/overrides", "--", "./go") == "found\nwent on\n"
+    write(top, {"in/name": "../common/none"})
+    assert run("--", "./go") == "absent\nwent on\n"
+
+
+def test_a_raw_call_in_a_dynamic_program_never_finds_the_submitters_file_absent(run, top):
+    build_reader(top, "-pie")
+    write(top, {"common/overrides": "found\n", "in/name": str(top / "common/overrides")})
+    assert f"--bring {top}/common/overrides," in run("--", "./go", fails=True)
+    assert "raw system calls" in run("--bring", top / "common", "--", "./go", fails=True)
+    write(top, {"in/name": str(top / "common/none")})
+    assert run("--", "./go") == "absent\nwent on\n"
+
+
+def test_a_static_command_travels_and_has_the_submitters_time_zone(run, top, monkeypatch):
+    (top / "tools").mkdir()
+    shutil.copy(shutil.which("busybox"), top / "tools/date")
+    monkeypatch.setenv("PATH", f"{top}/tools:{os.environ['PATH']}")
+    monkeypatch.delenv("TZ", raising=False)
+    mount = 'mount --bind /usr/share/zoneinfo/Asia/Tokyo /etc/localtime && exec "$@"'
+    assert run("--", "sh", "-c", "date -d @0 +%H", prefix=["unshare", "-rm", "sh", "-c", mount, "-"]) == "09\n"
+
+
+@pytest.mark.parametrize("software", ["mine", "site"])
+def test_a_sites_program_does_not_miss_a_system_file_in_silence(run, top, software):
+    script(top / "in/go", b"#!/bin/sh\nc=at; n=usr/share/misc; c$c /$n/table 2>/dev/null || echo absent\n")
+    prefix, options = submitter_has("/usr/share/misc", "echo found > table"), ["--software", software]
+    assert "--bring /usr/share/misc/table," in run(*options, "--", "./go", fails=True, prefix=prefix)
+    assert run(*options, "--bring", "/usr/share/misc/table", "--", "./go", prefix=prefix) == "found\n"
+
+
+def test_the_sites_compiler_works_and_does_not_miss_a_header_in_silence(run, top):
+    write(
+        top,
+        {"in/p.c": '#include <stdio.h>\nint main() {\n#if __has_include(<net/tuning.h>)\nputs("tuned");\n#endif\n}'},
+    )
+    command = ["--", "sh", "-c", "gcc p.c -lm -o p && ./p && echo done"]
+    assert run(*command, prefix=submitter_has("/usr/include/net", "true")) == "done\n"
+    prefix = submitter_has("/usr/include/net", "touch tuning.h")
+    assert "--bring /usr/include/net/tuning.h," in run(*command, fails=True, prefix=prefix)
+
+
+def test_perl_has_the_submitters_modules(run):
+    prefix = submitter_has("/usr/share/perl5", "echo 'sub factor { 2 } 1' > Tuning.pm")
+    code = "use POSIX; print 21 * (eval { require Tuning } ? factor() : 1), eval { require None } ? '' : qq(\\n)"
+    assert run("--", "perl", "-e", code, prefix=prefix) == "42\n"
+
+
+@pytest.mark.parametrize("command", ["gcc-99", "qsub"])
+def test_a_compiler_or_queue_command_that_the_site_lacks_fails_the_job(run, top, command):
+    script(top / "in/go", f"#!/bin/sh\nPATH=/usr/sbin; command -v {command} || echo absent\n".encode())
+    assert "which existed" in run(
+        "--", "./go", fails=True, prefix=submitter_has("/usr/sbin", f"cp /bin/true {command}")
+    )
+
+
+def test_csh_finds_a_command_that_only_the_submitter_has(run, top):
+    script(top / "in/go", b"#!/usr/bin/tcsh -f\nsetenv PATH /usr/sbin\ngreet hello\n")
+    prefix = submitter_has("/usr/sbin", "cp /bin/echo greet")
+    assert run("--bring", "/usr/sbin/greet", "--", "./go", prefix=prefix) == "hello\n"
+
+
+def test_a_listing_beyond_the_survey_is_the_sites_only_on_the_submitters_file_system(run, top):
+    script(top / "in/go", b"#!/bin/sh\nn=usr/share/doc; for file in /$n/bash/*; do echo $file; done\n")
+    assert "/usr/share/doc/bash/copyright" in run("--", "./go")
+    make = (
+        'mount -t tmpfs tmpfs /usr/share/doc && mkdir /usr/share/doc/bash && touch /usr/share/doc/bash/x && exec "$@"'
+    )
+    assert "--bring /usr/share/doc/bash," in run(
+        "--", "./go", fails=True, prefix=["unshare", "-rm", "sh", "-c", make, "-"]
+    )
+
+
+def test_a_directory_that_a_script_names_is_surveyed(run, top):
+    script(top / "in/go", b"#!/bin/sh\nls /usr/share/doc/bash | grep -c copyright\n")
+    assert run("--", "./go", prefix=submitter_has("/usr/share/doc/bash", "true")) == "1\n"
+
+
+def test_an_input_in_shared_memory_is_not_absent(run, top):
+    script(top / "in/go", b"#!/bin/sh\n[ -e /dev/shm/forcing ] || echo absent\n")
+    make = 'mount -t tmpfs tmpfs /dev/shm && touch /dev/shm/forcing && exec "$@"'
+    prefix = ["unshare", "-rm", "sh", "-c", make, "-"]
+    assert "--bring /dev/shm/forcing," in run("--", "./go", fails=True, prefix=prefix)
+    assert run("--bring", "/dev/shm/forcing", "--", "./go", prefix=prefix) == ""
+
+
+def test_a_login_file_that_holds_a_secret_is_not_replaced_by_the_sites(run, top):
+    write(top, {"home/.bashrc": "export API_TOKEN=0123456789\nexport DT=300\n"})
+    assert f"--bring {top}/home/.bashrc," in run("--", "bash", "-c", ". ~/.bashrc; echo $DT", fails=True)
+
+
+def test_a_library_that_only_the_loaders_cache_leads_to_is_not_absent(run, top):
+    build(top, "extras/libplug.so.1", "int factor(void) { return 2; }", "-shared", "-Wl,-soname,libplug.so.1")
+    build(top, "in/model", HOST)
+    make = f'/sbin/ldconfig -X -i -C {top}/cache {top}/extras && mount --bind {top}/cache /etc/ld.so.cache && exec "$@"'
+    prefix = ["unshare", "-rm", "sh", "-c", make, "-"]
+    assert f"--bring {top}/extras/libplug.so.1," in run("--", "./model", "lib%s.so.1", fails=True, prefix=prefix)
+    assert run("--bring", top / "extras", "--", "./model", "lib%s.so.1", prefix=prefix) == "42\n"
+    assert "libplug.so.1" in run("--", "sh", "-c", "n=config; /sbin/ld$n -p", prefix=prefix)
+
+
+def test_a_plug_ins_absolute_rpath_does_not_lead_to_the_sites_library(lab, run, top):
+    shared = lab.shared / top.name
+    link = ["-shared", f"-L{shared}", f"-Wl,--disable-new-dtags,-rpath,{shared}"]
+    for directory, digit in ((shared, 1), (top / "mine", 2)):
+        build(top, directory / "libinner.so", f"int inner(void) {{ return {digit}; }}", "-shared")
+        build(top, directory / "libouter.so", f"int outer(void) {{ return {digit} * inner(); }}", *link, "-linner")
+    build(top, "in/libplug.so", "int factor(void) { return outer(); }", *link, "-louter")
+    build(top, "in/model", HOST)
+    prefix = ["unshare", "-rm", "sh", "-c", f'mount --bind {top}/mine {shared} && exec "$@"', "-"]
+    assert run("--", "./model", "./lib%s.so", prefix=prefix) == "84\n"
+
+
+def test_iconv_uses_the_submitters_modules_also_if_it_first_needs_them_after_a_move(lab, top):
+    wait = 'iconv_open("UTF-8", "UTF-8"); while (access(getenv("HURRY"), 0)) usleep(99999);\n    iconv(iconv_open'
+    build(top, "in/model", ICONV.replace("iconv(iconv_open", wait), "-include", "stdlib.h", "-include", "string.h")
+    job = LabJob(lab, top / "in", 1, ["./model"], lab.shared / "hurry-iconv")
+    job.suffer(lab.kill)
+    assert set(job.finish(top / "out")[1].split()) == {"あ", "brought"}
+
+
+def test_a_locale_that_a_script_names_travels_and_any_other_fails_the_job(run, top):
+    archive = f"localedef --prefix={top} -i sv_SE -f UTF-8 sv_SE.UTF-8; cp {top}/usr/lib/locale/locale-archive ."
+    (top / "usr/lib/locale").mkdir(parents=True)
+    prefix = submitter_has("/usr/lib/locale", archive)
+    script(top / "in/named", b"#!/bin/sh\nprintf 'B\\na\\n' | LC_ALL=sv_SE.UTF-8 sort\n")
+    script(top / "in/built", b"#!/bin/sh\nn=sv; printf 'B\\na\\n' | LC_ALL=${n}_SE.UTF-8 sort\n")
+    assert run("--", "./named", prefix=prefix) == "a\nB\n"
+    path = run("--", "./built", fails=True, prefix=prefix).partition("--bring ")[2].partition(",")[0]
+    assert run("--bring", path, "--", "./built", prefix=prefix) == "a\nB\n"
+
+
+def test_data_among_a_sites_software_must_not_change_over_a_move(lab, top):
+    (data := lab.shared / "site-packages/table").parent.mkdir()
+    data.write_text("1\n")
+    (top / "in/name").write_text(str(data))
+    script(top / "in/go", b'#!/bin/sh\ncat $(cat name); until [ -e "$HURRY" ]; do sleep 0.1; done; cat $(cat name)\n')
+    job = LabJob(lab, top / "in", 1, ["./go"], hurry := lab.shared / "hurry-data")
+    job.suffer(lambda pilot: (data.write_text("2\n"), lab.kill(pilot)))
+    hurry.touch()
+    lab.towline("wait", job.id, check=False)
+    assert f"{data}, which the program reads, differs" in lab.towline("status", job.id).stdout
