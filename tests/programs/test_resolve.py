@@ -26,7 +26,9 @@ def member(directory, *command, **fields):
 
 def brought(found):
     """The submitter's files and directories in a member's bundle."""
-    return {source for name, source in found.bundle.items() if name.startswith("root/") and not isinstance(source, bytes)}
+    return {
+        source for name, source in found.bundle.items() if name.startswith("root/") and not isinstance(source, bytes)
+    }
 
 
 @pytest.fixture

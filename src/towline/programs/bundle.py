@@ -181,6 +181,12 @@ class Bundle:
         if self.scope.elsewhere:
             self._add_all(self._installations.of_sites_command(str(path)))
 
+    def add_sites_modules(self, paths: Iterable[str]) -> None:
+        """A site's Python lists these directories, which lie outside its installation."""
+        for path in filter(os.path.isdir, paths if self.scope.elsewhere else ()):
+            if {"bin", "lib", "lib64"}.isdisjoint((*Path(path).parts, *os.listdir(path))):
+                self.add(self._installations.to_survey(path))
+
     def add_data(self, paths: Iterable[str]) -> None:
         """Files and directories that need not exist. What is too large fails a job that uses it, with the remedy."""
         self._add_all(filter(None, map(self._installations.data, paths)))

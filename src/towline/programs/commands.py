@@ -103,6 +103,8 @@ class Commands:
             for part in python.parts:
                 bundle.add(part)
             bundle.add_binary(self._machine.binary(python.base_executable, bundle.library_path), Evidence.PYTHON)
+        else:
+            bundle.add_sites_modules(part.path for part in python.parts)
         return bundle.scope.own_system
 
     def _add_needs(self, path: Path) -> bool:
