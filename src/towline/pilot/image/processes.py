@@ -137,7 +137,8 @@ class Processes:
 
     async def load(self, saved: Sequence[Digest], stdio: Mapping[int, Stdio]) -> None:
         images = await read_images(self._context.reader, saved, stdio.keys())
-        await self._software.restore(_names_in_bundle(images.values()))
+        loaders = (copy for image in images.values() for copy in image.copies if b"/ld-" in copy.path)
+        await self._software.restore(_names_in_bundle(images.values()), await together(map(self._copies.find, loaders)))
         restoration = Restoration(
             self._context, self._rank_parent, self._roots, self._copies, self._objects, self._threads
         )

@@ -112,7 +112,7 @@ class JobSoftware:
             return self._first.start(real, path, argv0, caller.library_path)
         return await self._starter.start(real, path, name, argv0, caller) if self._starter else Start(path, [argv0])
 
-    async def restore(self, names: Iterable[bytes], loaders: Iterable[bytes] = ()) -> None:
+    async def restore(self, names: Iterable[bytes], loaders: Iterable[bytes]) -> None:
         """Fetches the bundle's files and directories that an image has mapped or open. `loaders` are other sites'."""
         if self._job:
             self._job.add_loaders(loaders)
