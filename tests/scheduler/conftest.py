@@ -1,9 +1,1 @@
-import pytest
-
-from tests.support.scheduling import CheckedScheduler
-from towline.sim import simulate
-
-
-@pytest.fixture(autouse=True)
-def check_invariants_in_simulations(monkeypatch):
-    monkeypatch.setitem(simulate.POLICIES, "towline", CheckedScheduler)
+from tests.support.scheduling import check_every_simulation  # noqa: F401

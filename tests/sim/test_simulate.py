@@ -39,7 +39,7 @@ def test_spanning_costs_latency_or_bandwidth(sent_bytes, slowdown):
     assert summary.wan_bytes == pytest.approx(0.3 * 8 * sent_bytes * HOUR_S / 0.04, rel=0.01)
 
 
-def test_an_unwarned_kill_costs_a_lease_a_queue_wait_and_the_work_since_the_last_cut():
+def test_an_unwarned_kill_costs_a_queue_wait_and_the_work_since_the_last_cut():
     pool = site("pool", 1, wait_s=(50, 50), preemption={"bursts": [{"at_s": 1000, "pilots": 1}]})
     outcome = simulate(trace([pool], [member(1, 4, 2000)]))
     (loss,) = outcome.members[0].interruptions
@@ -107,12 +107,14 @@ def test_every_policy_queues_its_successors_ahead():
     assert hours == pytest.approx(dict.fromkeys(hours, 25 + 2), abs=0.3)
 
 
-@pytest.mark.parametrize("policy", ["no-migration", "chained"])
+@pytest.mark.parametrize("policy", ["no-migration", "chained", "no-migration-two-copies"])
 def test_a_rival_splits_an_ensemble_by_the_sites_room(policy):
     sites = [site("slow", 14, wall_s=9 * HOUR_S, wait_s=(900, 900)), site("quick", 7)]
     outcome = simulate(trace(sites, [member(index, 4, HOUR_S) for index in range(18)]), policy=policy, timeline=True)
     homes = {pilot.id: pilot.site for pilot in outcome.timeline.pilots}
-    assert sum(homes[next(iter(job.spans[0].pilots))] == "slow" for job in outcome.members) == 12
+    assert sum(homes[next(iter(job.spans[0].pilots))] == "slow" for job in outcome.members) == (
+        12 if "two" in policy else 11
+    )
 
 
 def test_the_more_urgent_flow_goes_first_and_then_the_older_but_not_perfectly():

@@ -2,11 +2,14 @@
 
 from collections import Counter
 
+import pytest
+
 from towline.protocol.base import Endpoint
 from towline.protocol.deployment import SiteConfig, StoreConfig, Timing
 from towline.protocol.providers import LocalConfig
 from towline.protocol.site import NodeInfo, PilotNews
 from towline.scheduler import Scheduler, events, instructions
+from towline.sim import simulate
 
 
 class CheckedScheduler(Scheduler):
@@ -15,6 +18,20 @@ class CheckedScheduler(Scheduler):
         if orders:
             check_books(self.state)
         return orders
+
+
+@pytest.fixture(autouse=True)
+def check_every_simulation(monkeypatch):
+    """The scheduler's books balance, and it keeps no job waiting for an idle link, store or slot."""
+    outcome_type = simulate.Outcome
+
+    def checked_outcome(**fields):
+        outcome = outcome_type(**fields)
+        assert outcome.policy != "towline" or not outcome.first_needless_wait
+        return outcome
+
+    monkeypatch.setitem(simulate.POLICIES, "towline", CheckedScheduler)
+    monkeypatch.setattr(simulate, "Outcome", checked_outcome)
 
 
 def check_books(state):

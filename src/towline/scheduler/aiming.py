@@ -14,6 +14,7 @@ from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
 
 PATIENT_MOVES = 4  # times the cost of a move, for which a job waits for slots at its own site
+READY_PATIENCES = 2  # and no longer than this, once it needs nothing but slots
 GANGS_ON_ORDER = 4  # a site that is so many gangs short will surely have slots for a job that made way
 
 
@@ -64,6 +65,8 @@ def worse_than_waiting(state: State, job: Job, wanted_back: Counter[Site]) -> li
     home = job.stay.site
     if home is None or not job.can_use(home) or job.wait.displaced_why or must_span(job):
         return []
+    if not (job.gang or job.cuts.stored) and state.now_s > job.wait.ready_s + READY_PATIENCES * state.timing.patience_s:
+        return []  # whatever is believed of its own site
     is_quick = home.waits.typical_s < costs.usual_move_s(job) and state.now_s >= home.retry_at_s
     is_coming = (home.on_demand or is_quick) and _has_room_for(job, home)
     is_waiting_anyway = home.on_demand and bool(job.cuts.stored)

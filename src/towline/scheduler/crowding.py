@@ -8,6 +8,8 @@ from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 
 LEAST_GAIN = 0.35  # in jobs' worth of progress, from running one more at a site
+OVERLOAD = 1.25  # times what a site is believed to take: a margin for the estimates
+PASSES_PER_STAY = 4  # over storage: the write, both ends of the copy, and the restore
 FULLEST = 0.95  # that storage or a link can be kept busy
 CROWDED = 0.75  # of a site's slots: one that can keep fewer saved is left to the members that are ahead
 LAGGARDS = 0.7  # of the other sites' slots: so many of the members furthest behind wait for those
@@ -22,9 +24,19 @@ def set_limits(state: State) -> None:
         if job is None or not site.storage.writable or not is_known or not job.user.is_ensemble:
             continue
         most = site.slot_limit // job.slots
-        if most > 1 and _progress(job, site, most) - _progress(job, site, most - 1) < LEAST_GAIN:
+        if most > 1 and _is_overloaded(job, site, most):
             best = max(range(1, most + 1), key=lambda count: _progress(job, site, count) - LEAST_GAIN * count)
-            site.most_slots = best * job.slots
+            if best < most:
+                site.most_slots = best * job.slots
+
+
+def _is_overloaded(job: Job, site: Site, count: int) -> bool:
+    """Whether the restarts of so many jobs are too much for it, even at the least likely rate of losses."""
+    losses_per_s = max(site.losses.least_per_s, (site.config.preemptions_per_pilot_hour or 0.0) / 3600)
+    bytes_s = count * job.state_bytes * (costs.pilots_per_gang(job, site) * losses_per_s + 1 / site.life_s)
+    storage_bytes_s = max(site.storage.bytes_s, site.storage.bandwidth.least_bytes_s)
+    outflow_bytes_s = max(costs.outflow_bytes_s(site), site.outflow.least_bytes_s)
+    return bytes_s > OVERLOAD * min(storage_bytes_s / PASSES_PER_STAY, outflow_bytes_s)
 
 
 def _progress(job: Job, site: Site, count: int) -> float:

@@ -7,6 +7,7 @@ SAMPLES_KEPT = 200
 LEAST_STARTS = 3
 PRIOR_EVENTS = 0.3  # a first guess is worth less than one real event
 EVENTS_REMEMBERED = 200.0
+RATE_MEMORY_S = 86400.0
 TELLING_S = 2.0  # a shorter transfer shows latency, not bandwidth
 TELLING_BYTES = 64 << 20  # and a smaller one that took long was held up by something else
 TRANSFERS_KEPT = 48
@@ -129,7 +130,10 @@ class Waits:
 
 
 class Rate:
-    """Events per second of exposure, starting from a guess."""
+    """Events per second of exposure, starting from a guess.
+
+    Evidence fades with time, and not with each event: a burst would then wipe out the calm hours before it.
+    """
 
     def __init__(self, guess_per_s: float) -> None:
         self._events = PRIOR_EVENTS
@@ -140,6 +144,11 @@ class Rate:
         return self._events / self._exposure_s
 
     @property
+    def least_per_s(self) -> float:
+        """Two standard deviations lower."""
+        return max(self._events - 2 * self._events**0.5, 0.0) / self._exposure_s
+
+    @property
     def evidence(self) -> tuple[float, float]:
         """Events, and the seconds of exposure in which they came."""
         return self._events, self._exposure_s
@@ -148,11 +157,11 @@ class Rate:
     def evidence(self, evidence: tuple[float, float]) -> None:
         self._events, self._exposure_s = evidence
 
-    def expose(self, seconds: float) -> None:
-        self._exposure_s += seconds
+    def expose(self, seconds: float, pilots: int) -> None:
+        if self._events > EVENTS_REMEMBERED:
+            kept = max(1 - seconds / RATE_MEMORY_S, 0.5)
+            self._events, self._exposure_s = kept * self._events, kept * self._exposure_s
+        self._exposure_s += seconds * pilots
 
     def count(self) -> None:
         self._events += 1
-        if self._events > EVENTS_REMEMBERED:
-            self._events /= 2
-            self._exposure_s /= 2

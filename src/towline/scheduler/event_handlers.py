@@ -195,7 +195,7 @@ class EventHandlers:
         for pilot in gang.pilots:
             pilot.site.job_pilots -= 1
         self._transfers.vacated(job)
-        job.gang, job.phase = None, "waiting"
+        job.gang, job.phase, job.wait.ready_s = None, "waiting", state.now_s
         for other in state.claiming:
             if other.claim and job in other.claim.displaced:
                 other.claim.displaced.remove(job)

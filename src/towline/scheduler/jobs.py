@@ -112,6 +112,7 @@ class Wait:
     """A job's place in the queue. Placement and provisioning keep it."""
 
     since_s: float
+    ready_s: float = -math.inf  # since when it has needed nothing but slots
     reserved_s: float | None = None  # from then on, smaller jobs only borrow the slots that it needs
     overdue_at_s: float = math.inf  # when its wait will have outlasted all the work that was ahead of it
     safe_until_s: float = -math.inf  # it was to end by then, in time for a reservation
@@ -173,6 +174,13 @@ class Cuts:
         """Progress in the newest cut that is stored, whether or not it counts yet."""
         newest = self.held or (self.copying[-1] if self.copying else None)
         return max(self.saved_s, newest.progress_s) if newest else self.saved_s
+
+    @property
+    def surely_stored_s(self) -> float:
+        """Likewise, but a cut may be gone if its storage has failed since."""
+        held = self.held
+        is_in_doubt = held and any(site.storage.unwritable_since_s > held.asked_s for site in held.sites)
+        return self.saved_s if is_in_doubt else self.stored_s
 
 
 @dataclass(eq=False, slots=True)

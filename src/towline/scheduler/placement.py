@@ -17,6 +17,8 @@ from towline.scheduler.state import State
 
 CLAIMS_PER_PASS = 10  # the coordinator answers nobody during a pass
 RESERVATIONS = 3
+MOVES_FOR_A_FETCH = 8  # a member that is so far behind may trade for slots at a site that lacks its checkpoint
+MOVES_PER_TRADE = 4  # for each so many that it is behind, its partner may leave beside one more other job
 MOVES_AT_ONCE = 1  # by choice, from one site: a second would only queue for the same link
 MOVES_AT_ONCE_BY_RIGHT = 3  # for fair share and priority
 
@@ -44,7 +46,6 @@ class Placement:
         self._times: dict[Job, reservations.Reservation] = {}  # as far as this pass has needed them
         self._least_priority = 0  # of the running jobs
         self._no_room: set[tuple[object, ...]] = set()
-        self._can_claim_ahead = False  # no job is waiting that could start at once
         self._wanted_back = Counter[Site]()  # by the jobs that have just left each site
 
     def place(self) -> bool:
@@ -57,7 +58,7 @@ class Placement:
         self._least_priority = min((job.spec.priority for job in state.placed), default=0)
         users = [user for user in state.users.values() if user.seekers]
         seekers = [job for user in users for job in user.seekers]
-        self._can_claim_ahead = all(job.gang or job.cuts.stored or aiming.is_fresh(state, job) for job in seekers)
+        state.has_backlog = not all(job.gang or job.cuts.stored or aiming.is_fresh(state, job) for job in seekers)
         self._wanted_back = aiming.slots_wanted_back(state, seekers)
         reserved = [job for user in users for job in user.seekers if job.wait.reserved_s is not None]
         heads = [queue.queue_of(user, state.now_s)[0] for user in users] if reserved else []
@@ -110,7 +111,7 @@ class Placement:
         if held and job.phase != "running" and not self._state.can_count(job):
             return job in job.user.seekers and uncounted.is_worth_rerunning(self._state, job, None)
         is_queueing = held and held.is_worth_waiting and job.phase != "running"
-        if held and is_queueing and not (self._can_claim_ahead and held.sites[0].open):
+        if held and is_queueing and (self._state.has_backlog or not held.sites[0].open):
             outage_s = max((now_s - site.silent_since_s for site in held.sites if not site.reachable), default=0.0)
             waited_s = max(outage_s, now_s - job.wait.since_s - 4 * queue.turn_s(job))
             if waited_s < max(held.progress_s - job.cuts.saved_s, self._state.timing.patience_s):
@@ -173,7 +174,8 @@ class Placement:
         """A member that is behind, and has to move anyway, takes the safer slots of one that is well ahead."""
         state, now_s = self._state, self._state.now_s
         ahead = turns.well_ahead(state, job) if self._may_displace(job) else []
-        if holders := aiming.holders(job):
+        behind_moves = (job.left_s(now_s) - job.user.behind_s) / costs.usual_move_s(job) if ahead else 0.0
+        if (holders := aiming.holders(job)) and behind_moves < MOVES_FOR_A_FETCH:
             ahead = [other for other in ahead if other.stay.site in holders]
         if not ahead:
             return False
@@ -183,9 +185,10 @@ class Placement:
             usual_worth = 1 / (1 + costs.site_overhead(job, home))  # slots will come there, for the other member
         else:
             return False
+        at_once = MOVES_AT_ONCE + max(behind_moves, 0.0) // MOVES_PER_TRADE
         least_worth = usual_worth * (1 + costs.usual_move_s(job) / max(job.left_s(now_s), 1.0))
         safer = (other for other in ahead if other.gang and costs.worth(job, other.gang, now_s) > least_worth)
-        return self._displace(job, safer, "it had time in hand, and gave its safer slots to job", MOVES_AT_ONCE)
+        return self._displace(job, safer, "it had time in hand, and gave its safer slots to job", at_once)
 
     def _barred_sites(self, job: Job, gang: Gang) -> list[Site]:
         """Those that are reserved for a larger job, if this one would be in its way."""

@@ -42,7 +42,7 @@ class Provisioning:
         for site, need in Demand(state).needs.items():
             if not site.reachable:
                 continue
-            site.wanted_slots = min(need.slots + sizing.spare_slots(site, need), site.slot_limit) if site.open else 0
+            site.wanted_slots = min(need.slots + self.spare_slots(site, need), site.slot_limit) if site.open else 0
             if not site.on_demand and site.wanted_slots >= site.most_slots:  # no standing queue replaces its losses
                 site.wanted_slots = min(CROWDED_SPARES * site.wanted_slots, site.slot_limit)
             idle = self._idle_to_release(site, need)
@@ -51,6 +51,9 @@ class Provisioning:
             # After the cancellations, or a request that is no longer wanted would start in the room this makes.
             for pilot, why in idle:
                 state.release(pilot, why)
+
+    def spare_slots(self, site: Site, need: Need) -> float:
+        return sizing.spare_slots(site, need)
 
     def _watch_grants(self, site: Site, need: Need) -> None:
         state = self._state

@@ -10,7 +10,7 @@ from towline.scheduler import costs
 from towline.scheduler.jobs import Job, User
 from towline.scheduler.state import State
 
-BEHIND_QUANTILE = 0.6
+BEHIND_QUANTILE = 0.75
 LUCK_TO_COME = 0.03  # of the run time that is left
 OVERDUE_PATIENCES = 160  # at least: four hours by default
 TURNS_PER_JOB = 300  # at most

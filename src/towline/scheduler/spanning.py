@@ -7,7 +7,7 @@ from towline.scheduler.jobs import Job
 from towline.scheduler.sites import Site
 
 WORST_CHOSEN_SLOWDOWN = 1.6  # a job that one site could hold does not span at a higher cost than this
-WORST_FORCED_SLOWDOWN = 1.6  # times that of the best sites, for a job that has to span
+WORST_FORCED_SLOWDOWN = 1.2  # times that of the best sites, for a job that has to span
 LINK_BUDGET = 0.6  # of a link, for the messages of jobs that could do without it
 REGRET = 1.25  # a job that is this much slower than it would have agreed to be gives its slots up
 

@@ -48,6 +48,7 @@ class State:
         self.next_silence_s = math.inf  # when a job on one of those has waited long enough
         self.uncounted_since_s = math.inf  # since when too few sites can store for any cut to count
         self.horizon_s = 0.0  # how long all work would take on all slots
+        self.has_backlog = False  # jobs are waiting that could start at once
         self.has_slots_to_refill = False  # a job has ended since the last placement pass
         self.changed = False  # supply or demand, since the last placement pass
 
@@ -60,8 +61,8 @@ class State:
             if elapsed_s == math.inf:
                 site.silent_since_s = now_s
             if site.running:
-                site.losses.expose(elapsed_s * len(site.running))
-                site.surprises.expose(elapsed_s * site.job_pilots)
+                site.losses.expose(elapsed_s, len(site.running))
+                site.surprises.expose(elapsed_s, site.job_pilots)
 
     def has_blocked_request(self, site: Site) -> bool:
         """Whether a request has waited its turn there, and is held only by our own node limit."""

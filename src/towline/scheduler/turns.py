@@ -12,7 +12,8 @@ from towline.scheduler.state import State
 TAIL = 0.3  # of the time that all the work would take
 WIDER = 8  # a job gives no turn to one that is smaller by more than this factor
 LIFE_BEFORE_TRADE = 0.1
-MOVES_PER_LEAD = 1  # a member trades places only with one that is behind it by this many times the cost of a move
+LEAD_SHARE = 0.03  # a member trades places only with one that is behind it by this share of their run time,
+MOVES_PER_LEAD = 4  # but by at least the cost of a move, and at most this many times that
 
 
 def with_time_in_hand(state: State, job: Job) -> Iterator[Job]:
@@ -49,7 +50,9 @@ def well_ahead(state: State, job: Job) -> list[Job]:
         for each in job.user.jobs
         if each.progress.speed and (each.slots, each.spec.time_s, each.spec.priority) == kind
     )
-    ahead = _ahead(state, alike, left_s - MOVES_PER_LEAD * costs.usual_move_s(job))
+    move_s = costs.usual_move_s(job)
+    lead_s = min(max(LEAD_SHARE * (job.spec.time_s or 0.0), move_s), MOVES_PER_LEAD * move_s)
+    ahead = _ahead(state, alike, left_s - lead_s)
     return [other for other in ahead if now_s - other.stay.placed_s > _least_stay_s(other)]
 
 

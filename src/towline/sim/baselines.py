@@ -8,7 +8,11 @@ Neither can run a member that no single site holds.
 import math
 from collections import Counter
 
+from msgspec.structs import replace
+
+from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
 from towline.scheduler import Scheduler, costs, events
+from towline.scheduler.demand import Need
 from towline.scheduler.instructions import Instruction, RefuseJob
 from towline.scheduler.jobs import Claim, Gang, Job
 from towline.scheduler.placement import Placement
@@ -16,7 +20,10 @@ from towline.scheduler.provisioning import Provisioning
 from towline.scheduler.sites import Pilot, Site
 from towline.scheduler.state import State
 
-FILLS = 0.8
+FILLS = 0.8  # of a site
+QUICK = 1
+WAITS_AHEAD = 1.5
+FREE_BYTES_S = 1e15
 
 
 class _OneSite(Scheduler):
@@ -26,6 +33,14 @@ class _OneSite(Scheduler):
     """
 
     most_copies = 1
+
+    def __init__(
+        self, sites: dict[str, SiteConfig], links: list[LinkConfig], timing: Timing, pilot_prefix: str
+    ) -> None:
+        if self.most_copies == 1:  # it never copies, so it must plan no time for that
+            links = [replace(link, bytes_s=FREE_BYTES_S) for link in links]
+            sites = {name: replace(config, uplink_bytes_s=None) for name, config in sites.items()}
+        super().__init__(sites, links, timing, pilot_prefix)
 
     def tell(self, now_s: float, event: events.Event) -> None:
         super().tell(now_s, event)
@@ -61,7 +76,10 @@ class _OneSite(Scheduler):
                 continue
             taken = Counter(next(iter(job.per_node)) for job in user.jobs if job.spec.sites)
             for job in free:
-                site = min(gangs, key=lambda site: (taken[site] + 0.5) / gangs[site])
+                if self.most_copies == 1 and QUICK:
+                    site = min(gangs, key=lambda site: (taken[site] >= gangs[site], site.config.queue_wait_s or 0.0))
+                else:
+                    site = min(gangs, key=lambda site: (taken[site] + 0.5) / gangs[site])
                 taken[site] += 1
                 _pin(job, site)
 
@@ -84,10 +102,18 @@ class _StayingPlacement(Placement):
         pass
 
 
+class _Hoarding(Provisioning):
+    def spare_slots(self, site: Site, need: Need) -> float:
+        """A site that its members nearly fill is held whole. Successors then wait in its queue, and start on time."""
+        is_filled = need.slots >= FILLS * site.slot_limit
+        return site.slot_limit if is_filled else super().spare_slots(site, need)
+
+
 class NoMigration(_OneSite):
     """Towline's own pool of pilots, requested ahead. A job that loses a pilot waits for another at the same site."""
 
     placement_type = _StayingPlacement
+    provisioning_type = _Hoarding
 
 
 class DurableNoMigration(NoMigration):
@@ -153,7 +179,7 @@ class _Resubmitting(Provisioning):
         """One typical wait before the deadline. A successor that starts early ages unused."""
         state, site, owned = self._state, gang.main_site, self.owned[job]
         stays_s = gang.deadline_s - state.now_s
-        is_due = stays_s < min(site.config.queue_wait_s or 0.0, job.left_s(state.now_s))
+        is_due = stays_s < min(WAITS_AHEAD * (site.config.queue_wait_s or 0.0), job.left_s(state.now_s))
         has_one = any(pilot not in gang.pilots for pilot in owned)
         if is_due and not has_one and _nodes(job, site) <= site.config.max_nodes_per_pilot and _may_ask(state, site, 1):
             owned.append(self.request(site, _nodes(job, site), site.config.wall_limit_s))

@@ -56,6 +56,8 @@ class Outcome:
     members: list[Job]
     timeline: Timeline | None
     most_queued: dict[str, int]  # requests at once, by site
+    policy: PolicyName
+    first_needless_wait: str  # empty if there was none
     decision_times_s: list[float]  # CPU time of each call to the policy
 
     @property
@@ -103,6 +105,8 @@ def simulate(
         members=list(driver.jobs.values()),
         timeline=_timeline(world, driver, traffic.links(), policy) if traffic else None,
         most_queued=driver.queues.most_queued,
+        policy=policy,
+        first_needless_wait=driver.watch.first,
         decision_times_s=driver.decision_times_s,
     )
 

@@ -64,7 +64,7 @@ class Copies:
             if state.now_s < job.cuts.no_copy_before_s or not all(site.reachable for site in cut.sites):
                 continue
             source = cut.sites[0]
-            if source not in jammed:
+            if source not in jammed or len(cut.sites) > 1:
                 targets = routes.choose_targets(state, job, cut.sites, periodic=False)
                 if len(targets) < state.copies:
                     continue
@@ -124,6 +124,8 @@ class Copies:
         if self.is_free(job, sources, targets, periodic):
             return True
         source = sources[0]
+        if not periodic and len(targets) >= self._state.copies and routes.would_leave_idle(job, sources, targets):
+            return True
         if backlog < TRIAL_BACKLOG or source.copies_until_trial or source.config.uplink_bytes_s:
             return False
         links = routes.route(job, sources, targets)
@@ -215,6 +217,8 @@ class Copies:
 
     def _order(self, job: Job, cut: Cut, targets: list[Site], urgency: Urgency) -> None:
         self.begin(job, cut, targets, urgency)
+        if urgency == Urgency.RESTART and self._state.has_backlog and not job.claim:
+            urgency = Urgency.MOVE  # it would only queue for slots next, while restores keep theirs standing still
         names = [site.name for site in targets]
         self._state.instructions.append(CopyCut(job=job.id, cut=cut.number, copy_to=names, urgency=urgency))
 

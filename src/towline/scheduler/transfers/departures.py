@@ -17,6 +17,8 @@ from towline.scheduler.transfers.rates import PASSES_PER_MOVE
 
 LINK_USE = 0.9  # of an uplink, for planned departures, less the share that all moves take of all uplinks
 LEAST_LINK_USE = 0.4
+BACKLOG_USE = 0.6  # while other jobs wait for slots, and so lose nothing by a queue of copies
+RESTORES_AT_ONCE = 2  # with so many at a site, no job leaves it early
 STORAGE_USE = 0.6  # for the writes of planned departures
 EARLIEST = 0.6  # of a pilot's life before its end, for a job to leave it
 
@@ -79,6 +81,8 @@ class Departures:
                 continue
             if any(other in site.jobs for other in state.departing) or not state.can_count(job):
                 continue
+            if sum(other.phase == "starting" for other in site.jobs) >= RESTORES_AT_ONCE:
+                continue
             if self._has_slots(job, site) and self._is_next(job, job.gang):
                 self._leave(job, job.gang, is_last_chance=False)
 
@@ -121,5 +125,5 @@ def _spare_bytes_s(state: State) -> dict[Site, float]:
     }
     planned_bytes_s = sum(site.storage.round_s * site.storage.bytes_s / site.life_s for site in sites)
     load = (planned_bytes_s + sum(site.unplanned_bytes_s for site in sites)) / sum(most_bytes_s.values())
-    use = max(LINK_USE - load, LEAST_LINK_USE)
+    use = max(LINK_USE - load, BACKLOG_USE if state.has_backlog else LEAST_LINK_USE)
     return {site: use * max(most - site.unplanned_bytes_s, most / 2) for site, most in most_bytes_s.items()}

@@ -128,7 +128,7 @@ class Transfers:
                 rates.copied(state, job, cut, holders)
             cuts.saved_s = max(cuts.saved_s, cut.progress_s)
             self._drop(job, cut)
-        cuts.checkpoint_sites = holders
+        cuts.checkpoint_sites, job.wait.ready_s = holders, state.now_s
         state.changed |= job.phase != "running" and not job.claim
 
     def copy_failed(self, job: Job, number: int) -> None:

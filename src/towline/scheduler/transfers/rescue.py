@@ -12,6 +12,9 @@ from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 
 DELAY_WEIGHT = 10  # a second by which a whole ensemble ends later, against one that a member loses
+AMPLE_WRITES = 20  # times its own write: with less time than this before a deadline, a cut is a rescue
+FOLLOWING_MARGIN = 2  # times the time that a rescue is believed to need behind copies
+LEAST_SHARE = 0.25  # of the storage, that it gets on average while copies come and go
 HOPELESS = 2  # times the time that is left, which a cut is believed to need
 
 
@@ -19,10 +22,24 @@ def is_warned(job: Job) -> bool:
     return job.gang is not None and any(pilot.warned for pilot in job.gang.pilots)
 
 
-def urgency(job: Job) -> Urgency:
-    """Of a departing job's cut."""
-    assert job.departure
-    return Urgency.RESCUE if job.departure.is_last_chance or is_warned(job) else Urgency.MOVE
+def urgency(state: State, job: Job) -> Urgency:
+    """Of a departing job's cut. It cannot be raised later, so one that copies and restores could starve is a rescue."""
+    assert job.departure and job.gang
+    is_near = job.gang.deadline_s - state.now_s < AMPLE_WRITES * _write_s(job, job.gang.main_site)
+    return Urgency.RESCUE if job.departure.is_last_chance or is_warned(job) or is_near else Urgency.MOVE
+
+
+def can_follow_copies(state: State, job: Job) -> bool:
+    """Whether a rescue has ample time behind the copies under way. Ahead of them, it would stall their links."""
+    assert job.gang
+    site = job.gang.main_site
+    storage = site.storage
+    if len(job.gang.sites) > 1 or not job.can_store_here or not storage.bandwidth.is_settled:
+        return False
+    copies_bytes_s = sum(link.bytes_s for link in (*site.links.values(), *site.links_in) if link.urgent_bytes)
+    share = max(1 - copies_bytes_s / storage.bytes_s, LEAST_SHARE)
+    takes_s = max((_rescues_s(state, site) + _write_s(job, site)) / share, costs.store_s(job, job.gang.sites))
+    return FOLLOWING_MARGIN * takes_s < job.gang.deadline_s - state.now_s
 
 
 def _write_s(job: Job, site: Site) -> float:
@@ -70,7 +87,7 @@ def in_order(state: State, jobs: list[Job]) -> list[Job]:
         assert job.gang
         site = job.gang.main_site
         takes_s = _write_s(job, site)
-        unsaved_s = job.done_s(now_s) - job.cuts.stored_s
+        unsaved_s = job.done_s(now_s) - job.cuts.surely_stored_s
         delay_s = max(unsaved_s - job.slack_s(now_s), 0.0)
         at_stake = (unsaved_s + DELAY_WEIGHT * delay_s) * job.slots / (takes_s + costs.LATENCY_S)
         if now_s + costs.ideal_store_s(job, job.gang.sites) > job.gang.deadline_s:

@@ -5,6 +5,7 @@ from towline.scheduler.jobs import Job
 from towline.scheduler.sites import Link, Site
 from towline.scheduler.state import State
 
+OVERWORKED = 0.6  # of a storage's time, for restarts and other sites' copies
 QUOTA_KEPT_FREE = 0.15  # from other sites' copies, for the cuts of a site's own jobs
 
 
@@ -36,6 +37,20 @@ def has_a_way_out(site: Site, periodic: bool) -> bool:
     return any(target.storage.writable and is_clear(link, periodic) for target, link in site.links.items())
 
 
+def would_leave_idle(job: Job, sources: list[Site], targets: list[Site]) -> bool:
+    """Whether a link that could carry a restart's copy would idle while that waited. It then starts beside others.
+
+    The many links of a spanning job might never be free at once, and the best target need not be a free one.
+    """
+    if len(sources) > 1:
+        return any(is_clear(link, periodic=False) for link in route(job, sources, targets))
+    links = sources[0].links
+    is_bound = job.claim is not None and targets[1] in job.claim.gang.sites
+    if is_bound or any(link.is_busy(periodic=False) for link in links.values()):
+        return False
+    return any(is_clear(links[site], periodic=False) for site in targets[2:] if site in links)
+
+
 def choose_targets(state: State, job: Job, sources: list[Site], periodic: bool) -> list[Site]:
     """Where a cut should be held: where it is, where the job runs next, and then where the copy does least harm.
 
@@ -53,6 +68,7 @@ def choose_targets(state: State, job: Job, sources: list[Site], periodic: bool) 
         if all(link.is_short(job.state_bytes) for link in links):
             return (
                 *first,
+                0.0,
                 False,
                 site not in next_sites,
                 False,
@@ -67,6 +83,7 @@ def choose_targets(state: State, job: Job, sources: list[Site], periodic: bool) 
         # The copy also takes the target's storage from the jobs that run there.
         return (
             *first,
+            storage.busy_share * len(site.jobs) if storage.busy_share > OVERWORKED and not job.claim else 0.0,
             is_busy,
             site not in next_sites,
             blocks,

@@ -22,6 +22,7 @@ SMALL_CUTS_AT_ONCE = 16
 STUCK_AFTER = 5  # times the length of a move, after which a cut no longer holds others up
 QUOTA_FOR_MOVES = 0.05  # periodic cuts leave this much of a quota
 SLOW_START_ROUND_TRIPS = 8  # until a connection that has been idle carries a whole chunk in one
+LAG_ROUNDS = 4  # a member that is behind by this many rounds of its site's storage is cut e times as often
 AIMING_S = 5.0  # a planned move waits at most so long for the placement pass that tells where its copy should go
 
 
@@ -76,7 +77,7 @@ class Writes:
         ready = [job for job in state.departing if self.can_cut(job)]
         for job in rescue.in_order(state, ready) if ready else ():
             assert job.gang and job.departure
-            sites, urgency = list(job.gang.sites), rescue.urgency(job)
+            sites, urgency = list(job.gang.sites), rescue.urgency(state, job)
             is_unaimed = state.changed and not job.claim and state.now_s < job.wait.since_s + AIMING_S
             if (is_unaimed and not rescue.is_warned(job)) or not self._has_bandwidth(sites, urgency):
                 continue
@@ -84,7 +85,8 @@ class Writes:
                 continue
             targets = routes.choose_targets(state, job, sites, periodic=False)
             is_free = self._copies.is_free(job, sites, targets)
-            if job.departure.optional and not is_free and job.gang.main_site.link_queue_s:
+            would_queue = not is_free and job.gang.main_site.link_queue_s
+            if job.departure.optional and would_queue and not _is_awaited(state, job):
                 continue
             # A copy that runs beside the write takes as much of the storage again.
             copies_later = job.can_store_here and (not is_free or rescue.is_storage_tight(state, job))
@@ -104,6 +106,7 @@ class Writes:
         now_s = self._state.now_s
         for job in [job for job in jobs if job.cuts.due_s > now_s or job not in site.jobs]:
             del jobs[job]
+        still = sum(job.phase == "starting" or job.departure is not None for job in site.jobs)
         for job in sorted(jobs, key=lambda job: -self._need(job, site)):
             assert job.gang
             if job.departure or not self.can_cut(job):
@@ -115,6 +118,8 @@ class Writes:
                 if len(job.gang.sites) == 1:
                     return
                 continue
+            if still and not self._is_worth_a_delay(job, site, still):
+                continue
             # The rest of a quota is for moves. A cut that replaces another takes no more room in the end.
             is_crowded = site.storage.is_tight(QUOTA_FOR_MOVES / (2 if job.cuts.held else 1))
             if is_crowded and job.can_store_here and len(site.jobs) > 1 and job.spec.checkpoint_every_s is None:
@@ -125,12 +130,21 @@ class Writes:
             elif not (site.storage.writable or routes.has_a_way_out(site, periodic=True)):
                 return
 
+    def _is_worth_a_delay(self, job: Job, site: Site, still: int) -> bool:
+        """Young's rule, where `still` jobs stand still for this storage. Any cut delays them a little."""
+        assert job.gang
+        if job.spec.checkpoint_every_s is not None or job.spec.max_uncopied_s is not None or not site.storage.writable:
+            return True
+        delay_s = still * job.write_bytes / site.storage.bytes_s
+        surprises_per_s = sum(pilot.site.surprises.per_s for pilot in job.gang.pilots)
+        return (job.done_s(self._state.now_s) - job.cuts.surely_stored_s) ** 2 * surprises_per_s > 2 * delay_s
+
     def _need(self, job: Job, site: Site) -> float:
         """Its unsaved work, which weighs more the further the job is behind the rest of its ensemble."""
         if job.spec.checkpoint_every_s is not None:
             return math.inf
-        now_s, round_s = self._state.now_s, 2 * site.storage.round_s
-        unsaved_s = job.done_s(now_s) - (job.cuts.stored_s if site.storage.writable else job.cuts.saved_s)
+        now_s, round_s = self._state.now_s, LAG_ROUNDS * site.storage.round_s
+        unsaved_s = job.done_s(now_s) - job.cuts.surely_stored_s
         left_s = job.left_s(now_s)
         if not (job.user.is_ensemble and round_s and left_s < math.inf):
             return unsaved_s
@@ -167,8 +181,10 @@ class Writes:
             for site, ranks in job.gang.sites.items():
                 site.storage.writes[cut] = _demand_bytes_s(job, cut, site, ranks)
                 site.storage.incoming[cut] = job.bytes_at(site) * job.write_bytes / (job.state_bytes or 1.0)
+        follows = urgency == Urgency.RESCUE and rescue.can_follow_copies(state, job)
         cuts.writing, cuts.due_s = cut, math.inf
         self._copies.begin(job, cut, copy_to, urgency)
+        urgency = Urgency.RESTART if follows else urgency
         state.set_pace(job)
         state.refile(job)
         names = [site.name for site in copy_to]
@@ -191,10 +207,14 @@ def _head_start_s(state: State, job: Job, cut: Cut) -> float:
         return 0.0
     slow_start_s = SLOW_START_ROUND_TRIPS * max(link.rtt_s for link in cut.link_bytes)
     is_small = all(link.copy_s(size) < slow_start_s for link, size in cut.link_bytes.items())
-    has_time = job.gang.deadline_s - state.now_s > 2 * (
-        slow_start_s + costs.usual_margin_s(job, job.gang, state.timing)
-    )
+    has_time = job.gang.deadline_s - state.now_s > 10 * (slow_start_s + costs.store_s(job, job.gang.sites))
     return slow_start_s if is_small and has_time and slow_start_s > costs.LATENCY_S else 0.0
+
+
+def _is_awaited(state: State, job: Job) -> bool:
+    """Whether a job that needs nothing else waits for its slots."""
+    ready = (other for other in state.claiming if not (other.gang or other.cuts.stored))
+    return any(other.claim and job in other.claim.displaced for other in ready)
 
 
 def _demand_bytes_s(job: Job, cut: Cut, site: Site, ranks: int) -> float:

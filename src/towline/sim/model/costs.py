@@ -21,7 +21,7 @@ class Costs:
     store_s: float = 0.2  # of any cut, besides its bytes
     commit_s: float = 0.35  # of any copy, besides its bytes
     stop_s: float = 0.2
-    detect_s: float = 0.35  # until a killed pilot is reported. Its jobs then wait out a lease as well.
+    detect_s: float = 0.35  # until a killed pilot is reported. After a crash, its jobs wait out a lease as well.
     finish_s: float = 1.0  # committing the output
     profile_after_s: float = 5.0
     crossing_share: float = 0.3  # of a spanning member's traffic

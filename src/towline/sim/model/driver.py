@@ -51,7 +51,7 @@ class Driver:
         self._early = EarlyLaunches(world, self.queues)
         self._stores = Stores(world, self.jobs, self._believed_progress_s, self._early.read_ahead)
         self._runs = Runs(world, self.queues, self._stores, self._early, self._job_ended)
-        self.watch = Watch(world, self.jobs, self.queues)
+        self.watch = Watch(world, self.jobs, self.queues, self._stores.quotas)
         self._tell_sites()
         for job in self.jobs.values():
             self._clock.at(job.member.submit_s, world.send, [], partial(self._submit, job))

@@ -33,6 +33,10 @@ class Quotas:
             cut.room_bytes[site] = size_bytes
         return True
 
+    def has_room(self, job: Job, site: str) -> bool:
+        news = self.news(site)
+        return news.used_bytes - news.freeable_bytes + job.bytes_missing_at(site) <= (news.quota_bytes or math.inf)
+
     def news(self, site: str) -> StorageChanged:
         news = StorageChanged(site=site, writable=self._world.writable(site))
         if site in self._bytes:

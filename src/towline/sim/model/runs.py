@@ -312,8 +312,9 @@ class Runs:
         self.update(job)
         if not run.over:
             self._halt(job, run, why)
-        # Ranks that nobody has seen die hold their slots until their lease has run out.
-        is_certain = self._world.in_touch(list(run.sites)) and not any(p.end or p.frozen for p in run.pilots)
+        # Ranks that nobody has seen die hold their slots until their lease has run out. A killed proxy is seen to.
+        has_vanished = any(pilot.end == "lost" or pilot.frozen for pilot in run.pilots)
+        is_certain = self._world.in_touch(list(run.sites)) and not has_vanished
         wait_s = self._costs.stop_s if is_certain else self._world.timing.lease_s
         self._clock.after(wait_s, self._world.send, [], partial(self._vacate, job, run))
 

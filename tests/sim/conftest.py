@@ -1,0 +1,1 @@
+from tests.support.scheduling import check_every_simulation  # noqa: F401
