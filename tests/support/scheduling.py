@@ -27,7 +27,7 @@ def check_every_simulation(monkeypatch):
 
     def checked_outcome(**fields):
         outcome = outcome_type(**fields)
-        assert outcome.policy != "towline" or not outcome.first_needless_wait
+        assert outcome.policy != "towline" or not outcome.first_needless_wait, outcome.first_needless_wait
         return outcome
 
     monkeypatch.setitem(simulate.POLICIES, "towline", CheckedScheduler)
@@ -57,8 +57,10 @@ def check_books(state):
         cuts = [cut for job in state.jobs.values() for cut in [*job.cuts.copying, job.cuts.writing] if cut]
         assert site.storage.writes.keys() | site.storage.incoming.keys() <= set(cuts)
         for link in site.links.values():
-            booked_bytes = link.urgent_bytes + sum(link.periodic_copies.values())
-            assert abs(booked_bytes - sum(cut.link_bytes.get(link, 0) for cut in cuts)) < 1e3
+            assert abs(link.urgent_bytes - sum(cut.booked_bytes.get(link, 0) for cut in cuts)) < 1e3
+            assert link.periodic_copies == {
+                cut: cut.link_bytes[link] for cut in cuts if cut.is_periodic and link in cut.link_bytes
+            }
 
 
 def site(**settings):

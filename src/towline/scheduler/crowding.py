@@ -16,11 +16,11 @@ LAGGARDS = 0.7  # of the other sites' slots: so many of the members furthest beh
 
 
 def set_limits(state: State) -> None:
-    """Only a bandwidth that has been stated, or that more load has failed to raise, may keep jobs off a site."""
+    """Only a bandwidth that has been measured, and that more load has failed to raise, may keep jobs off a site."""
     for site in state.sites.values():
         site.most_slots = math.inf
         job = next((job for job in site.jobs or state.placed if job.state_bytes and site in job.per_node), None)
-        is_known = site.config.storage_bytes_s or site.storage.bandwidth.is_confirmed
+        is_known = site.storage.bandwidth.is_confirmed
         if job is None or not site.storage.writable or not is_known or not job.user.is_ensemble:
             continue
         most = site.slot_limit // job.slots
@@ -35,7 +35,7 @@ def _is_overloaded(job: Job, site: Site, count: int) -> bool:
     losses_per_s = max(site.losses.least_per_s, (site.config.preemptions_per_pilot_hour or 0.0) / 3600)
     bytes_s = count * job.state_bytes * (costs.pilots_per_gang(job, site) * losses_per_s + 1 / site.life_s)
     storage_bytes_s = max(site.storage.bytes_s, site.storage.bandwidth.least_bytes_s)
-    outflow_bytes_s = max(costs.outflow_bytes_s(site), site.outflow.least_bytes_s)
+    outflow_bytes_s = max(costs.outflow_bytes_s(site), site.outflow.bytes_s or math.inf)
     return bytes_s > OVERLOAD * min(storage_bytes_s / PASSES_PER_STAY, outflow_bytes_s)
 
 

@@ -81,6 +81,7 @@ class Cut:
     was_alone: bool = False  # at the storage, when it began
     copy_to: list[Site] = field(default_factory=list)
     link_bytes: dict[Link, float] = field(default_factory=dict)
+    booked_bytes: dict[Link, float] = field(default_factory=dict)  # its part of their `urgent_bytes`
     copy_began_s: float = 0.0
     counts_at_s: float = 0.0  # expected
     is_worth_waiting: bool = True  # for its turn on a link, once its job has slots again

@@ -11,7 +11,8 @@ from towline.scheduler.jobs import Gang, Job
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 
-LONGER = 1.15  # a new run must promise this many times the work that it gives up
+LONGER = 1.15  # a run that is so many times as long will replace another
+CAUTION = 2.0  # an even bet would be a half, but an ensemble ends with its unluckiest member
 
 
 def is_worth_rerunning(state: State, job: Job, gang: Gang | None) -> bool:
@@ -31,7 +32,8 @@ def _pays(state: State, job: Job, run_s: float, site: Site) -> bool:
     best_s = max(_usual_run_s(job, each) for each in job.per_node if each.open or each is site)
     if site.on_demand and LONGER * run_s < min(best_s, lasted_s):
         return False  # a longer run elsewhere will replace this one, so it is not paid for
-    return not held_s or (LONGER * held_s < run_s and held_s < lasted_s)
+    # If the outage ends before the new run has caught up, the difference is lost.
+    return not held_s or CAUTION * held_s**2 < (run_s - held_s) * lasted_s
 
 
 def _usual_run_s(job: Job, site: Site) -> float:

@@ -217,7 +217,8 @@ class Copies:
 
     def _order(self, job: Job, cut: Cut, targets: list[Site], urgency: Urgency) -> None:
         self.begin(job, cut, targets, urgency)
-        if urgency == Urgency.RESTART and self._state.has_backlog and not job.claim:
+        is_overworked = any(site.storage.busy_share > routes.OVERWORKED for site in cut.sites)
+        if urgency == Urgency.RESTART and is_overworked and self._state.has_backlog and not job.claim:
             urgency = Urgency.MOVE  # it would only queue for slots next, while restores keep theirs standing still
         names = [site.name for site in targets]
         self._state.instructions.append(CopyCut(job=job.id, cut=cut.number, copy_to=names, urgency=urgency))
@@ -235,8 +236,9 @@ class Copies:
         for link, size_bytes in cut.link_bytes.items():
             if cut.is_periodic:
                 link.periodic_copies[cut] = size_bytes
-            else:
+            elif len(cut.sites) == 1:  # a spanning job's parts arrive one by one, unreported, so nobody waits for them
                 link.urgent_bytes += size_bytes
+                cut.booked_bytes[link] = size_bytes
                 self._make_way(link)
             link.target.storage.incoming[cut] = size_bytes
             link.source.copies_until_trial = max(link.source.copies_until_trial - 1, 0)
@@ -284,7 +286,7 @@ class Copies:
         cut.copy_to = []
 
     def _unload(self, cut: Cut) -> None:
-        for link, size_bytes in cut.link_bytes.items():
-            if link.periodic_copies.pop(cut, None) is None:
-                link.urgent_bytes = max(link.urgent_bytes - size_bytes, 0.0)
+        for link in cut.link_bytes:
+            link.periodic_copies.pop(cut, None)
+            link.urgent_bytes = max(link.urgent_bytes - cut.booked_bytes.pop(link, 0.0), 0.0)
         cut.link_bytes = {}

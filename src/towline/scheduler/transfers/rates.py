@@ -40,7 +40,9 @@ def copied(state: State, job: Job, cut: Cut, holders: list[Site]) -> None:
         return
     for site in source, target:
         _passed_storage(state, site, cut.copy_began_s, size_bytes)
-    is_full = not cut.is_periodic  # which gets only what is left over
+    # A periodic copy gets only what is left over, and so does any beside the messages of a job that spans sites.
+    is_shared = any(link.messages_bytes_s >= 1 for link in (*source.links.values(), *target.links_in))
+    is_full = not (cut.is_periodic or is_shared)
     source.links[target].bandwidth.note(cut.copy_began_s, state.now_s, size_bytes, is_full)
     if source.outflow.note(cut.copy_began_s, state.now_s, size_bytes, is_full):
         source.copies_until_trial = 0

@@ -43,7 +43,7 @@ def would_leave_idle(job: Job, sources: list[Site], targets: list[Site]) -> bool
     The many links of a spanning job might never be free at once, and the best target need not be a free one.
     """
     if len(sources) > 1:
-        return any(is_clear(link, periodic=False) for link in route(job, sources, targets))
+        return True
     links = sources[0].links
     is_bound = job.claim is not None and targets[1] in job.claim.gang.sites
     if is_bound or any(link.is_busy(periodic=False) for link in links.values()):
