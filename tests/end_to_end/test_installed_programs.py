@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 
@@ -222,6 +223,12 @@ def test_what_did_not_exist_is_absent_and_secrets_are_unreadable(run, top):
     ]
 
 
+def test_keys_among_the_inputs_leave_the_machine_only_on_purpose(run, top):
+    write(top, {"in/.ssh/id_ed25519": "key\n"})
+    assert f"--bring {top}/in/.ssh" in run("--", "true", fails=True)
+    assert run("--bring", ".ssh", "--", "cat", ".ssh/id_ed25519") == "key\n"
+
+
 def test_a_sites_programs_and_login_shells_do_not_need_the_submitters_settings(run, top):
     write(top, {"home/.gitconfig": "[user]\nname = the submitter\n", "home/.profile": "echo the submitter\n"})
     printed = run("--", "sh", "-c", "git config user.name; bash -lc 'echo logged in'")
@@ -290,6 +297,22 @@ def test_files_that_are_open_or_first_used_after_a_move_are_there(lab, top):
     job.suffer(lab.kill)
     _, stdout, _ = job.finish(top / "out")
     assert stdout.split() == ["one", "two", str(top / "installed/share"), "sub", "table", "late", "42"]
+
+
+def test_the_submitters_limits_and_umask_survive_a_move(lab, top):
+    report = "echo $(ulimit -s) $(ulimit -n) $(ulimit -t) $(ulimit -v) $(ulimit -f) $(umask)"
+    lines = [report, 'until [ -e "$HURRY" ]; do sleep 0.1; done', report, f"bash -c '{report}'"]
+    script(top / "in/go", "\n".join(["#!/bin/bash", *lines, ""]).encode())
+    limits = "ulimit -S -s unlimited -n 2000 -t 5000 -v 90000000 -f 7000000; umask 027"
+
+    def from_that_shell(*words, cwd):
+        command = ["bash", "-c", f'{limits}; exec "$@"', "-", TOWLINE, *map(str, words)]
+        return subprocess.run(command, cwd=cwd, env=lab.env, capture_output=True, text=True, check=True)
+
+    job = LabJob(SimpleNamespace(towline=from_that_shell), top / "in", 1, ["./go"], lab.shared / "hurry-limits")
+    job.lab = lab
+    job.suffer(lab.kill)
+    assert job.finish(top / "out")[1] == "unlimited 2000 5000 90000000 7000000 0027\n" * 3
 
 
 def test_a_repeat_under_a_key_is_the_same_job_though_nearby_files_have_changed(lab, top):

@@ -6,6 +6,7 @@ import random
 import pytest
 
 from tests.coordinator.test_reasons import break_each_incarnation
+from tests.simulation import parts
 from tests.support.scene import Scene
 from towline.client import Job
 from towline.pilot.files import markers
@@ -17,8 +18,10 @@ class Watched:
     def __init__(self, job):
         self.job, self.verdicts, self.tasks = job, [], []
 
-    async def start(self, nodes, **rule):
-        ranks = await self.job.start(nodes, checkpoint="files", **rule)
+    async def start(self, nodes, saved=None, **rule):
+        for task in self.tasks:
+            task.cancel()
+        ranks = await self.job.start(nodes, saved, checkpoint="files", **rule)
         self.tasks = [asyncio.create_task(self._watch(space)) for space in self.job.spaces]
         await asyncio.sleep(0)
         return ranks
@@ -212,16 +215,41 @@ async def test_records_from_before_a_restart_are_kept_if_the_program_starts_thei
 
 @pytest.mark.parametrize("rewrite", ["echo {} > state", "echo {} > new; mv new state", "rm -f state; echo {} > state"])
 @pytest.mark.parametrize("node", [0, 1])
-async def test_no_copy_is_kept_of_a_file_that_is_rewritten_between_two_restarts_checkpoints(job, rewrite, node):
+async def test_no_copy_is_kept_of_a_file_that_is_rewritten_between_two_restarts_checkpoints(
+    job, watched, rewrite, node
+):
     saved = None
     for start in range(3):
-        rank = (await job.start(2, saved, checkpoint="files", restart_marker="done"))[node]
+        rank = (await watched.start(2, saved, restart_marker="done"))[node]
         await rank.shell("echo header > history; echo header > history")
         for step in range(3):
             await rank.shell(f"{rewrite.format(start * 40 + step * 7)}; echo {step} >> history; echo > done")
         saved = await job.cut()
     copies = sorted(path.name for path in (await job.fetch(saved)).glob("*.before-restart*"))
     assert copies == ["history.before-restart-1", "history.before-restart-2"]
+
+
+@pytest.mark.parametrize(
+    ("restart", "is_kept"),
+    [
+        ("rm history", True),
+        ("echo x | dd of=history conv=notrunc status=none", True),
+        ("for try in 1 2 3; do seq 99 > history; done; echo x >> history", True),
+        ("echo x | dd of=history conv=notrunc status=none; echo 101 >> history", False),
+        ("echo > done; rm history", False),
+    ],
+    ids=["cleared", "first record", "created thrice", "appended", "removed later"],
+)
+async def test_no_way_of_starting_anew_loses_records(job, watched, restart, is_kept):
+    (rank,) = await watched.start(1, restart_marker="done")
+    await rank.shell("seq 100 > history; echo > done")
+    saved = await job.cut()
+    for script in (restart, "true"):
+        (rank,) = await watched.start(1, saved, restart_marker="done")
+        await rank.shell(f"{script}; echo > done")
+        job.store.keep_only(*(saved := await job.cut()))
+    copies = [path.read_text().split() for path in (await job.fetch(saved)).glob("*.before-restart*")]
+    assert copies == [[str(number) for number in range(1, 101)]] * is_kept
 
 
 def test_a_job_whose_pilots_all_end_before_its_marker_is_closed_says_so():
@@ -234,3 +262,26 @@ def test_a_job_whose_pilots_all_end_before_its_marker_is_closed_says_so():
 
     scene.until(names_the_marker, step_s=0.1)
     assert len(scene.status(job).incarnations) <= 6
+
+
+@pytest.fixture
+def no_marker_comes(monkeypatch):
+    monkeypatch.setattr(parts.Workspace, "whole_set", lambda _: asyncio.get_running_loop().create_future())
+
+
+def test_a_job_whose_marker_comes_in_no_pilots_life_fails_with_the_remedy(no_marker_comes):
+    scene = Scene(wall_limit_s=40.0)
+    job = scene.submit(steps=50_000, own_restarts=True)
+    scene.until(lambda: scene.record(job).outcome, limit_s=600, step_s=0.5)
+    assert scene.status(job).state == "failed" and "--checkpoint process" in scene.status(job).reason
+    assert 4 <= len(scene.status(job).incarnations) <= 8
+
+
+def test_one_that_only_loses_its_pilots_by_chance_goes_on(no_marker_comes):
+    scene = Scene()
+    job = scene.submit(steps=50_000, own_restarts=True)
+    for _ in range(12):
+        scene.until(lambda: scene.record(job).run and scene.record(job).run.is_live and scene.record(job).run.asked_cut)
+        scene.kill_pilots()
+        scene.until(lambda: not scene.record(job).run.is_live)
+    assert scene.record(job).outcome is None and scene.record(job).unsaved_s > 0

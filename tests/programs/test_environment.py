@@ -51,10 +51,10 @@ int main(void) {
 """
 
 
-def run_from_shell(towline, prelude, *words):
+def run_from_shell(towline, prelude, *words, check=True):
     command = ["bash", "-c", f'{prelude}; exec "$@"', "-", TOWLINE, "run", "-n", "1", *words]
     done = subprocess.run(command, cwd=towline.cwd, env=towline.env, input=b"", capture_output=True, timeout=200)
-    assert done.returncode == 0, done.stderr
+    assert (done.returncode == 0) == check, done.stderr
     return done.stdout
 
 
@@ -75,6 +75,33 @@ def test_limits_and_umask_are_the_submitters_in_ranks_and_steps(towline, softwar
     prelude = "ulimit -S -s unlimited -n 2000 -t 5000 -v 90000000; umask 077"
     printed = run_from_shell(towline, prelude, "--software", software, "--after", report, "--", "./go.sh")
     assert printed.split() == [b"filled", *[b"unlimited", b"2000", b"5000", b"90000000", b"600"] * 2]
+
+
+def start_daemons_with(towline, limit):
+    command = ["prlimit", limit, TOWLINE, "submit", "-n", "1", "--", "true"]
+    subprocess.run(command, cwd=towline.cwd, env=towline.env, stdin=subprocess.DEVNULL, check=True)
+
+
+@pytest.mark.parametrize(
+    ("limit", "wanted", "remedy"),
+    [
+        ("--stack=8388608:16777216", "-s unlimited", "ulimit -s 16384"),
+        ("--nofile=2000:2000", "-n 3000", "ulimit -n 2000"),
+    ],
+)
+def test_a_node_that_cannot_give_the_stack_or_descriptors_fails_the_job_with_the_remedy(towline, limit, wanted, remedy):
+    start_daemons_with(towline, limit)
+    usual = "ulimit -S -s 8192 -n 1024"
+    said = run_from_shell(towline, f"{usual}; ulimit -S {wanted}; exec 2>&1", "--", "echo", "ran", check=False)
+    assert f"submit it after `{remedy}`".encode() in said and b"ran" not in said.split()
+    assert run_from_shell(towline, f"{usual}; {remedy}", "--", "echo", "ran") == b"ran\n"
+
+
+def test_a_job_that_fails_is_told_of_a_limit_that_its_node_has_lowered(towline):
+    start_daemons_with(towline, f"--fsize={1 << 30}:{1 << 30}")
+    assert run_from_shell(towline, "true", "--", "echo", "ran") == b"ran\n"
+    said = run_from_shell(towline, "exec 2>&1", "--", "truncate", "-s", "2G", "big", check=False)
+    assert b"allows less than the submitter had: ulimit -f 1048576" in said
 
 
 def test_a_low_limit_on_descriptors_leaves_room_for_towlines(towline):

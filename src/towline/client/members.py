@@ -4,7 +4,7 @@ import functools
 import os
 import re
 import subprocess
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -37,6 +37,7 @@ class Member:
     named: Path | None = None  # the directory as the user named it, perhaps through links
     filled: Filled = field(default_factory=dict)
     needs: Needs | None = None  # `spec` gets the ids when the coordinator has been asked
+    asked_for: Sequence[str] = ()  # the real paths of `--bring`
 
 
 def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
@@ -56,6 +57,7 @@ def expand(job: Job, deployment: Deployment | None = None) -> list[Member]:
         try:
             planned.append(_member(job, number, parameters, machine, scope, is_judged_here))
             member, values = planned[-1][0], _values(number, parameters)
+            member.asked_for = [os.path.realpath(fill(path, values)) for path in job.bring]
             total_bytes = check_size(member.spec, total_bytes)
             member.filled = templates.fill(member.directory, values)
             member.needs = Needs(job.needs, job.input_from, values) if job.needs or job.input_from else None

@@ -1,9 +1,10 @@
 """Stores the members' files, and submits them."""
 
 import asyncio
+import itertools
 import os
 import stat
-from collections.abc import Sequence
+from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -14,6 +15,7 @@ from towline.client.session import Session
 from towline.protocol.api import BeginUpload, Submit, UploadPlan, roots_of
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec
+from towline.protocol.software import KEYS_PATH
 from towline.protocol.store import Hold
 from towline.store.api import StoreError, Writer
 from towline.store.tree import Progress
@@ -29,7 +31,10 @@ async def check(session: Session, members: Sequence[Member], key: str) -> dict[P
             member.needs.put_into(member.spec, needed)
     specs = [member.spec for member in members]
     await session.leader.call(Submit(key=key, specs=specs, uploaded_to="", dry_run=True), list[JobId])
-    return await asyncio.to_thread(_scan, members, _private_paths(session))
+    scans = await asyncio.to_thread(_scan, members, _private_paths(session))
+    if not session.network.home.deployment.is_one_machine:
+        await asyncio.to_thread(_refuse_keys, scans.values(), {path for member in members for path in member.asked_for})
+    return scans
 
 
 async def submit(session: Session, members: Sequence[Member], key: str, progress: Progress | None) -> list[JobId]:
@@ -55,6 +60,20 @@ def _scan(members: Sequence[Member], exclude: list[Path]) -> dict[Path, Scanned]
     scans = {directory: scanner.scan(name) for directory, name in names.items()}
     mark_shared([scans[member.directory].paths for member in members])
     return scans
+
+
+def _refuse_keys(scans: Iterable[Scanned], asked_for: Collection[str]) -> None:
+    """As when the input directory is a home. Sending them would leak them, and the job might miss them."""
+    for scan in scans:
+        names = ((path, path.removeprefix(scan.paths.directory)) for path in scan.inside)
+        for path, name in itertools.chain(names, zip(scan.outside, scan.outside, strict=True)):
+            if (found := KEYS_PATH.search(os.fsdecode(name))) and (keys := os.fsdecode(path)) not in asked_for:
+                keys = keys[: len(keys) - len(found.string) + found.end()].rstrip("/")
+                if keys not in asked_for:
+                    raise Refusal(
+                        f"{keys} is among the inputs, and holds keys. A job's inputs are stored and sent to other "
+                        f"sites. Choose another directory with --input, or send it on purpose with --bring {keys}"
+                    )
 
 
 async def _store(

@@ -129,7 +129,7 @@ class Installations:
             return None
         if os.path.isdir(real):
             brought = _INSTALLED_DATA.fullmatch(real) and not is_common(real) and self.directory(path, DATA_BYTES)
-            return brought or (None if is_common(real) else self.to_survey(path))
+            return brought or (None if is_common(real) else self.to_survey(os.path.normpath(path)))
         if _SECRET_FILE.search(os.path.basename(real)) or is_private(real, self._shell.umask):
             return None
         if not os.path.isfile(real) or (size_bytes := os.path.getsize(real)) > DATA_BYTES:

@@ -54,11 +54,15 @@ MACHINES_PATH = re.compile(
 )
 # These suit only the C library that they were made for.
 LIBC_DATA = re.compile(r"/usr/(lib|share)/locale(-langpack)?(/.*)?|/etc/locale\.alias|.*/gconv(/.*)?")
+# Where people keep their keys
+KEYS_PATH = re.compile(
+    r"/\.(ssh|aws|azure|gnupg|kube|docker|globus|netrc|pgpass|git-credentials|cdsapirc|s3cfg|pypirc)(/|$)"
+    r"|/\.config/(gcloud|gh|rclone)(/|$)|/id_(rsa|dsa|ecdsa|ed25519)$|/(krb5cc|x509up)_[^/]*$|/credentials/authority\.key$"
+)
 # Never brought unasked.
 SECRET_PATH = re.compile(
-    r"/\.(ssh|aws|azure|gnupg|kube|docker|globus|towline|netrc|pgpass|git-credentials|env|cdsapirc|s3cfg|\w*_history)(/|$)"
-    r"|/\.(pip|pypirc|condarc|npmrc|ncrc|daprc|dodsrc|urs_cookies|wgetrc|curlrc)(/|$)"  # how to reach servers
-    r"|/\.config/(gcloud|gh|rclone|pip)(/|$)|/keyrings(/|$)|/id_(rsa|dsa|ecdsa|ed25519)$|/(krb5cc|x509up)_[^/]*$"
+    rf"{KEYS_PATH.pattern}|/\.(towline|env|\w*_history)(/|$)|/keyrings(/|$)"
+    r"|/\.(pip|config/pip|condarc|npmrc|ncrc|daprc|dodsrc|urs_cookies|wgetrc|curlrc)(/|$)"  # how to reach servers
 )
 
 

@@ -8,6 +8,7 @@
 
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context
+from towline.coordinator.state.markers import missing_marker
 from towline.coordinator.state.records import Ending, Job, Outcome, Run
 from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.runs import Runs
@@ -78,6 +79,8 @@ class Outcomes:
             job.strikes += 1
             if job.strikes >= MAX_STRIKES:
                 self.end(job, "failed", f"it went wrong {job.strikes} times in a row on healthy pilots: {run.end}")
+        if job.outcome is None and (reason := missing_marker(self._context, job, run)):
+            self.end(job, "failed", reason)
         if job.ending is None or job.ending.failure is None:
             return
         failure, retries = job.ending.failure, self._context.tables.specs[job.id].retries

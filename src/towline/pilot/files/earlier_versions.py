@@ -9,6 +9,8 @@ import asyncio
 import stat
 from collections.abc import Callable
 
+import msgspec
+
 from towline.pilot.files.model import OUTPUT_TOPS, InChunk, Inode, Model, Source, View
 from towline.pilot.files.snapshot import Earlier, SavedFiles, is_input
 from towline.store.tree import File
@@ -21,8 +23,15 @@ _MOST_DISCARDED = 100_000
 class EarlierVersions:
     """On the first node. Restart files and status files are left out, as an uninterrupted run replaces them too."""
 
-    def __init__(self, saved: SavedFiles, model: Model, is_restart_file: Callable[[bytes], bool]) -> None:
-        self._earlier = saved.earlier
+    def __init__(
+        self,
+        saved: SavedFiles,
+        model: Model,
+        is_restart_file: Callable[[bytes], bool],
+        has_seen_marker: Callable[[], bool],
+    ) -> None:
+        self._earlier, self._has_seen_marker = saved.earlier, has_seen_marker
+        self._discarded_at_start: set[int] = set()
         self._found = {  # by this incarnation, and not yet wiped out
             entry.path: (file_id, entry)
             for file_id, entry, history in saved.listing
@@ -35,10 +44,13 @@ class EarlierVersions:
         self._model, model.on_discarding = model, self._on_discarding
 
     def _on_discarding(self, inode: Inode) -> None:
-        """Once proves nothing, as a program may create its history file twice at the start."""
-        if not stat.S_ISREG(inode.mode) or _bytes_where(inode, _is_inherited) or not inode.size:
+        """What a program does as it starts is no routine, however often it creates its history file then."""
+        is_starting = self._last_cut < 0 and not self._has_seen_marker()
+        if not stat.S_ISREG(inode.mode) or not inode.size:
             return
-        if (path := self._model.path(inode.id)).startswith(OUTPUT_TOPS):
+        if _bytes_where(inode, _is_inherited):
+            self._discarded_at_start.update([inode.id] * is_starting)
+        elif not is_starting and (path := self._model.path(inode.id)).startswith(OUTPUT_TOPS):
             if inode.size <= self._discarded.get(path, (0, 0))[0]:
                 self._earlier.replaced_routinely[path] = inode.size
             if len(self._discarded) >= _MOST_DISCARDED:
@@ -61,12 +73,18 @@ class EarlierVersions:
                     earlier.files.append(self._found.pop(path)[1])
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
+        for path in [path for path, (file_id, _) in self._found.items() if file_id in self._discarded_at_start]:
+            earlier.files.append(self._found.pop(path)[1])  # also if nothing has taken its name
         self._last_cut, self._own_bytes = cut, own_bytes
         # A version that was much larger held more than what is replaced time and again, such as a header.
         routine = earlier.replaced_routinely
         earlier.replaced_routinely = {path: size for path, size in routine.items() if path in own_bytes}
-        earlier.files = [file for file in earlier.files if file.size_bytes > 2 * routine.get(file.path, -1)]
-        return earlier
+        overwritten = [file for file_id, file in self._found.values() if _is_being_overwritten(file_id, file, view)]
+        earlier.files, overwritten = (
+            [file for file in files if file.size_bytes > 2 * routine.get(file.path, -1)]
+            for files in (earlier.files, overwritten)
+        )
+        return msgspec.structs.replace(earlier, files=earlier.files + overwritten)
 
     def _is_replaced_routinely(self, path: bytes, inode: Inode) -> bool:
         """Whether it has been written all over again since the last cut, with no restart between, and has not grown."""
@@ -82,6 +100,13 @@ def _is_wiped_out(file_id: int, found: File, view: View) -> bool:
     inode = view.get(file_id)
     left_bytes = _bytes_where(inode, _is_inherited) if inode and not inode.is_nameless else 0
     return left_bytes < (1 - _HARMLESS_SHARE) * sum(extent.length for extent in found.extents)
+
+
+def _is_being_overwritten(file_id: int, found: File, view: View) -> bool:
+    """However little is lost so far. If the file then grows, the program is appending, and only changed its header."""
+    if not (inode := view.get(file_id)) or inode.is_nameless or inode.size > found.size_bytes:
+        return False
+    return _bytes_where(inode, _is_inherited) < sum(extent.length for extent in found.extents)
 
 
 def _is_inherited(source: Source) -> bool:

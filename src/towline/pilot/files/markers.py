@@ -59,6 +59,10 @@ class Markers:
     def is_named_restart_file(self, path: bytes) -> bool:
         return self._rule.may_belong(path) if self._context.launch.spec.restart_files else self._rule.is_marker(path)
 
+    def has_seen_marker(self) -> bool:
+        """Of any rank, in this incarnation."""
+        return bool(self._everywhere)
+
     async def whole_set(self) -> None:
         if not self._replica.file_table.header.watching:
             self._require_leases()

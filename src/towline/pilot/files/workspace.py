@@ -44,7 +44,7 @@ from towline.pilot.files.packing import Repacking
 from towline.pilot.files.raw_paths import Finder, RawPaths
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.requests import Requests
-from towline.pilot.files.snapshot import get_saved
+from towline.pilot.files.snapshot import get_saved, is_input
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.tracer import Tracer
 from towline.pilot.files.unlinked import Unlinked
@@ -140,7 +140,9 @@ class Workspace:
         if saved and context.node == 0:
             self._cuts.repacking.serve_prefetch(files.listing)
         if self._own_restarts and context.node == 0:
-            self._cuts.earlier = EarlierVersions(files, replica.model, self._markers.is_named_restart_file)
+            self._cuts.earlier = EarlierVersions(
+                files, replica.model, self._markers.is_named_restart_file, self._markers.has_seen_marker
+            )
             replica.dates_foreign_writes = True
         self._content.start()
         self._exchange.start()
@@ -212,6 +214,19 @@ class Workspace:
         entry = self._replica.file_table.find(status.st_dev, status.st_ino)
         self._exchange.flush()
         return None if entry is None or entry.flags & OUTSIDE else self._replica.model.inodes.get(entry.id)
+
+    def input_reads_ns(self) -> dict[int, int]:
+        """When a process of this node, or any before the last restart, first read each input. By the inputs' ids."""
+        reads, replica = {}, self._replica
+        for inode in (inode for inode in replica.model.inodes.values() if is_input(inode.id)):
+            shown = replica.attributes(inode.id) if inode.id in replica.slots else None
+            if inode.atime_ns != inode.btime_ns or (shown and shown.id == inode.id and shown.read_ns):
+                reads[inode.id] = inode.atime_ns if inode.atime_ns != inode.btime_ns or not shown else shown.read_ns
+        return reads
+
+    def read_outside(self) -> list[bytes]:
+        """The paths of the site's data that any node has read."""
+        return list(self._inputs.fingerprints)
 
     async def whole_set(self) -> None:
         """Waits until a process on this node completes a restart set. That process is held until the next `settle`."""

@@ -1,4 +1,4 @@
-"""A process's resource limits over a move."""
+"""A process's resource limits, at its start and over a move."""
 
 import resource
 from collections.abc import Mapping
@@ -11,6 +11,37 @@ _OF_THE_ALLOCATION = (
     *(resource.RLIMIT_CPU, resource.RLIMIT_AS, resource.RLIMIT_DATA, resource.RLIMIT_RSS),
     *(resource.RLIMIT_NPROC, resource.RLIMIT_MEMLOCK, resource.RLIMIT_SIGPENDING),
 )
+_ENOUGH_OPEN_FILES = 65_536  # containers and editors set a million, which no program has asked for
+_OPTIONS = {
+    resource.RLIMIT_STACK: "s", resource.RLIMIT_NOFILE: "n", resource.RLIMIT_AS: "v", resource.RLIMIT_DATA: "d",
+    resource.RLIMIT_FSIZE: "f", resource.RLIMIT_CPU: "t", resource.RLIMIT_MEMLOCK: "l",
+}
+
+
+def lowered(soft_limits: Mapping[int, int]) -> dict[int, str]:
+    """Those that this node cannot give, each with the command that would set what it can."""
+    commands = {}
+    for limit, option in _OPTIONS.items():
+        if limit in soft_limits and (most := allowed(limit, soft_limits[limit])) != soft_limits[limit]:
+            commands[limit] = f"ulimit -{option} {most if option in 'nt' else most >> 10}"
+    return commands
+
+
+def check_node_allows(soft_limits: Mapping[int, int]) -> None:
+    """Raises OSError if the stack or the open files would be fewer: people raise these because a program needs them.
+
+    The others are the allocation's, and are named if the job fails.
+    """
+    wanted = {
+        limit: soft_limits[limit] for limit in (resource.RLIMIT_STACK, resource.RLIMIT_NOFILE) if limit in soft_limits
+    }
+    if resource.getrlimit(resource.RLIMIT_NOFILE)[1] >= _ENOUGH_OPEN_FILES:
+        wanted.pop(resource.RLIMIT_NOFILE, None)
+    for command in lowered(wanted).values():
+        raise OSError(
+            f"the node's hard limit is `{command}`, and the job's limit is higher. If that is enough, submit it after "
+            f"`{command}`. If not, keep it to other sites with --site"
+        )
 
 
 def read_limits(pid: int) -> tuple[dict[int, int], dict[int, int]]:

@@ -13,17 +13,18 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from towline.host.descriptors import memfd_create
-from towline.pilot.image import layout
+from towline.pilot.image import layout, limits
 from towline.protocol.settings import ProcessSettings
 
 
 def _soft_limits(settings: ProcessSettings | None, stack_bytes: int | None) -> dict[int, int]:
-    limits = dict(settings.soft_limits) if settings else {}
+    wanted = dict(settings.soft_limits) if settings else {}
     if stack_bytes is not None:
-        limits[resource.RLIMIT_STACK] = stack_bytes
-    if 0 <= limits.get(resource.RLIMIT_NOFILE, -1) <= layout.RUN_DIR_FD:
-        limits[resource.RLIMIT_NOFILE] = layout.RUN_DIR_FD + 1
-    return limits
+        wanted[resource.RLIMIT_STACK] = stack_bytes
+    if 0 <= wanted.get(resource.RLIMIT_NOFILE, -1) <= layout.RUN_DIR_FD:
+        wanted[resource.RLIMIT_NOFILE] = layout.RUN_DIR_FD + 1
+    limits.check_node_allows(wanted)
+    return {limit: limits.allowed(limit, soft) for limit, soft in wanted.items()}
 
 
 class RankParent:

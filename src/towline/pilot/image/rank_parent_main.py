@@ -32,8 +32,7 @@ def _become(request: dict[str, Any], stdio: list[int], rank_parent_pid: int) -> 
     if request["umask"] is not None:
         os.umask(request["umask"])
     for limit, soft in request["soft_limits"].items():
-        hard = resource.getrlimit(limit)[1]
-        resource.setrlimit(limit, (min(soft, hard, key=lambda value: value % 2**64), hard))  # -1 is no limit
+        resource.setrlimit(limit, (soft, resource.getrlimit(limit)[1]))
     for number in _CATCHABLE.difference(request["ignored"]):
         signal.signal(number, signal.SIG_DFL)
     os.execve(request["executable"], request["argv"], request["env"])

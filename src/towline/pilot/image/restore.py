@@ -87,7 +87,7 @@ class Restoration:
         states = {process.pid: process.state for process in image.processes if process.state}
         # The limit at exec decides how much room later mappings leave for the stack.
         stack_limits = [state.limits[resource.RLIMIT_STACK] for state in states.values()]
-        stack_bytes = limits.allowed(resource.RLIMIT_STACK, -1 if -1 in stack_limits else max(stack_limits))
+        stack_bytes = -1 if -1 in stack_limits else max(stack_limits)
         ours, theirs = socket.socketpair()
         with theirs, contextlib.ExitStack() as on_error:
             on_error.enter_context(ours)

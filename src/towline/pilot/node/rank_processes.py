@@ -19,10 +19,12 @@ from towline.pilot.fabric.environment import setup_for
 from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
 from towline.pilot.files import Workspace
 from towline.pilot.image import Processes, layout
+from towline.pilot.image.limits import lowered
 from towline.pilot.node.cores import CoreClaim
 from towline.pilot.node.environment import build_environment, find_executable
 from towline.pilot.node.output import Output
 from towline.pilot.node.verdict import Ending, with_stderr
+from towline.pilot.software.bundles import read_settings
 from towline.protocol.base import Digest
 from towline.protocol.gang import Failure
 from towline.protocol.snapshot import Phase
@@ -59,6 +61,8 @@ class RankProcesses:
         self._stdin = bundle / "stdin" if bundle else Path(os.devnull)  # what was piped to `towline run`, if anything
         if self._spec.stdin:
             self._stdin = files.cwd / self._spec.stdin
+        settings = read_settings(bundle)
+        self._lowered_limits = tuple(lowered(settings.soft_limits).values()) if settings else ()
         self._statuses: dict[int, asyncio.Future[int]] = {}
         self._changes = Wakeup()
         self._tasks = Tasks(lambda error: context.break_off(f"spawned processes could not be served: {error!r}"))
@@ -229,11 +233,11 @@ class RankProcesses:
         unfinished = self._fabric.rank_exited(rank) if root_rank_of(rank) in self._mpi_ranks else None
         if self._fabric.aborted.done():
             return self.abort()
-        return Ending(self.name_of(rank), rank, status, unfinished=unfinished)
+        return Ending(self.name_of(rank), rank, status, unfinished=unfinished, lowered_limits=self._lowered_limits)
 
     def abort(self) -> Ending:
         rank, code = self._fabric.aborted.result()
-        return Ending(self.name_of(rank), rank, code, abort_code=code)
+        return Ending(self.name_of(rank), rank, code, abort_code=code, lowered_limits=self._lowered_limits)
 
     async def any_ended_badly(self) -> bool:
         """A checkpoint of such a process would bring its death back with every restore."""

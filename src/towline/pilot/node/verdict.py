@@ -16,6 +16,7 @@ class Ending:
     status: int  # an exit status, or minus a signal
     abort_code: int | None = None
     unfinished: str | None = None  # how it left MPI, if it did not finalize
+    lowered_limits: tuple[str, ...] = ()  # the node's hard limits that are below the submitter's, as commands
 
     @property
     def clean(self) -> bool:
@@ -62,5 +63,7 @@ def judge(ending: Ending, *, warned: bool, oom_killed: bool, stderr: str) -> Fai
         return Loss(f"{text} while its pilot was ending", "pilot")
     elif killed:
         return Loss(text, "restore")
+    if ending.lowered_limits:
+        text += f" (its node allows less than the submitter had: {', '.join(ending.lowered_limits)})"
     status = ending.shell_status if ending.abort_code is None else ending.abort_code % 256
     return Failure(text=with_stderr(text, stderr), exit_status=status or 1)

@@ -1,0 +1,37 @@
+"""Gives up a job with `--checkpoint files` whose restart marker does not come within any pilot's life.
+
+A job that is merely unlucky must not fail. So lost time is measured against the job's longest run, which shows what
+its pilots can give, and a run that was cut short by chance counts for a tenth of one that met its wall limit.
+"""
+
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.records import Job, Run
+
+MOST_RUNS = 3.5  # as long as the longest
+BY_CHANCE = 0.1
+
+
+def missing_marker(context: Context, job: Job, run: Run) -> str | None:
+    """For an incarnation that has just gone. Counts it, and returns the reason if the job is to fail."""
+    marker = context.tables.specs[job.id].restart_marker
+    if not marker or run.started_at is None or job.ending or job.halting or job.held_by:
+        return None
+    if run.answered_cut or run.stored_cut:  # the marker came, whatever then became of the cut
+        job.unsaved_s = job.longest_unsaved_s = 0.0
+        return None
+    if not run.asked_cut:
+        return None
+    pilots = filter(None, (context.tables.pilots.get(id) or context.tables.past_pilots.get(id) for id in run.pilots))
+    deadline_at = min((pilot.deadline_at for pilot in pilots if pilot.deadline_at), default=float("inf"))
+    ran_s = max(0.0, min(context.unix_s, deadline_at) - run.started_at)
+    met_wall_limit = deadline_at - context.unix_s <= max(ran_s / 20, context.timing.lease_s)
+    job.unsaved_s += ran_s if met_wall_limit else BY_CHANCE * ran_s
+    job.longest_unsaved_s = max(job.longest_unsaved_s, ran_s)
+    if job.unsaved_s <= MOST_RUNS * job.longest_unsaved_s:
+        return None
+    return (
+        f"it has restarted {job.setbacks} times and saved nothing: no restart set became whole in up to "
+        f"{job.longest_unsaved_s:.0f} s of running. A file that matches the restart marker {marker} must be "
+        "written and closed within one pilot's time. Have the program write one more often, or use "
+        "--checkpoint process"
+    )
