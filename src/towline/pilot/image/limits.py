@@ -13,8 +13,13 @@ _OF_THE_ALLOCATION = (
 )
 _ENOUGH_OPEN_FILES = 65_536  # containers and editors set a million, which no program has asked for
 _OPTIONS = {
-    resource.RLIMIT_STACK: "s", resource.RLIMIT_NOFILE: "n", resource.RLIMIT_AS: "v", resource.RLIMIT_DATA: "d",
-    resource.RLIMIT_FSIZE: "f", resource.RLIMIT_CPU: "t", resource.RLIMIT_MEMLOCK: "l",
+    resource.RLIMIT_STACK: "s",
+    resource.RLIMIT_NOFILE: "n",
+    resource.RLIMIT_AS: "v",
+    resource.RLIMIT_DATA: "d",
+    resource.RLIMIT_FSIZE: "f",
+    resource.RLIMIT_CPU: "t",
+    resource.RLIMIT_MEMLOCK: "l",
 }
 
 
