@@ -38,7 +38,7 @@ int stage_files(int directory, struct staged *files, long count, const char *dat
 }
 
 /* Needs the lock on names. Returns the file's slot. */
-int place_staged(struct file_table *file_table, int directory, struct staged *file, int root, const char *path,
+int place_staged(struct file_table *file_table, int directory, struct staged *file, int parent, const char *new_name,
                  int64_t version, int nameless) {
     struct entry *entry = file_table_add(file_table, file->device, file->inode, file->id, 0);
     entry->size = file->bytes;
@@ -53,6 +53,6 @@ int place_staged(struct file_table *file_table, int directory, struct staged *fi
     entry->version = version;
     entry->inode = file->inode;
     char name[32];
-    return SYS(linkat, directory, name_of(file, name), root, path, 0) ?: SYS(unlinkat, directory, name, 0)
+    return SYS(linkat, directory, name_of(file, name), parent, new_name, 0) ?: SYS(unlinkat, directory, name, 0)
            ?: entry - file_table->entries;
 }

@@ -46,6 +46,15 @@ def is_in_use(fd: int, lease: int) -> bool:
     return False
 
 
+def is_open_elsewhere(at: int, path: bytes) -> bool:
+    """Of a regular file. Raises PermissionError if its mode forbids reading."""
+    fd = os.open(path, os.O_RDONLY | os.O_NOATIME | os.O_NONBLOCK, dir_fd=at)
+    try:
+        return is_in_use(fd, fcntl.F_WRLCK)
+    finally:
+        os.close(fd)
+
+
 def write_now(fd: int, data: bytes, offset: int) -> None:
     _transfer(os.pwritev, fd, memoryview(data), offset)
 

@@ -2,7 +2,8 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
+from typing import TypeVar
 
 from towline.host.tasks import Tasks, Wakeup
 from towline.net.link import Link
@@ -12,6 +13,7 @@ from towline.pilot.files.changes import (
     Created,
     Marked,
     NameChange,
+    Removed,
     Resized,
     Touched,
     Wrote,
@@ -32,7 +34,10 @@ _MAX_UNSETTLED_BYTES = 4 << 20  # beyond this the log is left to fill, and proce
 _BATCHES_PER_REPORT = 16
 _CHANGES_PER_TURN = 32  # of the lock on names, and of the event loop
 _WRITES_AT_ONCE = 64  # to one file, which count as one change
+_NAMES_AT_ONCE = 64  # of files that are made in one directory, or removed from it
 _URGENT_PACE_S, _ALONE_PACE_S, _QUIET_PACE_S = 0.001, 0.02, 1.0
+
+_Naming = TypeVar("_Naming", Created, Removed)
 
 
 class Exchange:
@@ -196,15 +201,17 @@ class Exchange:
     async def _apply_some(self, todo: deque[Change], staged: Staged, origin: int) -> bool:
         """True if the next change must wait for content."""
         replica = self._replica
-        for _ in range(_CHANGES_PER_TURN):
-            if not todo:
-                break
+        leave = max(len(todo) - _CHANGES_PER_TURN, 0)
+        while len(todo) > leave:
             if self.kept_current.must_come_before(todo[0]):
                 return True
             change = todo.popleft()
-            if isinstance(change, NameChange):
-                if not (isinstance(change, Created) and change.id in staged.writes and staged.place(change, origin)):
-                    await replica.apply_names(change)
+            if isinstance(change, Created) and staged.holds(change):
+                staged.place(_take_neighbours(change, todo, staged.holds, staged.writes), origin)
+            elif isinstance(change, Removed) and self._is_of_file(change):
+                replica.remove_files(_take_neighbours(change, todo, self._is_of_file, {}))
+            elif isinstance(change, NameChange):
+                await replica.apply_names(change)
             elif change is staged.writes.get(change.id):
                 continue
             elif isinstance(change, (Wrote, Resized)):
@@ -217,6 +224,9 @@ class Exchange:
                 await self.on_change(change, origin)
         return False
 
+    def _is_of_file(self, change: Change) -> bool:
+        return not self._replica.is_directory(change.id)
+
     def _take_further_writes(self, change: Wrote | Resized, todo: deque[Change]) -> list[Wrote]:
         writes: list[Wrote] = []
         if isinstance(change, Wrote) and todo and todo[0].id == change.id and not self.kept_current.includes(change.id):
@@ -226,3 +236,17 @@ class Exchange:
                 writes.append(write)
                 todo.popleft()
         return writes
+
+
+def _take_neighbours(
+    first: _Naming, todo: deque[Change], is_alike: Callable[[Change], bool], included: Mapping[int, Change]
+) -> list[_Naming]:
+    """`first` and the changes like it that follow in its directory. Those `included` in them, by file, are dropped."""
+    run, kind = [first], type(first)
+    while todo and len(run) < _NAMES_AT_ONCE:
+        if isinstance(change := todo[0], kind) and change.parent == first.parent and is_alike(change):
+            run.append(change)
+        elif change is not included.get(change.id):
+            break
+        todo.popleft()
+    return run

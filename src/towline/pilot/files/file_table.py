@@ -9,7 +9,7 @@ import os
 import secrets
 import struct
 import threading
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable
 from ctypes import c_char, c_char_p, c_int16, c_int32, c_int64, c_uint8, c_uint64, c_void_p
 from pathlib import Path
 from typing import Final
@@ -224,18 +224,20 @@ class FileTable:
     def has_records(self) -> bool:
         return bool(self.header.log_head != self.header.log_tail)
 
-    def take_records(self) -> Iterator[Record]:
+    def take_records(self) -> list[Record]:
         head, tail = self.header.log_head, self.header.log_tail
         start = _LOG_AT + tail % LOG_BYTES
         log = self._memory[start : min(start + head - tail, _ENTRIES_AT)]
         log += self._memory[_LOG_AT : _LOG_AT + head - tail - len(log)]
         self.header.log_tail, at = head, 0
-        while at < len(log):
-            kind, first_bytes, second_bytes, file_id, a, b, time_ns, slot = _RECORD.unpack_from(log, at)
-            first = at + _RECORD.size
+        records, unpack, record_bytes, end = [], _RECORD.unpack_from, _RECORD.size, len(log)
+        while at < end:
+            kind, first_bytes, second_bytes, file_id, a, b, time_ns, slot = unpack(log, at)
+            first = at + record_bytes
             second = first + first_bytes
             at = second + second_bytes
-            yield kind, file_id, a, b, time_ns, slot, log[first:second], log[second:at]
+            records.append((kind, file_id, a, b, time_ns, slot, log[first:second], log[second:at]))
+        return records
 
 
 def first_stamp(epoch: int) -> int:

@@ -8,7 +8,7 @@ from pathlib import Path
 from towline.pilot.files.changes import Created, Linked
 from towline.pilot.files.errors import CannotFollow
 from towline.pilot.files.file_table import MAX_FILES
-from towline.pilot.files.model import ROOT, TOPS, WORK, InChunk, Inode
+from towline.pilot.files.model import ROOT, TOPS, UNLINKED, WORK, InChunk, Inode
 from towline.pilot.files.mounts import COPY, Mounts
 from towline.pilot.files.replica import Replica
 from towline.pilot.files.snapshot import History, SavedFiles
@@ -41,6 +41,7 @@ def lay_out(replica: Replica, saved: SavedFiles, own_directories: Iterable[Path]
             model.change_names(Created(file_id, ids[parent], name, stat.S_IFDIR | 0o700, 0))
         _set_history(model.inodes[file_id], entry, history)
         replica.place(model.inodes[file_id], entry.path)
+    replica.unlinked_fd = os.open(TOPS[UNLINKED], os.O_PATH, dir_fd=replica.root_fd)
     for file_id in saved.rewritten:
         if file_id in model.inodes:
             model.inodes[file_id].is_rewritten = True

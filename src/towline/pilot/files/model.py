@@ -133,23 +133,28 @@ class Model:
     def change_names(self, change: NameChange) -> None:
         time_ns = change.time_ns
         if isinstance(change, Created):
-            _require(change.id not in self.inodes)
-            inode = Inode(change.id, change.mode, time_ns, time_ns, time_ns, time_ns, change.target)
-            inode.atime_set_ns = inode.mtime_set_ns = time_ns
-            self.inodes[change.id] = inode
-            self.set_mode(inode, change.mode)
-            for view in self.views:
-                view.earlier[change.id] = None
-        if isinstance(change, (Created, Linked)):
-            self._link(change.id, change.parent, change.name, time_ns)
+            self._create(change)
         elif isinstance(change, Removed):
             self._displace(change.parent, change.name, time_ns)
+        elif isinstance(change, Linked):
+            self._link(change.id, change.parent, change.name, time_ns)
         else:
             if change.new_name in self.inodes[change.new_parent].children:
                 self._displace(change.new_parent, change.new_name, time_ns)
             self._unlink(change.parent, change.name, time_ns)
             self._link(change.id, change.new_parent, change.new_name, time_ns)
             self.inodes[change.id].is_rewritten = True
+
+    def _create(self, change: Created) -> None:
+        file_id, time_ns = change.id, change.time_ns
+        _require(file_id not in self.inodes)
+        inode = self.inodes[file_id] = Inode(file_id, change.mode, time_ns, time_ns, time_ns, time_ns, change.target)
+        inode.atime_set_ns = inode.mtime_set_ns = time_ns
+        inode.links = ((change.parent, change.name),)
+        self.set_mode(inode, change.mode)
+        for view in self.views:
+            view.earlier[file_id] = None
+        self.note_modified(change.parent, time_ns).children[change.name] = file_id
 
     def create_again(self, change: Created) -> None:
         """Two nodes have created one file at once."""
@@ -167,7 +172,8 @@ class Model:
         if isinstance(change, Wrote):
             for start, end in [(change.start, change.end)] if parts is None else parts:
                 inode.sources.set(start, end, source)
-            inode.size = max(inode.size, change.end)
+            if change.end > inode.size:
+                inode.size = change.end
             inode.is_rewritten |= not change.appended
         else:
             if self.on_discarding and not change.size:
@@ -177,8 +183,7 @@ class Model:
             inode.size, inode.is_rewritten = change.size, True
 
     def touch(self, change: Touched) -> None:
-        inode, time_ns = self.to_change(change.id), change.time_ns
-        self._note_changed(inode, time_ns)
+        inode, time_ns = self._note_changed(change.id, change.time_ns), change.time_ns
         if change.permissions is not None:
             mode = stat.S_IFMT(inode.mode) | change.permissions
             inode.mode_set_ns, mode = max((inode.mode_set_ns, inode.mode), (time_ns, mode))
@@ -189,8 +194,7 @@ class Model:
             inode.mtime_set_ns, inode.mtime_ns = max((inode.mtime_set_ns, inode.mtime_ns), (time_ns, change.mtime_ns))
 
     def note_modified(self, file_id: int, time_ns: int) -> Inode:
-        inode = self.to_change(file_id)
-        self._note_changed(inode, time_ns)
+        inode = self._note_changed(file_id, time_ns)
         if time_ns > inode.mtime_set_ns or (time_ns == inode.mtime_set_ns and time_ns > inode.mtime_ns):
             inode.mtime_set_ns = inode.mtime_ns = time_ns
         return inode
@@ -205,22 +209,21 @@ class Model:
         for view in self.views:
             del view.earlier[file_id]
 
-    def _note_changed(self, inode: Inode, time_ns: int) -> None:
+    def _note_changed(self, file_id: int, time_ns: int) -> Inode:
+        inode = self.to_change(file_id) if self.views else self.inodes[file_id]
         if time_ns > inode.changed_ns:
             inode.changed_ns = time_ns
         if time_ns > self.latest_ns:
             self.latest_ns = time_ns
+        return inode
 
     def _link(self, file_id: int, parent: int, name: bytes, time_ns: int) -> None:
         self.note_modified(parent, time_ns).children[name] = file_id
-        inode = self.to_change(file_id)
-        inode.links += ((parent, name),)
-        self._note_changed(inode, time_ns)
+        self._note_changed(file_id, time_ns).links += ((parent, name),)
 
     def _unlink(self, parent: int, name: bytes, time_ns: int) -> Inode:
-        inode = self.to_change(self.note_modified(parent, time_ns).children.pop(name))
+        inode = self._note_changed(self.note_modified(parent, time_ns).children.pop(name), time_ns)
         inode.links = tuple(link for link in inode.links if link != (parent, name)) if len(inode.links) > 1 else ()
-        self._note_changed(inode, time_ns)
         return inode
 
     def _displace(self, parent: int, name: bytes, time_ns: int) -> None:
@@ -231,7 +234,8 @@ class Model:
         if stat.S_ISDIR(inode.mode):
             self._forget(inode)
         elif not inode.links:
-            self._link(inode.id, UNLINKED, unlinked_name(inode.id), 0)
+            inode.links = ((UNLINKED, hidden := unlinked_name(inode.id)),)
+            self.to_change(UNLINKED).children[hidden] = inode.id
 
     def _forget(self, inode: Inode) -> None:
         del self.inodes[inode.id]

@@ -28,13 +28,13 @@ from towline.pilot.files.changes import (
 from towline.pilot.files.disk import open_if_same, write_now
 from towline.pilot.files.errors import Unseen
 from towline.pilot.files.file_table import FOREIGN, MAPPED, OUTSIDE, STALE, Attributes, Entry, FileTable
-from towline.pilot.files.model import ROOT, UNLINKED, AtNode, Fresh, Inode, Model, unlinked_name
+from towline.pilot.files.model import ROOT, AtNode, Fresh, Inode, Model, unlinked_name
 from towline.pilot.files.modes import Modes
 from towline.pilot.files.mounts import Mounts
 from towline.pilot.files.own_changes import changes_from
 from towline.pilot.files.short_lived import without_short_lived
 from towline.pilot.files.spans import END, Spans
-from towline.pilot.files.unconfirmed import Unconfirmed
+from towline.pilot.files.unconfirmed import UnconfirmedByFile
 
 UNASKED = 0  # in `missing`; any other value is the number of the fetch that is under way
 _UNREAD_NS = 0  # the access time on the disk of a file that may lack content, until something reads it
@@ -44,6 +44,7 @@ class Replica:
     def __init__(self, root: Path, file_table: FileTable) -> None:
         self.root, self.file_table, self.model = root, file_table, Model()
         self.root_fd = os.open(root, os.O_RDONLY | os.O_DIRECTORY)
+        self.unlinked_fd = -1  # until `lay_out` has made that directory
         self.mounts = Mounts(root)  # until `lay_out` knows the submitter's paths
         self.modes = Modes(self.model, file_table, self.root_fd)
         self.slots = {ROOT: file_table.add(os.fstat(self.root_fd), ROOT, OUTSIDE)}
@@ -56,11 +57,13 @@ class Replica:
         self.on_written: Callable[[int, bool], None] = lambda file_id, appended: None  # once a drain, for each file
         self.on_own_change: Callable[[Change], None] | None = None
         self.preserve: Callable[[int, int, int, int], Awaitable[None]]  # comes before this overwrites a range
-        self._unconfirmed: dict[int, Unconfirmed] = {}
+        self._unconfirmed = UnconfirmedByFile()
+        self._is_alone = bool(file_table.header.alone)
 
     def close(self) -> None:
-        os.close(self.root_fd)
-        self.root_fd = -1
+        for fd in {self.root_fd, self.unlinked_fd} - {-1}:
+            os.close(fd)
+        self.root_fd = self.unlinked_fd = -1
         for table in (self.model.inodes, self.slots, self.missing):  # removing the directory may take minutes
             table.clear()
 
@@ -75,6 +78,9 @@ class Replica:
     def may_be_mapped(self, file_id: int) -> bool:
         return self.keeps_all_current or bool(self.entry(file_id).flags & MAPPED)
 
+    def is_directory(self, file_id: int) -> bool:
+        return stat.S_ISDIR(self.model.inodes[file_id].mode)
+
     def is_file(self, file_id: int) -> bool:
         return file_id in self.model.inodes and stat.S_ISREG(self.model.inodes[file_id].mode)
 
@@ -84,13 +90,13 @@ class Replica:
         """Under a lock, this brings the model up to date with what that lock guards."""
         if not self.file_table.has_records:
             return
-        records = without_short_lived(list(self.file_table.take_records()), self.file_table, self.root_fd)
+        records = without_short_lived(self.file_table.take_records(), self.file_table, self.unlinked_fd)
         changes, any_untimed = changes_from(records, self.slots)
         written: dict[int, bool] = {}
         for change in changes:
             if self.on_own_change and (isinstance(change, Created) or change.id in self.model.inodes):
                 self.on_own_change(change)
-            if isinstance(change, NameChange):
+            if not isinstance(change, (Wrote, Resized, Touched)):
                 self._change_names(change, show=any_untimed)
                 self.outbox.append(change)
             elif change.id in self.model.inodes:
@@ -108,23 +114,20 @@ class Replica:
             set_ns = max(inode.mode_set_ns, inode.atime_set_ns, inode.mtime_set_ns)
             change.time_ns = max(change.time_ns, set_ns + 1)
             return self.model.touch(change)
-        change.time_ns = max(change.time_ns, inode.mtime_set_ns + (inode.mtime_ns > inode.mtime_set_ns))
+        if change.time_ns <= inode.mtime_set_ns:
+            change.time_ns = inode.mtime_set_ns + (inode.mtime_ns > inode.mtime_set_ns)
         self.model.change_content(change, self.fresh)
         if missing := self.missing.get(change.id):
             missing.clear(*_range_of(change))
             self._flag_missing(change.id)
-        if not self.file_table.header.alone:
-            if change.id not in self._unconfirmed:
-                self._unconfirmed[change.id] = Unconfirmed()
-            self._unconfirmed[change.id].add(change)
+        if not self._is_alone:
+            self._unconfirmed.add(change)
 
     def confirm(self, changes: Iterable[Change]) -> None:
         """The hub has given these changes of this node their place."""
         for change in changes:
             if isinstance(change, (Wrote, Resized)):
-                (waiting := self._unconfirmed[change.id]).confirm_oldest()
-                if not waiting:
-                    del self._unconfirmed[change.id]
+                self._unconfirmed.confirm_oldest(change.id)
 
     def _displaced(self, change: NameChange) -> Inode | None:
         if isinstance(change, Renamed):
@@ -175,6 +178,7 @@ class Replica:
     # What other nodes did. The caller holds the lock on names, and has drained under it.
 
     async def apply_names(self, change: NameChange) -> None:
+        """Any but the removal of a file, which is for `remove_files`."""
         model = self.model
         if isinstance(change, Created) and change.id in model.inodes:
             async with self.entry(change.id).lock:
@@ -184,7 +188,7 @@ class Replica:
                 return self.show(model.inodes[change.parent])
         source = [model.inodes[change.id].links[0][0]] if isinstance(change, Linked) else []
         # Moving a directory changes its entry for "..", which needs the right to write to it.
-        moved = [change.id] if isinstance(change, Renamed) and stat.S_ISDIR(model.inodes[change.id].mode) else []
+        moved = [change.id] if isinstance(change, Renamed) and self.is_directory(change.id) else []
         with self.modes.way_to(*_parents(change), *source, *moved):
             if isinstance(change, Created):
                 model.change_names(change)
@@ -194,21 +198,47 @@ class Replica:
                 self._change_names_on_disk(change)
                 self._change_names(change, show=True)
 
+    @contextlib.contextmanager
+    def changing_directory(self, directory: int) -> Iterator[int]:
+        """A descriptor, for many changes of names there. Processes are shown its new times after the last."""
+        with self.modes.way_to(directory):
+            fd = os.open(self.model.path(directory), os.O_PATH, dir_fd=self.root_fd)
+            try:
+                yield fd
+            finally:
+                os.close(fd)
+        self.show(self.model.inodes[directory])
+
+    def remove_files(self, changes: list[Removed]) -> None:
+        """From one directory. None of them is a directory itself."""
+        with self.changing_directory(changes[0].parent) as at:
+            for change in changes:
+                inode = self.model.inodes[change.id]
+                if len(inode.links) == 1:
+                    self._keep_unlinked(inode.id, at, change.name)
+                os.unlink(change.name, dir_fd=at)
+                self.model.change_names(change)
+                self._show_naming(inode)
+
+    def _keep_unlinked(self, file_id: int, at: int, path: bytes) -> None:
+        """Gives a file its hidden link."""
+        os.link(path, unlinked_name(file_id), src_dir_fd=at, dst_dir_fd=self.unlinked_fd, follow_symlinks=False)
+
     def _change_names_on_disk(self, change: NameChange) -> None:
         model, at = self.model, self.root_fd
         path, displaced = model.path(change.parent, change.name), self._displaced(change)
         is_directory = displaced is not None and stat.S_ISDIR(displaced.mode)
         if displaced and not is_directory and len(displaced.links) == 1:
-            self.link(model.path(displaced.id), model.path(UNLINKED, unlinked_name(displaced.id)))
+            self._keep_unlinked(displaced.id, at, model.path(displaced.id))
         if not isinstance(change, Removed) and stat.S_ISLNK(model.inodes[change.id].mode):
             self.file_table.note_link(change.new_name if isinstance(change, Renamed) else change.name)
         if isinstance(change, Linked):
             self.link(model.path(change.id), path)
         elif isinstance(change, Renamed):
             os.rename(path, model.path(change.new_parent, change.new_name), src_dir_fd=at, dst_dir_fd=at)
-            self.file_table.trailer.directory_moves += stat.S_ISDIR(model.inodes[change.id].mode)
+            self.file_table.trailer.directory_moves += self.is_directory(change.id)
         else:
-            (os.rmdir if is_directory else os.unlink)(path, dir_fd=at)
+            os.rmdir(path, dir_fd=at)
         if displaced and is_directory:
             self.file_table.remove(self.slots[displaced.id])
 
@@ -279,7 +309,7 @@ class Replica:
                 self._conform(inode, fd, status)
 
     async def _apply_before_own(self, change: Wrote | Resized, source: AtNode, inode: Inode, fd: int) -> None:
-        own, size = self._unconfirmed.get(inode.id), inode.size
+        own, size = self._unconfirmed.of(inode.id), inode.size
         parts = own.untouched(*_range_of(change)) if own else [_range_of(change)]
         for start, end in parts:
             if isinstance(change, Resized):
@@ -340,7 +370,7 @@ class Replica:
     def forget_unlinked(self, file_id: int) -> None:
         self.file_table.remove(self.slots.pop(file_id))
         self.missing.pop(file_id, None)
-        os.unlink(self.model.path(UNLINKED, unlinked_name(file_id)), dir_fd=self.root_fd)
+        os.unlink(unlinked_name(file_id), dir_fd=self.unlinked_fd)
         self.model.forget_unlinked(file_id)
 
     # Reaching a file.

@@ -1,18 +1,15 @@
 """Frees a file that was made and removed since the log was last read, so that no model or other node hears of it."""
 
-import fcntl
 import os
 import stat
 
-from towline.pilot.files.disk import is_in_use
+from towline.pilot.files.disk import is_open_elsewhere
 from towline.pilot.files.file_table import CREATED, LINKED, REMOVED, RENAMED, TIMED, FileTable, Record
-from towline.pilot.files.model import TOPS, UNLINKED, unlinked_name
+from towline.pilot.files.model import unlinked_name
 from towline.pilot.files.own_changes import modification_record
 
-_UNLINKED = TOPS[UNLINKED] + b"/"
 
-
-def without_short_lived(records: list[Record], file_table: FileTable, root_fd: int) -> list[Record]:
+def without_short_lived(records: list[Record], file_table: FileTable, unlinked_fd: int) -> list[Record]:
     """All that stays of such files is their directories' new times."""
     removed = {record[1] for record in records if record[0] == REMOVED | TIMED}
     if not removed:
@@ -24,7 +21,7 @@ def without_short_lived(records: list[Record], file_table: FileTable, root_fd: i
         if kind == CREATED | TIMED
         and file_id in removed
         and stat.S_ISREG(mode)
-        and _free(file_id, slot, file_table, root_fd)
+        and _free(file_id, slot, file_table, unlinked_fd)
     }
     last_in = {record[2]: record for record in records if record[0] == REMOVED | TIMED and record[1] in freed}
     return [
@@ -34,19 +31,15 @@ def without_short_lived(records: list[Record], file_table: FileTable, root_fd: i
     ]
 
 
-def _free(file_id: int, slot: int, file_table: FileTable, root_fd: int) -> bool:
+def _free(file_id: int, slot: int, file_table: FileTable, unlinked_fd: int) -> bool:
     """False if a process still has it open. One that is just opening it to read gets a whole, nameless file."""
-    path = _UNLINKED + unlinked_name(file_id)
+    name = unlinked_name(file_id)
     try:
-        fd = os.open(path, os.O_RDONLY | os.O_NOATIME | os.O_NONBLOCK, dir_fd=root_fd)
+        if is_open_elsewhere(unlinked_fd, name) or file_table.entry(slot).lock.owner:
+            return False
     except OSError:
         return False
-    try:
-        if is_in_use(fd, fcntl.F_WRLCK) or file_table.entry(slot).lock.owner:
-            return False
-        # This needs no lock: while the inode exists, no new file can take its place in the table.
-        file_table.remove(slot)
-        os.unlink(path, dir_fd=root_fd)
-        return True
-    finally:
-        os.close(fd)
+    # This needs no lock: while the inode exists, no new file can take its place in the table.
+    file_table.remove(slot)
+    os.unlink(name, dir_fd=unlinked_fd)
+    return True

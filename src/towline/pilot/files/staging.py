@@ -17,7 +17,7 @@ from towline.pilot.files.model import UNLINKED
 from towline.pilot.files.replica import Replica
 
 _STAGED = struct.Struct("QQQQqq24x")
-_DIRECTORIES = 4  # the kernel makes one file at a time in each
+_DIRECTORIES = 16  # the kernel makes or removes one name at a time in each
 _FILES_PER_THREAD, _IN_THREADS_FROM_FILES = 64, 8
 
 
@@ -60,24 +60,28 @@ class Staged:
         for running in self.running:
             _checked(await asyncio.shield(running))
 
-    def place(self, created: Created, origin: int) -> bool:
-        """Needs the lock on names. False if the file is there already: two nodes have created it at once."""
-        replica, (directory, number, address) = self._replica, self.places[created.id]
-        model, file_table = replica.model, replica.file_table
-        if created.id in model.inodes:
-            del self.writes[created.id]
-            os.unlink(f"{number:x}", dir_fd=directory)
+    def holds(self, change: Change) -> bool:
+        """Whether it makes a staged file. Two nodes may have created one file at once; the staged copy then goes."""
+        if not isinstance(change, Created) or change.id not in self.writes:
             return False
-        model.change_names(created)
-        model.change_content(self.writes[created.id], replica.written_at(origin))
-        path, nameless = model.path(created.id), created.parent == UNLINKED
-        with replica.modes.way_to(created.parent):
-            slot = _library(ctypes.PyDLL).place_staged(
-                file_table.address, directory, address, replica.root_fd, path, file_table.stamp(), nameless
-            )
-        replica.slots[created.id] = _checked(slot)
-        replica.show(model.inodes[created.parent])
-        return True
+        if change.id in self._replica.model.inodes:
+            directory, number, _ = self.places[change.id]
+            del self.writes[change.id]
+            os.unlink(f"{number:x}", dir_fd=directory)
+        return change.id in self.writes
+
+    def place(self, files: list[Created], origin: int) -> None:
+        """Into one directory. Needs the lock on names."""
+        replica, parent, place_staged = self._replica, files[0].parent, _library(ctypes.PyDLL).place_staged
+        model, table, source = replica.model, replica.file_table, replica.written_at(origin)
+        version = table.stamp()
+        with replica.changing_directory(parent) as at:
+            for created in files:
+                directory, _, address = self.places[created.id]
+                model.change_names(created)
+                model.change_content(self.writes[created.id], source)
+                slot = place_staged(table.address, directory, address, at, created.name, version, parent == UNLINKED)
+                replica.slots[created.id] = _checked(slot)
 
 
 class Stager:

@@ -7,6 +7,30 @@ from towline.pilot.files.changes import Resized, Wrote
 from towline.pilot.files.spans import END, Spans
 
 
+class UnconfirmedByFile:
+    """Changes are sorted by file only when another node's change needs that. Most are confirmed before."""
+
+    def __init__(self) -> None:
+        self._files: dict[int, Unconfirmed] = {}  # these come before all of `_unsorted`
+        self._unsorted: deque[Wrote | Resized] = deque()
+        self.add = self._unsorted.append
+
+    def confirm_oldest(self, file_id: int) -> None:
+        if not self._files:
+            self._unsorted.popleft()
+            return
+        (waiting := self._files[file_id]).confirm_oldest()
+        if not waiting:
+            del self._files[file_id]
+
+    def of(self, file_id: int) -> "Unconfirmed | None":
+        while self._unsorted:
+            if (change := self._unsorted.popleft()).id not in self._files:
+                self._files[change.id] = Unconfirmed()
+            self._files[change.id].add(change)
+        return self._files.get(file_id)
+
+
 class Unconfirmed:
     """This node's changes to one file's content that the hub has not yet confirmed. They are numbered from 1.
 

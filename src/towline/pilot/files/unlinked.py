@@ -8,9 +8,9 @@ from collections.abc import Callable
 
 from towline.host.tasks import batches
 from towline.pilot.files.changes import Dropped
-from towline.pilot.files.disk import is_in_use
+from towline.pilot.files.disk import is_in_use, is_open_elsewhere
 from towline.pilot.files.exchange import Exchange
-from towline.pilot.files.model import UNLINKED
+from towline.pilot.files.model import UNLINKED, unlinked_name
 from towline.pilot.files.replica import Replica
 
 _SWEEP_EVERY_S = 0.5
@@ -69,7 +69,10 @@ class Unlinked:
     async def _is_open(self, file_id: int) -> bool:
         if not self._replica.is_file(file_id):
             return False
-        fd = await self._replica.open(file_id, os.O_RDONLY)
+        try:
+            return is_open_elsewhere(self._replica.unlinked_fd, unlinked_name(file_id))
+        except (PermissionError, FileNotFoundError):  # the long way opens it all the same, or says what has happened
+            fd = await self._replica.open(file_id, os.O_RDONLY)
         try:
             return is_in_use(fd, fcntl.F_WRLCK)
         finally:

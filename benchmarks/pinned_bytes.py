@@ -1,0 +1,101 @@
+"""What a completed job's output keeps on each site's disks, after many checkpoints and a few moves.
+
+scripts/with-namespaces .venv/bin/python -m benchmarks.pinned_bytes [--checkpoints N] [--restart-kb N] [--history-kb N]
+
+In every step the job rewrites a restart file, adds a line to a log and a record to a history file, and changes its
+memory. One site's nodes write packs, and the other's go through its servers. What the inputs take is left out: the same
+job has already run with no steps.
+"""
+
+import argparse
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from tests.support.lab import running_lab, site, trace, wait_until
+from towline.client import Client, Job
+
+MODEL = """#!/bin/bash
+: > log; : > history
+while [[ ! -e $1 ]]; do
+    memory=$(head -c 1500000 /dev/urandom | base64 -w0)
+    head -c $2 /dev/urandom > restart
+    head -c $3 /dev/urandom | tee -a history | md5sum >> log
+    sleep 0.3
+done
+md5sum log history restart 2> /dev/null > sums || true
+"""
+MOVES = 3
+SETTLED_S = 45
+
+
+def disk_bytes(client):
+    """For each site: in files of chunks and packs, and in the servers' indexes, which hold the small chunks."""
+
+    def used(stores, pattern):
+        paths = (path for store in stores for path in (client.home.path / store.path).glob(pattern))
+        return sum(path.stat().st_blocks * 512 for path in paths if path.is_file())
+
+    sites = client.home.deployment.sites
+    return {name: (used(each.stores, "chunks/**/*"), used(each.stores, "index.*")) for name, each in sites.items()}
+
+
+def settled(client):
+    before, now = None, disk_bytes(client)
+    while now != before:
+        time.sleep(SETTLED_S)
+        before, now = now, disk_bytes(client)
+    return now
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--checkpoints", type=int, default=100)
+    parser.add_argument("--restart-kb", type=int, default=1000)
+    parser.add_argument("--history-kb", type=int, default=0)
+    args = parser.parse_args()
+    with tempfile.TemporaryDirectory() as name:
+        top = Path(name)
+        for folder in ("in", "shared"):
+            (top / folder).mkdir()
+        (top / "in/model").write_text(MODEL)
+        (top / "in/model").chmod(0o755)
+        (stop := top / "shared/stop").touch()
+        command = ["./model", str(stop), str(args.restart_kb * 1000), str(args.history_kb * 1000)]
+        job = Job(command=command, ranks=1, input=str(top / "in"), env={"TOWLINE_WRITABLE": str(stop.parent)})
+        options = {"shared": [str(stop.parent)], "shared_storage": ["kestrel"]}
+        with (
+            running_lab(top / "lab", trace(site("kestrel"), site("marlin")), **options) as lab,
+            Client(lab.home) as client,
+        ):
+            client.wait(client.submit(job))
+            before = settled(client)
+            stop.unlink()
+            ids = client.submit(job)
+            for number in range(args.checkpoints):
+                wait_until(lambda: client.status(ids[0]).state == "running")
+                time.sleep(0.3)
+                client.checkpoint(ids)
+                if number and number % (args.checkpoints // (MOVES + 1) + 1) == 0:
+                    client.drain(left := lab.wait_for_pilot().site)
+                    wait_until(lambda left=left: not lab.busy(left) and lab.busy())
+                    client.drain(left, draining=False)
+            stop.touch()
+            [status] = client.wait(ids)
+            after = settled(client)
+            client.fetch(ids[0], top / "out")
+        assert status.state == "completed" and len(status.incarnations) > MOVES, status
+        subprocess.run(["md5sum", "--quiet", "-c", "sums"], cwd=top / "out", check=True)
+        output_bytes = sum(path.stat().st_size for path in (top / "out").iterdir())
+    print(f"an output of {output_bytes / 1e6:.2f} MB, after {args.checkpoints} checkpoints and {MOVES} moves")
+    for place in after:
+        chunks, index = (now - then for now, then in zip(after[place], before[place], strict=True))
+        print(
+            f"{place}: {chunks / 1e6:.2f} MB of chunks and {index / 1e6:.2f} of index: "
+            f"{(chunks + index) / output_bytes:.2f} times its size"
+        )
+
+
+if __name__ == "__main__":
+    main()
