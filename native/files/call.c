@@ -211,6 +211,11 @@ int await_batch(struct entry *entry) {
     return tries;
 }
 
+void await_earlier_changes(void) {
+    int tries = 0;
+    for (int64_t early = file_table->early_bytes; file_table->caught_up < early;) back_off(++tries);
+}
+
 int saw_widened_modes(uint64_t widenings_before) {
     if (widenings_before == file_table->widenings && widenings_before % 2 == 0) return 0;
     for (int tries = 1; file_table->widenings % 2; tries++) back_off(tries);

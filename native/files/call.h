@@ -105,6 +105,8 @@ struct entry *entry_of(const struct stat *status);
 struct entry *entry_of_fd(int fd, struct stat *status);
 /* Waits until what came before the file's last change has arrived too. True if it had to. No lock may be held. */
 int await_batch(struct entry *entry);
+/* The process may have seen bytes ahead of their turn, so this waits for what came before. No lock may be held. */
+void await_earlier_changes(void);
 /* True if a call must be repeated, since it may have seen a mode that the program did not set. */
 int saw_widened_modes(uint64_t widenings_before);
 /* Before a process sees a file of this size: a writer may have died between extending it and saying so. */

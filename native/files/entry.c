@@ -262,6 +262,7 @@ __attribute__((always_inline)) static inline long make_path_call(struct call *ca
 }
 
 __attribute__((always_inline)) static inline long make_call(struct call *call, int cancels) {
+    await_earlier_changes();
     to_at_form(call);
     call->cancels = cancels != 0;
     if (call->number == SYS_read || call->number == SYS_write)

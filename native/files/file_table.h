@@ -85,11 +85,12 @@ struct file_table {
     /* The first release's library maps the file table up to here. */
     struct attributes attributes[SLOTS];
     _Atomic uint64_t widenings; /* odd while the proxy has widened some modes, to reach a file that they forbid */
+    _Atomic int64_t early_bytes, caught_up; /* stamps of pilot/files/early_bytes.py */
     /* For shortcuts.c. */
     _Atomic uint64_t directory_moves; /* grows after a directory is renamed; no value recurs within a job */
     _Atomic uint64_t has_raw_chdir; /* some process has changed its directory without this library */
     _Atomic uint64_t has_outward_links; /* one of the job's symbolic links may lead out of the job's directory */
-    char changeable[4064]; /* the directories outside in which the job may change names; each ends in "/\0" */
+    char changeable[4048]; /* the directories outside in which the job may change names; each ends in "/\0" */
     _Atomic uint8_t link_names[LINK_NAMES]; /* by hash; set before one of the job's symbolic links gets that name */
     _Atomic uint64_t path_facts[PATH_FACTS];
 };

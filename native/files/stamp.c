@@ -3,6 +3,7 @@
 
 struct files_stamp files_stamp(void) {
     if (!file_table) return (struct files_stamp){0};
+    await_earlier_changes();
     return (struct files_stamp){file_table->epoch, file_table->node, file_table->changes, file_table->batches_begun};
 }
 

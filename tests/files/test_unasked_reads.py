@@ -39,6 +39,21 @@ async def test_a_mapping_is_current_once_a_later_name_or_byte_shows(job, sign):
         assert await reader("seen") == step
 
 
+@pytest.mark.parametrize("size", [8, 100_000], ids=["sent_along", "fetched"])
+@pytest.mark.parametrize("look", ["mapped[size - 1]", "os.pread(fd, 1, size - 1)[0]"])
+async def test_a_flag_that_is_polled_never_shows_before_the_file_that_it_tells_of(job, look, size):
+    (job.inputs / "f").write_bytes(bytes(size))
+    _, writer, reader = await job.start(3, delay_s=0.01)  # changes go by way of the first node, and a fetch does not
+    await writer("fd = os.open('f', os.O_RDWR)")
+    await reader(MAP if "mapped" in look else "fd = os.open('f', os.O_RDONLY)")
+    write = """for step in range(1, 101):
+        Path(f'step{step}').touch(), os.pwrite(fd, bytes([step]), size - 1), time.sleep(0.003)"""
+    poll = f"""step, missing = 0, set()\nwhile step < 100:
+        if (step := {look}) and not os.access(f'step{{step}}', os.F_OK): missing.add(step)"""
+    await asyncio.gather(reader(poll, size=size), writer(write, size=size))
+    assert await reader("missing") == set()
+
+
 async def test_a_library_that_is_renamed_into_place_is_whole_once_its_name_shows(job):
     a, b = await job.start(2, delay_s=0.01)
     await a.shell("echo 'int f(void) { return 7; } char t[300000] = {1};' | cc -shared -fPIC -x c -o $TMPDIR/built -")

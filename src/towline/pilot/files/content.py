@@ -32,7 +32,8 @@ _Answer = tuple[Data, bool]  # a piece's bytes, and whether they are still the o
 
 
 class Read(Message):
-    """-> for each piece the bytes on this node's disk, and whether all of them are still what this node wrote."""
+    """-> for each piece the bytes on this node's disk, and whether all of them are still what this node wrote; then the
+    count of this node's changes by that time."""
 
     pieces: list[Piece]
 
@@ -174,7 +175,8 @@ class Content:
             if holder is None:
                 answers = [(bytes(end - start), True) for _, start, end in load]
             elif isinstance(holder, int):
-                answers = await self._read_from(holder, list(load))
+                answers, changes = await self._read_from(holder, list(load))
+                self._replica.early_bytes.expect(holder, changes)
             else:
                 chunk = memoryview(await self._get(holder))
                 if any(end - origin > len(chunk) for (_, _, end), origin in load.items()):
@@ -234,13 +236,15 @@ class Content:
                     raise
             await asyncio.sleep(0.5)
 
-    async def _read_from(self, node: int, pieces: list[Piece]) -> list[_Answer]:
+    async def _read_from(self, node: int, pieces: list[Piece]) -> tuple[list[_Answer], int]:
         while True:
             async with self._dialling[node]:
                 if node not in self._channels or not self._channels[node].is_open:
                     self._channels[node] = Channel(await dial(self._context.peers, node, _PURPOSE))
             with contextlib.suppress(OSError):
-                return list(await self._channels[node].call(Read(pieces=pieces), list[tuple[memoryview, bool]]))
+                reply = tuple[list[tuple[memoryview, bool]], int]
+                answers, changes = await self._channels[node].call(Read(pieces=pieces), reply)
+                return list(answers), changes
             await asyncio.sleep(_RETRY_S)
 
     async def _accept(self, _: int, link: Link) -> None:
@@ -250,10 +254,11 @@ class Content:
         finally:
             self._served.discard(channel)
 
-    async def _serve(self, _: Channel, request: Read) -> list[_Answer]:
+    async def _serve(self, _: Channel, request: Read) -> tuple[list[_Answer], int]:
         if sum(abs(end - start) for _, start, end in request.pieces) > _LOAD_BYTES:
             raise Refusal("a read of file content is too large", "too_large")
-        return await self._tasks.start(self._read_all_own(request.pieces))  # so that it ends with the incarnation
+        answers = await self._tasks.start(self._read_all_own(request.pieces))  # so that it ends with the incarnation
+        return answers, self._replica.file_table.header.changes
 
     async def _read_all_own(self, pieces: list[Piece]) -> list[_Answer]:
         answers: list[_Answer] = []

@@ -175,6 +175,7 @@ class Exchange:
                     unreported += 1
                 header.changes_applied[note.origin] = note.count
                 header.batches_applied += 1
+                self._replica.early_bytes.release()
                 if self._replica.outbox:  # drained on the way
                     self.ring()
             else:

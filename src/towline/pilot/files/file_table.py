@@ -142,8 +142,9 @@ class _Header(ctypes.Structure):
 
 class _Trailer(ctypes.Structure):
     _fields_ = (
-        *((name, c_uint64) for name in ("widenings", "directory_moves", "has_raw_chdir", "has_outward_links")),
-        ("changeable", c_uint8 * 4064),
+        *((name, c_uint64) for name in ("widenings", "early_bytes", "caught_up")),
+        *((name, c_uint64) for name in ("directory_moves", "has_raw_chdir", "has_outward_links")),
+        ("changeable", c_uint8 * 4048),
         ("link_names", c_uint8 * (1 << 16)),
         ("path_facts", c_uint64 * (1 << 15)),
     )
@@ -167,7 +168,8 @@ class FileTable:
         self._attributes = (Attributes * SLOTS).from_buffer(self._memory, _ATTRIBUTES_AT)
         self.trailer = _Trailer.from_buffer(self._memory, _TRAILER_AT)
         self.address = ctypes.addressof(self.header)
-        self._stamp = self.header.epoch = self.trailer.directory_moves = first_stamp(epoch)
+        self._stamp = self.header.epoch = first_stamp(epoch)
+        self.trailer.directory_moves = self.trailer.caught_up = self._stamp
         self.header.root, self.header.alone, self.header.next_id = bytes(root), alone, secrets.randbits(63)
         self.header.token = Token.EXCLUSIVE if alone else Token.SHARED
         self.header.token_grants, self.header.doorbell = self._stamp, Doorbell.ALWAYS

@@ -26,6 +26,7 @@ from towline.pilot.files.changes import (
     Wrote,
 )
 from towline.pilot.files.disk import open_if_same, write_now
+from towline.pilot.files.early_bytes import EarlyBytes
 from towline.pilot.files.errors import Unseen
 from towline.pilot.files.file_table import FOREIGN, MAPPED, OUTSIDE, STALE, Attributes, Entry, FileTable
 from towline.pilot.files.model import ROOT, AtNode, Fresh, Inode, Model, unlinked_name
@@ -47,6 +48,7 @@ class Replica:
         self.unlinked_fd = -1  # until `lay_out` has made that directory
         self.mounts = Mounts(root)  # until `lay_out` knows the submitter's paths
         self.modes = Modes(self.model, file_table, self.root_fd)
+        self.early_bytes = EarlyBytes(file_table)
         self.slots = {ROOT: file_table.add(os.fstat(self.root_fd), ROOT, OUTSIDE)}
         self.missing: dict[int, Spans[int]] = {}  # where the disk does not hold the file's content
         self.pins: Counter[int] = Counter()
@@ -304,6 +306,8 @@ class Replica:
             self.drain()
             with self.opened(inode.id, os.O_RDWR) as fd:
                 status, source = self.verify(inode, fd), self.written_at(origin)
+                if self.may_be_mapped(inode.id):  # a read waits for the batch by itself
+                    self.early_bytes.expect(origin)
                 for change in changes:
                     await self._apply_before_own(change, source, inode, fd)
                 self._conform(inode, fd, status)
