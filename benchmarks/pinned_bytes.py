@@ -8,6 +8,8 @@ job has already run with no steps.
 """
 
 import argparse
+import contextlib
+import sqlite3
 import subprocess
 import tempfile
 import time
@@ -27,18 +29,26 @@ done
 md5sum log history restart 2> /dev/null > sums || true
 """
 MOVES = 3
-SETTLED_S = 45
+SETTLED_S = 20
+
+
+def index_bytes(store):
+    """It holds the small chunks. Its write-ahead log has a fixed limit, and is left out."""
+    with contextlib.closing(sqlite3.connect(f"file:{store}/index.sqlite?mode=ro", uri=True)) as index:
+        return index.execute("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size").fetchone()[0]
+
+
+def chunk_bytes(store):
+    return sum(path.stat().st_blocks * 512 for path in store.glob("chunks/**/*") if path.is_file())
 
 
 def disk_bytes(client):
-    """For each site: in files of chunks and packs, and in the servers' indexes, which hold the small chunks."""
-
-    def used(stores, pattern):
-        paths = (path for store in stores for path in (client.home.path / store.path).glob(pattern))
-        return sum(path.stat().st_blocks * 512 for path in paths if path.is_file())
-
-    sites = client.home.deployment.sites
-    return {name: (used(each.stores, "chunks/**/*"), used(each.stores, "index.*")) for name, each in sites.items()}
+    """For each site: in files of chunks and packs, and in the servers' indexes."""
+    sizes = {}
+    for name, place in client.home.deployment.sites.items():
+        stores = [client.home.path / store.path for store in place.stores]
+        sizes[name] = sum(map(chunk_bytes, stores)), sum(map(index_bytes, stores))
+    return sizes
 
 
 def settled(client):

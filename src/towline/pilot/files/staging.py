@@ -17,7 +17,7 @@ from towline.pilot.files.model import UNLINKED
 from towline.pilot.files.replica import Replica
 
 _STAGED = struct.Struct("QQQQqq24x")
-_DIRECTORIES = 16  # the kernel makes or removes one name at a time in each
+_DIRECTORIES = 4  # the kernel makes or removes one name at a time in each
 _FILES_PER_THREAD, _IN_THREADS_FROM_FILES = 64, 8
 
 
