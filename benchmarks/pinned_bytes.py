@@ -9,6 +9,7 @@ job has already run with no steps.
 
 import argparse
 import contextlib
+import shutil
 import sqlite3
 import subprocess
 import tempfile
@@ -34,8 +35,11 @@ SETTLED_S = 20
 
 def index_bytes(store):
     """It holds the small chunks. Its write-ahead log has a fixed limit, and is left out."""
-    with contextlib.closing(sqlite3.connect(f"file:{store}/index.sqlite?mode=ro", uri=True)) as index:
-        return index.execute("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size").fetchone()[0]
+    with tempfile.TemporaryDirectory() as copy:  # the server keeps its own locked
+        for path in store.glob("index.sqlite*"):
+            shutil.copy(path, copy)
+        with contextlib.closing(sqlite3.connect(f"{copy}/index.sqlite")) as index:
+            return index.execute("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size").fetchone()[0]
 
 
 def chunk_bytes(store):
