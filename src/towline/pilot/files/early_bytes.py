@@ -1,8 +1,8 @@
 """Keeps a process that has seen another node's bytes from missing what that node did before it wrote them.
 
 Bytes can reach this node's disk ahead of their turn. A fetch gets what the writer's disk holds now, and writes that
-follow each other are joined in the place of the first. So the node's file calls and messages then wait until the changes
-in between are applied.
+follow each other are joined in the place of the first. So the node's file calls and messages then wait until the
+changes in between are applied.
 """
 
 from collections import deque
