@@ -13,7 +13,7 @@ from pathlib import Path
 import click
 import pytest
 
-from tests.support.slurm import SLOTS, needs_slurm, slurm_clusters
+from tests.support.slurm import DEFAULTS, needs_slurm, slurm_clusters
 from towline import lab
 from towline.cli.main import towline
 
@@ -56,8 +56,9 @@ def test_the_lab_part(tmp_path):
 
 @needs_slurm
 def test_the_part_with_two_slurm_clusters(tmp_path):
-    init, export, start, submit, fetch = CLUSTERS
-    with slurm_clusters(tmp_path, ["kestrel", "marlin"]) as clusters:
+    """Slurm has its default settings, SMT and a partition of one hour. The only edits are those that doctor names."""
+    init, export, start, doctor, again, restart, submit, fetch = CLUSTERS
+    with slurm_clusters(tmp_path, ["kestrel", "marlin"], settings=DEFAULTS) as clusters:
         logins = {name: Account(tmp_path / f"at-{name}", each.prefix(), each.env) for name, each in clusters.items()}
         user = Account(tmp_path / "user", clusters["marlin"].prefix(), clusters["marlin"].env)
         for block in INSTALL:
@@ -66,18 +67,24 @@ def test_the_part_with_two_slurm_clusters(tmp_path):
         (user.home / "wheels").mkdir()
         for name, cluster in clusters.items():
             init = init.replace(f"login.{name}.example.org", cluster.login)
-            export = re.sub(rf"scp (.*) login.{name}.example.org:", rf"cp \1 {logins[name].home}", export)
-        user.type(init)
-
-        file = user.home / "tidewater/deployment.toml"
-        edits = {"slots_per_node": SLOTS, "node_limit": 2, "max_nodes_per_pilot": 2, "wall_limit_s": 3600}
-        for key, value in (edits | {"node_path": f'"{tmp_path / "nodes"}"'}).items():
-            file.write_text(re.sub(rf"(?m)^{key} = \S+", f"{key} = {value}", file.read_text()))
-
-        user.type(export)
+            copy = rf"scp (.*) login.{name}.example.org:", rf"cp \1 {logins[name].home}"
+            export, again = (re.sub(*copy, block) for block in (export, again))
+        user.type(init + export)
         for name, login in logins.items():
             login.type(start.replace("kestrel", name))
-        assert user.type(submit).count("test pilot: an MPI job of 3 ranks gave the right answer") == 2
+
+        file = user.home / "tidewater/deployment.toml"
+        # init could ask only the queue at which the user sits.
+        (named,) = set(re.findall(r"-> set (.*?)\. Then", user.type(f"! {doctor}")))
+        for key, value in re.findall(r"(\w+) = (\d+)", named):
+            file.write_text(re.sub(rf"(?m)^{key} = \S+", f"{key} = {value}", file.read_text()))
+        user.type(again)
+        for name, login in logins.items():
+            login.type(restart.replace("kestrel", name))
+
+        said = user.type(submit)
+        assert said.count("test pilot: an MPI job of 3 ranks gave the right answer") == 2
+        assert said.count("limits: the settings suit the partition") == 2
         assert user.type(fetch) == "identical\n"
 
 

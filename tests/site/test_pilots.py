@@ -100,6 +100,20 @@ def test_polls_are_rare_and_cover_all_pilots():
     assert len(rig.queue) == 200 and rig.polls - before <= 102
 
 
+def test_a_batch_queue_is_polled_every_three_minutes_while_nothing_changes():
+    rig = Rig()
+    rig.state.requests.backs_off = True
+    rig.order(request())
+    rig.advance(600)
+    before = rig.polls
+    rig.advance(3600)
+    assert rig.polls - before in (19, 20, 21)
+    rig.queue["p"] = Listed(id="p", state="running", nodes=1, ends_in_s=400)
+    rig.join(("p", 0))
+    rig.advance(POLL_S / 4)
+    assert rig.pilots["p"].ends_in_s <= 400
+
+
 def test_nothing_times_out_in_a_long_wait():
     rig = Rig()
     rig.order(request())

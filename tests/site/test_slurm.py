@@ -11,7 +11,7 @@ import pytest
 from tests.support.command import TOWLINE
 from tests.support.halo import halo_job
 from tests.support.lab import wait_until
-from tests.support.slurm import deploy, needs_slurm, slurm_clusters
+from tests.support.slurm import DEFAULTS, deploy, needs_slurm, slurm_clusters
 from towline.client import Client
 from towline.host.home import Home
 
@@ -133,6 +133,41 @@ def test_a_preemptions_whole_grace_time_is_planned_with(directory):
             clusters["east"].run("sbatch", "--exclusive", "-p", "high", "-o", "/dev/null", "--wrap", "sleep 600")
             logs = directory / "home/logs/pilots-east"
             wait_until(lambda: any("warned of a kill in 30 s" in log.read_text() for log in logs.glob("*.log")), 120)
+
+
+def test_a_pilot_runs_until_a_maintenance_instead_of_waiting_for_its_end(directory):
+    settings = DEFAULTS.replace("MaxTime=60", "MaxTime=720") + "\nSchedulerParameters=bf_interval=1"
+    with slurm_clusters(directory, ["east"], nodes=1, settings=settings) as clusters:
+        east = clusters["east"]
+        maintenance = "starttime=now+120minutes duration=600 user=root flags=maint nodes=ALL"
+        east.run("scontrol", "create", "reservation", *maintenance.split())
+        config = east.site_config()
+        config.wall_limit_s = 43200
+        with Client(deploy(directory / "home", clusters, {"east": config}).path) as client:
+            job, expected = halo_job(directory / "input", ranks=2, run_s=1)
+            job.time = None
+            (status,) = client.wait(client.submit(job), 200)
+            assert (status.state, b"".join(client.logs(status.id))) == ("completed", expected)
+        assert "TimeMin=01:00:00" in east.run("scontrol", "show", "job")
+
+
+def test_the_daemons_run_inside_a_batch_job_within_a_login_nodes_limits(directory):
+    with slurm_clusters(directory, ["east"]) as clusters:
+        east = clusters["east"]
+        east.login = east.lab.address("east", "node0")
+        config = east.site_config()
+        config.node_limit, config.max_nodes_per_pilot, config.memory_per_node_bytes = 1, 1, 2 << 30
+        home = deploy(directory / "home", clusters, {"east": config}, start=False)
+        daemons = f"ulimit -v {2 << 20}; TOWLINE_HOME={home.path} {TOWLINE} up --foreground"
+        east.run("sbatch", "--nodelist=n0", "--mem-per-cpu=900", "-o", directory / "daemons.log", "--wrap", daemons)
+        wait_until(
+            lambda: any("serving" in log.read_text() for log in home.path.glob("logs/store*")), 60, "the daemons"
+        )
+        with Client(home.path) as client:
+            job, expected = halo_job(directory / "input", ranks=2, run_s=2, before="ulimit -Hv")
+            (status,) = client.wait(client.submit(job), 200)
+            assert (status.state, b"".join(client.logs(status.id))) == ("completed", b"unlimited\n" + expected)
+        assert "Traceback" not in (home.path / "logs/store-east-0.log").read_text()
 
 
 def test_init_reads_the_queues_limits_and_doctor_names_each_setting_that_differs(directory):

@@ -51,15 +51,20 @@ ProctrackType=proctrack/linuxproc
 TaskPlugin=task/none
 MpiDefault=none
 MailProg=/bin/true
+SlurmdParameters=config_overrides
+{nodes}
+{settings}
+"""
+# Only a partition of one hour. Control groups, which Slurm would use by default, need root.
+DEFAULTS = "PartitionName=low Nodes=ALL Default=YES MaxTime=60"
+_QUICK_WITH_PREEMPTION = f"""\
 SelectType=select/cons_tres
 SelectTypeParameters=CR_Core_Memory
 DefMemPerCPU=500
-SlurmdParameters=config_overrides
 SchedulerParameters=bf_interval=1,batch_sched_delay=0,sched_interval=1
 PreemptType=preempt/partition_prio
 PreemptMode=CANCEL
-KillWait={kill_wait_s}
-{nodes}
+KillWait={KILL_WAIT_S}
 PartitionName=low Nodes=ALL Default=YES PriorityTier=1 MaxTime=60
 PartitionName=narrow Nodes=ALL PriorityTier=1 MaxTime=60 MaxNodes=1 GraceTime=25
 PartitionName=high Nodes=ALL PriorityTier=2 PreemptMode=off
@@ -69,7 +74,7 @@ PartitionName=high Nodes=ALL PriorityTier=2 PreemptMode=off
 class Cluster:
     """A job in the partition `high` preempts those in the default one."""
 
-    def __init__(self, lab, name, directory, nodes, processes):
+    def __init__(self, lab, name, directory, nodes, processes, settings):
         self.lab, self.name, self.directory, self.node_count = lab, name, directory, nodes
         self.login, self.config = lab.address(name), directory / "slurm.conf"
         self.env = {**os.environ, "PATH": PATH, "SLURM_CONF": str(self.config)}
@@ -82,7 +87,7 @@ class Cluster:
                 login=self.login,
                 directory=directory,
                 socket=directory / "munge",
-                kill_wait_s=KILL_WAIT_S,
+                settings=settings,
                 nodes="\n".join(
                     f"NodeName={node} NodeAddr={host} Sockets=1 CoresPerSocket={SLOTS} ThreadsPerCore=2 RealMemory=4000"
                     for node, host in hosts.items()
@@ -136,11 +141,11 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def slurm_clusters(directory, names, nodes=2):
+def slurm_clusters(directory, names, nodes=2, settings=_QUICK_WITH_PREEMPTION):
     processes = []
     try:
         with running_lab(directory / "lab", trace(*map(site, names)), start=[]) as lab:
-            clusters = {name: Cluster(lab, name, directory / name, nodes, processes) for name in names}
+            clusters = {name: Cluster(lab, name, directory / name, nodes, processes, settings) for name in names}
             for cluster in clusters.values():
                 cluster.wait_until_idle()
             yield clusters
@@ -149,7 +154,7 @@ def slurm_clusters(directory, names, nodes=2):
             process.wait()
 
 
-def deploy(path, clusters, sites=None):
+def deploy(path, clusters, sites=None, *, start=True):
     """Starts Towline's daemons on the login machines. Clients reach them from outside the lab."""
     first = next(iter(clusters.values()))
     home = Home(path)
@@ -163,6 +168,6 @@ def deploy(path, clusters, sites=None):
         )
     )
     issue_all(home)
-    for service in services(home.deployment):
+    for service in services(home.deployment) if start else ():
         clusters[service.site].start(service.name, service.command(home))
     return home

@@ -9,6 +9,7 @@ import sys
 
 import click
 
+from towline.host.heap import fit_address_space_limit
 from towline.protocol.base import Refusal
 
 # Each module is imported only when one of its commands is used, which keeps the start quick.
@@ -60,6 +61,7 @@ def main() -> None:
     # Importing makes many objects and no garbage. Looking through them again and again, and at the exit, is slow.
     gc.set_threshold(100_000)
     atexit.register(gc.freeze)
+    fit_address_space_limit()
     try:
         towline(prog_name="towline")
     except Refusal as refusal:

@@ -2,6 +2,8 @@ from typing import Literal
 
 import msgspec
 
+from towline.protocol.site import LimitsCheck
+
 
 class Finding(msgspec.Struct):
     site: str  # empty for the deployment as a whole
@@ -9,3 +11,7 @@ class Finding(msgspec.Struct):
     verdict: Literal["ok", "warn", "fail", "skip"]
     text: str
     remedy: str = ""
+
+    @classmethod
+    def of_limits(cls, site: str, found: LimitsCheck) -> "Finding":
+        return cls(site, "limits", found.verdict, found.text, found.remedy)

@@ -7,17 +7,17 @@ import tempfile
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Literal
 
 from towline.doctor.finding import Finding
 from towline.host.home import Home
 from towline.host.resources import IN_MEMORY, file_system
-from towline.host.services import services
+from towline.host.services import Service, services
 from towline.net.sockets import is_local
 from towline.protocol.deployment import SiteConfig
 from towline.protocol.providers import Ec2Config, PbsConfig, SlurmConfig
-from towline.site.providers import open_provider, slurm
+from towline.site.providers import open_provider
 from towline.site.providers.base import QueueError
+from towline.site.providers.slurm import SlurmProvider
 
 _TEST_WRITE_BYTES = 16 << 20
 _LITTLE_SPACE_BYTES = 10 << 30
@@ -27,7 +27,7 @@ def check_host(home: Home, sites: Sequence[str]) -> Iterator[Finding]:
     for name in sites:
         yield from _check_settings(name, home.deployment.sites[name])
     for service in services(home.deployment):
-        if service.site not in sites or not (home.credential(service.identity).exists() and is_local(service.address)):
+        if service.site not in sites or not is_here(home, service):
             continue
         site = home.deployment.sites[service.site]
         if service.kind == "store":
@@ -37,8 +37,12 @@ def check_host(home: Home, sites: Sequence[str]) -> Iterator[Finding]:
             yield _check_disk(service.site, service.name, home.resolve(path))
         elif service.kind == "agent":
             yield (queue := asyncio.run(_check_queue(home, service.site)))
-            if isinstance(site.provider, SlurmConfig) and queue.verdict == "ok":
-                yield asyncio.run(_check_limits(service.site, site, site.provider))
+            if queue.verdict == "ok" and isinstance(provider := open_provider(home, service.site), SlurmProvider):
+                yield Finding.of_limits(service.site, asyncio.run(provider.check_limits()))
+
+
+def is_here(home: Home, service: Service) -> bool:
+    return home.credential(service.identity).exists() and is_local(service.address)
 
 
 def _check_settings(name: str, site: SiteConfig) -> Iterator[Finding]:
@@ -65,38 +69,11 @@ def _check_disk(site: str, daemon: str, path: Path) -> Finding:
     text = f"{path} ({kind}): {free_bytes / 1e9:.0f} GB free, {len(data) / took_s / 1e6:.0f} MB/s synced"
     if kind in IN_MEMORY:
         return Finding(site, check, "fail", text, "that is memory, which a reboot empties: choose a `path` on a disk")
+    if any("scratch" in part.lower() for part in directory.resolve().parts):
+        return Finding(site, check, "warn", text, "centres purge scratch space: choose a `path` that is kept")
     if free_bytes < _LITTLE_SPACE_BYTES:
         return Finding(site, check, "warn", text, "a job needs room for three checkpoints: choose a larger file system")
     return Finding(site, check, "ok", text)
-
-
-async def _check_limits(name: str, site: SiteConfig, provider: SlurmConfig) -> Finding:
-    try:
-        async with asyncio.timeout(provider.timeout_s):
-            limits = await slurm.limits(provider)
-    except (QueueError, OSError) as error:
-        return Finding(name, "limits", "warn", str(error) or "Slurm did not answer in time", "check `partition`")
-    edits = {}
-    if site.slots_per_node > limits.cores_per_node:
-        edits["slots_per_node"] = limits.cores_per_node
-    if site.max_nodes_per_pilot > limits.nodes_per_job:
-        edits["max_nodes_per_pilot"] = limits.nodes_per_job
-    if site.node_limit > limits.nodes:
-        edits["node_limit"] = limits.nodes
-    if limits.wall_s and (site.wall_limit_s or 0) > limits.wall_s:
-        edits["wall_limit_s"] = int(limits.wall_s)
-    if site.kill_after_term_s != limits.kill_wait_s:
-        edits["kill_after_term_s"] = limits.kill_wait_s
-    if site.notice_s != limits.grace_s:
-        edits["notice_s"] = limits.grace_s
-    remedies = [f"{key} = {value}" for key, value in edits.items()]
-    if limits.grace_s and limits.grace_signal_is_term and provider.notice_signal != "TERM":
-        remedies.append('notice_signal = "TERM" in the provider')
-    if not remedies:
-        return Finding(name, "limits", "ok", f"the settings suit the partition {limits.partition}")
-    verdict: Literal["fail", "warn"] = "fail" if "slots_per_node" in edits else "warn"
-    text = f"the settings do not match the partition {limits.partition}"
-    return Finding(name, "limits", verdict, text, f"set {', '.join(remedies)}")
 
 
 async def _check_queue(home: Home, site: str) -> Finding:

@@ -8,6 +8,7 @@ import time
 from collections.abc import Sequence
 
 from towline.doctor.finding import Finding
+from towline.doctor.host import is_here
 from towline.host.home import Home
 from towline.host.services import Service, services
 from towline.net.leader import LeaderConnection
@@ -76,6 +77,7 @@ async def _knock(network: Network, service: Service) -> Finding | None:
 
 def _judge_sites(home: Home, statuses: list[SiteStatus], sites: Sequence[str]) -> list[Finding]:
     findings = []
+    checked_here = {each.site for each in services(home.deployment) if each.kind == "agent" and is_here(home, each)}
     for status in statuses:
         if status.name not in sites or not home.deployment.sites[status.name].agents:
             continue
@@ -89,6 +91,8 @@ def _judge_sites(home: Home, statuses: list[SiteStatus], sites: Sequence[str]) -
             findings.append(Finding(status.name, "agent", "warn", status.problem, remedy))
         else:
             findings.append(Finding(status.name, "agent", "ok", "it has joined the coordinator"))
+        if status.reachable and status.limits and status.name not in checked_here:
+            findings.append(Finding.of_limits(status.name, status.limits))
     return findings
 
 

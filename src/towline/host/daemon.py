@@ -13,6 +13,7 @@ from typing import NoReturn
 
 import uvloop
 
+from towline.host.heap import fit_address_space_limit
 from towline.host.home import Home
 from towline.host.log import log_to_stderr
 from towline.protocol.base import Refusal
@@ -38,6 +39,7 @@ def run_daemon(serve: Callable[[Home, str, int], Coroutine[None, None, None]]) -
     args = parser.parse_args()
     log_to_stderr()
     raise_file_limit()
+    fit_address_space_limit()
 
     async def main() -> None:
         task = asyncio.create_task(serve(Home(args.home), args.site, args.index))

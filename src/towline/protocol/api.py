@@ -8,7 +8,7 @@ from typing import Literal
 
 from towline.protocol.base import Digest, JobId, Message, PilotId, Record
 from towline.protocol.jobs import JobSpec, JobStatus
-from towline.protocol.site import NodeInfo
+from towline.protocol.site import LimitsCheck, NodeInfo
 
 MAX_JOBS_PER_REQUEST = 5_000  # that it makes or changes, so that one commit can hold them
 
@@ -193,6 +193,7 @@ class SiteStatus(Record):
     sent_bytes: int = 0
     cost: float = 0.0  # of its slot-hours and of `sent_bytes`, at the deployment's prices
     bottleneck: str | None = None  # how its storage, uplink or quota holds jobs back, and what would help
+    limits: LimitsCheck | None = None  # as its agent found them when it joined
 
 
 class PilotStatus(Record):

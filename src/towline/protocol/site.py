@@ -82,10 +82,19 @@ class SiteLease(Record):
     promise: int = 0  # a lone coordinator's newest revision that users were told of and that must never be lost
 
 
+class LimitsCheck(Record):
+    """How a site's settings compare with what its queue allows."""
+
+    verdict: Literal["ok", "warn", "fail"]
+    text: str
+    remedy: str = ""
+
+
 class SiteNews(Message):
     pilots: list[PilotNews] = []
     reports: list[Report] = []
     problem: str | None = None  # what is wrong with the site's queue at present
+    limits: LimitsCheck | None = None  # once after each greeting, if the queue tells its limits
 
 
 class RequestPilot(Message):

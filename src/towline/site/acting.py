@@ -16,11 +16,12 @@ from towline.net.link import Link
 from towline.net.network import Network
 from towline.protocol.base import Refusal
 from towline.protocol.pilot import Join, NodeLease, Redeploy
-from towline.protocol.providers import ProviderSettings
+from towline.protocol.providers import BatchSettings, ProviderSettings
 from towline.protocol.site import RenewLease, SiteHello, SiteLease, SiteNews, SiteOrders, Welcome
 from towline.site import events as ev
 from towline.site.providers.base import Provider, QueueError, QueueRefusal
 from towline.site.providers.local import LocalProvider
+from towline.site.providers.slurm import SlurmProvider
 from towline.site.saved_state import Memory
 from towline.site.state import AgentState
 
@@ -43,6 +44,7 @@ class ActingAgent:
         site, deployment = network.identity.site, network.deployment
         has_standby = len(deployment.sites[site].agents) > 1
         self._state = AgentState(site, deployment.timing, settings.poll_s, memory, now_s(), has_standby)
+        self._state.requests.backs_off = isinstance(settings, BatchSettings)
         self._network, self._provider, self._queue_timeout_s = network, provider, settings.timeout_s
         self._save, self._may_greet = save, may_greet
         self._lease_s = deployment.timing.lease_s
@@ -202,9 +204,17 @@ class ActingAgent:
         self._leader = leader
         log.info("joined the coordinator of term %d", welcome.term)
         self._handle(ev.Greeting(welcome.term))
+        if isinstance(self._provider, SlurmProvider):
+            self._spawn(self._tell_limits(leader, self._provider))
         for channel, orders in early:
             receive(channel, orders)
         log.warning("lost the coordinator: %s", await leader.wait_closed())
+
+    async def _tell_limits(self, leader: Channel, provider: SlurmProvider) -> None:
+        """For `towline doctor` on other hosts, which cannot ask the queue."""
+        limits = await provider.check_limits()
+        if leader is self._leader:
+            leader.send(SiteNews(problem=self._problem, limits=limits))
 
     async def _renew(self, leader: Channel) -> None:
         try:

@@ -1,6 +1,8 @@
 """When an agent submits to its queue and when it polls, so that no fault of the queue's causes a flood.
 
 - One poll covers all pilots, and none is submitted before a poll has shown what is there already.
+- A batch queue is polled less and less often while its listing stays the same, as centres ask. A pilot that starts, is
+  warned or falls silent tells the agent itself.
 - A submission that fails without a clear refusal may have been accepted. It is repeated only after two later polls
   have not found the pilot by name.
 - An accepted pilot that no poll ever shows may be hidden. It is given up only after a wait that doubles each time.
@@ -17,11 +19,13 @@ from towline.site.pilots import Pilots
 
 MAX_SUBMITS_AT_ONCE = 8
 _POLLS_SOONER = 8  # how much more often than `poll_s` the queue may be polled when something is in doubt
+_POLLS_LATER = 6  # and how much less often while nothing changes
 
 
 class Requests:
     def __init__(self, pilots: Pilots, timing: Timing, poll_s: float, do: Callable[[Instruction], None]) -> None:
-        self.has_polled = False
+        self.has_polled = self.backs_off = False
+        self._calm_gap_s, self._last_listed = poll_s, set[tuple[str, object]]()
         self._pilots, self._timing, self._poll_s, self._do = pilots, timing, poll_s, do
         self._due: dict[str, Pilot] = {}
         self._under_way = 0
@@ -41,7 +45,7 @@ class Requests:
         self._due[pilot.id] = pilot
 
     def advance(self, now_s: float) -> None:
-        gap_s = self._poll_s / _POLLS_SOONER if self._pilots.wants_poll else self._poll_s
+        gap_s = self._poll_s / _POLLS_SOONER if self._pilots.wants_poll else self._calm_gap_s
         if not self._polling and now_s >= self._polled_at_s + gap_s:
             self._polling, self._polled_at_s, self._pilots.wants_poll = True, now_s, False
             self._do(Poll())
@@ -77,6 +81,7 @@ class Requests:
 
     def polled(self, result: PollResult, now_s: float) -> None:
         self._polling = False
+        self._choose_gap(result)
         if result.error is not None:
             self._poll_problem = f"the queue does not answer: {result.error}"
             self._pilots.wants_poll |= bool(self._due)
@@ -91,6 +96,13 @@ class Requests:
                 self._pilots.end(pilot, "lost", "its proxies are gone", now_s)
             elif pilot.id not in listing:
                 self._missed(pilot, others_show=bool(listing), now_s=now_s)
+
+    def _choose_gap(self, result: PollResult) -> None:
+        states: set[tuple[str, object]] = {(each.id, each.state) for each in result.pilots}
+        is_in_doubt = result.error is not None or self._pilots.live.keys() - {id for id, _ in states}
+        is_calm = self.backs_off and states == self._last_listed and not is_in_doubt
+        self._calm_gap_s = min(2 * self._calm_gap_s, _POLLS_LATER * self._poll_s) if is_calm else self._poll_s
+        self._last_listed = states
 
     def _found(self, listed: Listed, now_s: float) -> None:
         pilot = self._pilots.get(listed.id)

@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.instructions import Log
+from towline.protocol.site import LimitsCheck
 from towline.scheduler.events import SiteChanged
 
 CLOCK_DRIFT = 1.01  # an agent's clock may run this much slower than the leader's
@@ -19,6 +20,7 @@ class Presence:
     reachable: bool = False  # connected, and heard from within a lease
     greeted: bool = False
     problem: str | None = None
+    limits: LimitsCheck | None = None
     leased_until_s: dict[str, float] = field(default_factory=dict)  # by agent
 
 
@@ -38,6 +40,7 @@ class Agents:
 
     def connected(self, site: str) -> None:
         self.sites[site].connected = self.sites[site].greeted = True
+        self.sites[site].limits = None
         self.set_problem(site, None)  # the agent's first news names any that remains
         self.heard(site)
 

@@ -145,6 +145,8 @@ class Coordinator:
         self._rollback.require_current()
         self._agents.heard(agent.site)
         self._agents.set_problem(agent.site, news.problem)
+        if news.limits:
+            self._agents.sites[agent.site].limits = news.limits
         for pilot in news.pilots:
             self._pilots.update(agent.site, pilot)
         self._take_reports(agent, news.reports)

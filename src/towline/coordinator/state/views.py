@@ -180,6 +180,7 @@ class Views:
             awaited=presence is not None and self._agents.is_awaited(name),
             draining=stored.drained,
             problem="; ".join(filter(None, problems)) or None,
+            limits=presence.limits if presence else None,
             granted_slot_s=stored.granted_slot_s,
             useful_slot_s=stored.useful_slot_s,
             stored_bytes=storage.usage.stored_bytes if storage else 0,

@@ -4,6 +4,7 @@ By default Slurm accepts a job that can never start, and keeps it pending. One t
 stands in the queue. Any other is reported as refused, with Slurm's reason.
 """
 
+import asyncio
 import math
 import os
 import re
@@ -13,9 +14,10 @@ from typing import Literal
 from towline.host.clock import now_s
 from towline.protocol.base import PilotId
 from towline.protocol.providers import Listed, PilotRequest, SlurmConfig
+from towline.protocol.site import LimitsCheck
 from towline.site.providers import shell
 from towline.site.providers.base import QueueError, Site
-from towline.site.providers.slurm_limits import Limits, read_limits
+from towline.site.providers.slurm_limits import Limits, compare, read_limits
 
 _RUNNING = {"RUNNING", "COMPLETING", "RESIZING", "SIGNALING", "STAGE_OUT"}
 # A suspended job holds no processor, perhaps for hours, so its ranks are better off elsewhere.
@@ -70,6 +72,14 @@ class SlurmProvider:
         self._longest_s = math.inf  # as Slurm has shown
         self._shortened_at_s: dict[PilotId, float] = {}
 
+    async def check_limits(self) -> LimitsCheck:
+        try:
+            async with asyncio.timeout(self._config.timeout_s):
+                return compare(self._site.config, self._config, await limits(self._config))
+        except (QueueError, OSError) as error:
+            text = str(error) or "Slurm did not answer in time"
+            return LimitsCheck(verdict="warn", text=text, remedy="check `partition`")
+
     async def submit(self, request: PilotRequest) -> None:
         self._files.prepare()
         (await shell.run(["sbatch", *self._options(request)], self._env, self._script(request))).check_submission()
@@ -93,6 +103,7 @@ class SlurmProvider:
             "chdir": self._files.directory,
             "output": self._files.log(request.id).name,
             "export": "ALL",
+            "propagate": "NONE",  # or the ranks would get the login node's limits on memory and CPU time
         }
         chosen = [f"--{name}={value}" for name, value in options.items() if value]
         return [*chosen, *config.options, "--no-requeue", f"--job-name={self._site.queue_name(request.id)}"]
@@ -104,6 +115,7 @@ class SlurmProvider:
         srun = f"srun {each_node} {cores} --mpi=none --export=ALL /bin/bash -c {shlex.quote(f'exec {proxy}')}"
         start = f"""export TOWLINE_MEMORY_MB=${{SLURM_MEM_PER_NODE:-$((SLURM_MEM_PER_CPU * SLURM_CPUS_ON_NODE))}}
 unset SLURM_CLUSTERS SLURM_MEM_PER_CPU SLURM_MEM_PER_NODE
+export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of memory, to report it
 {srun} &"""
         return shell.batch_script(self._site, start, shell.setup_lines(self._config))
 

@@ -4,6 +4,9 @@ import re
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from towline.protocol.deployment import SiteConfig
+from towline.protocol.providers import SlurmConfig
+from towline.protocol.site import LimitsCheck
 from towline.site.providers import shell
 from towline.site.providers.base import QueueError
 
@@ -54,4 +57,30 @@ async def read_limits(env: Mapping[str, str], partition: str | None) -> Limits:
         kill_wait_s=int(kill_wait[1]),
         grace_s=(shell.parse_count(found.get("GraceTime", "")) or 0) if is_preemptible else 0,
         grace_signal_is_term="send_user_signal" not in config,
+    )
+
+
+def compare(site: SiteConfig, provider: SlurmConfig, limits: Limits) -> LimitsCheck:
+    edits: dict[str, object] = {}
+    if site.slots_per_node > limits.cores_per_node:
+        edits["slots_per_node"] = limits.cores_per_node
+    if site.max_nodes_per_pilot > limits.nodes_per_job:
+        edits["max_nodes_per_pilot"] = limits.nodes_per_job
+    if site.node_limit > limits.nodes:
+        edits["node_limit"] = limits.nodes
+    if limits.wall_s and (site.wall_limit_s or 0) > limits.wall_s:
+        edits["wall_limit_s"] = int(limits.wall_s)
+    if site.kill_after_term_s != limits.kill_wait_s:
+        edits["kill_after_term_s"] = limits.kill_wait_s
+    if site.notice_s != limits.grace_s:
+        edits["notice_s"] = limits.grace_s
+    remedies = [f"{key} = {value}" for key, value in edits.items()]
+    if limits.grace_s and limits.grace_signal_is_term and provider.notice_signal != "TERM":
+        remedies.append('notice_signal = "TERM" in the provider')
+    if not remedies:
+        return LimitsCheck(verdict="ok", text=f"the settings suit the partition {limits.partition}")
+    return LimitsCheck(
+        verdict="fail" if "slots_per_node" in edits else "warn",
+        text=f"the settings do not match the partition {limits.partition}",
+        remedy=f"set {', '.join(remedies)}. Then `towline export`, copy, and `towline down` and `up` at each site",
     )
