@@ -154,5 +154,7 @@ static void on_park(int signal, siginfo_t *info, void *frame) {
 void set_up_parking(void) {
     struct sigaction action = {.sa_sigaction = on_park, .sa_flags = SA_SIGINFO | SA_RESTART | SA_ONSTACK};
     memset(&action.sa_mask, -1, sizeof action.sa_mask); /* sigfillset would leave out libc's own signals */
-    NEXT(sigaction)(SIG_PARK, &action, 0);
+    /* ThreadSanitizer wraps `sigaction`, and would run the handler late and with a copy of its frame. */
+    extern int __sigaction(int, const struct sigaction *, struct sigaction *);
+    NEXT(__sigaction)(SIG_PARK, &action, 0);
 }

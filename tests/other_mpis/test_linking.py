@@ -99,10 +99,16 @@ def test_the_submitters_preloads_go_but_not_a_centres(towline, tmp_path):
 
 
 def test_tools_that_are_linked_in_work_or_are_refused(towline):
-    for option in ("-fsanitize=address", "-fsanitize=thread", "-fsanitize=leak", "-pg"):
+    for option in ("-fsanitize=leak", "-pg"):
         compile_c(towline.cwd, "model", SUM, option, compiler="mpicc.mpich")
         with pytest.raises(Refusal, match=f"without {option.partition('=')[0]}"):
             member(towline.cwd, "./model")
     compile_c(towline.cwd, "model", SUM, "-fsanitize=undefined", "--coverage", compiler="mpicc.mpich")
     assert towline("run", "-n", 2, "--", "./model").stdout == "2\n2\n"
     assert list(towline.cwd.glob("*.gcda"))
+
+
+def test_the_address_sanitizer_reports_a_fault(towline):
+    source = "#include <stdlib.h>\nint main(int count, char **words) { return ((char *)malloc(1))[count]; }"
+    compile_c(towline.cwd, "model", source, "-fsanitize=address")
+    assert "heap-buffer-overflow" in towline("run", "-n", 1, "--", "./model", status=1).stderr

@@ -10,8 +10,8 @@ from towline.protocol.base import Refusal
 _OF_THIS_MACHINE = re.compile(
     r"lib(xalt|darshan|nss_wrapper|fakeroot|fakechroot|spindle|snoopy|pxmon|towline)\w*[-.].*"
 )
-_SANITIZER = re.compile(r"lib(clang_rt\.)?(a|hwa|t|l|m)san[-.].*")
-_STARTS = (b"\0__asan_init\0", b"\0__tsan_init\0", b"\0__msan_init\0")  # clang links its sanitizers statically
+_SANITIZER = re.compile(r"lib(clang_rt\.)?(hwa|l|m)san[-.].*")
+_MEMORY_SANITIZER = b"\0__msan_init\0"  # clang links its sanitizers statically
 _NAMES_WITHIN_BYTES = 4 << 20  # the loader's table of names comes early in a file
 
 
@@ -23,10 +23,10 @@ def preloaded(value: str) -> list[str]:
 def refuse_tools(program: str, libraries: Iterable[str]) -> None:
     with open(program, "rb") as file:
         names = file.read(_NAMES_WITHIN_BYTES)
-    if any(_SANITIZER.fullmatch(os.path.basename(each)) for each in libraries) or any(map(names.__contains__, _STARTS)):
+    if any(_SANITIZER.fullmatch(os.path.basename(each)) for each in libraries) or _MEMORY_SANITIZER in names:
         raise Refusal(
-            f"{program} uses a sanitizer that must be the first to start in a process and takes over its address "
-            "space, so that no checkpoint can be taken. Build it without -fsanitize, or with only -fsanitize=undefined"
+            f"{program} uses a sanitizer that cannot start beside Towline's libraries. Build it without "
+            "-fsanitize=leak or memory. -fsanitize=address, thread and undefined work"
         )
     if b"\0__monstartup\0" in names:
         raise Refusal(

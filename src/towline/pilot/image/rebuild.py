@@ -117,7 +117,8 @@ def map_memory(
                 _give_as_first(remote, opener(locate(mapping.source), access))
             remote.post(Call.MMAP, *place, flags, 0, mapping.offset)
         else:
-            remote.post(Call.MMAP, *place, flags | mmap.MAP_ANONYMOUS, -1, 0)
+            for start, size_bytes in _around_restorer(mapping):
+                remote.post(Call.MMAP, start, size_bytes, place[2], flags | mmap.MAP_ANONYMOUS, -1, 0)
         advice = mapping.advice
         # Memory that is about to be filled anyway faults in several times faster as huge pages.
         if not (advice or mapping.source) and filled_bytes >= max(mapping.size_bytes * 0.9, 2 * _HUGE_PAGE_BYTES):
@@ -126,6 +127,15 @@ def map_memory(
             if kind not in (mmap.MADV_HUGEPAGE, mmap.MADV_NOHUGEPAGE) or _has_huge_pages():
                 remote.post(Call.MADVISE, mapping.start, mapping.size_bytes, kind)
     remote.check()
+
+
+def _around_restorer(mapping: Mapping) -> list[tuple[int, int]]:
+    """ThreadSanitizer blocks all addresses that it has no use for, and so the restorer's too."""
+    start, end = mapping.start, mapping.start + mapping.size_bytes
+    if mapping.protection or mapping.filled:
+        return [(start, mapping.size_bytes)]
+    pieces = (start, min(end, layout.RESTORER_START)), (max(start, layout.RESTORER_END), end)
+    return [(first, last - first) for first, last in pieces if first < last]
 
 
 @cache
