@@ -7,7 +7,7 @@
 program ocean
    use, intrinsic :: iso_c_binding, only: c_int
    use, intrinsic :: iso_fortran_env, only: error_unit, int64, output_unit, real64
-   use mpi_f08
+   use mpi
    implicit none
 
    interface
@@ -32,11 +32,11 @@ program ocean
    namelist /settings/ member, steps, nx, ny, report_every, pace_ms, wind
 
    real(real64), allocatable :: h(:, :), u(:, :), v(:, :)  ! layer anomaly; flow through east and north faces
-   integer :: rank, ranks, south, north, first, last, step, ignored
+   integer :: rank, ranks, south, north, first, last, step, ignored, error
 
-   call MPI_Init()
-   call MPI_Comm_rank(MPI_COMM_WORLD, rank)
-   call MPI_Comm_size(MPI_COMM_WORLD, ranks)
+   call MPI_Init(error)
+   call MPI_Comm_rank(MPI_COMM_WORLD, rank, error)
+   call MPI_Comm_size(MPI_COMM_WORLD, ranks, error)
    call read_settings()
    call take_rows()
    call place_eddy()
@@ -49,7 +49,7 @@ program ocean
    end do
 
    if (rank == 0) print '(a)', 'done'
-   call MPI_Finalize()
+   call MPI_Finalize(error)
 
 contains
 
@@ -78,7 +78,7 @@ contains
       character(len=*), intent(in) :: why
 
       if (rank == 0) write (error_unit, '(2a)') 'ocean: ', trim(why)
-      call MPI_Finalize()
+      call MPI_Finalize(error)
       stop 2
    end subroutine
 
@@ -134,14 +134,14 @@ contains
 
    subroutine trade_halo(field)
       real(real64), intent(inout), asynchronous :: field(0:nx + 1, first - 1:last + 1)
-      type(MPI_Request) :: requests(4)
+      integer :: requests(4)
 
       if (last < first) return
-      call MPI_Irecv(field(0, first - 1), nx + 2, MPI_DOUBLE_PRECISION, south, 0, MPI_COMM_WORLD, requests(1))
-      call MPI_Irecv(field(0, last + 1), nx + 2, MPI_DOUBLE_PRECISION, north, 1, MPI_COMM_WORLD, requests(2))
-      call MPI_Isend(field(0, last), nx + 2, MPI_DOUBLE_PRECISION, north, 0, MPI_COMM_WORLD, requests(3))
-      call MPI_Isend(field(0, first), nx + 2, MPI_DOUBLE_PRECISION, south, 1, MPI_COMM_WORLD, requests(4))
-      call MPI_Waitall(4, requests, MPI_STATUSES_IGNORE)
+      call MPI_Irecv(field(0, first - 1), nx + 2, MPI_DOUBLE_PRECISION, south, 0, MPI_COMM_WORLD, requests(1), error)
+      call MPI_Irecv(field(0, last + 1), nx + 2, MPI_DOUBLE_PRECISION, north, 1, MPI_COMM_WORLD, requests(2), error)
+      call MPI_Isend(field(0, last), nx + 2, MPI_DOUBLE_PRECISION, north, 0, MPI_COMM_WORLD, requests(3), error)
+      call MPI_Isend(field(0, first), nx + 2, MPI_DOUBLE_PRECISION, south, 1, MPI_COMM_WORLD, requests(4), error)
+      call MPI_Waitall(4, requests, MPI_STATUSES_IGNORE, error)
    end subroutine
 
    ! Energy is summed in fixed point, so that the total does not depend on the order of the sum.
@@ -154,8 +154,8 @@ contains
          band_energy = sum(nint(units_per_joule*density*(depth*(us*us + vs*vs) + gravity*hs*hs)/2, int64))
          band_peak = max(0.0_real64, maxval(abs(hs)))
       end associate
-      call MPI_Allreduce(band_energy, energy, 1, MPI_INTEGER8, MPI_SUM, MPI_COMM_WORLD)
-      call MPI_Allreduce(band_peak, peak, 1, MPI_DOUBLE_PRECISION, MPI_MAX, MPI_COMM_WORLD)
+      call MPI_Allreduce(band_energy, energy, 1, MPI_INTEGER8, MPI_SUM, MPI_COMM_WORLD, error)
+      call MPI_Allreduce(band_peak, peak, 1, MPI_DOUBLE_PRECISION, MPI_MAX, MPI_COMM_WORLD, error)
       if (rank == 0) then
          print '(a, i7, a, f8.2, a, es22.15, a, es22.15, a)', 'step', step, '  day', step*dt/86400, &
             '  energy', energy/units_per_joule/nx/ny, ' J/m2  peak', peak, ' m'

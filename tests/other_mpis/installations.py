@@ -52,6 +52,14 @@ def _linked_with(prefix, *names):
 
 
 _INTEL_MODULES = f"-I{INTEL}/include/mpi/gfortran/11.1.0"
+_DEBIAN_13 = Path(sys.prefix, "debian-13/openmpi/lib/x86_64-linux-gnu")
+_OPEN_MPI_5_FORTRAN = [
+    *(f"-I{_DEBIAN_13}/{below}" for below in ("fortran/gfortran-mod-15/openmpi", "openmpi/include")),
+    "-Wl,--no-as-needed,--disable-new-dtags",  # they come before the source, and have no run path of their own
+    *(OPEN_MPI_5 / f"lib/libmpi_{name}.so.40" for name in ("usempif08", "usempi_ignore_tkr", "mpifh")),
+]
+# Intel's mpi_f08 is only for its own compiler.
+FORTRAN_INTERFACES = [(name, api) for name in ("openmpi4", "openmpi5", "intel") for api in (77, 90, 8)][:-1]
 MPIS = {
     "openmpi4": Mpi(
         {".c": ["mpicc.openmpi"], ".cpp": ["mpicxx.openmpi"], ".f90": ["mpifort.openmpi", "-fallow-argument-mismatch"]},
@@ -59,7 +67,7 @@ MPIS = {
         [f"-L{OPEN_MPI_4}/lib"],  # or -lmpi would be whichever MPI Debian's alternatives name
     ),
     "openmpi5": Mpi(
-        {".c": ["cc"], ".cpp": ["c++"]},
+        {".c": ["cc"], ".cpp": ["c++"], ".f90": ["gfortran", "-fallow-argument-mismatch", *_OPEN_MPI_5_FORTRAN]},
         [
             OPEN_MPI_5 / "bin/mpirun",
             *_AS_ANY_USER,

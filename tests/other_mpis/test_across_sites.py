@@ -37,8 +37,9 @@ def test_a_program(lab, submit, tmp_path, name, source, flags, arguments):
     assert (sorted(stdout.splitlines()), files) == (sorted(expected_stdout.splitlines()), expected_files)
 
 
-def test_the_ocean_example(lab, submit, tmp_path):
-    mpi = MPIS["openmpi4"]
+@pytest.mark.parametrize("name", MPIS)
+def test_the_ocean_example(lab, submit, tmp_path, name):
+    mpi = MPIS[name]
     mpi.build(OCEAN, tmp_path / "in")
     found = disturbed(lab, submit, tmp_path / "out", ["./model", "steps=1500", "pace_ms=40"])
     assert found == mpi.run(tmp_path / "in", 3, "./model", "steps=1500")
@@ -51,3 +52,11 @@ def test_lammps(lab, submit, tmp_path, monkeypatch):
     _, files = disturbed(lab, submit, tmp_path / "out", command)
     monkeypatch.setenv("HURRY", str(PROGRAMS / "melt.lmp"))
     assert "atoms.txt" in files and files == MPIS["openmpi4"].run(tmp_path / "in", 3, *command)[1]
+
+
+@pytest.mark.parametrize("sanitizer", ["address", "thread"])
+def test_a_sanitized_program(lab, submit, tmp_path, sanitizer):
+    command = [*scenario.build_drift(tmp_path / "in", "c"), "1500"]
+    expected = scenario.stock_run(tmp_path / "in", 3, command)[0]
+    scenario.compile_into(tmp_path / "in", *scenario.COMPILERS["c"], f"-fsanitize={sanitizer}")
+    assert disturbed(lab, submit, tmp_path / "out", command)[0] == expected

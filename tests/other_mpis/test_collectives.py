@@ -8,7 +8,7 @@ import pytest
 
 from tests.fabric.against_stock import lines_through_moves
 from tests.fabric.test_collectives import MPICHS_OWN, lines_on_one_node
-from tests.other_mpis.installations import MPIS, PROGRAMS
+from tests.other_mpis.installations import FORTRAN_INTERFACES, MPIS, PROGRAMS
 from tests.support.mesh import Mesh, spec_of
 from towline.pilot.fabric import other_mpis
 from towline.programs.elf import LibraryPath, examine
@@ -55,9 +55,7 @@ async def bytes_sent_across(tmp_path, spec):
         return mesh.fabrics[0].profile().cross_site_bytes
 
 
-@pytest.mark.parametrize(
-    ("name", "interface"), [("openmpi4", 77), ("openmpi4", 90), ("openmpi4", 8), ("intel", 77), ("intel", 90)]
-)
+@pytest.mark.parametrize(("name", "interface"), FORTRAN_INTERFACES)
 async def test_fortrans_broadcasts_and_sums_cross_between_sites_once(tmp_path, built, name, interface):
     spec = built(name, "crossings.F90", 6, [f"-DAPI={interface}"])
     assert 200 <= await bytes_sent_across(tmp_path, spec) / 8000 < 220

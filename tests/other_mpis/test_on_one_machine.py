@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from tests.other_mpis.installations import MPIS, OPEN_MPI_5
+from tests.other_mpis.installations import FORTRAN_INTERFACES, MPIS, OPEN_MPI_5
 from tests.support.scenario import files_of
 
 CXX = """
@@ -30,6 +30,19 @@ request.wait()
 if got:
     print(MPI.get_vendor()[0], MPI.get_vendor()[1][0], got)
 """
+SEA = """
+integer function total(comm)
+  use mpi
+  integer :: comm, error
+  total = 1
+  call MPI_Allreduce(MPI_IN_PLACE, total, 1, MPI_INTEGER, MPI_SUM, comm, error)
+end function
+"""
+DRIVER = """
+import ctypes
+from mpi4py import MPI
+print(ctypes.CDLL("./libsea.so").total_(ctypes.byref(ctypes.c_int(MPI.COMM_WORLD.py2f()))))
+"""
 
 
 def assert_same(towline, mpi, *command, options=()):
@@ -44,11 +57,8 @@ def test_messages_windows_files_and_threads(towline, name, letters):
     assert_same(towline, MPIS[name], "./model", "30", letters)
 
 
-@pytest.mark.parametrize(
-    ("name", "interface"), [("openmpi4", 77), ("openmpi4", 90), ("openmpi4", 8), ("intel", 77), ("intel", 90)]
-)
+@pytest.mark.parametrize(("name", "interface"), FORTRAN_INTERFACES)
 def test_fortran(towline, name, interface):
-    """Intel's mpi_f08 is only for its own compiler."""
     MPIS[name].build("ring.F90", towline.cwd, f"-DAPI={interface}")
     assert_same(towline, MPIS[name], "./model")
 
@@ -85,3 +95,28 @@ def test_an_abort_fails_the_job_with_its_code(towline, name):
     MPIS[name].build("features.c", towline.cwd)
     stderr = towline("run", "-n", 3, "--", "./model", "5", "a", status=1).stderr
     assert "rank 1 called MPI_Abort with status 7" in stderr and "MPI_ABORT was invoked on rank 1" in stderr
+
+
+def test_a_reduction_of_intels_mpi_f08(towline):
+    MPIS["intel"].build("ifx_reduction.c", towline.cwd)
+    assert_same(towline, MPIS["intel"], "./model")
+
+
+@pytest.mark.parametrize("name", ["openmpi4", "openmpi5"])
+def test_every_rank_is_refused_a_spawn_or_a_connection_and_none_waits(towline, name):
+    MPIS[name].build("joining.c", towline.cwd)
+    ways = ["spawn", "connect", "name", *["session"] * (name == "openmpi5")]
+    for how in ways:
+        done = towline("run", "-n", 4, "--", "./model", how)
+        assert done.stdout == "refused\n" * 4 and "Build the program with MPICH" in done.stderr
+    assert "with MPICH" in towline("run", "-n", 4, "--", "./model", "spawn", "fatal", status=1).stderr
+    assert towline("run", "-n", 4, "--", "./model", "intercomm").stdout == "joined\n" * 4
+
+
+def test_mpi4pys_wheel_beside_intels_fortran_library(towline):
+    """As a Python script that drives a model, which is a library built with Intel MPI."""
+    (source := towline.cwd / "sea.f90").write_text(SEA)
+    MPIS["intel"].build(source, towline.cwd, "-shared", "-fPIC")
+    (towline.cwd / "model").rename(towline.cwd / "libsea.so")
+    (towline.cwd / "m.py").write_text(DRIVER)
+    assert towline("run", "-n", 3, "--", sys.executable, "m.py").stdout == "3\n" * 3

@@ -4,6 +4,9 @@
 #define TOWLINE_FABRIC_OPENMPI_H
 #include "fabric/libfabric/provider.h"
 
+#define NEEDS_MPICH \
+    "with Open MPI, a job cannot spawn, connect, publish names or use sessions. Build the program with MPICH"
+
 /* libfabric/provider.c */
 struct fid_fabric *provider_fabric(void);
 int describe_provider(uint32_t version, uint64_t wanted, struct fi_info **out);

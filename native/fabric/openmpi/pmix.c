@@ -155,6 +155,8 @@ ANSWERS(Fence, 0)
 ANSWERS(Store_internal, 0)
 
 #define LACKS(name) ANSWERS(name, NOT_SUPPORTED)
+LACKS(Spawn)
+LACKS(Connect)
 LACKS(Disconnect)
 LACKS(Log_nb)
 LACKS(Job_control_nb)
@@ -168,12 +170,9 @@ LACKS(Unpublish)
 
 #define REFUSES(name) \
     CALL(name, void) { \
-        complain("with Open MPI, a job cannot spawn, connect, publish names or use sessions. Build the program with " \
-                 "MPICH"); \
+        complain(NEEDS_MPICH); \
         return NOT_SUPPORTED; \
     }
-REFUSES(Spawn)
-REFUSES(Connect)
 REFUSES(Publish)
 REFUSES(Lookup)
 REFUSES(Group_construct)
