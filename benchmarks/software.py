@@ -1,11 +1,10 @@
-"""What a job's software costs: a command in a script, a large Python environment, and other MPIs than MPICH.
+"""What a job's software costs: a command in a script, and a large Python environment.
 
-.venv/bin/python -m benchmarks.software [commands] [environment] [mpis]
+.venv/bin/python -m benchmarks.software [commands] [environment]
 
 commands     a bash script runs 2,000 commands of five kinds, by its own clock, against the same script by itself.
 environment  a job that imports numpy, h5py and mpi4py from a 1.6 GB environment is killed, and resumes on a node
              that has none of it. The figure is the longest gap between two of its steps.
-mpis         steps with two halo exchanges and a reduction, on 8 ranks, against the same binary under its own launcher.
 """
 
 import argparse
@@ -46,35 +45,6 @@ import numpy.fft, sqlite3
 print(numpy.fft.fft([1, 1]).real)
 """
 ENVIRONMENT_BYTES, SMALL_FILES = 1600 << 20, 45_000
-HALO = r"""
-#include <math.h>
-#include <mpi.h>
-#include <stdio.h>
-enum { ROWS = 200, WIDTH = 512, STEPS = 3000 };
-static double old[ROWS + 2][WIDTH], new[ROWS + 2][WIDTH];
-int main(int argc, char **argv) {
-    int rank, ranks;
-    double sum = 0, start = 0;
-    MPI_Status status;
-    MPI_Init(&argc, &argv);
-    MPI_Comm all = MPI_COMM_WORLD;
-    MPI_Comm_rank(all, &rank);
-    MPI_Comm_size(all, &ranks);
-    int up = (rank + 1) % ranks, down = (rank + ranks - 1) % ranks;
-    for (int step = -300; step < STEPS; step++) {
-        if (!step) start = MPI_Wtime();
-        MPI_Sendrecv(old[ROWS], WIDTH, MPI_DOUBLE, up, 0, old[0], WIDTH, MPI_DOUBLE, down, 0, all, &status);
-        MPI_Sendrecv(old[1], WIDTH, MPI_DOUBLE, down, 1, old[ROWS + 1], WIDTH, MPI_DOUBLE, up, 1, all, &status);
-        for (int i = 1; i <= ROWS; i++)
-            for (int j = 0; j < WIDTH; j++) new[i][j] = sqrt(rank + j + (old[i - 1][j] + old[i + 1][j]) / 2);
-        for (int i = 1; i <= ROWS; i++)
-            for (int j = 0; j < WIDTH; j++) old[i][j] = new[i][j];
-        MPI_Allreduce(&old[1][7], &sum, 1, MPI_DOUBLE, MPI_MAX, all);
-    }
-    if (!rank) printf("%a %f\n", sum, (MPI_Wtime() - start) / STEPS);
-    return MPI_Finalize();
-}
-"""
 
 
 def run(directory, ranks, *words):
@@ -152,22 +122,8 @@ def environment(scratch):
     )
 
 
-def mpis(scratch):
-    from tests.other_mpis.installations import MPIS
-
-    (scratch / "halo.c").write_text(HALO)
-    for name, mpi in MPIS.items():
-        mpi.build(scratch / "halo.c", scratch / name, "-O2", "-lm")
-        own, ours = mpi.run(scratch / name, 8, "./model")[0].split(), run(scratch / name, 8, "--", "./model").split()
-        assert own[0] == ours[0]
-        own_s, our_s = float(own[1]), float(ours[1])
-        print(
-            f"{name}: a step takes {our_s * 1e6:.0f} us, and {own_s * 1e6:.0f} under its launcher ({our_s / own_s:.2f})"
-        )
-
-
 def main():
-    cases = {case.__name__: case for case in (commands, environment, mpis)}
+    cases = {case.__name__: case for case in (commands, environment)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("cases", nargs="*", default=list(cases), metavar="|".join(cases))
     for name in parser.parse_args().cases:

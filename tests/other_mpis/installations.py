@@ -13,14 +13,19 @@ from tests.support.scenario import files_of
 PROGRAMS = Path(__file__).with_name("programs")
 OPEN_MPI_5, INTEL = (Path(sys.prefix, "other-mpis", name) for name in ("openmpi5", "intel"))
 OPEN_MPI_4 = Path("/usr/lib/x86_64-linux-gnu/openmpi")
-_AS_ANY_USER = ["--oversubscribe", "--allow-run-as-root", "--bind-to", "none"]
+OCEAN = Path(__file__).parents[2] / "examples" / "ocean" / "ocean.f90"
+HDF5 = ["-I/usr/include/hdf5/openmpi", "-L/usr/lib/x86_64-linux-gnu/hdf5/openmpi", "-lhdf5"]
+_ON_SHARED_CORES = ["--oversubscribe", "--bind-to", "none"]
 
 
 @dataclass
 class Mpi:
     compilers: dict  # by the source's suffix
-    launcher: list
+    default_launcher: list
     libraries: list = field(default_factory=list)
+    default_env: dict = field(default_factory=dict)
+    # Tests share their cores, so they add these.
+    options: list = field(default_factory=list)
     env: dict = field(default_factory=dict)
 
     def build(self, source, directory, *flags):
@@ -39,9 +44,15 @@ class Mpi:
         """The stdout and the files of a run that Towline has no part in."""
         with tempfile.TemporaryDirectory() as scratch:
             work = shutil.copytree(inputs, Path(scratch, "work"))
-            words = [*self.launcher, "-n", str(ranks), *command]
+            words = [*self.default_launcher, *self.options, "-n", str(ranks), *command]
             done = subprocess.run(
-                words, cwd=work, env=os.environ | self.env, input="", stdout=subprocess.PIPE, text=True, timeout=300
+                words,
+                cwd=work,
+                env=os.environ | self.default_env | self.env,
+                input="",
+                stdout=subprocess.PIPE,
+                text=True,
+                timeout=300,
             )
             assert done.returncode == 0, done.stdout
             return done.stdout, files_of(work)
@@ -63,14 +74,15 @@ FORTRAN_INTERFACES = [(name, api) for name in ("openmpi4", "openmpi5", "intel") 
 MPIS = {
     "openmpi4": Mpi(
         {".c": ["mpicc.openmpi"], ".cpp": ["mpicxx.openmpi"], ".f90": ["mpifort.openmpi", "-fallow-argument-mismatch"]},
-        ["mpirun.openmpi", *_AS_ANY_USER, "--mca", "btl", "self,vader", "--mca", "osc", "^ucx"],
+        ["mpirun.openmpi", "--allow-run-as-root", "--mca", "btl", "self,vader", "--mca", "osc", "^ucx"],
         [f"-L{OPEN_MPI_4}/lib"],  # or -lmpi would be whichever MPI Debian's alternatives name
+        options=_ON_SHARED_CORES,
     ),
     "openmpi5": Mpi(
         {".c": ["cc"], ".cpp": ["c++"], ".f90": ["gfortran", "-fallow-argument-mismatch", *_OPEN_MPI_5_FORTRAN]},
         [
             OPEN_MPI_5 / "bin/mpirun",
-            *_AS_ANY_USER,
+            "--allow-run-as-root",
             "--mca",
             "btl",
             "self,sm",
@@ -82,17 +94,13 @@ MPIS = {
             "^ucx",
         ],
         _linked_with(OPEN_MPI_5),
+        options=_ON_SHARED_CORES,
     ),
     "intel": Mpi(
         {".c": ["cc"], ".cpp": ["c++"], ".f90": ["gfortran", "-fallow-argument-mismatch", _INTEL_MODULES]},
         [INTEL / "bin/mpiexec.hydra", "-bootstrap", "fork", "-hosts", "127.0.0.1"],
         _linked_with(INTEL, "-lmpicxx", "-lmpifort"),
-        {
-            "I_MPI_FABRICS": "shm",
-            "I_MPI_PIN": "0",
-            "I_MPI_WAIT_MODE": "0",
-            "I_MPI_THREAD_YIELD": "2",
-            "I_MPI_ROOT": str(INTEL),
-        },
+        {"I_MPI_FABRICS": "shm", "I_MPI_ROOT": str(INTEL)},
+        env={"I_MPI_PIN": "0", "I_MPI_WAIT_MODE": "0", "I_MPI_THREAD_YIELD": "2"},
     ),
 }

@@ -1,17 +1,14 @@
 """Programs built with Open MPI and Intel MPI span sites, are restarted three times, and give their usual results."""
 
 import shutil
-from pathlib import Path
 
 import pytest
 
 from tests.end_to_end.test_outside_programs import assert_spanned_and_resumed
-from tests.other_mpis.installations import MPIS, PROGRAMS
+from tests.other_mpis.installations import HDF5, MPIS, OCEAN, PROGRAMS
 from tests.support import scenario
 
 pytestmark = pytest.mark.parametrize("lab", [{"node_limit": 1}], indirect=True)
-OCEAN = Path(__file__).parents[2] / "examples" / "ocean" / "ocean.f90"
-HDF5 = ["-I/usr/include/hdf5/openmpi", "-L/usr/lib/x86_64-linux-gnu/hdf5/openmpi", "-lhdf5"]
 
 
 def disturbed(lab, submit, directory, command):

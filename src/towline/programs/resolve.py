@@ -6,10 +6,10 @@ import re
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from towline.host.elf import is_elf
+from towline.host.elf import Loaded, is_elf
 from towline.programs.bundle import Bundle
 from towline.programs.commands import Commands, read_script, words_in
-from towline.programs.elf import Binary, is_static, linkage
+from towline.programs.elf import Binary, follow_needs, is_static, linkage
 from towline.programs.machine import Machine
 from towline.programs.mpi import Evidence
 from towline.programs.python import modules_in
@@ -90,7 +90,11 @@ class Resolver:
             with contextlib.suppress(Refusal, OSError):  # a script may build its name, or never use it
                 if not linkage(path).is_library:
                     bundle.add_binary(self._machine.binary(path, bundle.library_path), Evidence.AMONG_INPUTS)
-                elif bundle.scope.elsewhere:
+                    continue
+                bundle.mpi.note(
+                    follow_needs(Loaded(str(path), linkage(path)), bundle.library_path), Evidence.AMONG_INPUTS
+                )
+                if bundle.scope.elsewhere:
                     bundle.add_file(path)
         if bundle.scope.own_system:
             self._commands.add("/bin/sh")  # for `system`, `popen` and the steps

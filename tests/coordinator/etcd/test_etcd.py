@@ -5,6 +5,7 @@ import random
 import re
 import shutil
 import ssl
+import subprocess
 import sys
 import time
 
@@ -347,11 +348,31 @@ async def test_calls_to_etcd_do_not_depend_on_the_wall_clock(tmp_path, monkeypat
             await etcd.head()
 
 
+@pytest.fixture
+def newer_etcd(monkeypatch):
+    """Debian 13's, which scripts/setup unpacks."""
+    monkeypatch.setenv("PATH", f"{sys.prefix}/debian-13/etcd/bin", prepend=":")
+    assert b"Version: 3.4" not in subprocess.check_output(["etcd", "--version"])
+
+
+async def test_the_replicas_keep_their_records_when_etcd_is_upgraded(cluster, request):
+    await cluster.insist("commit", changes={"old": "1"})
+    request.getfixturevalue("newer_etcd")
+    for index in range(3):
+        await cluster.kill(index)
+        await cluster.start(index)
+        await cluster.settled()
+    await cluster.insist("commit", changes={"new": "2"})
+    await cluster.kill(0, 1, 2)
+    await cluster.start(0, 1, 2)
+    assert await cluster.insist("load") == {"old": "1", "new": "2"}
+
+
 async def test_etcd_runs_within_a_login_nodes_limit_on_address_space(tmp_path):
     script = f"""
 import asyncio, pathlib, resource
 from towline.coordinator.control.etcd.process import running_etcd
-resource.setrlimit(resource.RLIMIT_AS, (4 << 30, 4 << 30))
+resource.setrlimit(resource.RLIMIT_AS, (2 << 30, 2 << 30))
 async def main():
     async with running_etcd(pathlib.Path({str(tmp_path)!r}), "data", None) as etcd:
         print(await etcd.retry(etcd.barrier, 60))
