@@ -57,9 +57,10 @@ static long use_window(MPI_Win window, const long *cells, long step) {
     MPI_Win_fence(MPI_MODE_NOSUCCEED, window);
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, window);
     MPI_Fetch_and_op(&one, &old, MPI_LONG, 0, 0, MPI_SUM, window);
+    MPI_Fetch_and_op(&(long){rank - step - 1}, &old, MPI_LONG, 0, 2, MPI_MIN, window);
     MPI_Win_unlock(0, window);
     MPI_Barrier(*world);
-    return cells[0] + cells[1];
+    return cells[0] + cells[1] + cells[2];
 }
 
 static void access_much(void) {
@@ -94,8 +95,8 @@ int main(int argc, char **argv) {
     if (WITH('a') && rank == 1) MPI_Abort(all, 7);
     if (WITH('b')) access_much();
     if (WITH('w')) {
-        MPI_Win_allocate(2 * sizeof *cells, sizeof *cells, MPI_INFO_NULL, all, &cells, &window);
-        cells[0] = cells[1] = 0;
+        MPI_Win_allocate(3 * sizeof *cells, sizeof *cells, MPI_INFO_NULL, all, &cells, &window);
+        cells[0] = cells[1] = cells[2] = 0;
         MPI_Barrier(all);
     }
     if (WITH('i')) assert(!MPI_File_open(all, "out.bin", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file));

@@ -16,6 +16,7 @@ _PARAMETERS = {
     "mtl_ofi_provider_include": "towline",
     "btl_ofi_provider_include": "towline",
     "btl_ofi_mode": "0",  # only one-sided calls
+    "osc_rdma_acc_use_amo": "0",  # it would ask the provider for the unsigned minimum of signed numbers
     "coll": "basic,inter,libnbc,self,tuned",  # the others' order of additions follows the placement
     "op": "^avx",  # it would be chosen by the first node's processor
     "memory": "^patcher",  # it rewrites the C library's code
