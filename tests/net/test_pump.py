@@ -7,10 +7,12 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
+from towline.protocol.transfers import Bulk, Urgency
+from towline.site.gateway.outflow import Flow, Outflow
 from towline.site.gateway.pump import Pump
 
 
-def _through(pump, stack):
+def _through(pump, stack, flows_to=lambda _: {}):
     ends = []
     with socket.create_server(("127.0.0.1", 0)) as server:
         for _ in range(2):
@@ -18,7 +20,7 @@ def _through(pump, stack):
     for inner in ends[1::2]:
         inner.setblocking(False)
         inner.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 20_000)
-    pump.join(*ends[1::2])
+    pump.join(*ends[1::2], flows_to(ends[3]))
     return ends[::2]
 
 
@@ -59,3 +61,15 @@ def test_pairs_that_share_the_pipe_neither_mix_nor_wait_for_a_blocked_or_broken_
             arrivals.append(threads.submit(_receive, sink))
         assert all(arrival.result() == data for arrival, (_, _, data) in zip(arrivals, flows, strict=True))
         assert _receive(blocked[1]) == held
+
+
+def test_copies_that_are_paced_or_held_back_arrive_whole():
+    pump, outflow, chance = Pump(), Outflow(), random.Random(1)
+    kinds = [Bulk(urgency, is_paced) for urgency in (Urgency.MOVE, Urgency.PERIODIC) for is_paced in (False, True)]
+    with ThreadPoolExecutor(16) as threads, contextlib.ExitStack() as stack:
+        arrivals = []
+        for bulk in kinds:
+            source, sink = _through(pump, stack, lambda sock, bulk=bulk: {sock: Flow(outflow, sock, bulk)})
+            threads.submit(_send, source, data := chance.randbytes(5 << 20))
+            arrivals.append((threads.submit(_receive, sink), data))
+        assert all(arrival.result() == data for arrival, data in arrivals)

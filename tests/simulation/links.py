@@ -190,6 +190,7 @@ class Network(network.Network):
         *,
         role: Role | None = None,
         timeout_s: float = network.DIAL_LIMIT_S,
+        bulk: object = None,
     ) -> Link:
         host, near = self._host, endpoint.site == self.identity.site
         give_up_s = host.now_s + timeout_s

@@ -22,6 +22,7 @@ from towline.net.revocation import revocations_of
 from towline.net.sockets import closed_on_error, receive_exactly
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.identity import Identity
+from towline.protocol.transfers import Bulk
 
 WIRE_VERSION = 2
 _MAX_FLIGHT_BYTES = 8192
@@ -50,6 +51,7 @@ class Request(msgspec.Struct, frozen=True):
     kind: Literal["talk", "relay", "introduce", "spare"] = "talk"
     target: Endpoint | None = None
     via: int = 0
+    bulk: Bulk | None = None  # of a relay
 
 
 class Greeting(msgspec.Struct):

@@ -22,6 +22,7 @@ from towline.net.listener import Listener
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.deployment import GatewayConfig
 from towline.protocol.identity import Identity, Role
+from towline.protocol.transfers import Bulk
 
 DIAL_LIMIT_S = 10.0
 STAGGER_S = 0.5  # for callers that race daemons which stand in for each other
@@ -54,7 +55,13 @@ class Network:
         self._turnstiles: weakref.WeakValueDictionary[Endpoint, asyncio.Semaphore] = weakref.WeakValueDictionary()
 
     async def dial(
-        self, endpoint: Endpoint, via: int | None = None, *, role: Role | None = None, timeout_s: float = DIAL_LIMIT_S
+        self,
+        endpoint: Endpoint,
+        via: int | None = None,
+        *,
+        role: Role | None = None,
+        timeout_s: float = DIAL_LIMIT_S,
+        bulk: Bulk | None = None,
     ) -> Link:
         """One attempt, which raises OSError. `via` picks the first gateway at each end; by default they rotate."""
         via = next(self._turns) if via is None else via
@@ -63,7 +70,7 @@ class Network:
             async with asyncio.timeout(timeout_s) as limit, turnstile:
                 limit.reschedule(asyncio.get_running_loop().time() + timeout_s)
                 if entries := self._entries(endpoint.site, via):
-                    sock = (await self._gateways.relay(entries, Request("relay", endpoint, via))).sock
+                    sock = (await self._gateways.relay(entries, Request("relay", endpoint, via, bulk))).sock
                     callee = await handshake.call(sock, self.credential)
                 else:
                     callee = await self.call(endpoint.address)

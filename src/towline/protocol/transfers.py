@@ -2,6 +2,8 @@
 
 import enum
 
+import msgspec
+
 
 class Urgency(enum.IntEnum):
     """A lower value is served first. Within one urgency, the transfer that began first is served first."""
@@ -11,3 +13,10 @@ class Urgency(enum.IntEnum):
     MOVE = 2  # a planned move
     PERIODIC = 3  # periodic cuts and their copies
     REPAIR = 4
+
+
+class Bulk(msgspec.Struct, frozen=True):
+    """What gateways are told of a connection between two sites' stores."""
+
+    urgency: Urgency
+    is_paced: bool  # jobs' messages may share the link, so no queue may build up on it

@@ -12,10 +12,14 @@ import queue
 import select
 import socket
 import threading
+from collections.abc import Mapping
 
+from towline.host.clock import now_s
 from towline.net.sockets import favour_bursts
+from towline.site.gateway.outflow import Flow
 
 _PIPE_BYTES = 512 << 10
+_RETRY_S = 0.001
 _FLAGS = os.SPLICE_F_MOVE | os.SPLICE_F_NONBLOCK
 _NOTHING = memoryview(b"")
 
@@ -25,8 +29,9 @@ log = logging.getLogger(__name__)
 class _End:
     """One socket of a pair, and the bytes that have been read from it but not yet written to the other."""
 
-    def __init__(self, sock: socket.socket) -> None:
+    def __init__(self, sock: socket.socket, flow: Flow | None) -> None:
         self.sock, self.fd = sock, sock.fileno()
+        self.flow = flow  # if what is read from it is a copy on its way to another site
         self.other = self
         self.pending = _NOTHING
         self.finished = False  # nothing more will be read
@@ -40,18 +45,20 @@ class Pump:
         self._epoll = select.epoll()
         self._ends: dict[int, _End] = {}
         self._outlet, self._inlet = os.pipe()
-        self._arrivals: queue.SimpleQueue[tuple[socket.socket, socket.socket]] = queue.SimpleQueue()
+        self._arrivals: queue.SimpleQueue[tuple[_End, _End]] = queue.SimpleQueue()
+        self._held: dict[_End, None] = {}  # they have bytes that their flows may not write yet
+        self._retry_at_s = 0.0
         self._doorbell = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_SEMAPHORE)
         self._epoll.register(self._doorbell, select.EPOLLIN)
         threading.Thread(target=self._run_or_exit, name="pump", daemon=True).start()
 
-    def join(self, first: socket.socket, second: socket.socket) -> None:
-        """Takes both sockets over, and closes them when they are done."""
+    def join(self, first: socket.socket, second: socket.socket, flows: Mapping[socket.socket, Flow] = {}) -> None:
+        """Takes both sockets over, and closes them when they are done. `flows` limit what is written to either."""
         favour_bursts(first)
         favour_bursts(second)
         with contextlib.suppress(PermissionError):  # past the account's allowance; the next pair tries again
             fcntl.fcntl(self._inlet, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
-        self._arrivals.put((first, second))
+        self._arrivals.put((_End(first, flows.get(second)), _End(second, flows.get(first))))
         os.eventfd_write(self._doorbell, 1)
 
     def _run_or_exit(self) -> None:
@@ -64,44 +71,69 @@ class Pump:
 
     def _run(self) -> None:
         while True:
-            for fd, events in self._epoll.poll():
+            for fd, events in self._epoll.poll(_RETRY_S if self._held else None):
                 if end := self._ends.get(fd):
                     self._serve(end, events)
                 elif fd == self._doorbell:
                     os.eventfd_read(self._doorbell)
-                    first, second = map(_End, self._arrivals.get())
+                    first, second = self._arrivals.get()
                     first.other, second.other = second, first
                     self._ends.update({first.fd: first, second.fd: second})
                     self._watch(first)
+            if self._held and now_s() >= self._retry_at_s:
+                self._retry_held()
+
+    def _retry_held(self) -> None:
+        """The one that has been held longest goes first, and goes on for as long as it may."""
+        self._retry_at_s = now_s() + _RETRY_S / 2
+        for end in list(self._held):
+            try:
+                while not (end.pending or end.finished) and self._pass_on(end):
+                    pass
+                is_held = not (end.pending or end.finished)
+            except BlockingIOError:
+                is_held = False
+            except OSError:
+                is_held, end.finished, end.other.finished = False, True, True
+            if not is_held and end in self._held:
+                del self._held[end]
+                self._watch(end)
 
     def _serve(self, end: _End, events: int) -> None:
         try:
             if events != select.EPOLLIN and (pending := end.other.pending):
                 end.other.pending = pending[end.sock.send(pending) :] or _NOTHING
-            if events != select.EPOLLOUT and end.mask & select.EPOLLIN:
-                self._pass_on(end)
+            if events != select.EPOLLOUT and end.mask & select.EPOLLIN and not self._pass_on(end):
+                self._held[end] = None
         except BlockingIOError:
             pass
         except OSError:
             end.finished = end.other.finished = True
-        if events != select.EPOLLIN or end.pending or end.finished:
+        if events != select.EPOLLIN or end.pending or end.finished or end in self._held:
             self._watch(end)
 
-    def _pass_on(self, end: _End) -> None:
-        if not (piped_bytes := os.splice(end.fd, self._inlet, _PIPE_BYTES, flags=_FLAGS)):
+    def _pass_on(self, end: _End) -> bool:
+        """False if its flow may write nothing now."""
+        if not (most_bytes := min(end.flow.outflow.allowance(end.flow), _PIPE_BYTES) if end.flow else _PIPE_BYTES):
+            return False
+        if not (piped_bytes := os.splice(end.fd, self._inlet, most_bytes, flags=_FLAGS)):
             end.finished = True
-            return end.other.sock.shutdown(socket.SHUT_WR)
+            end.other.sock.shutdown(socket.SHUT_WR)
+            return True
+        if end.flow:
+            end.flow.outflow.note_written(end.flow, piped_bytes)
         try:
             while piped_bytes:
                 piped_bytes -= os.splice(self._outlet, end.other.fd, piped_bytes, flags=_FLAGS)
         finally:
             if piped_bytes:
                 end.pending = memoryview(os.read(self._outlet, piped_bytes))
+        return True
 
     def _watch(self, one: _End) -> None:
         done = one.finished and one.other.finished
         for end in (one, one.other):
-            mask = 0 if end.finished or end.pending else select.EPOLLIN
+            mask = 0 if end.finished or end.pending or end in self._held else select.EPOLLIN
             mask |= select.EPOLLOUT if end.other.pending and not done else 0
             if mask != end.mask:
                 # A socket with an empty mask would still report hang-ups, over and over.
@@ -112,4 +144,5 @@ class Pump:
                 end.mask = mask
             if done:
                 del self._ends[end.fd]
+                self._held.pop(end, None)
                 end.sock.close()

@@ -3,6 +3,7 @@
 - Every hop is authenticated, the last one too, so nothing is relayed from or to a stranger.
 - The first gateway tries those of the target's site, and then those of other sites, which gets around a cut link.
 - A gateway that was called by another site's gateway goes only to the target's site, so no route loops.
+- Copies between stores have pumps of their own, and `outflow.py` says when they may write to the link.
 """
 
 import asyncio
@@ -10,6 +11,7 @@ import itertools
 import logging
 import os
 import socket
+from collections import defaultdict
 
 from towline.host.home import Home
 from towline.net import handshake, sockets, watchdog
@@ -20,7 +22,9 @@ from towline.net.listener import Listener
 from towline.net.network import DIAL_LIMIT_S, Network, gateway_order
 from towline.protocol.base import Endpoint
 from towline.protocol.identity import Identity
+from towline.protocol.transfers import Bulk
 from towline.site.gateway.detours import Detours
+from towline.site.gateway.outflow import Flow, Outflow
 from towline.site.gateway.pump import Pump
 from towline.site.gateway.spares import SPARE_LIFE_S, SPARES_PER_PEER, Spares
 
@@ -36,7 +40,10 @@ class Gateway:
         self._network = Network(home, Identity("gateway", str(index), site))
         self._site, self._sites = site, home.deployment.sites
         self._config = self._sites[site].gateways[index]
-        self._pumps = itertools.cycle([Pump() for _ in range(min(_MAX_PUMPS, len(os.sched_getaffinity(0))))])
+        pump_count = min(_MAX_PUMPS, len(os.sched_getaffinity(0)))
+        self._pumps, self._copy_pumps = (itertools.cycle([Pump() for _ in range(pump_count)]) for _ in range(2))
+        self._paced_pump = Pump()  # it wakes every millisecond while it works, so there is only one
+        self._outflows: dict[str, Outflow] = defaultdict(Outflow)  # by the site at the link's other end
         self._spares = Spares()
         self._hops = Hops(self._call)
         self._detours = Detours(self._is_linked)
@@ -85,7 +92,18 @@ class Gateway:
             has_others = peer.role == "gateway" or peer.site != self._site
             return await caller.refuse(reason, final=isinstance(error, Unreachable) or not has_others)
         with sockets.closed_on_error(onward.sock):
-            next(self._pumps).join((await caller.welcome()).sock, onward.sock)
+            self._join(await caller.welcome(), onward, request.bulk)
+
+    def _join(self, first: Link, second: Link, bulk: Bulk | None) -> None:
+        if not bulk:
+            return next(self._pumps).join(first.sock, second.sock)
+        outward = (link for link in (first, second) if link.peer.site != self._site)
+        flows = {
+            link.sock: Flow(self._outflows[link.peer.site], link.sock, bulk)
+            for link in outward
+            if link.sock.family != socket.AF_UNIX
+        }
+        (self._paced_pump if bulk.is_paced and flows else next(self._copy_pumps)).join(first.sock, second.sock, flows)
 
     async def _reach(self, target: Endpoint, request: Request, *, detours: bool) -> Link:
         if target.site == self._site or not self._sites[target.site].gateways:
