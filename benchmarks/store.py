@@ -27,6 +27,7 @@ from towline.host.tasks import for_each
 from towline.net.network import Network
 from towline.protocol.identity import Identity
 from towline.protocol.store import Hold
+from towline.protocol.transfers import Urgency
 from towline.store.admin import StoreAdmin
 from towline.store.api import MAX_CHUNK_BYTES
 from towline.store.client import StoreClient
@@ -68,14 +69,14 @@ async def time_cut(args, client, admin):
     pieces = [state[at : at + MAX_CHUNK_BYTES] for at in range(0, len(state), MAX_CHUNK_BYTES)]
     disk = disk_bytes_s(args.home)
     ticks = []
-    if args.free_link:  # what a coordinator and a proxy say ahead of a cut
+    if args.free_link:  # as a coordinator says
         await asyncio.gather(*(admin.usage(site, spanned=[]) for site in "ab"))
-        client.warm_up("a", ["a", "b"])
+    client.warm_up("a", ["a", "b"], args.urgency)
     await asyncio.sleep(2)
     before = spent(args.home)
     ticker = asyncio.create_task(time_ticks(ticks))
     began, cpu_s = time.monotonic(), time.process_time()
-    writer, chunks = client.writer("a", Hold("1", 1, 1), [] if args.no_hints else ["b"]), []
+    writer, chunks = client.writer("a", Hold("1", 1, 1), [] if args.no_hints else ["b"], args.urgency), []
 
     async def put(piece):
         chunks.append(await writer.put(piece))
@@ -84,7 +85,7 @@ async def time_cut(args, client, admin):
     root = await writer.put_manifest(b"", chunks)
     await writer.sync()
     local_s, cpu_s = time.monotonic() - began, time.process_time() - cpu_s
-    await asyncio.gather(*(admin.make_durable(root, site, ["a"]) for site in "ab"))
+    await asyncio.gather(*(admin.make_durable(root, site, ["a"], urgency=args.urgency) for site in "ab"))
     durable_s = time.monotonic() - began
     ticker.cancel()
     print_cost(before, spent(args.home), len(state))
@@ -140,7 +141,8 @@ def main():
     parser.add_argument("--rtt-ms", type=float, default=20)
     parser.add_argument("--servers", type=int, default=2)
     parser.add_argument("--small-files", action="store_true", help="time a tree of 20,000 as well")
-    parser.add_argument("--free-link", action="store_true", help="no job spans it, and the cut is announced")
+    parser.add_argument("--free-link", action="store_true", help="no job spans it")
+    parser.add_argument("--urgency", type=lambda name: Urgency[name.upper()], default=Urgency.PERIODIC)
     parser.add_argument("--no-hints", action="store_true", help="start the copy only when the cut is written")
     parser.add_argument("--home", type=Path, help=argparse.SUPPRESS)
     parser.add_argument("--role", help=argparse.SUPPRESS)

@@ -38,7 +38,7 @@ class Job:
     async def cut(self, urgency, copy_to, wait_s=0.0):
         """Returns the seconds until it is stored or, with `copy_to`, durable."""
         hold, start_at = Hold(self._name, 1, next(self._cuts)), time.monotonic() + wait_s
-        self._client.warm_up("a", copy_to)
+        self._client.warm_up("a", copy_to, urgency)
         root, _ = await write_share(self._client, hold, self._args.megabytes // 4, copy_to, start_at, urgency=urgency)
         await asyncio.gather(*(self.admin.make_durable(root, site, ["a"], urgency=urgency) for site in copy_to))
         return time.monotonic() - start_at

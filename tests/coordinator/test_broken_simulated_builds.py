@@ -10,7 +10,7 @@ import textwrap
 import msgspec
 import pytest
 
-from tests.simulation import shared_files
+from tests.simulation import disks
 from tests.simulation.breach import Breach
 from tests.simulation.world import World
 from tests.support.scene import ADMIN, Scene
@@ -31,7 +31,7 @@ from towline.protocol.api import GetJobs
 from towline.protocol.jobs import Stored
 from towline.protocol.store import Keep
 from towline.store.server import index
-from towline.store.server.chunk_store import ChunkStore
+from towline.store.server.chunk_table import ChunkTable
 from towline.store.server.collection import Collector
 from towline.store.server.fence import Fence
 from towline.store.server.inspection import Inspector
@@ -355,16 +355,16 @@ BROKEN_BUILDS = {
         "set aside",
     ),
     "hands over a pack that it has not synced": (
-        replaced(shared_files.PackFile, "finish", lambda self, offset, ending: self.write(offset, [ending])),
+        replaced(disks.PackFile, "finish", lambda self, offset, ending: self.write(offset, [ending])),
         random_faults,
         "collected",
     ),
     "removes a pack that is in use": (
-        edited(Packs, "sweep", "freed_bytes -= await self._store.unpack(rows)", "self._files.delete(pack)"),
+        edited(Packs, "sweep", "freed_bytes -= await self._unpack(rows)", "self._files.delete(pack)"),
         random_faults,
         "collected",
     ),
-    "syncs no blobs": (replaced(ChunkStore, "_settle", lambda self: None), a_store_loses_power, "collected"),
+    "syncs no blobs": (replaced(ChunkTable, "_settle", lambda self: None), a_store_loses_power, "collected"),
 }
 
 

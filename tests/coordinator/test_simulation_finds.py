@@ -111,10 +111,10 @@ async def test_a_late_reader_of_a_damaged_chunk_does_not_drop_the_copy_that_has_
     store, digest = ChunkStore(tmp_path, DiskBlobs(tmp_path / "chunks"), None), digest_of(b"small")
     await store.write({digest: b"small"}, None)
     await store.index.change(lambda db: db.execute("UPDATE chunks SET data = x'00'").rowcount)
-    seen_by_the_late_reader = [store._inspector.read(row) for row in store._rows([digest])]
+    seen_by_the_late_reader = [store.inspector.read(row) for row in store.table.rows([digest])]
     assert await store.read([digest]) == {}
     await store.write({digest: b"small"}, None)
-    await store._act_on(seen_by_the_late_reader)
+    await store.act_on(seen_by_the_late_reader)
     assert await store.read([digest]) == {digest: b"small"}
     await store.close()
 

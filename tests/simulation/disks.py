@@ -3,7 +3,7 @@
 import errno
 import random
 import sqlite3
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from types import SimpleNamespace
 from typing import Any, cast
 
@@ -37,6 +37,7 @@ class Disk:
 
     inline_below_bytes = 512
     checks_itself = False
+    least_packed_bytes, full_pack_bytes = 600, 2000
 
     def __init__(self, kernel: Kernel, archive: Archive, on_deleted: Callable[[set[Digest]], None]) -> None:
         self._kernel, self._archive, self._on_deleted = kernel, archive, on_deleted
@@ -194,7 +195,10 @@ class Disk:
         if not self.list_directory(directory):
             self._directories.pop(directory, None)
 
-    def create_pack(self, name: str) -> bytearray:
+    def create_pack(self, name: str) -> "PackFile":
+        return PackFile(self, name)
+
+    def add_pack(self, name: str) -> bytearray:
         if name.partition("/")[0] not in self._directories:
             raise FileNotFoundError(errno.ENOENT, name)
         assert name not in self._blobs, "a pack is written once"
@@ -213,6 +217,28 @@ class Disk:
 
     def free_bytes(self) -> int:
         return 0 if self._kernel.now_s < self.full_until_s else 1 << 40
+
+
+class PackFile:
+    """It goes on writing to its file after that has been deleted, as an open descriptor does."""
+
+    def __init__(self, disk: Disk, name: str) -> None:
+        self._disk, self._name = disk, name
+        self._data = self._disk.add_pack(self._name)
+
+    def write(self, offset: int, pieces: Sequence[Data]) -> None:
+        if not self._disk.free_bytes():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        data = b"".join(pieces)
+        self._data.extend(bytes(max(0, offset - len(self._data))))
+        self._data[offset : offset + len(data)] = data
+
+    def finish(self, offset: int, ending: bytes) -> None:
+        self.write(offset, [ending])
+        self._disk.sync_pack(self._name)
+
+    def close(self) -> None:
+        pass
 
 
 _STATUS = SimpleNamespace(st_ino=1)

@@ -22,6 +22,7 @@ from tests.simulation.kernel import Kernel
 from tests.simulation.wire import Wire
 from towline.host import disk, sqlite
 from towline.net import lifeline
+from towline.protocol.store import BULK_BYTES
 from towline.store import fleet, pack, wire, writer
 from towline.store.server import daemon, index, requests
 
@@ -67,9 +68,10 @@ _STAND_INS: list[tuple[object, object]] = [
     (sqlite.read_whole, disks.read_whole),
     (sqlite.move_aside, disks.move_aside),
     (pack.is_shared, lambda _: True),
-    (pack.PackFile, lambda path: shared_files.PackFile(_kernels[0], path)),
+    (pack.PackFile, lambda path: shared_files.create_pack(_kernels[0], path)),
     (pack.read_range, lambda *args, **options: shared_files.read_range(_kernels[0], *args, **options)),
     (writer.LEAST_PACKED_BYTES, 400),  # as much as the larger of its cuts
+    (BULK_BYTES, 500),
 ]
 
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import TypeVar, cast
 
 import msgspec
@@ -10,7 +10,7 @@ import msgspec
 from tests.simulation.links import Socket
 from towline.net.link import Link
 from towline.store.api import Data, ErrorCode, StoreError, digest_of
-from towline.store.wire import WIRE_VERSION, Chunks, Header
+from towline.store.wire import WIRE_VERSION, Chunks, Header, Take
 
 T = TypeVar("T")
 
@@ -21,13 +21,19 @@ class Wire:
         self._sock = cast(Socket, link.sock)
         self._chunks: Sequence[bytes] = ()
 
+    def keep_senders_back(self) -> None:
+        pass
+
     def close(self) -> None:
         self._sock.close()
 
-    async def call(self, request: object, chunks: Sequence[Data]) -> tuple[Header, Chunks]:
+    async def call(self, request: object, chunks: Sequence[Data], take: Take) -> Header:
         self._send(request, chunks)
-        header = await self.next_request(0.0)
-        return header, await self.read_chunks(header)
+        while True:
+            if (header := await self.next_request(0.0)).sizes:
+                take(await self.read_chunks(header))
+            if not header.is_part:
+                return header
 
     async def next_request(self, idle_s: float) -> Header:
         if (message := await self._sock.receive()) is None:
@@ -42,6 +48,10 @@ class Wire:
     async def reply(self, body: object, chunks: Sequence[Data] = (), bytes_s: float | None = None) -> None:
         self._send(body, chunks)
 
+    async def send_parts(self, reads: Sequence[Callable[[], Sequence[Data]]], bytes_s: float | None) -> None:
+        for read in reads:
+            self._send(None, await asyncio.to_thread(read), is_part=True)
+
     async def refuse(self, error: StoreError) -> None:
         self._send(str(error), (), error.code)
 
@@ -51,6 +61,9 @@ class Wire:
             return await work
         raise ConnectionError(f"{self.peer} hung up")
 
-    def _send(self, body: object, chunks: Sequence[Data], error: ErrorCode | None = None) -> None:
+    def _send(
+        self, body: object, chunks: Sequence[Data], error: ErrorCode | None = None, *, is_part: bool = False
+    ) -> None:
         header = Header(WIRE_VERSION, msgspec.Raw(msgspec.msgpack.encode(body)), [len(each) for each in chunks], error)
+        header.is_part = is_part
         self._sock.send((header, [bytes(chunk) for chunk in chunks]))

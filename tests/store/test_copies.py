@@ -77,7 +77,7 @@ async def test_a_buffer_may_be_reused_and_what_the_site_has_is_not_stored_again(
             buffer[:] = data
             chunks[await writer.put(buffer)] = data
         await writer.sync()
-        assert (await admin.usage("a")).stored_bytes == 40 << 20
+        assert 40 << 20 <= (await admin.usage("a")).stored_bytes < 41 << 20  # packs have tables
     await assert_readable(site.client("a"), chunks)
 
 

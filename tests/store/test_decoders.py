@@ -3,6 +3,7 @@ import contextlib
 import os
 import random
 import socket
+import time
 
 import msgspec
 import pytest
@@ -12,7 +13,7 @@ from towline.protocol.identity import Identity
 from towline.protocol.store import Claim, Hold, Offer, Request
 from towline.store.api import MAX_CHUNK_BYTES, StoreError, digest_of
 from towline.store.manifest import load_manifest, save_manifest
-from towline.store.wire import MAX_HEADER_BYTES, WIRE_VERSION, Wire, decode
+from towline.store.wire import MAX_HEADER_BYTES, MAX_REQUEST_MESSAGES, WIRE_VERSION, Wire, decode
 
 
 def mutated(rng, data):
@@ -24,11 +25,11 @@ def mutated(rng, data):
 
 
 @contextlib.contextmanager
-def wires():
+def wires(silence_s=10.0):
     (one, other), keys, peer = socket.socketpair(), (os.urandom(32), os.urandom(32)), Identity("store", "0", "a")
     with (
-        contextlib.closing(Wire(Link(one, peer, *keys))) as caller,
-        contextlib.closing(Wire(Link(other, peer, *reversed(keys)))) as server,
+        contextlib.closing(Wire(Link(one, peer, *keys, silence_s))) as caller,
+        contextlib.closing(Wire(Link(other, peer, *reversed(keys), silence_s))) as server,
     ):
         yield caller, server
 
@@ -79,15 +80,42 @@ async def test_a_message_past_the_limits_ends_the_connection(body, sizes):
             await server.next_request(10)
 
 
+async def test_a_request_with_too_many_parts_ends_the_connection():
+    with wires() as (caller, server):
+        call = asyncio.create_task(caller.call("put", [bytes(MAX_CHUNK_BYTES)] * (MAX_REQUEST_MESSAGES + 1), print))
+        with pytest.raises(ConnectionError, match="too much"):
+            await server.read_chunks(await server.next_request(10))
+        server.close()
+        with pytest.raises(ConnectionError):
+            await call
+
+
+async def test_parts_that_a_slow_disk_holds_up_do_not_make_the_caller_give_up():
+    def read():
+        time.sleep(2.5)
+        return [b"late"]
+
+    with wires(silence_s=2.0) as (caller, server):
+        found = {}
+        call = asyncio.create_task(caller.call("get", [], found.update))
+        await server.next_request(10)
+        await server.send_parts([lambda: [b"early"], read], None)
+        await server.reply(None)
+        await call
+        assert sorted(map(bytes, found.values())) == [b"early", b"late"]
+
+
 async def test_chunks_of_any_sizes_arrive_whole():
     rng = random.Random(1)
     with wires() as (caller, server):
         for _ in range(20):
             sizes = rng.choices([0, 1, 4095, (1 << 20) - 1, 1 << 20], k=rng.randint(0, 4))
             chunks = [rng.randbytes(size) for size in sizes]
-            call = asyncio.create_task(caller.call("echo", chunks))
+            found = {}
+            call = asyncio.create_task(caller.call("echo", chunks, found.update))
             await server.reply(None, list((await server.read_chunks(await server.next_request(10))).values()), 1e9)
-            assert (await call)[1] == {digest_of(chunk): chunk for chunk in chunks}
+            await call
+            assert found == {digest_of(chunk): chunk for chunk in chunks}
 
 
 def test_a_mutated_offer_is_read_within_its_limits_or_refused():

@@ -20,6 +20,7 @@ from towline.store.client import StoreClient
 from towline.store.server.blobs import DiskBlobs
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.daemon import make_sure
+from towline.store.server.reconcile import reconcile
 
 
 @pytest.fixture
@@ -137,7 +138,7 @@ async def test_flipped_bits_in_the_index_lose_no_file_and_stop_nothing(tmp_path,
     store = await opened(tmp_path)
     assert store.index.facts.get("epoch/1", 3) == 3
     for _ in range(2):  # the first drops a damaged row, and the second takes its file back
-        await store.reconcile()
+        await reconcile(store)
     for digest, data in chunks.items():
         assert bytes((await store.read([digest])).get(digest, data if len(data) < 140_000 else b"")) == data
     await store.write(chunks, CUT)
@@ -165,7 +166,7 @@ async def test_a_server_serves_before_it_has_checked_its_disk_but_calls_nothing_
     await store.close()
     store = ChunkStore(tmp_path, DiskBlobs(tmp_path / "chunks"), None)
     store.index.load()
-    assert store.stored_bytes == len(data) and await store.read([digest_of(data)]) and store.doubt("0" * 64)
+    assert store.room.stored_bytes == len(data) and await store.read([digest_of(data)]) and store.doubt("0" * 64)
     await make_sure(store)
     assert store.doubt("0" * 64) is None
     await store.close()
@@ -184,7 +185,7 @@ async def test_the_first_releases_index_opens_whole(tmp_path):
         db.execute("INSERT INTO chunks VALUES (?, 5, NULL, NULL, ?)", (digest_of(b"small"), b"small"))
         db.execute("INSERT INTO held VALUES ('7', 4, 1, ?)", (digest_of(b"small"),))
     store = await opened(tmp_path)
-    assert (store.stored_bytes, store.index.facts["epoch/7"], store.index.facts["leader"]) == (5, 4, b"{}")
+    assert (store.room.stored_bytes, store.index.facts["epoch/7"], store.index.facts["leader"]) == (5, 4, b"{}")
     assert await store.collector.sweep(store.collector.begin(), [Hold("7", 4, 1)]) == 0
     assert await store.read([digest_of(b"small")]) == {digest_of(b"small"): b"small"}
     await store.close()

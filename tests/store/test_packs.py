@@ -28,7 +28,8 @@ async def shared(tmp_path):
 
 
 def packs(stores, site="a"):
-    return [path for path in stores.blobs(site) if path.suffix == ".pack"]
+    """Those that nodes wrote."""
+    return [path for path in stores.blobs(site) if path.suffix == ".pack" and pack.hold_of(path.parent.name).epoch]
 
 
 def only_in_packs(stores):

@@ -8,8 +8,10 @@ from moto.server import ThreadedMotoServer
 from tests.store.steps import assert_readable, keeping, write
 from tests.support.stores import Stores
 from towline.protocol.jobs import Stored
+from towline.protocol.transfers import Urgency
 from towline.store.api import digest_of
 from towline.store.server.chunk_store import ChunkStore
+from towline.store.server.reconcile import reconcile
 from towline.store.server.s3 import S3Blobs
 
 
@@ -35,23 +37,37 @@ async def test_the_bucket_alone_holds_a_sites_data(endpoint, tmp_path):
     async with stores:
         admin = stores.admin()
         root, chunks = await write(stores.client("a"), "a")
-        size_bytes = await admin.make_durable(root, "b", ["a"])
+        await admin.make_durable(root, "b", ["a"])
         keep = keeping([Stored(root=root, sites=["a", "b"])])
         largest, second = sorted(bucket.objects.all(), key=lambda item: -item.size)[:2]
         largest.put(Body=b"overwritten")
         second.delete()
         assert (await admin.collect("b", keep)).incomplete == [root]
         await admin.make_durable(root, "b", ["a"])
+        await admin.collect("b", keep)
         for index in (0, 1):
             stores.kill("a", index)
             stores.kill("b", index)
             shutil.rmtree(stores.path("b", index))
             await stores.start("b", index)
-        assert (await admin.usage("b")).stored_bytes == size_bytes
+        assert (await admin.usage("b")).stored_bytes == sum(item.size for item in bucket.objects.all())
         assert await admin.is_whole(root, "b")
         await assert_readable(stores.client("b"), chunks)
         await admin.collect("b", keeping())
         assert [item.key for item in bucket.objects.all()] == ["towline/unrelated"]
+
+
+async def test_a_copy_to_a_bucket_is_a_few_objects(endpoint, tmp_path):
+    bucket = boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="packs")
+    stores = Stores(tmp_path, servers=1, lease_s=30)
+    config = stores.home.deployment.sites["b"].stores[0]
+    config.s3_url, config.s3_endpoint = "s3://packs/towline", endpoint
+    async with stores:
+        root, chunks = await write(stores.client("a"), "a", sizes=[0, 1 << 20, 130_000, 140_000, 900] * 10)
+        await stores.admin().make_durable(root, "b", ["a"], urgency=Urgency.PERIODIC)
+        assert len(list(bucket.objects.all())) == 3  # the two manifests, and one pack
+        stores.kill("a", 0)
+        await assert_readable(stores.client("b"), chunks)
 
 
 async def test_a_collection_asks_nothing_of_a_bucket_for_each_chunk(endpoint, tmp_path):
@@ -64,10 +80,10 @@ async def test_a_collection_asks_nothing_of_a_bucket_for_each_chunk(endpoint, tm
     assert not any("x-amz-trailer" in each.headers or "x-amz-checksum-crc32" in each.headers for each in requests)
     store = ChunkStore(tmp_path, blobs, None)
     requests.clear()
-    await store.reconcile(verify=False)
+    await reconcile(store, verify=False)
     assert len(requests) == 1
-    await store.reconcile()  # which hashes each adopted chunk, once
+    await reconcile(store)  # which hashes each adopted chunk, once
     requests.clear()
-    await store.reconcile()
-    assert len(await store.indexed(list(chunks))) == len(chunks) and len(requests) == 1
+    await reconcile(store)
+    assert len(await store.table.indexed(list(chunks))) == len(chunks) and len(requests) == 1
     await store.close()

@@ -76,11 +76,11 @@ async def test_an_urgent_copy_overtakes_and_one_that_is_called_off_stops_and_is_
         await asyncio.sleep(0.5)
         assert not copy.done()
         copy.cancel()
-        counts = [-1, len(stores.blobs("b"))]
-        while counts[-1] != counts[-2]:
+        sent = [-1, (await admin.usage("a")).sent_bytes]
+        while sent[-1] != sent[-2]:
             await asyncio.sleep(1.5)
-            counts.append(len(stores.blobs("b")))
-        assert counts[-1] < 54
+            sent.append((await admin.usage("a")).sent_bytes)
+        assert sent[-1] < 54 * 3 * MEGABYTE
         sizes = [await admin.make_durable(root, "b", ["a"]) for root in (periodic, urgent)]
         assert (await admin.usage("a")).sent_bytes == sum(sizes)
 

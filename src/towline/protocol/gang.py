@@ -92,6 +92,7 @@ class CatchUp(Message):
 
     allocate_s: float = 0.0  # how long it may first spend on the buffers that their memory is about to be copied to
     copy_to: list[str] = []  # as the Store will give it
+    urgency: Urgency = Urgency.RESTART  # likewise
 
 
 class Park(Message):

@@ -107,6 +107,7 @@ class Get(Message):
     digests: Digests
     urgency: Urgency | None = None  # None: it neither waits for other transfers nor holds them up
     unchecked: bool = False  # the server need not hash them: the caller asks again without this if one is wrong
+    in_parts: bool = False  # all are sent, in as many messages as they need, ahead of the reply
 
 
 class FindBlobs(Message):
@@ -174,6 +175,7 @@ class WarmUp(Message):
 
     source: str
     targets: Sites
+    urgency: Urgency = Urgency.RESCUE
 
 
 class Reserve(Message):

@@ -71,9 +71,9 @@ class StoreClient:
         """
         return SiteWriter(self._fleet, site, hold, copy_to, urgency)
 
-    def warm_up(self, site: str, copy_to: Sequence[str]) -> None:
-        """Says that `writer(site, ..., copy_to)` will soon write much."""
-        request = WarmUp(source=site, targets=list(copy_to[: self._fleet.network.deployment.copies]))
+    def warm_up(self, site: str, copy_to: Sequence[str], urgency: Urgency = Urgency.RESTART) -> None:
+        """Says that `writer(site, ..., copy_to, urgency)` will soon write much."""
+        request = WarmUp(source=site, targets=list(copy_to[: self._fleet.network.deployment.copies]), urgency=urgency)
         self._fleet.background.start(self._fleet.ranked(site, "")[0].hint(request))
 
     def reader(self, sites: Sequence[str] = (), urgency: Urgency = Urgency.RESTART) -> Reader:

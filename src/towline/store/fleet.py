@@ -27,6 +27,7 @@ from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError
 from towline.store.pack import is_shared
 from towline.store.remote import Quiet, Server
+from towline.store.spanning import Spanning
 from towline.store.wire import Chunks, fit_messages
 
 _RETRY_EVERY_S = 0.25
@@ -51,6 +52,7 @@ class Fleet:
     def __init__(self, network: Network) -> None:
         self.network = network
         self.background = Tasks()
+        self.spanning = Spanning(network)
         self.disk_threads = ThreadPoolExecutor(_DISK_THREADS, "packs")  # made on demand
         # A node keeps to one server for its packs, whose connections to other sites are then up to speed.
         self.pack_key = secrets.token_hex(4)
@@ -76,7 +78,9 @@ class Fleet:
         self._known = {
             name: [
                 old.get((Endpoint(name, store.address), index))
-                or Server(self.network, name, index, self._rtt_ms.get(name, longest_ms) / 1e3, self.background)
+                or Server(
+                    self.network, name, index, self._rtt_ms.get(name, longest_ms) / 1e3, self.background, self.spanning
+                )
                 for index, store in enumerate(site.stores)
             ]
             for name, site in deployment.sites.items()

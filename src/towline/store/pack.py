@@ -1,4 +1,4 @@
-"""A pack: one file with many chunks, which a node writes straight to its site's shared file system.
+"""A pack: one file with many chunks. A node writes it to its site's shared file system, or a server as it copies.
 
     chunk ... chunk | table | zeros | table's length (8 bytes) | table's BLAKE3 (32 bytes) | MAGIC
 
@@ -15,7 +15,7 @@ import errno
 import mmap
 import os
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 from typing import Annotated, NamedTuple
 
@@ -74,6 +74,11 @@ def hold_of(name: str) -> Hold | None:
 
 def to_pages(size_bytes: int) -> int:
     return -(-size_bytes // mmap.PAGESIZE) * mmap.PAGESIZE
+
+
+def most_bytes_for(sizes: Collection[int]) -> int:
+    """What these chunks can add to a pack, with their padding and their share of its table."""
+    return sum(sizes) + sum(mmap.PAGESIZE if size >= LEAST_POOLED_BYTES else 64 for size in sizes) + 4 * mmap.PAGESIZE
 
 
 def lay_out(pack: str, offset: int, chunks: dict[Digest, Data]) -> tuple[list[Place], int]:
@@ -145,7 +150,7 @@ def is_shared(directory: Path) -> bool:
 
 
 class PackFile:
-    """A node's end. Every call blocks, and fails with OSError. Writes may overlap."""
+    """A pack that is being written. Every call blocks, and fails with OSError. Writes may overlap."""
 
     def __init__(self, path: Path) -> None:
         self._file = open(_open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, direct=True), "wb", buffering=0)  # noqa: SIM115

@@ -3,10 +3,13 @@
 A server that has failed is `suspect` until it answers again. A host that vanishes sends no reset, and a call to it
 fails only after half a lease. So a small errand that has another choice calls `promptly`, and turns to that choice as
 soon as the server leaves two probes unanswered. That may be wrong on a swamped host, so cuts never do it.
+
+Gateways cannot look inside a connection, so a store keeps separate ones for each kind of copy from another site.
 """
 
 import asyncio
 import contextlib
+import functools
 import math
 from collections.abc import Awaitable, Sequence
 from pathlib import Path
@@ -17,15 +20,18 @@ from towline.host.tasks import Tasks
 from towline.net.network import DIAL_LIMIT_S, Network
 from towline.protocol.base import Digest, Endpoint, Message
 from towline.protocol.store import Get
-from towline.protocol.transfers import Urgency
+from towline.protocol.transfers import Bulk, Urgency
 from towline.store.api import Data, StoreError
 from towline.store.connections import Connections
-from towline.store.wire import MAX_LEADER_HEADER_BYTES, Chunks, Header, Wire, decode
+from towline.store.spanning import Spanning
+from towline.store.wire import MAX_LEADER_HEADER_BYTES, Chunks, Header, Take, Wire, decode
 
 DOUBT_S = 0.5  # without any answer, after which a server is probed
 _ANSWER_S, _DIAL_ROUND_TRIPS = 1.0, 16  # what the second probe gets
 _STEP_S = 0.05
 _PROBE_EVERY_S = 1.0
+_UNHINDERED = Bulk(Urgency.RESCUE, is_paced=False)  # also for small requests. These are kept open
+_DIALLED_WHILE_BORROWING = 4
 
 T = TypeVar("T")
 
@@ -34,18 +40,28 @@ class Quiet(StoreError):
     """A prompt call was given up. A patient one might still succeed."""
 
 
+def _drop(_: Chunks) -> None:
+    pass
+
+
 class Server:
-    def __init__(self, network: Network, site: str, index: int, rtt_s: float, background: Tasks) -> None:
+    def __init__(
+        self, network: Network, site: str, index: int, rtt_s: float, background: Tasks, spanning: Spanning
+    ) -> None:
         self.site, self.index = site, index
         self._network, self._background = network, background
         self.endpoint = Endpoint(site, network.deployment.sites[site].stores[index].address)
-        self.connections = Connections(self._dial, background)
+        self._spanning = spanning
+        self._copies_cross_link = network.identity.role == "store" and network.identity.site != site
+        self._pools: dict[Bulk, Connections] = {}
+        self.connections = self._pool(_UNHINDERED)
         self._probe_at_s: float | None = None
         self._timed_out = False
         self._answer_s = _ANSWER_S + _DIAL_ROUND_TRIPS * rtt_s
         self._heard_at_s = -math.inf
         self._quiet = False
         self._lag_s = 0.0
+        self.takes_parts = False
         self.shared_directory: Path | None = None
         self.unshared_since_s = -math.inf  # when this host last found that it cannot use the server's directory
         self._checking: asyncio.Task[None] | None = None
@@ -111,52 +127,91 @@ class Server:
         self._quiet = not all(probe.done() for probe in probes)
 
     def close(self) -> None:
-        self.connections.close_idle()
+        for pool in self._pools.values():
+            pool.close_idle()
 
-    async def _dial(self) -> Wire:
+    def _pool(self, bulk: Bulk) -> Connections:
+        if bulk not in self._pools:
+            self._pools[bulk] = Connections(functools.partial(self._dial, bulk), self._background)
+        return self._pools[bulk]
+
+    def connections_for(self, urgency: Urgency) -> Connections:
+        """Those for a large copy."""
+        return self._pool(Bulk(urgency, self._spanning.may_share_link(self.site)))
+
+    def _connections_of(self, request: Message) -> Connections:
+        """A copy that somebody waits for waits for no dial. A small one takes a connection that is up to speed."""
+        if not (self._copies_cross_link and isinstance(request, Get)) or request.urgency is None:
+            return self.connections
+        own = self.connections_for(request.urgency)
+        if request.urgency > Urgency.MOVE:
+            return own
+        if not (request.in_parts or self._spanning.may_share_link(self.site)):
+            return self.connections
+        if own.count_idle() or not self.connections.count_idle():
+            return own
+        own.open(_DIALLED_WHILE_BORROWING)
+        return self.connections
+
+    async def _dial(self, bulk: Bulk = _UNHINDERED) -> Wire:
         # A dial that has timed out may only have been starved, and would fare no better with the same limit.
         limit_s = max(self._network.silence_s, DIAL_LIMIT_S if self._timed_out else 0.0)
-        return Wire(await self._network.dial(self.endpoint, role="store", timeout_s=limit_s), MAX_LEADER_HEADER_BYTES)
+        marked = bulk if self._copies_cross_link else None
+        link = await self._network.dial(self.endpoint, role="store", timeout_s=limit_s, bulk=marked)
+        return Wire(link, MAX_LEADER_HEADER_BYTES)
 
     async def _exchange(
-        self, request: Message, chunks: Sequence[Data], *, fresh: bool = False, oldest: bool = False
-    ) -> tuple[Header, Chunks]:
-        wire = await (self._dial() if fresh else self.connections.take(oldest=oldest))
+        self, request: Message, chunks: Sequence[Data], take: Take, *, fresh: bool = False, oldest: bool = False
+    ) -> Header:
+        connections = self._connections_of(request)
+        wire = await (self._dial() if fresh else connections.take(oldest=oldest))
         try:
-            answer = await wire.call(request, chunks)
+            answer = await wire.call(request, chunks, take)
         except BaseException:
             wire.close()
             raise
-        self.connections.give_back(wire)
+        connections.give_back(wire)
         return answer
 
     async def _ask(
-        self, request: Message, chunks: Sequence[Data] = (), *, fresh: bool = False, oldest: bool = False
-    ) -> tuple[Header, Chunks]:
-        reusing = self.connections.count_idle() > 0 and not fresh
+        self,
+        request: Message,
+        chunks: Sequence[Data] = (),
+        take: Take = _drop,
+        *,
+        fresh: bool = False,
+        oldest: bool = False,
+    ) -> Header:
+        reusing = self._connections_of(request).count_idle() > 0 and not fresh
         try:
             try:
-                header, found = await self._exchange(request, chunks, fresh=fresh, oldest=oldest)
+                header = await self._exchange(request, chunks, take, fresh=fresh, oldest=oldest)
             except OSError as error:
                 self.close()
                 if isinstance(error, TimeoutError) and (not reusing or self.site == self._network.identity.site):
                     raise
-                header, found = await self._exchange(request, chunks)  # it has restarted, or a gateway has gone
+                header = await self._exchange(request, chunks, take)  # it has restarted, or a gateway has gone
         except OSError as error:
             self._probe_at_s, self._timed_out = now_s() + _PROBE_EVERY_S, isinstance(error, TimeoutError)
             self._quiet = False
             raise StoreError(f"{self} is out of reach: {error}") from None
         self._probe_at_s, self._quiet, self._timed_out, self._heard_at_s = None, False, False, now_s()
-        self._lag_s = header.lag_s
+        self._lag_s, self.takes_parts = header.lag_s, header.is_part is not None
         if header.error:
             raise StoreError(decode(header.body, str), header.error)
-        return header, found
+        return header
 
     async def call(self, request: Message, reply: Any = None, chunks: Sequence[Data] = ()) -> Any:
-        return decode((await self._ask(request, chunks))[0].body, reply)
+        return decode((await self._ask(request, chunks)).body, reply)
 
     async def fetch(self, request: Message) -> Chunks:
-        return (await self._ask(request))[1]
+        found: Chunks = {}
+        await self._ask(request, (), found.update)
+        return found
+
+    async def stream(self, request: Message, take: Take) -> None:
+        """`take` is called in a thread as chunks arrive, and may be given one twice."""
+        await self._ask(request, (), take)
 
     async def get(self, digests: list[Digest], urgency: Urgency | None = None) -> Chunks:
         return await self.fetch(Get(digests=digests, urgency=urgency))

@@ -5,12 +5,15 @@ why this is not a Channel.
 
 A message is a sealed frame (net/frames.py) with its header, which holds the body and the sizes of its chunks, and then
 the chunks end to end, cut into frames. An empty frame in the place of a header says "still working".
+A request or a reply may take several messages, of which all but the last are marked as parts.
 """
 
 import asyncio
 import contextlib
+import select
 import socket
 import struct
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -24,13 +27,15 @@ from towline.net.frames import LENGTH_BYTES, SEALED_OVERHEAD_BYTES, SealedFrames
 from towline.net.link import Link
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Data, ErrorCode, StoreError, digest_of
-from towline.store.pool import borrow, finish
+from towline.store.pool import LEAST_POOLED_BYTES, borrow, finish
 
 WIRE_VERSION = 2
 MAX_CHUNKS = 1024  # in one message, and together at most MAX_CHUNK_BYTES
+MAX_REQUEST_MESSAGES = 4  # a request's chunks would fit so many
 MAX_HEADER_BYTES = 1 << 20
 MAX_LEADER_HEADER_BYTES = 64 << 20  # a coordinator lists every root
 _FRAME_BYTES = 1 << 20
+_NEAR_BUFFER_BYTES = 192 << 10
 _ON_LOOP_BYTES = 32 << 10  # less work than handing it to a thread
 _UNWATCHED_S = 0.05  # most requests are answered sooner than this, and need no watch on their caller
 _PACED_BURST_S = 0.002
@@ -39,6 +44,7 @@ _LEAST_PACED_BYTES = 16 << 10
 
 T = TypeVar("T")
 Chunks = dict[Digest, Data]
+Take = Callable[[Chunks], None]
 _threads = ThreadPoolExecutor(1024, "wire")  # made on demand; most only wait on a socket
 
 
@@ -48,6 +54,7 @@ class Header(msgspec.Struct, array_like=True):
     sizes: Annotated[list[Annotated[int, msgspec.Meta(ge=0)]], msgspec.Meta(max_length=MAX_CHUNKS)]
     error: ErrorCode | None  # the body is then its text
     lag_s: float = 0.0  # in a reply: how long the server's disk takes for a commit at present
+    is_part: bool | None = None  # None: the sender's release knows of no parts
 
 
 def decode(data: Data | msgspec.Raw, shape: Any) -> Any:
@@ -70,6 +77,10 @@ class Wire:
         timeout = struct.pack("ll", *divmod(int(link.silence_s * 1e6), 1_000_000))
         for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
             self._sock.setsockopt(socket.SOL_SOCKET, option, timeout)
+
+    def keep_senders_back(self) -> None:
+        """For a near caller. A buffer that took its whole request would let it past the server's windows."""
+        self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _NEAR_BUFFER_BYTES)
 
     def close(self) -> None:
         if self._busy and not self._busy.done():
@@ -94,11 +105,20 @@ class Wire:
         self._busy = None
         return result
 
-    async def call(self, request: object, chunks: Sequence[Data]) -> tuple[Header, Chunks]:
-        def exchange() -> tuple[Header, Chunks]:
-            self._send(request, chunks)
-            header = self._read_header()
-            return header, self._read_chunks(header.sizes)
+    async def call(self, request: object, chunks: Sequence[Data], take: Take) -> Header:
+        """`take` is given the chunks of each part and of the reply, in a thread."""
+
+        def exchange() -> Header:
+            sizes = dict(enumerate(map(len, chunks)))
+            *parts, last = fit_parts(sizes) if len(fit_messages(sizes)) > 1 else [list(sizes)]
+            for part in parts:
+                self._send(request, [chunks[at] for at in part], is_part=True)
+            self._send(request, [chunks[at] for at in last])
+            while True:
+                if (header := self._read_header()).sizes:
+                    take(self._read_chunks(header.sizes))
+                if not header.is_part:
+                    return header
 
         return await self._in_thread(exchange)
 
@@ -118,16 +138,59 @@ class Wire:
         return await self._in_thread(self._read_header)
 
     async def read_chunks(self, header: Header) -> Chunks:
-        return await self._in_thread(lambda: self._read_chunks(header.sizes)) if header.sizes else {}
+        """Of a request, with all its parts."""
+
+        def read(header: Header) -> Chunks:
+            chunks, sizes = self._read_chunks(header.sizes), header.sizes[:]
+            while header.is_part:
+                sizes += (header := self._read_header()).sizes
+                if (
+                    sum(sizes) > MAX_REQUEST_MESSAGES * MAX_CHUNK_BYTES
+                    or len(sizes) > MAX_REQUEST_MESSAGES * MAX_CHUNKS
+                ):
+                    raise ConnectionError(f"{self.peer} sent too much in one request")
+                chunks |= self._read_chunks(header.sizes)
+            return chunks
+
+        return await self._in_thread(lambda: read(header)) if header.sizes or header.is_part else {}
 
     async def reply(self, body: object, chunks: Sequence[Data] = (), bytes_s: float | None = None) -> None:
         if sum(map(len, chunks)) > _ON_LOOP_BYTES:
             return await self._in_thread(lambda: self._send(body, chunks, bytes_s=bytes_s))
-        message = memoryview(b"".join(self._frames(body, chunks, None)))
+        message = memoryview(b"".join(self._frames(body, chunks)))
         with contextlib.suppress(BlockingIOError):
             message = message[self._sock.send(message, socket.MSG_DONTWAIT) :]
         if message:
             await self._in_thread(lambda: self._write(message))
+
+    async def send_parts(self, reads: Sequence[Callable[[], Sequence[Data]]], bytes_s: float | None) -> None:
+        """Each of `reads` blocks, and gives the chunks of one part. One thread reads and sends them all."""
+        writing = threading.Lock()
+
+        def send() -> None:
+            for read in reads:
+                chunks = read()
+                with writing:
+                    self._send(None, chunks, bytes_s=bytes_s, is_part=True)
+
+        sending = asyncio.ensure_future(self._in_thread(send))
+        try:
+            while not (await asyncio.wait([sending], timeout=self.silence_s / 4))[0]:
+                if writing.acquire(blocking=False):  # it waits for the disk
+                    try:
+                        self._say_still_working()
+                    finally:
+                        writing.release()
+            sending.result()
+        finally:
+            sending.cancel()
+
+    def _say_still_working(self) -> None:
+        """Without blocking. A caller whose socket is full has enough to read."""
+        poller = select.poll()
+        poller.register(self._sock, select.POLLOUT)
+        if poller.poll(0):
+            self._write(self._framing.seal(b""))
 
     async def refuse(self, error: StoreError) -> None:
         await self._in_thread(lambda: self._send(str(error), (), error.code))
@@ -176,21 +239,28 @@ class Wire:
                     while self._read_frame(0) == b"":
                         self._sock.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
 
-    def _frames(self, body: object, chunks: Sequence[Data], error: ErrorCode | None) -> Iterator[memoryview]:
+    def _frames(
+        self, body: object, chunks: Sequence[Data], error: ErrorCode | None = None, is_part: bool = False
+    ) -> Iterator[memoryview]:
         """Frames of data share one buffer."""
-        yield self._framing.seal(
-            msgspec.msgpack.encode((WIRE_VERSION, body, list(map(len, chunks)), error, self.lag_s))
-        )
+        header = WIRE_VERSION, body, list(map(len, chunks)), error, self.lag_s, is_part
+        yield self._framing.seal(msgspec.msgpack.encode(header))
         data = memoryview(chunks[0] if len(chunks) == 1 else b"".join(chunks))
         buffer = borrow(min(len(data), _FRAME_BYTES) + SEALED_OVERHEAD_BYTES)
         for at in range(0, len(data), _FRAME_BYTES):
             yield self._framing.seal(data[at : at + _FRAME_BYTES], buffer)
 
     def _send(
-        self, body: object, chunks: Sequence[Data], error: ErrorCode | None = None, bytes_s: float | None = None
+        self,
+        body: object,
+        chunks: Sequence[Data],
+        error: ErrorCode | None = None,
+        bytes_s: float | None = None,
+        *,
+        is_part: bool = False,
     ) -> None:
         due_at = time.monotonic()
-        for frame in self._frames(body, chunks, error):
+        for frame in self._frames(body, chunks, error, is_part):
             if bytes_s is None:
                 self._write(frame)
                 continue
@@ -246,9 +316,15 @@ class Wire:
         return chunks
 
 
-def fit_messages(sizes: dict[Digest, int]) -> list[dict[Digest, int]]:
+def fit_parts(sizes: dict[T, int]) -> list[list[T]]:
+    """Like `fit_messages`, but a large chunk is a message by itself, which neither end has to copy."""
+    small = {key: size for key, size in sizes.items() if size < LEAST_POOLED_BYTES}
+    return [*([key] for key in sizes if key not in small), *map(list, fit_messages(small))]
+
+
+def fit_messages(sizes: dict[T, int]) -> list[dict[T, int]]:
     """Groups chunks so that each group fits one message."""
-    groups: list[dict[Digest, int]] = []
+    groups: list[dict[T, int]] = []
     room_bytes = -1
     for digest, size in sizes.items():
         if size > room_bytes or len(groups[-1]) == MAX_CHUNKS:

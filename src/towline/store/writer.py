@@ -5,20 +5,22 @@ A node that shares a file system with its site's store writes a cut there as pac
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Iterable, Sequence
+from collections.abc import Awaitable, Iterable, Sequence
 
 from blake3 import blake3
 
+from towline.host.tasks import together
 from towline.protocol.base import Digest
 from towline.protocol.store import Claim, Hold, Put
 from towline.protocol.transfers import Urgency
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
 from towline.store.fleet import Fleet
 from towline.store.manifest import save_manifest
+from towline.store.outbox import Outbox
 from towline.store.pack_writer import PackWriter
 from towline.store.pool import borrow, finish, finished_digest
 from towline.store.remote import Server
-from towline.store.wire import MAX_CHUNKS, Chunks
+from towline.store.wire import MAX_CHUNKS, Chunks, fit_messages
 
 LEAST_PACKED_BYTES = 1 << 20  # a smaller cut is stored sooner by one commit of a server's index
 _MESSAGES_IN_FLIGHT = 32  # each waits for several flushes of a disk
@@ -49,6 +51,8 @@ class SiteWriter:
         self._sending: set[asyncio.Future[None]] = set()
         self._failure: StoreError | None = None
         is_own_cut = hold.epoch > 0 and (fleet.network.identity.role, fleet.network.identity.site) == ("proxy", site)
+        self._is_own_cut = is_own_cut
+        self._outboxes: dict[Server, Outbox] = {}
         self._packs = PackWriter(fleet, hold, self._copy_to, urgency, self._through_servers) if is_own_cut else None
 
     async def put(self, data: Data) -> Digest:
@@ -116,19 +120,29 @@ class SiteWriter:
             self._failure = self._failure or error
 
     async def _through_servers(self, chunks: Chunks) -> None:
-        await self._fleet.patiently(lambda: self._spread(chunks))
+        """Messages are joined only within a site, since a long way needs many streams."""
+        await self._fleet.patiently(lambda: self._spread(chunks, may_join=self._is_own_cut))
 
-    async def _spread(self, chunks: Chunks) -> None:
-        async def place(server: Server, digests: list[Digest]) -> None:
-            was_slow = self._fleet.is_slow(server)
-            claim = Claim(digests=digests, hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)
-            had = await server.call(claim, dict[Digest, int])
-            missing = [digest for digest in digests if digest not in had]
-            if missing and self._fleet.is_slow(server) and not was_slow:  # its answer has just said so
-                await self._spread({digest: chunks[digest] for digest in missing})
-            elif missing:
-                put = Put(hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)
-                if await server.call(put, list[Digest], [chunks[digest] for digest in missing]) != missing:
-                    raise StoreError(f"{server} received other data than was sent")
+    async def _spread(self, chunks: Chunks, *, may_join: bool) -> None:
+        def place(server: Server, digests: list[Digest]) -> Awaitable[None]:
+            share = {digest: chunks[digest] for digest in digests}
+            if not may_join:
+                return self._store_at(server, share)
+            return self._outboxes.setdefault(server, Outbox(server, self._store_at, self._fleet.background)).send(share)
 
         await self._fleet.spread(self._site, chunks, place, patient=self._hold.epoch > 0)
+
+    async def _store_at(self, server: Server, chunks: Chunks) -> None:
+        was_slow = self._fleet.is_slow(server)
+        claim = Claim(digests=list(chunks), hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)
+        had = await server.call(claim, dict[Digest, int])
+        missing = {digest: data for digest, data in chunks.items() if digest not in had}
+        if missing and self._fleet.is_slow(server) and not was_slow:  # its answer has just said so
+            groups = fit_messages({digest: len(data) for digest, data in missing.items()})
+            await together(
+                self._spread({digest: missing[digest] for digest in group}, may_join=False) for group in groups
+            )
+        elif missing:
+            put = Put(hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)
+            if set(await server.call(put, list[Digest], list(missing.values()))) != missing.keys():
+                raise StoreError(f"{server} received other data than was sent")

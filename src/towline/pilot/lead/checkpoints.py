@@ -99,7 +99,7 @@ class Checkpoints:
             await self._copy_ahead(order)
         try:
             capture = await self._cutter.capture(
-                stay_parked=order.stay_parked, patience_s=self._patience_s, copy_to=order.copy_to
+                stay_parked=order.stay_parked, patience_s=self._patience_s, copy_to=order.copy_to, urgency=order.urgency
             )
             await self._store(capture, order)
         except CannotCut as error:
@@ -113,7 +113,7 @@ class Checkpoints:
         `early-launches.md`. It is written under the cut's own hold, so the cut may name its chunks."""
         with contextlib.suppress(CannotCut, TimeoutError):
             async with asyncio.timeout(2 * order.head_start_s):
-                capture = await self._cutter.capture(copy_to=order.copy_to)
+                capture = await self._cutter.capture(copy_to=order.copy_to, urgency=order.urgency)
                 await self._cutter.store(capture, order.cut, order.copy_to, urgency=order.urgency)
                 await asyncio.sleep(order.head_start_s)
         await self._cutter.end()

@@ -78,7 +78,13 @@ class Cutter:
             await self._gang.ask_all(gang.SignalRanks(index=self._gang.own.signals, number=number))
 
     async def capture(
-        self, *, stay_parked: bool = False, final: bool = False, patience_s: float = 0.0, copy_to: Sequence[str] = ()
+        self,
+        *,
+        stay_parked: bool = False,
+        final: bool = False,
+        patience_s: float = 0.0,
+        copy_to: Sequence[str] = (),
+        urgency: Urgency = Urgency.RESTART,
     ) -> Capture:
         """Tries again for `patience_s`, then raises CannotCut with the ranks running. Follow it with `end`."""
         give_up_s = now_s() + patience_s
@@ -88,7 +94,7 @@ class Cutter:
             started_s = now_s()
             try:
                 async with self._turn, self._ended_on_refusal():
-                    return await self._capture(stay_parked, final, copy_to)
+                    return await self._capture(stay_parked, final, copy_to, urgency)
             except CannotCut as error:
                 if error.lasting or now_s() >= give_up_s:
                     raise
@@ -96,14 +102,14 @@ class Cutter:
             await asyncio.sleep(max(now_s() - started_s, backoff_s))
         raise AssertionError
 
-    async def _capture(self, stay_parked: bool, final: bool, copy_to: Sequence[str]) -> Capture:
+    async def _capture(self, stay_parked: bool, final: bool, copy_to: Sequence[str], urgency: Urgency) -> Capture:
         if self._gang.launch.spec.checkpoint == "files" and self._phase != "ranks" and not final:
             raise CannotCut(f"the `{self._phase}` step is running")
         steps = Stopwatch()
         if self._gang.launch.spec.checkpoint != "files" and not final:  # a marker does not wait
             allocate_s = 0.0 if stay_parked else min(_MOST_ALLOCATING_S, self._timing.patience_s / 4)
             async with asyncio.timeout(self._timing.patience_s):  # or the parked ranks would wait for the backlog
-                await self._gang.ask_all(gang.CatchUp(allocate_s=allocate_s, copy_to=list(copy_to)))
+                await self._gang.ask_all(gang.CatchUp(allocate_s=allocate_s, copy_to=list(copy_to), urgency=urgency))
         steps.note("catch up")
         self._attempt += 1
         attempt, started_s = self._attempt, now_s()

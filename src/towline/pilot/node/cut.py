@@ -15,6 +15,7 @@ from towline.pilot.node.rank_processes import RankProcesses
 from towline.protocol import gang
 from towline.protocol.base import Digest, Endpoint, Incarnation, Refusal
 from towline.protocol.store import Hold
+from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError, Writer
 from towline.store.client import StoreClient
 
@@ -139,11 +140,11 @@ class NodeCuts:
         """Whether a new attempt would spoil one that is still of use."""
         return self._cut is not None and (self._cut.parked or gang.Store in self._steps)
 
-    def expect(self, size_bytes: int, copy_to: Sequence[str]) -> None:
+    def expect(self, size_bytes: int, copy_to: Sequence[str], urgency: Urgency) -> None:
         """Lets the stores get ready while the ranks are being parked."""
         if size_bytes >= _LEAST_WARMED_BYTES:
             with contextlib.suppress(StoreError):  # the write will meet the same trouble, and report it
-                self._store.warm_up(site_to_write(self._store, copy_to), copy_to)
+                self._store.warm_up(site_to_write(self._store, copy_to), copy_to, urgency)
 
     async def step(self, step: gang.CutStep) -> Any:
         # The lead's own calls are cancelled with its tasks, which must not leave a change of attempt half made.

@@ -176,7 +176,7 @@ class NodeIncarnation:
                         self._rank_processes.signal_ranks(number)
             case gang.CatchUp(allocate_s=allocate_s, copy_to=copy_to):
                 if copy_to:
-                    self._cuts.expect(self._rank_processes.resident_bytes(), copy_to)
+                    self._cuts.expect(self._rank_processes.resident_bytes(), copy_to, request.urgency)
                 if allocate_s:
                     await self._rank_processes.processes.prepare_buffers(allocate_s)
                 return await self.files.flush()

@@ -9,19 +9,29 @@ import os
 import re
 import secrets
 import shutil
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
 from towline.host.disk import sync_directory
 from towline.protocol.base import Digest
-from towline.store.api import MAX_CHUNK_BYTES, Data
-from towline.store.pack import hold_of, place_in_name, read_range
+from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
+from towline.store.pack import MAX_PACK_BYTES, PackFile, hold_of, place_in_name, read_range
 from towline.store.pool import borrow
 
 _FILES_PER_DIRECTORY = 4096
 _LEAST_DIRECT_BYTES = 1 << 20
 _BLOB_NAME = re.compile(r"(?:[0-9a-f]+-[0-9]+/)?([0-9a-f]{64})\.[0-9a-f]+")
+
+
+@contextlib.contextmanager
+def as_store_error() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
+            raise StoreError(f"its disk is full ({error.strerror})", "full") from None
+        raise StoreError(str(error)) from None
 
 
 class Row(NamedTuple):
@@ -43,8 +53,23 @@ class Row(NamedTuple):
         return self.blob.partition("@")[0] if isinstance(self.blob, str) and "@" in self.blob else None
 
 
+class OpenPack(Protocol):
+    """As `PackFile`."""
+
+    def write(self, offset: int, pieces: Sequence[Data]) -> None: ...
+
+    def finish(self, offset: int, ending: bytes) -> None: ...
+
+    def close(self) -> None: ...
+
+
 class PackFiles(Protocol):
-    """Directories that nodes write in. A file's name is `DIRECTORY/FILE`."""
+    """Directories that nodes or the server itself write packs in. A file's name is `DIRECTORY/FILE`."""
+
+    least_packed_bytes: int  # a smaller copy or write is not written as a pack
+    full_pack_bytes: int  # a pack of the server's own takes no more fetches once it has so much
+
+    def create_pack(self, name: str) -> OpenPack: ...
 
     def make_directory(self, name: str) -> None: ...
 
@@ -72,7 +97,7 @@ class Blobs(Protocol):
     checks_itself: bool  # it finds silent damage on its own, and reads cost money
 
     @property
-    def pack_files(self) -> PackFiles | None: ...
+    def pack_files(self) -> PackFiles: ...
 
     def write(self, digest: Digest, data: Data) -> tuple[str, str]:
         """Returns the blob's name and stamp. It is durable after `settle`."""
@@ -144,6 +169,8 @@ class DiskBlobs:
 
     inline_below_bytes = 128 << 10
     checks_itself = False
+    least_packed_bytes = 2 * MAX_CHUNK_BYTES
+    full_pack_bytes = MAX_PACK_BYTES // 2
 
     def __init__(self, path: Path) -> None:
         self._path = path
@@ -159,6 +186,9 @@ class DiskBlobs:
     @property
     def pack_files(self) -> PackFiles:
         return self
+
+    def create_pack(self, name: str) -> OpenPack:
+        return PackFile(self._path / name)
 
     def make_directory(self, name: str) -> None:
         (self._path / name).mkdir(mode=0o700)

@@ -14,6 +14,7 @@ from towline.store.api import StoreError
 from towline.store.fleet import Fleet
 from towline.store.server.blobs import Blobs, DiskBlobs
 from towline.store.server.chunk_store import ChunkStore
+from towline.store.server.reconcile import reconcile
 from towline.store.server.requests import Requests
 from towline.store.server.salvage import salvage
 from towline.store.server.scrub import scrub
@@ -46,7 +47,7 @@ async def make_sure(store: ChunkStore) -> None:
         try:
             await store.index.check()
             await salvage(store.index)
-            await store.reconcile(verify=False)
+            await reconcile(store, verify=False)
         except StoreError as error:
             log.warning("the disk cannot be checked yet: %s", error)
             await asyncio.sleep(5 * _WATCH_EVERY_S)
@@ -54,13 +55,13 @@ async def make_sure(store: ChunkStore) -> None:
 
 async def _watch(store: ChunkStore, requests: Requests) -> None:
     """Returns once the index is removed or cannot be read."""
-    noted_bytes = requests.sent_bytes
+    noted_bytes = requests.sender.sent_bytes
     while not store.index.broken:
         await asyncio.sleep(_WATCH_EVERY_S)
         with contextlib.suppress(StoreError):
             store.index.check_present()
-            if noted_bytes != requests.sent_bytes:
-                await store.index.note("sent_bytes", noted_bytes := requests.sent_bytes)
+            if noted_bytes != requests.sender.sent_bytes:
+                await store.index.note("sent_bytes", noted_bytes := requests.sender.sent_bytes)
 
 
 async def _serve_store(network: Network, config: StoreConfig, *, suspect: bool) -> None:
@@ -82,7 +83,7 @@ async def _serve_store(network: Network, config: StoreConfig, *, suspect: bool) 
         stack.push_async_callback(requests.mirror.close)
         stack.callback((await network.listen(config.address, requests.serve)).close)
         fleet.background.start(scrub(store, network.deployment.timing.lease_s, metered=bool(config.s3_url)))
-        log.info("serving", extra={"address": config.address, "stored_bytes": store.stored_bytes})
+        log.info("serving", extra={"address": config.address, "stored_bytes": store.room.stored_bytes})
         await _watch(store, requests)
 
 

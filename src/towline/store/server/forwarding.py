@@ -10,6 +10,7 @@ from towline.protocol.store import MAX_DIGESTS, Hold, Offer, WarmUp
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError
 from towline.store.fleet import Fleet
+from towline.store.pool import LEAST_POOLED_BYTES
 from towline.store.remote import Server
 from towline.store.wire import Chunks
 
@@ -77,12 +78,11 @@ class Fresh:
         self._size_bytes = 0
 
     def keep(self, chunks: Chunks) -> None:
-        if len(chunks) != 1:  # small ones, which the disk's cache serves as well
-            return
-        [(digest, data)] = chunks.items()
-        if digest not in self._chunks and self._size_bytes + len(data) <= _MAX_FRESH_BYTES:
-            self._chunks[digest] = data, asyncio.get_running_loop().call_later(_FRESH_S, self.take, [digest])
-            self._size_bytes += len(data)
+        for digest, data in chunks.items():
+            is_large = len(data) >= LEAST_POOLED_BYTES  # the disk's cache serves the others as well
+            if is_large and digest not in self._chunks and self._size_bytes + len(data) <= _MAX_FRESH_BYTES:
+                self._chunks[digest] = data, asyncio.get_running_loop().call_later(_FRESH_S, self.take, [digest])
+                self._size_bytes += len(data)
 
     def take(self, digests: Sequence[Digest]) -> list[Data]:
         """The one chunk that is asked for, or nothing."""

@@ -76,12 +76,13 @@ class Inspector:
                     return Finding(row, data)
         return self.read(row, cached=False)
 
-    def check(self, row: Row, *, must_read: bool) -> Finding:
-        """Otherwise a blob is read only if it has been rewritten."""
+    def check(self, row: Row, stamps: dict[str, str], *, must_read: bool) -> Finding:
+        """Otherwise a blob is read only if it has been rewritten. `stamps` keeps those of packs, for the next rows."""
         stamp = None
         if row.blob and row.owns_blob:
             with contextlib.suppress(OSError):
-                stamp = self._blobs.stamp(row.blob)
+                file = row.pack or row.blob
+                stamp = stamps[file] = stamps.get(file) or self._blobs.stamp(row.blob)
             is_plausible = isinstance(row.size, int) and 0 <= row.size <= MAX_CHUNK_BYTES
             if stamp and stamp == row.stamp and is_plausible and not must_read:
                 return Finding(row)

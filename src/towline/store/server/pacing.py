@@ -32,15 +32,9 @@ class Pacer:
         self._deployment = fleet.network.deployment
         self._link_free_at_s: dict[str, float] = {}
         self._uplink_free_at_s = 0.0
-        self._spanned: list[str] = []
-        self._spanned_known_until_s = -math.inf
-
-    def note_spanned(self, sites: list[str]) -> None:
-        self._spanned, self._spanned_known_until_s = sites, now_s() + self._deployment.timing.lease_s
 
     def _share(self, other: str) -> float:
-        is_free = now_s() < self._spanned_known_until_s and not {self._site, other} & set(self._spanned)
-        return FREE_LINK_SHARE if is_free else SHARED_LINK_SHARE
+        return SHARED_LINK_SHARE if self._fleet.spanning.may_share_link(other) else FREE_LINK_SHARE
 
     def _links(self, other: str) -> list[LinkConfig]:
         return [link for link in self._deployment.links if set(link.between) == {self._site, other}]

@@ -19,7 +19,8 @@ from towline.protocol.base import Digest
 from towline.protocol.store import HandOver, Hold, PackDirectory
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
 from towline.store.pack import MAX_PACK_BYTES, Place, hold_of, read_table
-from towline.store.server.blobs import PackFiles, Row
+from towline.store.server.blobs import Row
+from towline.store.wire import fit_messages
 
 if TYPE_CHECKING:
     from towline.store.server.chunk_store import ChunkStore
@@ -34,26 +35,27 @@ log = logging.getLogger(__name__)
 
 
 class Packs:
-    def __init__(self, store: "ChunkStore", files: PackFiles) -> None:
-        self._store, self._files = store, files
+    def __init__(self, store: "ChunkStore") -> None:
+        self._store, self._files = store, store.blobs.pack_files
+        self._room, self._off_loop = store.room, store.table.off_loop
         self._opened: dict[str, set[str]] = {}  # this process's directories, with the packs that were handed over
         self._unknown: set[str] = set()  # directories in which a listing showed a file that is not indexed, or none
-        self._thinned: set[str] = set()  # packs that may have room to free
-        self._taking: Counter[str] = Counter()
+        self._thinned = store.table.thinned_packs
+        self._taking: Counter[str] = Counter()  # packs and directories that are on their way into the index
         self._removing: set[str] = set()
 
     async def open_directory(self, hold: Hold) -> PackDirectory:
         if not hold_of(name := f"p-{hold.name}.{hold.epoch}.{hold.cut}-{secrets.token_hex(8)}"):
             raise StoreError("only a job's cut is written as packs", "invalid")
-        self._store.require_room(MAX_CHUNK_BYTES)
+        self._room.require(MAX_CHUNK_BYTES)
         self._store.collector.touch([], hold)
         self._opened[name] = set()
-        await self._store.off_loop(self._files.make_directory, name)
+        await self._off_loop(self._files.make_directory, name)
         return PackDirectory(name=name, most_bytes=self.allowance_bytes())
 
     def allowance_bytes(self) -> int:
         """For a writer's next pack. A pack counts only once it is handed over, so the writers share the room."""
-        share_bytes = self._store.free_bytes() // (len(self._opened) + 1)
+        share_bytes = self._room.free_bytes() // (len(self._opened) + 1)
         return max(MAX_CHUNK_BYTES, min(share_bytes, MAX_PACK_BYTES - 4 * MAX_CHUNK_BYTES))
 
     def _read_table(self, pack: str) -> tuple[list[Place], bytes, int, str]:
@@ -61,17 +63,24 @@ class Packs:
         size_bytes, stamp = self._files.open_pack(pack)
         return *read_table(pack, size_bytes, functools.partial(self._files.read_part, pack)), size_bytes, stamp
 
+    @contextlib.contextmanager
+    def taking(self, name: str) -> Iterator[None]:
+        self._taking[name] += 1
+        try:
+            yield
+        finally:
+            self._taking -= Counter([name])
+
     async def take_over(self, request: HandOver) -> dict[Digest, int]:
         """Returns the sizes of the pack's chunks."""
         pack = request.pack
         if hold_of(pack) != request.hold or pack in self._removing:
             raise StoreError(f"{pack} is not a pack of that cut", "invalid")
         self._store.collector.touch([], request.hold)
-        self._taking[pack] += 1
-        try:
+        with self.taking(pack):
             for delay_s in (*_LOOK_AGAIN_S, None):
                 try:
-                    places, table_hash, size_bytes, stamp = await self._store.off_loop(self._read_table, pack)
+                    places, table_hash, size_bytes, stamp = await self._off_loop(self._read_table, pack)
                     break
                 except StoreError:
                     if delay_s is None:
@@ -79,36 +88,46 @@ class Packs:
                     await asyncio.sleep(delay_s)
             if (size_bytes, table_hash) != (request.size_bytes, request.table_hash):
                 raise StoreError(f"{pack} is not the file that the node wrote", "invalid")
-            with self._store.reserving(size_bytes, is_written=True):
+            with self._room.reserving(size_bytes, is_written=True):
                 self._opened.get(pack.partition("/")[0], set()).add(pack)
-                await self._index(pack, places, size_bytes, stamp, request.hold)
-        finally:
-            self._taking -= Counter([pack])
+                await self.index(pack, places, size_bytes, stamp, request.hold)
         return {place.digest: place.size for place in places}
 
-    async def _index(self, pack: str, places: list[Place], size_bytes: int, stamp: str, hold: Hold | None) -> None:
+    async def index(
+        self,
+        pack: str,
+        places: list[Place],
+        size_bytes: int,
+        stamp: str,
+        hold: Hold | None,
+        hashed_at_s: float | None = None,
+    ) -> None:
+        """`hashed_at_s`: for a pack whose chunks this server has hashed as it wrote them."""
+
         def add_pack(db: sqlite3.Connection) -> None:
             db.execute("INSERT OR IGNORE INTO packs VALUES (?, ?)", (pack, size_bytes))
 
         self._thinned.add(pack)  # some of its chunks may be here already
         rows = [Row(place.digest, place.size, str(place), stamp) for place in places]
-        await self._store.insert(rows, hold, proven=False, also=add_pack)
+        if hashed_at_s is not None:
+            self._store.inspector.note_hashed(rows, hashed_at_s)
+        await self._store.insert(rows, hold, proven=hashed_at_s is not None, also=add_pack)
 
     async def _adopt(self, pack: str) -> bool:
         """False if it has no whole table."""
         try:
-            places, _, size_bytes, stamp = await self._store.off_loop(self._read_table, pack)
+            places, _, size_bytes, stamp = await self._off_loop(self._read_table, pack)
         except StoreError as error:
             if error.code == "invalid":
                 return False
             raise
-        await self._store.off_loop(self._files.adopt, [pack])
-        await self._index(pack, places, size_bytes, stamp, None)
+        await self._off_loop(self._files.adopt, [pack])
+        await self.index(pack, places, size_bytes, stamp, None)
         return True
 
     async def _known(self, directory: str = "") -> dict[str, int]:
         sql = "SELECT name, size FROM packs WHERE name >= ?1 AND name < ?1 || '~'"
-        rows = await self._store.off_loop(self._store.index.query, sql, (directory,))
+        rows = await self._off_loop(self._store.index.query, sql, (directory,))
         return {name: size for name, size in rows if isinstance(name, str) and isinstance(size, int)}
 
     async def note_listing(self, names: Iterable[str]) -> None:
@@ -126,9 +145,6 @@ class Packs:
                         raise
             await index.note("covers_packs", 1)
 
-    def note_thinned(self, packs: Iterable[str]) -> None:
-        self._thinned.update(packs)
-
     async def forget(self, packs: Iterable[str]) -> None:
         """For files that seem to be absent. They are not deleted, and are indexed again if they come back."""
         names = [(pack,) for pack in packs]
@@ -144,13 +160,13 @@ class Packs:
             with _logged_failure(directory):
                 await self._clear_directory(directory)
         freed_bytes, compacted_bytes = 0, 0
-        is_short = self._store.free_bytes() < self._store.stored_bytes / 4
+        is_short = self._room.free_bytes() < self._room.stored_bytes / 4
         for pack in sorted(filter(is_over, self._thinned)):
             with _logged_failure(pack):
                 self._thinned.discard(pack)
                 size_bytes = (await self._known(pack)).get(pack, 0)
                 sql = f"SELECT digest, size, blob, stamp {_ROWS_OF_PACK}"
-                rows = [Row(*row) for row in await self._store.off_loop(self._store.index.query, sql, (pack,))]
+                rows = [Row(*row) for row in await self._off_loop(self._store.index.query, sql, (pack,))]
                 used_bytes = sum(row.size for row in rows if isinstance(row.size, int))
                 if not size_bytes or used_bytes >= _WASTEFUL * size_bytes:
                     continue
@@ -158,23 +174,40 @@ class Packs:
                 is_due = is_short or used_bytes < _NEARLY_EMPTY * size_bytes or any(lasts(row.digest) for row in rows)
                 if rows and is_due and compacted_bytes < _COMPACTED_BYTES_PER_SWEEP:
                     compacted_bytes += used_bytes
-                    freed_bytes -= await self._store.unpack(rows)
-                if (is_due or not rows) and await self._remove(pack):
+                    freed_bytes -= await self._unpack(rows)
+                if (is_due or not rows) and await self.remove(pack):
                     freed_bytes += size_bytes
         return freed_bytes
 
+    async def _unpack(self, rows: list[Row]) -> int:
+        """Gives these chunks files of their own: written, synced, read back, and then switched. Returns the bytes."""
+        store, old, moved_bytes = self._store, {row.digest: row for row in rows}, 0
+
+        async def switch(new: list[Row]) -> None:
+            nonlocal moved_bytes
+            if len(await store.read_back(new)) < len(new):
+                raise StoreError("a chunk did not read back as it was written")
+            left = await store.table.replace(new, old)
+            moved_bytes += sum(row.size for row in new) - sum(row.size for row in left)
+            await store.table.delete_blobs(left)
+
+        sizes = {row.digest: min(row.size, MAX_CHUNK_BYTES) for row in rows if isinstance(row.size, int)}
+        for group in fit_messages(sizes):
+            await store.write_files(await store.read(list(group)), switch)
+        return moved_bytes
+
     async def _clear_directory(self, directory: str) -> None:
         known, handed_over = await self._known(f"{directory}/"), self._opened.get(directory)
-        for pack in await self._store.off_loop(self._files.list_directory, directory):
+        for pack in await self._off_loop(self._files.list_directory, directory):
             if pack not in known and pack not in self._taking:
                 is_garbage = handed_over is not None and pack not in handed_over
                 if is_garbage or not await self._adopt(pack):
-                    await self._remove(pack)
-        await self._store.off_loop(self._files.remove_if_empty, directory)
+                    await self.remove(pack)
+        await self._off_loop(self._files.remove_if_empty, directory)
         self._opened.pop(directory, None)
         self._unknown.discard(directory)
 
-    async def _remove(self, pack: str) -> bool:
+    async def remove(self, pack: str) -> bool:
         """Only if the index has no chunk in it."""
 
         def is_unused(db: sqlite3.Connection) -> bool:
@@ -186,8 +219,8 @@ class Packs:
         try:
             if not await self._store.index.change(is_unused):  # in line, and it needs no room on a full disk
                 return False
-            await self._store.off_loop(self._files.delete, pack)
-            await self._store.off_loop(self._files.remove_if_empty, pack.partition("/")[0])
+            await self._off_loop(self._files.delete, pack)
+            await self._off_loop(self._files.remove_if_empty, pack.partition("/")[0])
             await self.forget([pack])
         finally:
             self._removing.discard(pack)

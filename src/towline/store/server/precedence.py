@@ -50,10 +50,14 @@ class Window:
         self._waiting: list[tuple[Rank, int, asyncio.Future[None]]] = []  # a heap, bounded by the requests in progress
         self._arrivals = itertools.count()
 
+    @property
+    def places(self) -> int:
+        return round(self._places)
+
     def _has_room(self, urgency: Urgency) -> bool:
-        """Less urgent work that is under way takes no room from it."""
+        """Less urgent work that is under way takes little room from it, since a gateway may be holding that back."""
         rivals = sum(count for other, count in self._taken.items() if other <= urgency)
-        return rivals < round(self._places) and self._taken.total() < self.most
+        return rivals < self.places and (self._taken.total() < self.most or rivals < 2 * self.most // 3)
 
     def try_enter(self, rank: Rank) -> bool:
         if not self._has_room(rank[0]) or (self._waiting and self._waiting[0][0] <= rank):

@@ -6,8 +6,7 @@ import logging
 import math
 import secrets
 from collections import defaultdict
-from collections.abc import AsyncIterator, Sequence
-from dataclasses import dataclass
+from collections.abc import AsyncIterator
 from typing import assert_never, get_args
 
 from towline.host.clock import now_s
@@ -45,24 +44,27 @@ from towline.protocol.store import (
     WatchTurn,
 )
 from towline.protocol.transfers import Urgency
-from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
+from towline.store.api import MAX_CHUNK_BYTES, StoreError
 from towline.store.connections import IDLE_S
 from towline.store.fleet import Fleet
 from towline.store.remote import Server
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.copying import Puller
 from towline.store.server.fence import Fence
-from towline.store.server.forwarding import Forwarder, Fresh
+from towline.store.server.fetching import Fetcher
+from towline.store.server.forwarding import Forwarder
 from towline.store.server.inspection import TRUSTED_S
 from towline.store.server.mirror import MirrorFile
+from towline.store.server.own_packs import OwnPacks
 from towline.store.server.pacing import Pacer
-from towline.store.server.packs import Packs
 from towline.store.server.precedence import FirstSeen, RightOfWay, Window
+from towline.store.server.reconcile import reconcile, retry_unreadable
 from towline.store.server.roots import Roots
-from towline.store.wire import MAX_CHUNKS, MAX_HEADER_BYTES, MAX_LEADER_HEADER_BYTES, Chunks, Header, Wire, decode
+from towline.store.server.sending import Sender, Sending
+from towline.store.wire import MAX_HEADER_BYTES, MAX_LEADER_HEADER_BYTES, Chunks, Header, Wire, decode
 
 _TRANSFERS_AT_ONCE = 32  # of each kind and for each site, so that one cannot starve or deadlock another
-_PUT_DELAY_S = 0.1
+_PUT_DELAY_S = 0.15
 _READERS: set[Role] = set(get_args(Role)) - {"gateway"}
 _WRITERS: set[Role] = {"user", "admin", "proxy", "coordinator"}
 _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
@@ -76,12 +78,6 @@ _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
 ]
 
 log = logging.getLogger(__name__)
-
-
-@dataclass
-class _Sending:
-    chunks: Sequence[Data]
-    bytes_s: float | None
 
 
 def _authorise(peer: Identity, request: Request) -> None:
@@ -101,21 +97,23 @@ class Requests:
         self._fence = Fence(store.index)
         self.mirror = MirrorFile(store.index)
         self._pacer = Pacer(fleet, self._site)
-        self._puller = Puller(fleet, store, self._site, self._pacer)
+        self._own_packs = OwnPacks(store, fleet.background)
+        self._puller = Puller(fleet, store, self._site, Fetcher(fleet, store, self._own_packs, self._pacer))
         self._roots = Roots(fleet, self._site)
         self._forwarders = {to: Forwarder(fleet, to) for to in fleet.search_order() if to != self._site}
-        self._fresh = Fresh()
+        self.sender = Sender(store, self._site, self._pacer)
         self._new_disk_identity = secrets.token_hex(8)
         self._retrying: asyncio.Task[None] | None = None
         self._windows: dict[object, Window] = defaultdict(lambda: Window(_TRANSFERS_AT_ONCE))
         self._windows[Put, self._site] = Window(_TRANSFERS_AT_ONCE, _PUT_DELAY_S)
         self._first_seen = FirstSeen()
-        self._uplink, self._file_system = RightOfWay(), RightOfWay()
-        self.sent_bytes = store.index.facts.get("sent_bytes", 0)
+        self._file_system = RightOfWay()
 
     async def serve(self, link: Link) -> None:
         wire = Wire(link, MAX_LEADER_HEADER_BYTES if link.peer.role == "coordinator" else MAX_HEADER_BYTES)
         with contextlib.closing(wire), contextlib.suppress(OSError):
+            if (link.peer.role, link.peer.site) == ("proxy", self._site):
+                wire.keep_senders_back()
             while True:
                 await self._serve_one(wire, await wire.next_request(2 * IDLE_S))
 
@@ -130,11 +128,14 @@ class Requests:
             chunks = await wire.read_chunks(header)
             try:
                 answer = await wire.while_working(asyncio.ensure_future(self._answer(wire.peer, request, chunks)))
+                wire.lag_s = self._store.index.lag_s
+                if isinstance(answer, Sending) and answer.parts:
+                    await wire.send_parts(answer.parts, answer.bytes_s)
+                    await wire.while_working(asyncio.ensure_future(self.sender.finish(answer)))
             except StoreError as error:
                 named = str(error).startswith(("store ", "no ")) or error.code not in ("full", "unreachable")
                 return await wire.refuse(error if named else StoreError(f"{self._name}: {error}", error.code))
-            wire.lag_s = self._store.index.lag_s
-            if isinstance(answer, _Sending):
+            if isinstance(answer, Sending):
                 await wire.reply(None, answer.chunks, answer.bytes_s)
             else:
                 await wire.reply(answer)
@@ -150,8 +151,9 @@ class Requests:
             rank = self._first_seen.rank(request.hold, urgency if size_bytes >= BULK_BYTES else Urgency.RESCUE)
         else:
             rank = urgency, now_s()
-            if wire.peer.site != self._site and urgency >= Urgency.PERIODIC and self._uplink.must_wait(urgency):
-                await wire.while_working(asyncio.ensure_future(self._uplink.await_turn(urgency)))
+            uplink = self.sender.uplink
+            if wire.peer.site != self._site and urgency >= Urgency.PERIODIC and uplink.must_wait(urgency):
+                await wire.while_working(asyncio.ensure_future(uplink.await_turn(urgency)))
         window = self._windows[type(request), wire.peer.site]
         if not window.try_enter(rank):
             entering = asyncio.ensure_future(window.enter(rank))
@@ -179,28 +181,24 @@ class Requests:
                 doubts = filter(self._store.doubt, request.digests if request.with_doubts else ())
                 return dict.fromkeys(doubts, IN_DOUBT) | sizes
             case Put():
-                await self._store.write(chunks, request.hold)
+                await self._own_packs.write(chunks, request.hold)
                 if request.copy_to:
-                    self._fresh.keep(chunks)
+                    self.sender.fresh.keep(chunks)
                 self._forward({digest: len(data) for digest, data in chunks.items()}, request)
                 return list(chunks)
             case Get():
-                if peer.site != self._site and (fresh := self._fresh.take(request.digests)):
-                    return await self._sending(peer, fresh, request.urgency)
-                found = await self._store.read(request.digests[:MAX_CHUNKS], unchecked=request.unchecked)
-                if not found and (doubt := next(filter(None, map(self._store.doubt, request.digests)), None)):
-                    raise StoreError(doubt)
-                return await self._sending(peer, list(found.values()), request.urgency)
+                return await self.sender.answer(peer, request)
             case GetThrough():
                 data = await self._puller.read_through(request.digest, request.sources, request.urgency)
-                return await self._sending(peer, [data], request.urgency)
+                return await self.sender.of_chunks(peer, [data], request.urgency)
             case FindBlobs():
-                return await self._store.blobs_of(request.digests)
+                rows = await self._store.table.places(request.digests)
+                return {row.digest: (row.blob, row.size) for row in rows if row.owns_blob}
             case OpenPacks():
-                return await self._packs().open_directory(request.hold)
+                return await self._store.packs.open_directory(request.hold)
             case HandOver():
-                self._forward(await uninterrupted(self._packs().take_over(request)), request)
-                return self._packs().allowance_bytes()
+                self._forward(await uninterrupted(self._store.packs.take_over(request)), request)
+                return self._store.packs.allowance_bytes()
             case WatchTurn():
                 return await self._file_system.watch(request.urgency, request.is_paused)
             case Pull():
@@ -214,7 +212,7 @@ class Requests:
                     if request.source == self._site and site in self._forwarders:
                         self._forwarders[site].warm_up(request)
                     elif request.source in self._forwarders and site == self._site:
-                        self._puller.warm_up(request.source)
+                        self._puller.warm_up(request.source, request.urgency)
                 return None
             case Reserve():
                 return self._pacer.reserve(request.site, request.size_bytes)
@@ -226,7 +224,7 @@ class Requests:
                 if not self._store.is_sure:
                     raise StoreError("it is still checking its disk")
                 if request.audit:
-                    await self._store.reconcile()
+                    await reconcile(self._store)
                 return self._store.collector.begin().ticket
             case MarkRoots():
                 return await self._roots.mark(request)
@@ -243,7 +241,7 @@ class Requests:
                     with contextlib.suppress(StoreError):
                         await self._fence.admit_leader(request.leader)
                         if request.spanned is not None:
-                            self._pacer.note_spanned(request.spanned)
+                            self._fleet.spanning.note(request.spanned)
                 return await self._usage()
             case _:
                 assert_never(request)
@@ -261,28 +259,14 @@ class Requests:
                 return server
         raise StoreError(f"{peer} is not in this server's list of stores", "invalid")
 
-    def _packs(self) -> Packs:
-        if not self._store.packs:
-            raise StoreError("its chunks are not on a file system", "invalid")
-        return self._store.packs
-
     def _forward(self, sizes: dict[Digest, int], request: Claim | Put | HandOver) -> None:
         for site in request.copy_to:
             if request.hold and site in self._forwarders:
                 self._forwarders[site].add(sizes, request.hold, request.urgency)
 
-    async def _sending(self, peer: Identity, chunks: list[Data], urgency: Urgency | None) -> _Sending:
-        size_bytes = sum(map(len, chunks))
-        if peer.site != self._site and urgency is not None and size_bytes >= BULK_BYTES:
-            self._uplink.note(urgency)
-        bytes_s = await self._pacer.await_turn(peer.site, size_bytes)
-        if peer.site != self._site:
-            self.sent_bytes += size_bytes
-        return _Sending(chunks, bytes_s)
-
     async def _mark(self, request: Mark) -> list[str]:
-        present = await self._store.indexed(request.digests)
-        unreadable = [digest for digest in request.digests if digest in self._store.unreadable]
+        present = await self._store.table.indexed(request.digests)
+        unreadable = [digest for digest in request.digests if digest in self._store.table.unreadable]
         collection = self._store.collector.find(request.ticket)
         collection.keep.update(present, unreadable)
         collection.lasting.update([*present, *unreadable] if request.lasting else ())
@@ -292,22 +276,22 @@ class Requests:
     async def _usage(self) -> Usage:
         leader, store, facts = self._fence.leader, self._store, self._store.index.facts
         usage = Usage(
-            stored_bytes=store.stored_bytes,
-            free_bytes=store.free_bytes(),
+            stored_bytes=store.room.stored_bytes,
+            free_bytes=store.room.free_bytes(),
             level=LEVEL,
-            unreadable=bool(store.unreadable),
-            sent_bytes=self.sent_bytes,
+            unreadable=bool(store.table.unreadable),
+            sent_bytes=self.sender.sent_bytes,
             servers_up=1,
             highest_term=leader.term if leader else 0,
             highest_revision=leader.revision if leader else 0,
         )
-        if store.unreadable:
+        if store.table.unreadable:
             if not self._retrying or self._retrying.done():
                 self._retrying = self._fleet.background.start(self._retry_unreadable())
-            error = next(iter(store.unreadable.values())).error
-            usage.problem = f"{self._name} cannot read {len(store.unreadable):,} of its chunks: {error}"
+            error = next(iter(store.table.unreadable.values())).error
+            usage.problem = f"{self._name} cannot read {len(store.table.unreadable):,} of its chunks: {error}"
         try:
-            store.require_room(MAX_CHUNK_BYTES)
+            store.room.require(MAX_CHUNK_BYTES)
             if "disk" not in facts:
                 await store.index.put_fact("disk", self._new_disk_identity)
             # This also tries a write, because free space does not show a file system's quota.
@@ -321,4 +305,4 @@ class Requests:
 
     async def _retry_unreadable(self) -> None:
         with contextlib.suppress(StoreError):
-            await self._store.retry_unreadable()
+            await retry_unreadable(self._store)

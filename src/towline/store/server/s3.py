@@ -4,7 +4,8 @@ import base64
 import contextlib
 import errno
 import hashlib
-from collections.abc import Iterable, Iterator
+import itertools
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from urllib.parse import urlsplit
 
 import boto3
@@ -12,12 +13,16 @@ from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
 from towline.protocol.base import Digest, Refusal
+from towline.protocol.store import BULK_BYTES
 from towline.store.api import MAX_CHUNK_BYTES, Data
-from towline.store.server.blobs import blob_name
+from towline.store.pack import place_in_name, to_pages
+from towline.store.pool import LEAST_POOLED_BYTES
+from towline.store.server.blobs import OpenPack, PackFiles, blob_name
 
 _ERRNO_BY_CODE = {
     "NoSuchKey": errno.ENOENT,
     "404": errno.ENOENT,
+    "InvalidRange": errno.ERANGE,
     "QuotaExceeded": errno.EDQUOT,
     "XMinioStorageFull": errno.ENOSPC,
 }
@@ -33,10 +38,34 @@ def _as_os_error() -> Iterator[None]:
         raise OSError(errno.ECOMM, f"S3: {error}") from None
 
 
+class _PackObject:
+    """It is gathered in memory, and written by one request."""
+
+    def __init__(self, put: Callable[[bytes], object]) -> None:
+        self._put = put
+        self._pieces: dict[int, Data] = {}  # by offset
+
+    def write(self, offset: int, pieces: Sequence[Data]) -> None:
+        for piece in filter(len, pieces):
+            self._pieces[offset] = piece
+            offset += to_pages(len(piece)) if len(piece) >= LEAST_POOLED_BYTES else len(piece)
+
+    def finish(self, offset: int, ending: bytes) -> None:
+        pieces = self._pieces | {offset: ending}
+        padded = ((pieces[at], bytes(end - at - len(pieces[at]))) for at, end in itertools.pairwise(sorted(pieces)))
+        self._put(b"".join([*itertools.chain.from_iterable(padded), ending]))
+
+    def close(self) -> None:
+        self._pieces = {}
+
+
 class S3Blobs:
+    """Each request has a price, so even a small copy is one object."""
+
     inline_below_bytes = 0  # the bucket alone must be enough to rebuild the server
     checks_itself = True
-    pack_files = None
+    least_packed_bytes = BULK_BYTES
+    full_pack_bytes = 64 << 20
 
     def __init__(self, url: str, endpoint: str | None, server: str) -> None:
         parts = urlsplit(url)
@@ -56,34 +85,69 @@ class S3Blobs:
         with _as_os_error():
             self._s3 = boto3.client("s3", endpoint_url=endpoint, config=config)
 
+    @property
+    def pack_files(self) -> PackFiles:
+        return self
+
     def write(self, digest: Digest, data: Data) -> tuple[str, str]:
-        name = blob_name(digest)
+        return (name := blob_name(digest)), self._put(name, bytes(data))
+
+    def _put(self, name: str, data: bytes) -> str:
         md5 = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()  # which the service checks
         with _as_os_error():
-            answer = self._s3.put_object(Bucket=self._bucket, Key=self._prefix + name, Body=bytes(data), ContentMD5=md5)
-        return name, answer["ETag"]
+            return str(
+                self._s3.put_object(Bucket=self._bucket, Key=self._prefix + name, Body=data, ContentMD5=md5)["ETag"]
+            )
+
+    def create_pack(self, name: str) -> OpenPack:
+        return _PackObject(lambda data: self._put(name, data))
+
+    def make_directory(self, name: str) -> None:
+        """A bucket has none."""
+
+    def remove_if_empty(self, directory: str) -> None:
+        """A bucket has none."""
+
+    def list_directory(self, name: str) -> list[str]:
+        return list(self.listing(f"{name}/"))
+
+    def open_pack(self, name: str) -> tuple[int, str]:
+        with _as_os_error():
+            answer = self._s3.head_object(Bucket=self._bucket, Key=self._prefix + name)
+        return answer["ContentLength"], answer["ETag"]
+
+    def read_part(self, name: str, offset: int, size_bytes: int) -> bytes:
+        """It gives less if the object is shorter."""
+        try:
+            return self._get(name, Range=f"bytes={offset}-{offset + size_bytes - 1}") if size_bytes else b""
+        except OSError as error:
+            if error.errno != errno.ERANGE:
+                raise
+            return b""
 
     def settle(self, names: Iterable[str]) -> None:
         """An object is durable once its PUT has returned."""
 
     def read(self, name: str, *, cached: bool = True) -> bytes:
+        return self.read_part(at.pack, at.offset, at.size) if (at := place_in_name(name)) else self._get(name)
+
+    def _get(self, name: str, **options: str) -> bytes:
         with _as_os_error():
-            answer = self._s3.get_object(Bucket=self._bucket, Key=self._prefix + name)
+            answer = self._s3.get_object(Bucket=self._bucket, Key=self._prefix + name, **options)
             with contextlib.closing(answer["Body"]) as body:
                 # Reading to the end is what makes botocore tell a broken connection from a short object.
                 return bytes(body.read()) if answer["ContentLength"] <= MAX_CHUNK_BYTES else b"too large"
 
     def stamp(self, name: str) -> str:
-        with _as_os_error():
-            return str(self._s3.head_object(Bucket=self._bucket, Key=self._prefix + name)["ETag"])
+        return self.open_pack(name.partition("@")[0])[1]
 
     def delete(self, name: str) -> None:
         with _as_os_error():
             self._s3.delete_object(Bucket=self._bucket, Key=self._prefix + name)
 
-    def listing(self) -> dict[str, tuple[int, str]]:
+    def listing(self, under: str = "") -> dict[str, tuple[int, str]]:
         with _as_os_error():
-            pages = self._s3.get_paginator("list_objects_v2").paginate(Bucket=self._bucket, Prefix=self._prefix)
+            pages = self._s3.get_paginator("list_objects_v2").paginate(Bucket=self._bucket, Prefix=self._prefix + under)
             items = (item for page in pages for item in page.get("Contents", ()))
             return {item["Key"].removeprefix(self._prefix): (item["Size"], item["ETag"]) for item in items}
 

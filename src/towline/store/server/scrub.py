@@ -18,7 +18,7 @@ log = logging.getLogger(__name__)
 
 def _rest_leases(store: ChunkStore) -> float:
     """The more a pass costs, the rarer it is."""
-    leases = store.index.chunk_count / _CHUNKS_PER_LEASE_OF_REST + store.stored_bytes / _BYTES_PER_LEASE_OF_REST
+    leases = store.index.chunk_count / _CHUNKS_PER_LEASE_OF_REST + store.room.stored_bytes / _BYTES_PER_LEASE_OF_REST
     return min(max(leases, _LEAST_REST_LEASES), _MOST_REST_LEASES)
 
 
@@ -42,7 +42,7 @@ async def scrub(store: ChunkStore, lease_s: float, *, metered: bool) -> None:
             if not after:
                 await _rest(store, lease_s, metered)
                 await store.index.check()
-            digests = await store.digests_after(after, _CHUNKS_PER_STEP)
+            digests = await store.table.digests_after(after, _CHUNKS_PER_STEP)
             for digest in digests:
                 found = await store.read([digest], cached=False)
                 await asyncio.sleep(max(len(found.get(digest, b"")) / SCRUB_BYTES_S, _LEAST_CHUNK_S))

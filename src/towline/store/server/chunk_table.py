@@ -1,0 +1,190 @@
+"""The index's rows of chunks, and the order in which they and their files change. It judges no copy.
+
+A file is synced before its row is committed, and deleted only after its row has gone. Between the decision to delete a
+chunk and the deletion it is `dying`, and reads as absent.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import sqlite3
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, TypeVar
+
+from msgspec.structs import astuple
+
+from towline.host.tasks import for_each
+from towline.protocol.base import Digest
+from towline.protocol.store import Hold
+from towline.store.api import StoreError
+from towline.store.server.blobs import Blobs, Row, as_store_error
+from towline.store.server.index import Change, Index
+from towline.store.server.inspection import Finding
+
+_DISK_THREADS = 24
+_HOLD = "INSERT OR IGNORE INTO held VALUES (?, ?, ?, ?)"
+_INSERT = "INSERT OR IGNORE INTO chunks VALUES (?, ?, ?, ?, ?)"
+_REPLACE = "UPDATE chunks SET blob = ?, stamp = ?, data = ? WHERE digest = ? AND blob IS ?"
+
+T = TypeVar("T")
+
+
+class ChunkTable:
+    def __init__(self, path: Path, blobs: Blobs, *, suspect: bool) -> None:
+        """Blocks."""
+        self._blobs = blobs
+        self._unsettled: list[str] = []  # used only by the index's thread
+        self.index = Index(path / "index.sqlite", self._settle, suspect=suspect)
+        self._threads = ThreadPoolExecutor(_DISK_THREADS, "disk")
+        self.unreadable: dict[Digest, Finding] = {}
+        self.dying: Counter[Digest] = Counter()
+        self.thinned_packs: set[str] = set()  # those that may have room to free
+        self._changing: Counter[Digest] = Counter()  # their files are being written or deleted
+        self._watchers: list[set[Digest]] = []
+
+    async def close(self) -> None:
+        await self.index.close()
+        self._threads.shutdown(wait=False, cancel_futures=True)
+
+    async def off_loop(self, work: Callable[..., T], *args: object) -> T:
+        with as_store_error():
+            return await asyncio.get_running_loop().run_in_executor(self._threads, work, *args)
+
+    def _settle(self) -> None:
+        names, self._unsettled = self._unsettled, []
+        with as_store_error():
+            self._blobs.settle(names)
+
+    @contextlib.contextmanager
+    def changing_files(self, digests: Sequence[Digest]) -> Iterator[None]:
+        self._changing.update(digests)
+        for changed in self._watchers:
+            changed.update(digests)
+        try:
+            yield
+        finally:
+            self._changing -= Counter(digests)
+
+    @contextlib.contextmanager
+    def watching_files(self) -> Iterator[set[Digest]]:
+        """Gathers the chunks whose files are written or deleted at any time in the block."""
+        self._watchers.append(changed := set(self._changing))
+        try:
+            yield changed
+        finally:
+            self._watchers = [other for other in self._watchers if other is not changed]
+
+    def _select(self, columns: str, digests: Sequence[Digest]) -> list[Any]:
+        self.index.check_present()
+        return self.index.query(
+            f"SELECT {columns} FROM chunks WHERE digest IN ({','.join('?' * len(digests))})", digests
+        )
+
+    def rows(self, digests: Sequence[Digest]) -> list[Row]:
+        """Blocks."""
+        return list(itertools.starmap(Row, self._select("*", digests)))
+
+    async def places(self, digests: Sequence[Digest]) -> list[Row]:
+        """The rows without their data."""
+        return list(itertools.starmap(Row, await self.off_loop(self._select, "digest, size, blob, stamp", digests)))
+
+    async def indexed(self, digests: Sequence[Digest]) -> list[Digest]:
+        """Those that were here and readable when last looked at. It asks nothing of the disk or the bucket."""
+        found = (row[0] for row in await self.off_loop(self._select, "digest", digests))
+        return [digest for digest in found if digest not in self.dying and digest not in self.unreadable]
+
+    async def digests_after(self, digest: str, count: int) -> list[Digest]:
+        sql = "SELECT digest FROM chunks WHERE digest > ? ORDER BY digest LIMIT ?"
+        return [row[0] for row in await self.off_loop(self.index.query, sql, (digest, count))]
+
+    async def hold(self, digests: Sequence[Digest], hold: Hold) -> list[Digest]:
+        """Returns those that still have rows."""
+
+        def hold_present(db: sqlite3.Connection) -> list[Digest]:
+            db.executemany(_HOLD, [(*astuple(hold), digest) for digest in digests])
+            return [each for each in digests if db.execute("SELECT 1 FROM chunks WHERE digest = ?", (each,)).fetchone()]
+
+        return await self.index.change(hold_present)
+
+    async def add(self, rows: Sequence[Row], hold: Hold | None, also: Change[None] | None) -> list[Row]:
+        """Returns those whose chunks have rows already."""
+
+        def insert(db: sqlite3.Connection) -> list[Row]:
+            self._unsettled += [row.blob for row in rows if row.blob]
+            if also:
+                also(db)
+            if hold:
+                db.executemany(_HOLD, [(*astuple(hold), row.digest) for row in rows])
+            return [row for row in rows if not db.execute(_INSERT, row).rowcount]
+
+        return await self.index.change(insert)
+
+    async def restamp(self, rows: Sequence[Row]) -> None:
+        sql = "UPDATE chunks SET stamp = ? WHERE digest = ? AND blob = ?"
+        await self.index.change(
+            lambda db: db.executemany(sql, [(row.stamp, row.digest, row.blob) for row in rows]).rowcount
+        )
+
+    async def replace(self, rows: Sequence[Row], old: dict[Digest, Row]) -> list[Row]:
+        """Switches to new copies, and deletes the old. Returns those whose old copy has gone meanwhile."""
+
+        def replace(db: sqlite3.Connection) -> list[Row]:
+            self._unsettled += [row.blob for row in rows if row.blob]
+            return [
+                row
+                for row in rows
+                if row.digest in old and db.execute(_REPLACE, (*row[2:], row.digest, old[row.digest].blob)).rowcount
+            ]
+
+        replaced = {row.digest for row in await self.index.change(replace)}
+        for row in rows:
+            self.unreadable.pop(row.digest, None)
+        await self.delete_blobs(
+            [old[row.digest] for row in rows if row.digest in replaced and old[row.digest].blob != row.blob]
+        )
+        return [row for row in rows if row.digest not in replaced]
+
+    async def delete_blobs(self, rows: Sequence[Row]) -> None:
+        """One that cannot be deleted now is found again by `reconcile`."""
+
+        async def delete(row: Row) -> None:
+            with contextlib.suppress(StoreError):
+                await self.off_loop(self._blobs.delete, row.blob)
+
+        self.thinned_packs.update(row.pack for row in rows if row.pack)
+        await for_each([row for row in rows if row.owns_blob and not row.pack], delete, 4)
+
+    async def delete_garbage(self, rows: Sequence[tuple[Digest, int, str | None]]) -> int:
+        garbage = [Row(*row) for row in rows]
+        return await self.delete(garbage, garbage, unread=True)
+
+    async def delete(self, rows: Sequence[Row], with_files: Sequence[Row], *, unread: bool = False) -> int:
+        """Returns the bytes freed. `unread`: the rows were listed without their data."""
+
+        def delete(db: sqlite3.Connection) -> int:
+            # A whole copy may have replaced a damaged one since that was read. A damaged name is no longer the text
+            # that was read from it, so any name that is not this chunk's is taken to match.
+            sql = """DELETE FROM chunks WHERE digest = ?1 AND (blob IS ?2 OR NOT instr(blob, ?1) OR ?2 LIKE '%\ufffd%')
+                AND (?3 OR data IS ?4 OR typeof(data) NOT IN ('blob', 'null'))"""
+            gone = [row for row in rows if db.execute(sql, (row.digest, row.blob, unread, row.data)).rowcount]
+            return sum(row.size for row in gone if isinstance(row.size, int) and not row.pack)
+
+        digests = [row.digest for row in rows]
+        with self.changing_files(digests):
+            self.dying.update(digests)
+            try:
+                freed_bytes = await self.index.change(delete)
+            except StoreError as error:
+                if error.code != "full":
+                    raise
+                await self.delete_blobs(with_files)  # makes room for the index to record it
+                freed_bytes = await self.index.change(delete)
+            finally:
+                self.dying -= Counter(digests)
+            for digest in digests:
+                self.unreadable.pop(digest, None)
+            await self.delete_blobs(with_files)
+        return freed_bytes

@@ -1,0 +1,251 @@
+"""Fetches chunks from other servers and stores them here. A chunk is on its way only once at a time.
+
+A small copy takes a request and a file for each chunk. A large one is written as packs, and the faster it comes, the
+more chunks each request asks for. One thread then receives, hashes and writes all of those, with no event loop between.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import math
+from collections import OrderedDict, deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+
+from towline.host.clock import now_s
+from towline.protocol.base import Digest
+from towline.protocol.store import MAX_DIGESTS, Get, Hold
+from towline.protocol.transfers import Urgency
+from towline.store.api import MAX_CHUNK_BYTES, StoreError
+from towline.store.fleet import Fleet
+from towline.store.pack import most_bytes_for
+from towline.store.remote import Server
+from towline.store.server.chunk_store import ChunkStore
+from towline.store.server.own_packs import OwnPack, OwnPacks
+from towline.store.server.pacing import Pacer
+from towline.store.server.precedence import Rank, Window
+from towline.store.wire import MAX_CHUNKS, Chunks, fit_messages
+
+WRITES_AT_ONCE = 24  # of files; for each site, beside its streams
+_SMALL_STREAMS = 8
+_REMEMBERED_ARRIVALS = 1 << 16
+_REQUEST_S = 0.015  # a request asks for as much as has lately come in this time
+_MOST_MESSAGES = 8  # in one request
+_RATE_MEMORY_S = 0.1
+_AWAITED_PACK_S, _PACK_S = 0.1, 2.0  # how long a pack stays open, if ranks may be filled from it, and otherwise
+
+
+@dataclass
+class Wanted:
+    """One message's chunks."""
+
+    sizes: dict[Digest, int]
+    missed_at_s: float  # when they were last known not to be here
+
+
+@dataclass(eq=False)
+class Batch:
+    """What one copy has yet to fetch from one server, in order."""
+
+    source: Server
+    is_bulk: bool
+    rank: Rank
+    hold: Hold | None
+    waiting: deque[Wanted] = field(default_factory=deque)
+    size_bytes: int = 0  # of all that has ever been waiting
+    source_failure: StoreError | None = None
+    own_failure: StoreError | None = None
+    pack: OwnPack | None = None
+
+    def add(self, sizes: dict[Digest, int], missed_at_s: float) -> None:
+        self.waiting += (Wanted(message, missed_at_s) for message in fit_messages(sizes))
+        self.size_bytes += sum(sizes.values())
+
+    def close_pack(self) -> None:
+        if self.pack:
+            self.pack.close()
+
+
+@dataclass
+class _Arrival:
+    hurry: Callable[[], None] | None
+    over: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class _Inflow:
+    """What comes from one site. Manifests and small inputs have a window of their own, past the checkpoints' pages."""
+
+    def __init__(self, streams: int, delay_s: float | None) -> None:
+        self.large, self.small = Window(streams, delay_s), Window(_SMALL_STREAMS)
+        self.writes = asyncio.Semaphore(WRITES_AT_ONCE)  # a stream goes on to its next message while the disk writes
+        self._recent_bytes, self._recent_at_s = 0.0, now_s()
+
+    def count(self, size_bytes: int) -> float:
+        """Returns the rate at which bytes have lately come."""
+        self._recent_bytes *= math.exp((self._recent_at_s - (now := now_s())) / _RATE_MEMORY_S)
+        self._recent_bytes, self._recent_at_s = self._recent_bytes + size_bytes, now
+        return self._recent_bytes / _RATE_MEMORY_S
+
+
+class Fetcher:
+    def __init__(self, fleet: Fleet, store: ChunkStore, packs: OwnPacks, pacer: Pacer) -> None:
+        self._fleet, self._store, self._packs = fleet, store, packs
+        self._inflows = {each: _Inflow(pacer.streams_from(each), pacer.delay_s(each)) for each in fleet.search_order()}
+        self._arriving: dict[Digest, _Arrival] = {}
+        self._arrived_at_s: OrderedDict[Digest, float] = OrderedDict()
+
+    def most_streams(self, site: str) -> int:
+        return self._inflows[site].large.most
+
+    @contextlib.contextmanager
+    def bringing(self, digests: Sequence[Digest], hurry: Callable[[], None] | None = None) -> Iterator[None]:
+        """`hurry` is called when somebody waits for them."""
+        self._arriving.update(dict.fromkeys(digests, arrival := _Arrival(hurry)))
+        try:
+            yield
+        finally:
+            for digest in digests:
+                del self._arriving[digest]
+            arrival.over.set()
+
+    def is_arriving(self, digest: Digest) -> bool:
+        return digest in self._arriving
+
+    async def await_arrivals(self, digests: Iterable[Digest]) -> None:
+        """Until those that are on their way have been stored, or have failed."""
+        arrivals = [self._arriving[digest] for digest in digests if digest in self._arriving]
+        for arrival in arrivals:
+            if arrival.hurry:
+                arrival.hurry()
+        for arrival in arrivals:
+            await arrival.over.wait()
+
+    async def write(self, chunks: Chunks, hold: Hold | None) -> None:
+        await self._store.write(chunks, hold)
+        self._note_arrived(chunks)
+
+    def _note_arrived(self, digests: Iterable[Digest]) -> None:
+        for digest in digests:
+            self._arrived_at_s.pop(digest, None)
+            self._arrived_at_s[digest] = now_s()
+        while len(self._arrived_at_s) > _REMEMBERED_ARRIVALS:
+            self._arrived_at_s.popitem(last=False)
+
+    async def fetch_all(self, batch: Batch) -> None:
+        """Until none is waiting and all have been stored, or one has failed. More may be added meanwhile.
+
+        If it is cancelled, those under way go on: to break a message off would waste it, and its connection.
+        """
+        inflow, under_way = self._inflows[batch.source.site], set[asyncio.Task[None]]()
+        window = inflow.large if batch.is_bulk else inflow.small
+        try:
+            while batch.waiting and not (batch.source_failure or batch.own_failure):
+                if not self._still_wanted(batch.waiting[0]):
+                    batch.waiting.popleft()
+                    continue
+                await self._packs.keep_up()
+                await window.enter(batch.rank)
+                under_way.add(task := self._fleet.background.start(self._fetch(batch, self._take_next(batch), window)))
+                task.add_done_callback(under_way.discard)
+        finally:
+            asyncio.get_running_loop().call_soon(batch.close_pack)  # once the newest fetches have joined it
+        if under_way:
+            await asyncio.wait(under_way)
+
+    def _still_wanted(self, wanted: Wanted) -> dict[Digest, int]:
+        return {
+            digest: size
+            for digest, size in wanted.sizes.items()
+            if self._arrived_at_s.get(digest, -math.inf) < wanted.missed_at_s and digest not in self._arriving
+        }
+
+    def _is_packed(self, batch: Batch) -> bool:
+        return batch.is_bulk and batch.size_bytes >= self._store.blobs.pack_files.least_packed_bytes
+
+    def _take_next(self, batch: Batch) -> list[Wanted]:
+        """Fewer towards the end, so that the streams finish together."""
+        inflow, most = self._inflows[batch.source.site], 1
+        if self._is_packed(batch):
+            by_rate = round(inflow.count(0) * _REQUEST_S / MAX_CHUNK_BYTES)
+            most = max(1, min(by_rate, len(batch.waiting) // inflow.large.places, _MOST_MESSAGES))
+        taken, chunk_count = list[Wanted](), 0
+        while batch.waiting and len(taken) < most and chunk_count <= MAX_DIGESTS - MAX_CHUNKS:
+            taken.append(batch.waiting.popleft())
+            chunk_count += len(taken[-1].sizes)
+        return taken
+
+    async def _fetch(self, batch: Batch, wanted: list[Wanted], window: Window) -> None:
+        """Gives up its place in the window once the disk can take what has come."""
+        began_s, arrived = now_s(), dict[Digest, int]()
+
+        def leave() -> None:
+            self._inflows[batch.source.site].count(size_bytes := sum(arrived.values()))
+            window.leave(batch.rank[0], now_s() - began_s if size_bytes > MAX_CHUNK_BYTES // 4 else None)
+
+        with contextlib.ExitStack() as place:
+            place.callback(leave)
+            if not (sizes := {digest: size for each in wanted for digest, size in self._still_wanted(each).items()}):
+                return
+            try:
+                room_bytes = self._store.room.require(next(iter(sizes.values())))
+                if self._is_packed(batch) and room_bytes >= most_bytes_for(sizes.values()):
+                    await self._fetch_to_pack(batch, sizes, arrived, place.close)
+                else:
+                    totals = itertools.accumulate(sizes.values())
+                    fitting = list(sizes)[: sum(total <= min(room_bytes, MAX_CHUNK_BYTES) for total in totals)]
+                    await self._fetch_to_files(batch, fitting, arrived, place.close)
+            except StoreError as error:
+                batch.own_failure = error
+
+    async def _fetch_to_files(
+        self, batch: Batch, digests: list[Digest], arrived: dict[Digest, int], leave: Callable[[], None]
+    ) -> None:
+        chunks: Chunks = {}
+        with self.bringing(digests):
+            await self._get(batch, digests, arrived, chunks.update, in_parts=False)
+            if chunks:
+                async with self._inflows[batch.source.site].writes:
+                    leave()
+                    await self.write(chunks, batch.hold)
+
+    async def _fetch_to_pack(
+        self, batch: Batch, sizes: dict[Digest, int], arrived: dict[Digest, int], leave: Callable[[], None]
+    ) -> None:
+        with self._store.room.reserving(most_bytes_for(sizes.values())):
+            if not ((pack := batch.pack) and pack.is_open):
+                open_s = _AWAITED_PACK_S if batch.rank[0] <= Urgency.MOVE else _PACK_S
+                pack = batch.pack = self._packs.begin(batch.hold, open_s)
+            with self.bringing(list(sizes), pack.close):
+                with pack.writing(sum(sizes.values()), len(sizes)):
+                    await self._get(batch, list(sizes), arrived, pack.write, in_parts=True)
+                leave()
+                if error := await asyncio.shield(pack.stored):
+                    raise error
+                self._note_arrived(arrived)
+
+    async def _get(
+        self,
+        batch: Batch,
+        digests: list[Digest],
+        arrived: dict[Digest, int],
+        keep: Callable[[Chunks], None],
+        *,
+        in_parts: bool,
+    ) -> None:
+        """`keep` is called in a thread. A source that sends too few has found its copies damaged."""
+        asked, wrong = set(digests), set[Digest]()
+
+        def take(chunks: Chunks) -> None:
+            wrong.update(chunks.keys() - asked)
+            new = {digest: data for digest, data in chunks.items() if digest in asked and digest not in arrived}
+            arrived.update((digest, len(data)) for digest, data in new.items())
+            keep(new)
+
+        urgency = batch.rank[0] if batch.is_bulk else None
+        try:
+            await batch.source.stream(Get(digests=digests, urgency=urgency, unchecked=True, in_parts=in_parts), take)
+            if wrong:
+                rest = [digest for digest in digests if digest not in arrived]
+                await batch.source.stream(Get(digests=rest, urgency=urgency, in_parts=in_parts), take)
+        except StoreError as error:
+            batch.source_failure = error

@@ -1,0 +1,60 @@
+"""Brings a server's index into line with its disk or bucket."""
+
+import itertools
+
+from towline.host.tasks import batches
+from towline.protocol.base import Digest
+from towline.store.server.blobs import Row, digest_in_name
+from towline.store.server.chunk_store import ChunkStore
+
+_ADOPTED_AT_ONCE = 4096
+_RETRIED_AT_ONCE = 16
+
+
+async def reconcile(store: ChunkStore, *, verify: bool = True) -> None:
+    """Compares the index with one listing of the blobs, and indexes those that it lacks.
+
+    `verify`: also looks at each chunk whose file is absent or has been rewritten.
+    """
+    table = store.table
+    with table.watching_files() as busy:
+        strays, changed, pack_names = await table.off_loop(_compare, store)
+        strays = [row for row in strays if row.digest not in busy]
+    with table.changing_files([row.digest for row in strays]):
+        for batch in batches(strays, _ADOPTED_AT_ONCE):
+            await table.off_loop(store.blobs.adopt, [row.blob for row in batch])
+            await store.insert(list(batch), None, proven=False)
+    await store.packs.note_listing(pack_names)
+    store.is_sure = True
+    if verify:
+        await store.sizes([*changed, *(row.digest for row in strays)])
+
+
+def _compare(store: ChunkStore) -> tuple[list[Row], list[Digest], list[str]]:
+    """Blocks. Returns the files that have no row, the chunks whose files differ from their rows, and the packs."""
+    listed = store.blobs.listing()
+    pack_names = [name for name in listed if name.startswith("p-")]
+    sql = "SELECT digest, size, blob, stamp FROM chunks WHERE blob NOT NULL"
+    changed = []
+    for row in itertools.starmap(Row, store.index.query(sql, slow=True)):
+        found = listed.pop(row.blob, None) if row.blob and row.owns_blob else None
+        if row.pack and row.owns_blob and row.pack in listed:
+            found = row.size, listed[row.pack][1]
+        if found != (row.size, row.stamp):
+            changed.append(row.digest)
+    # With no stamp, each is hashed before it is relied on.
+    readable = ((digest_in_name(name), size, name) for name, (size, stamp) in listed.items() if stamp)
+    return [Row(digest, size, name) for digest, size, name in readable if digest], changed, pack_names
+
+
+async def retry_unreadable(store: ChunkStore) -> None:
+    """Stops at the first batch of which nothing can be read, and begins with another next time."""
+    unreadable = store.table.unreadable
+    for batch in batches(list(unreadable), _RETRIED_AT_ONCE):
+        before = {digest: unreadable[digest] for digest in batch if digest in unreadable}
+        await store.sizes(batch)
+        for digest in [digest for digest in before if digest in unreadable]:
+            if (finding := unreadable.pop(digest)) is not before[digest]:  # else it has no row any more
+                unreadable[digest] = finding
+        if all(digest in unreadable for digest in batch):
+            return

@@ -1,0 +1,46 @@
+"""How much more a server may store, by its quota and by its disk."""
+
+import contextlib
+from collections.abc import Iterator
+
+from towline.store.api import StoreError
+from towline.store.server.blobs import Blobs, as_store_error
+from towline.store.server.index import Index
+
+
+class Room:
+    def __init__(self, index: Index, blobs: Blobs, quota_bytes: int | None) -> None:
+        self._index, self._blobs, self._quota_bytes = index, blobs, quota_bytes
+        self.arriving_bytes = 0  # reserved, and not yet in the index
+
+    @property
+    def stored_bytes(self) -> int:
+        return max(0, self._index.size_bytes)
+
+    def free_bytes(self) -> int:
+        with as_store_error():
+            limits = [self._blobs.free_bytes()]
+        if self._quota_bytes is not None:
+            limits.append(self._quota_bytes - self.stored_bytes)
+        return max(0, min((limit for limit in limits if limit is not None), default=1 << 60))
+
+    def require(self, size_bytes: int) -> int:
+        """Returns how much there is."""
+        free_bytes = self.free_bytes()
+        if size_bytes + self.arriving_bytes > free_bytes:
+            over_quota = self._quota_bytes is not None and self._quota_bytes - self.stored_bytes <= free_bytes
+            limit = f"its quota of {self._quota_bytes:,} bytes is used up" if over_quota else "its disk is full"
+            raise StoreError(limit, "full")
+        return free_bytes - self.arriving_bytes
+
+    @contextlib.contextmanager
+    def reserving(self, size_bytes: int, *, is_written: bool = False) -> Iterator[None]:
+        """`is_written`: it has its room on the disk already, and only the quota can refuse it."""
+        needed_bytes = self.stored_bytes + self.arriving_bytes + size_bytes
+        if not is_written or (self._quota_bytes is not None and needed_bytes > self._quota_bytes):
+            self.require(size_bytes)
+        self.arriving_bytes += size_bytes
+        try:
+            yield
+        finally:
+            self.arriving_bytes -= size_bytes

@@ -1,0 +1,92 @@
+"""Reads the chunks that a caller asks for, and says when and how fast they may leave."""
+
+import functools
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from towline.protocol.base import Digest
+from towline.protocol.identity import Identity
+from towline.protocol.store import BULK_BYTES, Get
+from towline.protocol.transfers import Urgency
+from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
+from towline.store.server.blobs import Row
+from towline.store.server.chunk_store import ChunkStore
+from towline.store.server.forwarding import Fresh
+from towline.store.server.inspection import Finding
+from towline.store.server.pacing import Pacer
+from towline.store.server.precedence import RightOfWay
+from towline.store.wire import MAX_CHUNKS, fit_parts
+
+
+@dataclass
+class Sending:
+    """Either the chunks of one message, or for each of several messages a call that reads them, and blocks."""
+
+    bytes_s: float | None
+    chunks: Sequence[Data] = ()
+    parts: Sequence[Callable[[], Sequence[Data]]] = ()
+    findings: list[Finding] = field(default_factory=list)  # of those calls
+
+
+class Sender:
+    def __init__(self, store: ChunkStore, site: str, pacer: Pacer) -> None:
+        self._store, self._site, self._pacer = store, site, pacer
+        self.fresh = Fresh()
+        self.uplink = RightOfWay()
+        self.sent_bytes: int = store.index.facts.get("sent_bytes", 0)
+
+    async def answer(self, peer: Identity, request: Get) -> Sending:
+        if request.in_parts:
+            return await self._in_parts(peer, request)
+        if peer.site != self._site and (fresh := self.fresh.take(request.digests)):
+            return await self.of_chunks(peer, fresh, request.urgency)
+        found = await self._store.read(request.digests[:MAX_CHUNKS], unchecked=request.unchecked)
+        if not found:
+            self._raise_doubt(request.digests)
+        return await self.of_chunks(peer, list(found.values()), request.urgency)
+
+    async def of_chunks(self, peer: Identity, chunks: Sequence[Data], urgency: Urgency | None) -> Sending:
+        return Sending(await self._await_turn(peer, sum(map(len, chunks)), urgency), chunks)
+
+    def _raise_doubt(self, digests: Sequence[Digest]) -> None:
+        if doubt := next(filter(None, map(self._store.doubt, digests)), None):
+            raise StoreError(doubt)
+
+    async def _in_parts(self, peer: Identity, request: Get) -> Sending:
+        store, findings = self._store, list[Finding]()
+        look = store.inspector.read_unchecked if request.unchecked else store.inspector.read
+        rows = {row.digest: row for row in await store.table.places(request.digests)}
+        sizes = {digest: _plausible_size(rows[digest]) for digest in request.digests if digest in rows}
+
+        def read(digests: Sequence[Digest]) -> list[Data]:
+            places = [rows[digest] for digest in digests]
+            found = store.examine(places if all(row.blob for row in places) else store.table.rows(digests), look)
+            findings.extend(finding._replace(data=None) for finding in found)
+            return [finding.data for finding in found if finding.data is not None]
+
+        parts: list[Callable[[], Sequence[Data]]] = [
+            fresh.copy if (fresh := self.fresh.take(group)) else functools.partial(read, group)
+            for group in fit_parts(sizes)
+        ]
+        return Sending(await self._await_turn(peer, sum(sizes.values()), request.urgency), (), parts, findings)
+
+    async def finish(self, sending: Sending) -> None:
+        """After its parts have been sent, and before the caller hears that those were all."""
+        self._store.note_copied(sending.findings)
+        await self._store.act_on(sending.findings)
+        if not any(finding.is_whole for finding in sending.findings):
+            self._raise_doubt([finding.row.digest for finding in sending.findings])
+
+    async def _await_turn(self, peer: Identity, size_bytes: int, urgency: Urgency | None) -> float | None:
+        """Returns the rate at which to send."""
+        if peer.site != self._site and urgency is not None and size_bytes >= BULK_BYTES:
+            self.uplink.note(urgency)
+        bytes_s = await self._pacer.await_turn(peer.site, size_bytes)
+        if peer.site != self._site:
+            self.sent_bytes += size_bytes
+        return bytes_s
+
+
+def _plausible_size(row: Row) -> int:
+    """A damaged row may hold anything. Reading it then shows that."""
+    return row.size if isinstance(row.size, int) and 0 <= row.size <= MAX_CHUNK_BYTES else MAX_CHUNK_BYTES
