@@ -386,6 +386,12 @@ def test_the_real_build_passes_the_same_trial(trial):
 def test_the_checker_catches_a_build_that_restores_one_node_from_the_checkpoint_before(monkeypatch):
     scene, job = running()
 
+    def last_rank_has_moved_on():
+        older, newer = (scene.stores.contents[each.root].state.images[7] for each in scene.record(job).kept)
+        return older != newer and not scene.record(job).candidates
+
+    scene.until(last_rank_has_moved_on)
+
     def launch(self, launch, real=Proxy._launch):
         if (self._pilot, self._node) == (launch.nodes[-1].pilot, launch.nodes[-1].node):
             launch = msgspec.structs.replace(launch, resume=Stored(root=scene.record(job).kept[0].root, sites=[]))

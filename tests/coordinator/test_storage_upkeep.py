@@ -18,10 +18,13 @@ def test_a_wiped_store_is_not_named_as_a_holder_until_it_is_repaired():
     scene.settle()
     scene.copy_s, scene.marking_rates = 8.0, [0.1]
     scene.stores.damage("b", 1.0)
-    scene.wait(3 + TIMING.lease_s / 2)
-    said = set()
-    while problem(scene, "b"):
-        said.add(problem(scene, "b").split()[0])
+    said, noticed_by_s = set(), scene.kernel.now_s + 3 + TIMING.lease_s / 2
+    while scene.kernel.now_s < noticed_by_s:  # the audit may be over by then
+        if "empty or an older" in (text := problem(scene, "b")):
+            said.add(text.split()[0])
+        scene.wait(0.2)
+    while text := problem(scene, "b"):
+        said.add(text.split()[0])
         for status in map(scene.status, jobs):
             assert "b" not in status.snapshot.sites or scene.stores.is_whole(status.snapshot.root, "b")
         scene.wait(0.2)

@@ -38,6 +38,7 @@ class Checker:
     def _is_current(self, gang: "Gang") -> bool:
         """Records that a lost disk has set back cannot tell, and leave it to the checks among gangs."""
         incarnation = gang.launch.incarnation
+        require(self._world.lost_a_disk or incarnation.job in self.jobs, f"{incarnation} runs, but is not stored")
         return self._world.lost_a_disk or self.jobs[incarnation.job].epoch == incarnation.epoch
 
     def leased(self, hosted: "HostedLaunch") -> None:

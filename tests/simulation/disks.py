@@ -136,6 +136,9 @@ class Disk:
     def __truediv__(self, name: str) -> "Disk":
         return self
 
+    def __str__(self) -> str:
+        return "its index"
+
     def stat(self) -> object:
         return _STATUS
 
