@@ -1,7 +1,6 @@
 """The files that travel with one job, besides its input directory. protocol/software.py has their layout."""
 
 import os
-from collections import ChainMap
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -66,7 +65,8 @@ class Bundle:
     def __init__(self, scope: Scope, installations: Installations, directory: Path, env: Mapping[str, str]) -> None:
         """`directory` is the input directory, and `env` what the job sets itself."""
         self.scope, self._installations, self._directory = scope, installations, directory
-        self._env = ChainMap(dict(env), os.environ)
+        self._inside = os.path.join(directory, "")
+        self._env = {**installations.environ, **env}
         self.library_path = library_path(directory, env, scope.open_mpi)
         self.mpi = MpiChoice()
         named = filter(None, env.get(WRITABLE_VARIABLE, "").split(":"))
@@ -87,7 +87,7 @@ class Bundle:
         self.add_needs(self._installations.needs_of(part, self.library_path))
 
     def _comes_anyway(self, path: str) -> bool:
-        return is_within(path, str(self._directory))
+        return f"{path}/".startswith(self._inside)
 
     def add_needs(self, libraries: Mapping[str, Loaded]) -> None:
         for name, found in libraries.items():

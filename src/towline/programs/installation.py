@@ -42,6 +42,7 @@ class Installations:
 
     def __init__(self, shell: Shell) -> None:
         self._shell = shell
+        self.environ = dict(os.environ)  # which is slow to read
         self._variables = frozenset(name for name, value in shell.env.items() if "/" in value and len(name) > 3)
         self.file = functools.cache(parts.one_file)
         self.way_to = functools.cache(parts.way_to)

@@ -23,6 +23,7 @@ class Machine:
     def __init__(self) -> None:
         self._binaries: dict[tuple[Path, LibraryPath], Binary | Refusal] = {}
         self._pythons: dict[tuple[Path, str | None], Python] = {}
+        self.real_path = functools.cache(lambda path: Path(os.path.realpath(path)))
         self.which = functools.cache(shutil.which)
         self.perl_path = functools.cache(_perl_path)
         self.binaries_in = functools.cache(_binaries_in)
@@ -31,7 +32,7 @@ class Machine:
         self.installations = Installations(self.shell)
 
     def binary(self, path: Path, library_path: LibraryPath) -> Binary:
-        key = (Path(os.path.realpath(path)), library_path)
+        key = (self.real_path(path), library_path)
         if key not in self._binaries:
             try:
                 self._binaries[key] = examine(*key)
