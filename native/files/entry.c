@@ -294,8 +294,8 @@ static char *get_cwd(char *out, size_t room) {
 }
 
 /* `caller` is the return address, and `g` the last argument of syscall(). */
-__attribute__((used)) static long from_libc(long a, long b, long c, long d, long e, long f, long code, long caller,
-                                            long g) {
+__attribute__((used, noinline)) static long from_libc(long a, long b, long c, long d, long e, long f, long code,
+                                                      long caller, long g) {
     struct call call = {code & (CANCELS - 1), {a, b, c, d, e, f}};
     struct stat status;
     struct timeval *times = (void *)b;
@@ -318,8 +318,27 @@ __attribute__((used)) static long from_libc(long a, long b, long c, long d, long
     return with_errno(make_call(&call, code & CANCELS));
 }
 
-/* A patched function jumps here with its code in %rax, which becomes the seventh argument. */
+static int is_stat(int code) {
+    return code == SYS_stat || code == SYS_lstat || code == SYS_fstat || code == SYS_newfstatat;
+}
+
+/* A relative path may start in /proc, and an empty one stands for the descriptor. */
+static int may_lead_to_proc(const char *path) { return path && *path && (*path != '/' || !strncmp(path, "/proc/", 6)); }
+
+/* The usual `stat` is so cheap that the frames of `from_libc` would show. journal/file-calls.md has the figures. */
+__attribute__((used)) IN_ONE_FRAME static long stat_from_libc(long a, long b, long c, long d, long code) {
+    struct call call = {code, {a, b, c, d}};
+    await_earlier_changes();
+    to_at_form(&call);
+    if (!needs_no_mapping(&call) || (!call.is_in_mount && may_lead_to_proc((char *)call.arg[1])))
+        return from_libc(a, b, c, d, 0, 0, code, 0, 0);
+    return with_errno(run_stat(&call));
+}
+
+/* A patched function jumps to one of these with its code in %rax, which becomes the last argument. */
 extern const char patched_entry[] __attribute__((visibility("hidden")));
+extern const char patched_stat[] __attribute__((visibility("hidden")));
+__asm__(".text\npatched_stat:\n.cfi_startproc\nmov %rax, %r8\njmp stat_from_libc\n.cfi_endproc");
 __asm__(".text\npatched_entry:\n.cfi_startproc\npush %rax\n.cfi_adjust_cfa_offset 8\ncall from_libc\n"
         "pop %rcx\n.cfi_adjust_cfa_offset -8\nret\n.cfi_endproc");
 
@@ -366,8 +385,10 @@ static void patch_libc(void) {
     if (labs((long)low - (long)patched_entry) > INT32_MAX / 2 ||
         SYS(mprotect, low, high - low, PROT_READ | PROT_WRITE | PROT_EXEC))
         give_up("towline: this system does not let a process patch its C library, so files cannot be followed\n");
-    for (int i = 0; i < COUNT; i++)
-        if (at[i]) *at[i] = (struct patch){0xb8, functions[i].code, 0xe9, patched_entry - (char *)(at[i] + 1)};
+    for (int i = 0; i < COUNT; i++) {
+        const char *entry = is_stat(functions[i].code) ? patched_stat : patched_entry;
+        if (at[i]) *at[i] = (struct patch){0xb8, functions[i].code, 0xe9, entry - (char *)(at[i] + 1)};
+    }
     SYS(mprotect, low, high - low, PROT_READ | PROT_EXEC);
 }
 

@@ -96,6 +96,9 @@ struct file_table {
 };
 _Static_assert(sizeof(struct entry) == 128 && sizeof(struct attributes) == 64, "as in pilot/files/file_table.py");
 _Static_assert(offsetof(struct file_table, entries) == 12288 + 8 * MAX_NODES + LOG_BYTES, "as in the first release");
+_Static_assert(offsetof(struct file_table, changeable) - offsetof(struct file_table, widenings) == 48 &&
+               offsetof(struct file_table, path_facts) - offsetof(struct file_table, widenings) == 4096 + LINK_NAMES,
+               "as in _Trailer of pilot/files/file_table.py");
 
 enum {
     UNLINKED_ID = 3, /* of the directory that gives a hidden link to each file that has no other */

@@ -6,7 +6,8 @@
 /* These are shown as directories, so that resolving a path does not arrive at this node's own. */
 int hides_link(const char *path) {
     static const char *const links[] = {"/dev/fd", ROOT_PATH, "/dev/fd/1023", "/dev/fd/1023/root-bundle", 0};
-    for (const char *const *link = links; path && *link; link++)
+    if (!path || path[0] != '/' || path[1] != 'd') return 0;
+    for (const char *const *link = links; *link; link++)
         if (!strcmp(path, *link)) return 1;
     return 0;
 }
