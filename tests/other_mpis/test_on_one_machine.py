@@ -97,6 +97,12 @@ def test_an_abort_fails_the_job_with_its_code(towline, name):
     assert "rank 1 called MPI_Abort with status 7" in stderr and "MPI_ABORT was invoked on rank 1" in stderr
 
 
+@pytest.mark.parametrize("name", ["openmpi4", "openmpi5"])
+def test_persistent_sends_and_alltoallw_send_the_right_slab(towline, name):
+    MPIS[name].build("slabs.c", towline.cwd)
+    assert_same(towline, MPIS[name], "./model")
+
+
 def test_a_reduction_of_intels_mpi_f08(towline):
     MPIS["intel"].build("ifx_reduction.c", towline.cwd)
     assert_same(towline, MPIS["intel"], "./model")

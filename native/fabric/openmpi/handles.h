@@ -11,6 +11,15 @@
 /* Version 5's Fortran library writes into the request of an MPI_Igatherv or the like, as if it were one of its own. So
  * those four calls stay with Open MPI. They only move data, so their results are the same. */
 enum { TAKES_VARIED_REQUESTS = false };
+/* offsets.c says why the calls that may use persistent sends are marked. */
+extern __thread int persistent_senders;
+#define MAY_SEND_PERSISTENTLY(call) \
+    ({ \
+        persistent_senders++; \
+        int result_ = call; \
+        persistent_senders--; \
+        result_; \
+    })
 
 /* A handle is an object's address. The program may have its own copy of a predefined one, which the library then uses. */
 typedef long handle;
