@@ -77,7 +77,7 @@ def _submit(client: Client, site: str) -> str:
         Path(directory, "trial").write_text(script)
         Path(directory, "trial").chmod(0o755)
         job = Job(command=["./trial"], ranks=ranks, name="doctor", input=directory, sites=[site])
-        job.checkpoint_every = "1s"
+        job.checkpoint_every, job.software = "1s", "site"
         job.env = {"PYTHONS": ":".join([*own, sys.executable, "python3"])}  # not in the script, so that none travels
         return client.submit(job)[0]
 
