@@ -305,6 +305,11 @@ BROKEN_BUILDS = {
         a_wide_job_restarts,
         "reached no disk",
     ),
+    "names the pages of a cut that failed": (
+        edited(NodeIncarnation, "_open_cut", "self._rank_processes.processes, ", ""),
+        random_faults,
+        "collected|from other sites|destroyed|long after",
+    ),
     "restores no messages": (
         edited(NodeIncarnation, "_start_parts", "saved.get(FABRIC)", "None"),
         a_wide_job_restarts,
