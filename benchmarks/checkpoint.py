@@ -1,6 +1,7 @@
 """Run time lost per checkpoint: real proxies, stores and ranks on one node, with all memory rewritten at every step.
 
 .venv/bin/python benchmarks/checkpoint.py [--ranks 16] [--megabytes 256] [--cuts 12] [--stay-parked] [--no-spare-core]
+    [--computing]
 
 Lost time is the length of a window from the order until the cut is stored, less its steps at the pace just before and
 after. It so includes page faults, and whatever storing in the background takes from the ranks. The pace drifts, so the
@@ -30,6 +31,7 @@ from towline.protocol.orders import CutStored, Exited, Started, Unpark
 QUIET_S = 0.5
 AFTERMATH_S = 0.1
 RESTORES = 5
+FIRST_CUTS = 2  # which also allocate the buffers
 CORES = sorted(os.sched_getaffinity(0))
 
 
@@ -74,7 +76,7 @@ async def measure(directory, args):
     async with Rig(directory, timing=Timing()) as rig:
         spec = await rig.spec(
             args.ranks,
-            *("./dirty", str(args.megabytes), str(log)),
+            *("./dirty", str(args.megabytes), str(log), *["computing"] * args.computing),
             inputs=build_dirty(directory / "inputs"),
             env={"TOWLINE_WRITABLE": str(directory)},
         )
@@ -95,8 +97,9 @@ async def measure(directory, args):
             windows.append((start_s, time.time()))
             costs.append((before, spent(directory)))
         await asyncio.sleep(QUIET_S)
-        later = [{name: sum(each[name] for each in side) for name in before} for side in zip(*costs[1:], strict=True)]
-        print_cost(*later, (args.cuts - 1) * args.ranks * args.megabytes << 20)
+        sides = zip(*costs[FIRST_CUTS:], strict=True)
+        totals = [{name: sum(each[name] for each in side) for name in before} for side in sides]
+        print_cost(*totals, (args.cuts - FIRST_CUTS) * args.ranks * args.megabytes << 20)
         times, cuts = step_times(log), run.reports(CutStored)
         for _ in range(RESTORES):
             await run.stop()
@@ -116,6 +119,7 @@ def main():
     parser.add_argument("--cuts", type=int, default=12)
     parser.add_argument("--stay-parked", action="store_true", help="until the checkpoint is stored, as for a move")
     parser.add_argument("--no-spare-core", action="store_true", help="the proxy shares the ranks' cores")
+    parser.add_argument("--computing", action="store_true", help="the ranks leave most of the memory's bandwidth free")
     parser.add_argument("--directory", help="for the store")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=args.directory) as directory:
@@ -127,10 +131,7 @@ def main():
             f" {cut.size_bytes / 1e9:.2f} GB stored in {cut.store_s:.2f} s"
         )
     controls = [lost_s(times, start_s - 2 * QUIET_S, start_s - QUIET_S) for start_s, _ in windows]
-    print(
-        f"the first cut lost {losses[0]:.2f} s, and later ones {mean_and_error(losses[1:])};"
-        f" without a cut {mean_and_error(controls)}"
-    )
+    print(f"later cuts lost {mean_and_error(losses[FIRST_CUTS:])}; without a cut {mean_and_error(controls)}")
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@ CPU time is that of all threads, so a TCP row counts both ends.
 import argparse
 import contextlib
 import ctypes
+import math
 import mmap
 import os
 import socket
@@ -110,16 +111,25 @@ def hash_rows(data, _):
             len(data),
         )
 
+    def hash_in_cache(_):
+        for _ in range(len(data) // MIB):
+            blake3(data[:MIB]).digest()
+
+    # Cores may share a physical one, and then each is slower.
+    row(f"BLAKE3, {len(CORES)} cores", lambda: list(threads.map(hash_in_cache, CORES)), len(data) * len(CORES))
+
 
 def pass_rows(data, _):
     """From a frozen buffer to hashed chunks, with the page table's upkeep; and from chunks to checked pages."""
     key, buffer, runs = codec.Key(), Buffer(), [SavedRun(1 << 30, len(data), False)]
+    buffer.allocate(len(data), math.inf)
     smooth = 15 + np.sin(np.arange(len(data) // 8) / 3000)
     smooth[np.arange(len(smooth)) % 1000 < 300] = 0  # land
 
     def cut(earlier, kept=None):
         table = earlier.carried_to(runs)
-        for _, chunk in pages.changed_chunks(key, table, pages.from_buffer(buffer, table.pages), len(table.pages)):
+        parts = pages.from_buffer(buffer, table.pages)
+        for chunk in pages.changed_chunks(key, table, parts, len(table.pages), lambda _: None):
             if kept is not None:
                 kept.append(bytes(chunk))
         table.to_store_again(len(earlier.chunks))
@@ -129,7 +139,8 @@ def pass_rows(data, _):
     for name, memory in (("incompressible", data), ("a smooth field", smooth.data.cast("B"))):
         os.pwrite(buffer.fd, memory, 0)
         table, window = cut(PageTable(), chunks := []), filled(codec.MAX_SLOTS * layout.PAGE_BYTES)
-        slots = [np.arange(count, dtype=np.uint16) for count in np.bincount(table.pages["chunk"])]
+        numbers = table.pages["chunk"]
+        slots = [np.arange(count, dtype=np.uint16) for count in np.bincount(numbers[numbers >= 0])]
 
         def restore(chunks=chunks, slots=slots, window=window):
             return [codec.decode(key, *pair, window) for pair in zip(chunks, slots, strict=True)]

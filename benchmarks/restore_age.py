@@ -9,28 +9,25 @@ After the last restore it checks all of its memory.
 import argparse
 import asyncio
 import statistics
-import subprocess
 import tempfile
 import time
 from pathlib import Path
 
+from benchmarks.checkpoint import build_dirty
 from tests.support.rig import Rig
 from towline.protocol.deployment import Timing
 from towline.protocol.orders import Exited, Started
 
-RESTORES = 5
+RESTORES = 15
 
 
 async def measure(directory, args, cuts):
-    (inputs := directory / "inputs").mkdir()
-    source = Path(__file__).with_name("programs") / "ageing.c"
-    subprocess.run(["mpicc.mpich", "-O2", "-o", inputs / "ageing", source], check=True)
+    inputs, log = build_dirty(directory / "inputs"), directory / "steps"
     async with Rig(directory, timing=Timing()) as rig:
-        stop, ready = directory / "stop", directory / "ready"
-        words = ("./ageing", str(args.megabytes), str(ready), str(stop))
+        words = ("./dirty", str(args.megabytes), str(log), "ageing")
         spec = await rig.spec(args.ranks, *words, inputs=inputs, env={"TOWLINE_WRITABLE": str(directory)})
         run = rig.launch(spec, nodes := await rig.add_nodes("a"))
-        while not ready.exists():
+        while not log.exists():
             await asyncio.sleep(0.05)
         for _ in range(cuts):
             stored = await run.cut()
@@ -40,11 +37,12 @@ async def measure(directory, args, cuts):
             start_s, run = time.perf_counter(), rig.launch(spec, nodes, resume=stored)
             await run.report(Started)
             restores_s.append(time.perf_counter() - start_s)
-        stop.touch()
+        log.with_suffix(".stop").touch()
         if failure := (await run.report(Exited)).failure:
             raise SystemExit(f"the program failed, so this run does not count: {failure}")
-    print(f"after {cuts} checkpoints: " + ", ".join(f"{each:.3f}" for each in restores_s) + " s")
-    return statistics.median(restores_s)
+    median_s = statistics.median(restores_s)
+    print(f"after {cuts} checkpoints: {median_s:.3f} s ({min(restores_s):.3f} to {max(restores_s):.3f})")
+    return median_s
 
 
 def main():
