@@ -85,7 +85,8 @@ int create_callback_timer(clockid_t clock, const struct sigevent *event, timer_t
     if (!callback) return -1;
     callback->function = event->sigev_notify_function;
     callback->value = event->sigev_value;
-    if (event->sigev_notify_attributes) pthread_attr_getstacksize(event->sigev_notify_attributes, &callback->stack_bytes);
+    if (event->sigev_notify_attributes)
+        pthread_attr_getstacksize(event->sigev_notify_attributes, &callback->stack_bytes);
     pthread_mutex_lock(&lock);
     int error = server_tid ? 0 : start_server();
     struct sigevent to_server = {{.sival_ptr = callback}, SIG_CANCEL, SIGEV_THREAD_ID, {._tid = server_tid}};

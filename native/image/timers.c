@@ -15,7 +15,8 @@ static clockid_t host_clock(clockid_t clock) {
 }
 
 EXPORT int timer_create(clockid_t clock, struct sigevent *event, timer_t *timer) {
-    if (event && event->sigev_notify == SIGEV_THREAD && shim_active()) return create_callback_timer(clock, event, timer);
+    if (event && event->sigev_notify == SIGEV_THREAD && shim_active())
+        return create_callback_timer(clock, event, timer);
     struct sigevent host = event ? *event : (struct sigevent){0};
     shim_enter();
     to_host_event(&host);

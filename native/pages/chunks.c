@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 enum { MAX_SLOTS = 4096, KIND_SHIFT = 13, BATCH_PAGES = 32 };
+_Static_assert(KINDS + WITH_SHORT_CODES == 1 << (16 - KIND_SHIFT), "every kind that an entry can name is known");
 enum { NOT_STORED = -1, LEFT_OUT = -2 }; /* in place of a chunk's number; a page of zeros is left out */
 
 struct page {
@@ -43,8 +44,8 @@ static int is_same(const struct fingerprint *one, const struct fingerprint *othe
 static void add_record(struct open_chunk *chunk, struct page *page, const uint8_t *bytes, int is_zero,
                        struct guess *guess) {
     uint8_t record[RECORD_ROOM_BYTES];
-    size_t size = is_zero ? 0 : encode_words(bytes, record, guess);
-    int kind = is_zero ? ZERO : guess->kind;
+    int kind = ZERO;
+    size_t size = is_zero ? 0 : encode_words(bytes, record, &kind, guess);
     uint8_t *out = chunk->data + chunk->used_bytes;
     if (kind != RAW)
         memcpy(out, record, size);
@@ -104,7 +105,7 @@ static int decode_record(const uint8_t *record, long size, long readable_bytes, 
     uint8_t padded[RECORD_ROOM_BYTES];
     if (kind == ZERO && size == 0) return !!memset(page, 0, PAGE_BYTES);
     if (kind == RAW && size == PAGE_BYTES) return !!memcpy(page, record, PAGE_BYTES);
-    if (kind < DOUBLES || kind >= KINDS || size > PAGE_BYTES) return 0;
+    if (kind < DOUBLES || size > PAGE_BYTES) return 0;
     if (readable_bytes < RECORD_ROOM_BYTES) record = memcpy(memset(padded, 0, sizeof padded), record, size);
     return (long)decode_words(record, kind, page) == size;
 }

@@ -2,7 +2,8 @@
  *
  * A page is read as four lanes, its quarters, 8 bytes of each at a time. Each word, of 8 or of 4 bytes, is XORed with
  * the last nonzero word at its place in the lane, and loses its high zero bytes. A record is 256 code bytes, one for
- * each 16 bytes in that order of reading, and then the bytes that are left.
+ * each 16 bytes in that order of reading, and then the bytes that are left. Where it saves room, the code bytes are in
+ * the short form of codes.c.
  *
  * SMOOTH_DOUBLES keeps, in place of the XOR, the difference from a straight line through the last two nonzero words,
  * taken as integers and with the sign in the lowest bit.
@@ -12,7 +13,6 @@
  * nothing. */
 #include "pages.h"
 
-#define AVX2 __attribute__((target("avx2")))
 #define LOAD(at) _mm256_loadu_si256((const __m256i *)(at))
 #define LOAD_HALF(at) _mm_loadu_si128((const __m128i *)(at))
 #define IN_BOTH_HALVES(...) _mm256_setr_epi8(__VA_ARGS__, __VA_ARGS__)
@@ -119,21 +119,32 @@ AVX2 static size_t encode_with_avx2(const uint8_t *page, uint8_t *record, struct
     return guess->kind == RAW ? PAGE_BYTES : pack(page, record, SMOOTH_DOUBLES, STEPS);
 }
 
-size_t encode_words(const uint8_t *page, uint8_t record[RECORD_ROOM_BYTES], struct guess *guess) {
+/* Returns the bytes that it has saved. */
+static size_t shorten_record(uint8_t *record, size_t size) {
+    uint8_t short_form[CODE_MAP_BYTES + CODE_BYTES];
+    size_t short_bytes = shorten_codes(record, short_form);
+    if (short_bytes >= CODE_BYTES) return 0;
+    memcpy(record, short_form, CODE_BYTES);
+    memmove(record + short_bytes, record + CODE_BYTES, size - CODE_BYTES);
+    return CODE_BYTES - short_bytes;
+}
+
+size_t encode_words(const uint8_t *page, uint8_t record[RECORD_ROOM_BYTES], int *kind, struct guess *guess) {
     size_t size = instruction_set == WITH_SSE2 ? PAGE_BYTES : encode_with_avx2(page, record, guess);
     if (size < WORTH_BYTES) {
+        size_t saved = shorten_record(record, size);
+        *kind = guess->kind + (saved ? WITH_SHORT_CODES : 0);
         guess->misses = 0;
-        return size;
+        return size - saved;
     }
-    guess->kind = RAW;
+    *kind = guess->kind = RAW;
     guess->misses++;
     return PAGE_BYTES;
 }
 
-AVX2 static size_t decode_with_avx2(const uint8_t *record, int kind, uint8_t *page) {
+/* These two return where the words end. */
+AVX2 static const uint8_t *decode_with_avx2(const uint8_t *codes, const uint8_t *in, int kind, uint8_t *page) {
     const int floats = kind == FLOATS;
-    const uint8_t *codes = record;
-    const uint8_t *in = record + CODE_BYTES;
     __m256i last = _mm256_setzero_si256();
     __m256i before_last = last;
     __m256i words[2];
@@ -158,15 +169,14 @@ AVX2 static size_t decode_with_avx2(const uint8_t *record, int kind, uint8_t *pa
         _mm256_storeu2_m128i(at + 2 * STEPS, at, _mm256_unpacklo_epi64(words[0], words[1]));
         _mm256_storeu2_m128i(at + 3 * STEPS, at + STEPS, _mm256_unpackhi_epi64(words[0], words[1]));
     }
-    return in - record;
+    return in;
 }
 
-static size_t decode_bytewise(const uint8_t *record, int kind, uint8_t *page) {
+static const uint8_t *decode_bytewise(const uint8_t *codes, const uint8_t *in, int kind, uint8_t *page) {
     const int floats = kind == FLOATS;
-    const uint8_t *in = record + CODE_BYTES;
     uint64_t last[4] = {0}, before_last[4] = {0};
     for (int i = 0; i < 2 * CODE_BYTES; i++) { /* two words of 8 bytes for each code byte */
-        const uint8_t *order = tables[floats].unpack[record[i / 2]] + i % 2 * 8;
+        const uint8_t *order = tables[floats].unpack[codes[i / 2]] + i % 2 * 8;
         int lane = i % 4;
         uint64_t rest = 0, nonzero = 0;
         for (int at = 0; at < 8; at++) {
@@ -178,11 +188,15 @@ static size_t decode_bytewise(const uint8_t *record, int kind, uint8_t *page) {
         if (nonzero) before_last[lane] = last[lane];
         last[lane] = word;
         memcpy(page + lane * LANE_BYTES + i / 4 * 8, &(uint64_t){word & nonzero}, 8);
-        if (i % 2) in += tables[floats].size[record[i / 2]];
+        if (i % 2) in += tables[floats].size[codes[i / 2]];
     }
-    return in - record;
+    return in;
 }
 
 size_t decode_words(const uint8_t record[RECORD_ROOM_BYTES], int kind, uint8_t *page) {
-    return (instruction_set == WITH_SSE2 ? decode_bytewise : decode_with_avx2)(record, kind, page);
+    uint8_t expanded[CODE_BYTES];
+    int is_short = kind >= KINDS;
+    const uint8_t *words = record + (is_short ? expand_codes(record, expanded) : CODE_BYTES);
+    typeof(decode_bytewise) *decode = instruction_set == WITH_SSE2 ? decode_bytewise : decode_with_avx2;
+    return decode(is_short ? expanded : record, words, is_short ? kind - WITH_SHORT_CODES : kind, page) - record;
 }

@@ -74,6 +74,15 @@ def test_a_stored_straight_line_stays_readable(read_with):
     assert decoded == np.array([5, 10, 14, *[0] * 509]).tobytes()
 
 
+@pytest.mark.parametrize("read_with", SETS[:2])
+def test_stored_short_codes_stay_readable(read_with):
+    """The same three words. Only the first, second, third, fifth and seventh codes differ from the one two before."""
+    record = bytes([0b1010111, *[0] * 31, 0x91, 0x99, 0x90, 0x91, 0x99, 10, 1])
+    codec.use_at_most(read_with)
+    _, decoded = decode(codec.Key(), record + np.array([7 << 13 | len(record), 1], "<u2").tobytes(), range(1))
+    assert decoded == np.array([5, 10, 14, *[0] * 509]).tobytes()
+
+
 def test_the_stored_format_stays_as_it_is():
     """A page whose first two doubles are 1.0 and the next above it, a page of zeros, and their fingerprint."""
     codes = bytes([0x98, 0x99, 0x91, *[0x99] * 253])
