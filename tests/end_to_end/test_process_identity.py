@@ -13,7 +13,8 @@ def output(*command):
 def check(child):
     pid, ids = os.getpid(), [os.getppid(), os.getpgrp(), os.getsid(0)]
     assert os.readlink("/proc/self") == str(pid) == str(threading.get_native_id())
-    assert os.listdir("/proc/self/task") == [str(pid)]
+    threads = sorted([str(pid), str(thread.native_id)])
+    assert sorted(os.listdir("/proc/self/task")) == threads == sorted(output("ps", "-L", "-o", "tid=", "-p", str(pid)))
     assert ctypes.CDLL(None).syscall(121, 0) == ids[1]  # getpgid
     number, _, rest = open(f"/proc/{pid}/stat").read().partition(" ")
     assert [int(number), *map(int, rest.rpartition(")")[2].split()[1:4])] == [pid, *ids]
@@ -36,6 +37,8 @@ def check(child):
 def nap():
     return subprocess.Popen(["napper", "1000"], executable="sleep")
 
+thread = threading.Thread(target=time.sleep, args=[1000], daemon=True)
+thread.start()
 early = nap()
 time.sleep(0.5)
 held = os.open(f"/proc/{early.pid}", os.O_RDONLY)

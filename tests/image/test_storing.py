@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import math
+import os
 import sys
 
 import msgspec
@@ -104,6 +106,14 @@ async def test_buffers_that_were_allocated_ahead_hold_the_memory_of_the_cut(job,
     await job.restore(await job.cut())
     job.go_on()
     assert [await job.output(rank) for rank in range(2)] == ["ready\nchanged\nTrue\n"] * 2
+
+
+def test_allocating_a_buffer_keeps_what_a_copy_has_put_there():
+    buffer, data = buffers.Buffer(), os.urandom(5 * MB)
+    os.pwrite(buffer.fd, data, MB)
+    for size_bytes in (3 * MB + 5, 40 * MB):
+        buffer.allocate(size_bytes, math.inf)
+    assert buffer.used_bytes == 40 * MB and os.pread(buffer.fd, 50 * MB, 0) == bytes(MB) + data + bytes(34 * MB)
 
 
 async def test_a_cut_may_be_given_up_at_any_moment(job):

@@ -6,6 +6,8 @@ import errno
 import os
 import random
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -13,7 +15,7 @@ from tests.store.steps import CUT, SIZES, assert_readable, failure, keeping, wri
 from tests.support.stores import Stores
 from towline.protocol.jobs import Stored
 from towline.protocol.store import HandOver, Hold, Keep, OpenPacks, PackDirectory
-from towline.store import pack, pack_writer
+from towline.store import pack, pack_writer, pool
 from towline.store.api import MAX_CHUNK_BYTES, StoreError, digest_of
 from towline.store.fleet import Fleet
 
@@ -212,6 +214,48 @@ async def test_after_any_error_the_chunks_go_through_the_server(shared, monkeypa
     await admin.collect("a", keeping([Stored(root=root, sites=["a"])]))
     assert calls and not packs(shared)
     await assert_readable(shared.client("a"), chunks)
+
+
+@pytest.mark.parametrize("trouble", [None, "full packs", "awaited elsewhere", "write", "finish"])
+async def test_threads_write_the_chunks_that_they_make(shared, monkeypatch, trouble):
+    real_write, on_threads = pack.PackFile.write, []
+
+    def write_or_fail(*args):
+        on_threads.append(threading.current_thread().name)
+        if trouble == "write" and len(on_threads) > 4:
+            raise OSError(errno.EIO, "Input/output error")
+        real_write(*args)
+
+    def made(pieces):
+        for data in pieces:
+            (view := pool.borrow(len(data)))[:] = data
+            yield pool.finish(view)
+
+    async def put_all(pieces):
+        chunks, done = made(pieces), []
+        while more := await writer.put_some(chunks, threads):
+            done += more
+        assert done == [(digest_of(data), len(data)) for data in pieces]
+
+    monkeypatch.setattr(pack.PackFile, "write", write_or_fail)
+    if trouble == "finish":
+        monkeypatch.setattr(pack.PackFile, "finish", lambda *_: os.close(-1))
+    if trouble == "full packs":
+        monkeypatch.setattr(pack_writer._Pack, "is_full", property(lambda each: each.end > 9 << 20))
+    writer = shared.client("a").writer("a", CUT, ["a", "b"] if trouble == "awaited elsewhere" else ())
+    chunks = some_chunks(*LARGE * 3)
+    pieces = list(chunks.values())
+    await writer.put(pieces[0])
+    while not on_threads:
+        await asyncio.sleep(0.01)
+    with ThreadPoolExecutor(3, "maker") as threads:
+        await asyncio.gather(put_all(pieces[::2]), put_all(pieces[1::2]), put_all(pieces[::-3]), put_all([]))
+    root = await writer.put_manifest(b"", chunks)
+    await writer.sync()
+    await shared.admin().make_durable(root, "a", ["a"])
+    await assert_readable(shared.client("a"), chunks)
+    assert trouble or (only_in_packs(shared) and any(name.startswith("maker") for name in on_threads))
+    assert trouble or packs(shared)[0].stat().st_size < 1.05 * sum(map(len, pieces))
 
 
 async def test_a_directory_of_the_same_name_on_the_nodes_own_disk_is_not_used(shared, tmp_path):

@@ -23,6 +23,10 @@ class MemoryStore:
         self.put_bytes += len(data)
         return digest
 
+    async def put_some(self, chunks, threads):
+        data = await asyncio.get_running_loop().run_in_executor(threads, next, chunks, None)
+        return [] if data is None else [(await self.put(data), len(data))]
+
     async def put_manifest(self, payload, chunks=(), manifests=()):
         manifest = (bytes(payload), list(chunks), list(manifests))
         assert all(chunk in self.chunks for chunk in manifest[1]), "the manifest names an unknown chunk"

@@ -8,7 +8,8 @@ A cut may name a chunk or manifest without putting it again if the job's inputs 
 reach it, or if an earlier cut put it, a `sync` after that returned, and every cut since then has named it.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from concurrent.futures import Executor
 from typing import Literal, Protocol
 
 from blake3 import blake3
@@ -46,6 +47,13 @@ class Writer(Protocol):
 
     async def put(self, data: Data) -> Digest:
         """Returns once `data` may be reused, which may be before it is stored. Waits when too much is in flight."""
+
+    async def put_some(self, chunks: Iterator[Data], threads: Executor) -> list[tuple[Digest, int]]:
+        """Puts the next one or more of `chunks`, and gives their digests and sizes; none once they have run out.
+
+        `chunks` may block, and is advanced in one of `threads`. Where that thread can also write them, this costs far
+        less than a `put` for each.
+        """
 
     async def put_manifest(
         self, payload: bytes, chunks: Iterable[Digest] = (), manifests: Iterable[Digest] = ()

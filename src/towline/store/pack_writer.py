@@ -2,23 +2,29 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+import threading
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
+from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
 
 from towline.host.clock import now_s
 from towline.host.tasks import for_each
+from towline.protocol.base import Digest
 from towline.protocol.store import HandOver, Hold, OpenPacks, PackDirectory, WatchTurn
 from towline.protocol.transfers import Urgency
-from towline.store.api import StoreError, digest_of
+from towline.store.api import Data, StoreError, digest_of
 from towline.store.fleet import Fleet
 from towline.store.pack import MAX_PACK_CHUNKS, PackFile, Place, encode_ending, lay_out, read_range
+from towline.store.pool import finished_digest
 from towline.store.remote import Server
 from towline.store.wire import MAX_CHUNKS, Chunks, fit_messages
 
 _WRITES_AT_ONCE = 8
+_CHUNKS_A_TURN = 16  # that a thread makes and writes before the event loop hears of them
 _IDLE_S = 5.0  # after which a pack is handed over, since its cut may have been given up
 _LEAST_STREAMED_S, _STREAMED_SHARE = 0.02, 0.1  # a pack that is awaited elsewhere closes at this share of the cut's age
 _TRICKLE_S = 1.0  # a writer that must give way still writes once in this time
@@ -36,8 +42,24 @@ class _Pack:
     end: int = 0
     places: list[Place] = field(default_factory=list)  # of the chunks that have been written
     chunk_count: int = 0
-    writes: set[asyncio.Future[None]] = field(default_factory=set)
+    writes: set[asyncio.Task[object]] = field(default_factory=set)
     timer: asyncio.TimerHandle | None = None
+    _laying_out: threading.Lock = field(default_factory=threading.Lock)
+
+    @property
+    def is_full(self) -> bool:
+        return self.end >= self.most_bytes or self.chunk_count > MAX_PACK_CHUNKS - MAX_CHUNKS
+
+    def make_room(self, chunks: Chunks) -> list[Place]:
+        with self._laying_out:
+            places, self.end = lay_out(self.name, self.end, chunks)
+            self.chunk_count += len(places)
+        return places
+
+    def write(self, places: list[Place], chunks: Chunks) -> None:
+        """Blocks."""
+        self.file.write(places[0].offset, [chunks[place.digest] for place in places])
+        self.places.extend(places)
 
 
 class Turn:
@@ -56,8 +78,12 @@ class Turn:
             self._expiry.cancel()
         self._watching = self._watching or self._fleet.background.start(self._watch())
 
+    @property
+    def may_write(self) -> bool:
+        return self._may_write.is_set()
+
     async def wait(self) -> None:
-        if not self._may_write.is_set():
+        if not self.may_write:
             with contextlib.suppress(TimeoutError):
                 async with self._trickle, asyncio.timeout(_TRICKLE_S):
                     await self._may_write.wait()
@@ -113,15 +139,20 @@ class PackWriter:
     async def _off_loop(self, work: Callable[..., T], *args: object) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._fleet.disk_threads, work, *args)
 
-    async def add(self, chunks: Chunks) -> None:
-        """Returns once the chunks' memory is free. They are stored after `sync`."""
+    @contextlib.contextmanager
+    def _in_use(self) -> Iterator[None]:
         self._adding += 1
         try:
-            is_written = not self._has_given_up and await self._write(chunks)
+            yield
         finally:
             self._adding -= 1
             if not self._adding:
                 self._turn.end_soon()
+
+    async def add(self, chunks: Chunks) -> None:
+        """Returns once the chunks' memory is free. They are stored after `sync`."""
+        with self._in_use():
+            is_written = not self._has_given_up and await self._write(chunks)
         if not is_written:
             await self._through_servers(chunks)
         if self._failure:
@@ -129,33 +160,86 @@ class PackWriter:
 
     async def _write(self, chunks: Chunks) -> bool:
         async with self._room:
-            if self._server:
-                self._turn.begin()
-            await self._turn.wait()
-            async with self._opening:
-                if not self._has_given_up and not self._open:
-                    self._open = await self._begin_pack()
-                if self._has_given_up or not (pack := self._open):
-                    return False
-                offset = pack.end
-                places, pack.end = lay_out(pack.name, offset, chunks)
-                pack.chunk_count += len(places)
+            if not (pack := await self._pack_to_write()):
+                return False
+            places = pack.make_room(chunks)
 
             async def write() -> None:
                 try:
-                    await self._off_loop(pack.file.write, offset, [chunks[place.digest] for place in places])
-                    pack.places += places
+                    await self._off_loop(pack.write, places, chunks)
                 except OSError as error:
                     self._give_up(error)
 
-            pack.writes.add(writing := self._fleet.background.start(write()))
-            writing.add_done_callback(pack.writes.discard)
-            if pack.end >= pack.most_bytes or pack.chunk_count > MAX_PACK_CHUNKS - MAX_CHUNKS:
-                self._seal(pack)
-            elif not self._copy_to:
-                self._seal_after(pack, _IDLE_S)
+            writing = self._start_writing(pack, write())
+            self._seal_when_due(pack)
             await asyncio.shield(writing)
             return not self._has_given_up
+
+    async def add_from(
+        self, chunks: Iterator[Data], threads: Executor, is_new: Callable[[Digest], bool]
+    ) -> tuple[list[tuple[Digest, int]], Data | None]:
+        """One thread makes chunks and writes each at once, without the event loop, for as long as nothing changes.
+
+        Returns the digests and sizes of those that it has dealt with, and one more if it has not, such as a small one.
+        """
+        done: list[tuple[Digest, int]] = []
+        failed: Chunks = {}
+        is_wanted = True
+
+        def write_some(pack: _Pack) -> Data | None:
+            for data in itertools.islice(chunks, _CHUNKS_A_TURN):
+                if pack.is_full or not (digest := finished_digest(memoryview(data))):
+                    return data
+                done.append((digest, len(data)))
+                try:
+                    if is_new(digest):
+                        pack.write(pack.make_room({digest: data}), {digest: data})
+                except OSError as error:
+                    self._give_up(error)
+                    failed[digest] = data
+                del data  # so that the next is made in the same memory
+                if not (is_wanted and pack is self._open and self._turn.may_write) or self._has_given_up:
+                    break
+            return None
+
+        with self._in_use():
+            if not (pack := await self._pack_to_write()):
+                return [], None
+            making = asyncio.get_running_loop().run_in_executor(threads, write_some, pack)
+            making.add_done_callback(lambda _: making.cancelled() or making.exception())  # if nobody waits any more
+            try:
+                await asyncio.shield(self._start_writing(pack, asyncio.wait([making])))
+            finally:
+                is_wanted = False
+            self._seal_when_due(pack)
+        left_over = making.result()
+        if failed:
+            await self._through_servers(failed)
+        if self._failure:
+            raise self._failure
+        return done, left_over
+
+    async def _pack_to_write(self) -> _Pack | None:
+        """Once it is this writer's turn. None if the chunks must go through the servers."""
+        if self._server:
+            self._turn.begin()
+        await self._turn.wait()
+        async with self._opening:
+            if not self._has_given_up and not self._open:
+                self._open = await self._begin_pack()
+            return None if self._has_given_up else self._open
+
+    def _start_writing(self, pack: _Pack, work: Coroutine[object, object, object]) -> asyncio.Task[object]:
+        """The pack is not handed over until that has ended."""
+        pack.writes.add(writing := self._fleet.background.start(work))
+        writing.add_done_callback(pack.writes.discard)
+        return writing
+
+    def _seal_when_due(self, pack: _Pack) -> None:
+        if pack.is_full:
+            self._seal(pack)
+        elif not self._copy_to and pack is self._open:
+            self._seal_after(pack, _IDLE_S)
 
     def _give_up(self, error: Exception) -> None:
         if not self._has_given_up:

@@ -4,8 +4,10 @@ A node that shares a file system with its site's store writes a cut there as pac
 """
 
 import asyncio
+import threading
 from collections import OrderedDict
-from collections.abc import Awaitable, Iterable, Sequence
+from collections.abc import Awaitable, Iterable, Iterator, Sequence
+from concurrent.futures import Executor
 
 from blake3 import blake3
 
@@ -40,6 +42,10 @@ def _copy_and_hash(data: memoryview) -> tuple[Digest, Data]:
     return (digest := hasher.hexdigest()), finish(copy, digest)
 
 
+def _broken_off() -> StoreError:
+    return StoreError("the write was broken off")
+
+
 class SiteWriter:
     def __init__(self, fleet: Fleet, site: str, hold: Hold, copy_to: Sequence[str], urgency: Urgency) -> None:
         self._fleet, self._site, self._hold, self._urgency = fleet, site, hold, urgency
@@ -47,6 +53,7 @@ class SiteWriter:
         self._gathered: Chunks = {}
         self._gathered_bytes = 0
         self._recent: OrderedDict[Digest, None] = OrderedDict()
+        self._remembering = threading.Lock()
         self._room = asyncio.Semaphore(_MESSAGES_IN_FLIGHT)
         self._sending: set[asyncio.Future[None]] = set()
         self._failure: StoreError | None = None
@@ -65,10 +72,7 @@ class SiteWriter:
             digest, copy = await asyncio.to_thread(_copy_and_hash, view) if large else _copy_and_hash(view)
         async with self._room:  # holds the caller back while every message is under way
             self._raise_failure()
-        if digest not in self._recent:
-            self._recent[digest] = None
-            if len(self._recent) > _REMEMBERED_DIGESTS:
-                self._recent.popitem(last=False)
+        if self._is_new(digest):
             if self._gathered_bytes + len(copy) > MAX_CHUNK_BYTES:
                 self._dispatch()
             self._gathered[digest] = copy
@@ -77,6 +81,30 @@ class SiteWriter:
                 self._dispatch()
                 await asyncio.sleep(0)
         return digest
+
+    async def put_some(self, chunks: Iterator[Data], threads: Executor) -> list[tuple[Digest, int]]:
+        self._raise_failure()
+        if self._packs and self._packs.is_open:
+            try:
+                done, left_over = await self._packs.add_from(chunks, threads, self._is_new)
+            except BaseException as error:  # a chunk may count as put that was not
+                self._failure = self._failure or (error if isinstance(error, StoreError) else _broken_off())
+                raise
+        else:
+            done, left_over = [], None
+        if not done and left_over is None:
+            left_over = await asyncio.get_running_loop().run_in_executor(threads, next, chunks, None)
+        return done if left_over is None else [*done, (await self.put(left_over), len(left_over))]
+
+    def _is_new(self, digest: Digest) -> bool:
+        """True only once for a digest, as far as they are remembered. Threads call it too."""
+        with self._remembering:
+            if digest in self._recent:
+                return False
+            self._recent[digest] = None
+            if len(self._recent) > _REMEMBERED_DIGESTS:
+                self._recent.popitem(last=False)
+            return True
 
     async def put_manifest(
         self, payload: bytes, chunks: Iterable[Digest] = (), manifests: Iterable[Digest] = ()
@@ -105,7 +133,7 @@ class SiteWriter:
     def _sent(self, task: asyncio.Future[None]) -> None:
         self._sending.discard(task)
         if task.cancelled() or task.exception():
-            self._failure = self._failure or StoreError("the write was broken off")
+            self._failure = self._failure or _broken_off()
 
     async def _send(self, chunks: Chunks) -> None:
         try:

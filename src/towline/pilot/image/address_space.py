@@ -10,10 +10,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from towline.pilot.image import procfs
 from towline.pilot.image.layout import PAGE_BYTES
 from towline.pilot.image.node_objects import is_shared_memory
-from towline.pilot.image.pagemap import Run, is_nearly_full, own_and_guard_pages
+from towline.pilot.image.pagemap import MemoryMap, Run, is_nearly_full, open_pagemap, own_and_guard_pages
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.procfs import Region
 from towline.pilot.image.records import Mapping, Place
@@ -92,18 +91,18 @@ class MappedFiles:
 
 class AddressSpace:
     def __init__(
-        self, remote: RemoteProcess, smaps: bytes, vdso: int, excluded: Sequence[Run], files: MappedFiles
+        self, remote: RemoteProcess, memory: MemoryMap, vdso: int, excluded: Sequence[Run], files: MappedFiles
     ) -> None:
         self.mappings: list[Mapping] = []
         self.runs: list[SavedRun] = []  # by rising address
         self.unreadable: list[Mapping] = []  # with pages to save, so they must be opened up for the copy
         self.shared: list[tuple[Region, Mapping]] = []  # views of files that have no name
         self.outside_files: dict[bytes, os.stat_result] = {}
-        self._remote, self._files = remote, files
+        self._remote, self._memory, self._files = remote, memory, files
         excluded_starts, excluded_ends = _joined(excluded)
-        with open(f"/proc/{remote.pid}/pagemap", "rb", buffering=0) as pagemap:
+        with open_pagemap(remote.pid) as pagemap:
             self._pagemap = pagemap.fileno()
-            for region in procfs.regions(smaps):
+            for region in memory.regions:
                 if region.path.startswith(_FROM_KERNEL) and region.start != vdso:
                     continue
                 mapping = msgspec.structs.replace(_mapping_for(region))
@@ -144,7 +143,8 @@ class AddressSpace:
             return []
         if region.own_bytes == mapping.size_bytes or (not mapping.source and is_nearly_full(self._pagemap, region)):
             return everything
-        own, mapping.guards = own_and_guard_pages(self._remote, self._pagemap, region)
+        known = self._memory.own_and_guard_pages.get(region.start)
+        own, mapping.guards = known or own_and_guard_pages(self._remote, self._pagemap, region)
         return own
 
     def _add_pages(self, mapping: Mapping, runs: list[Run]) -> None:

@@ -6,6 +6,8 @@ kept from one cut to the next for as long as the node can spare them.
 
 import asyncio
 import contextlib
+import ctypes
+import mmap
 import os
 import re
 import weakref
@@ -15,6 +17,8 @@ from pathlib import Path
 
 from towline.host.clock import now_s
 from towline.host.descriptors import memfd_create
+from towline.pilot.image import procfs
+from towline.pilot.image.remote_process import Call
 from towline.pilot.memory import family, own_bytes
 from towline.store import pool
 
@@ -22,6 +26,8 @@ _MEMORY_POLL_S = 0.25
 _AT_HAND_GROWTH = 1.05
 _POOL_NEEDS_SPARE_BYTES = 1 << 30
 _NEGLIGIBLE_BYTES = _ALLOCATION_BYTES = 16 << 20
+_HUGE_PAGE_BYTES = 2 << 20
+_MAP_FIXED, _MADV_COLLAPSE = 0x10, 25
 
 
 class Buffer:
@@ -29,6 +35,7 @@ class Buffer:
 
     def __init__(self) -> None:
         self.fd = memfd_create("towline-image")
+        self._allocated_bytes = 0  # a copy may have gone further, but gets only small pages
         weakref.finalize(self, os.close, self.fd)
 
     @property
@@ -36,11 +43,32 @@ class Buffer:
         return os.fstat(self.fd).st_blocks * 512
 
     def allocate(self, size_bytes: int, until_s: float) -> None:
-        """Blocks. It changes no contents, so it may overlap with a copy."""
+        """Blocks. It changes no contents, so it may overlap with a copy. The next call does what time left undone."""
         with contextlib.suppress(OSError):  # the copy will meet the same trouble, and report it
-            for offset in range(self.used_bytes, size_bytes, _ALLOCATION_BYTES):
-                if now_s() < until_s:
-                    os.posix_fallocate(self.fd, offset, min(_ALLOCATION_BYTES, size_bytes - offset))
+            while self._allocated_bytes < size_bytes and now_s() < until_s:
+                offset = self._allocated_bytes - self._allocated_bytes % _HUGE_PAGE_BYTES
+                length = min(_ALLOCATION_BYTES, size_bytes - offset)
+                self._ask_for_huge_pages(offset, length - length % _HUGE_PAGE_BYTES)
+                os.posix_fallocate(self.fd, offset, length)
+                self._allocated_bytes = offset + length
+
+    def _ask_for_huge_pages(self, offset: int, length: int) -> None:
+        """They nearly halve the cost of writing and reading the buffer.
+
+        Linux gives them from 6.1 on, even where they are off for shared memory, to a stretch that has one page and is
+        mapped at a round address. Where it does not, nothing is lost.
+        """
+        if not length:
+            return
+        for at in range(offset, offset + length, _HUGE_PAGE_BYTES):
+            os.posix_fallocate(self.fd, at + _HUGE_PAGE_BYTES - 1, 1)
+        with mmap.mmap(-1, length + _HUGE_PAGE_BYTES, mmap.MAP_PRIVATE) as room:
+            start = ctypes.addressof(ctypes.c_char.from_buffer(room))
+            skip = -start % _HUGE_PAGE_BYTES
+            flags = mmap.MAP_SHARED | _MAP_FIXED
+            procfs.system_call(Call.MMAP, start + skip, length, mmap.PROT_READ, flags, self.fd, offset)
+            with contextlib.suppress(OSError):
+                room.madvise(_MADV_COLLAPSE, skip, length)
 
 
 class Buffers:

@@ -14,7 +14,7 @@ from towline.pilot.image.address_space import AddressSpace, MappedFiles
 from towline.pilot.image.isolation import Isolation
 from towline.pilot.image.limits import read_limits
 from towline.pilot.image.open_files import OpenFiles
-from towline.pilot.image.pagemap import Run
+from towline.pilot.image.pagemap import MemoryMap, Run
 from towline.pilot.image.parking import Parked
 from towline.pilot.image.pending import read_pending
 from towline.pilot.image.pids import MAX_PROCESSES, PidTable
@@ -75,7 +75,7 @@ class NodeAtCut:
 
     parked: Parked
     reports: dict[int, Report]  # these two by pid
-    smaps: dict[int, bytes]
+    memory_maps: dict[int, MemoryMap]
     mapped: MappedFiles
     isolation: Isolation
     made_in_shared_memory: dict[int, list[bytes]]  # by rank
@@ -84,8 +84,8 @@ class NodeAtCut:
     def read_ahead(self, pids: Iterable[int]) -> None:
         """The part that waits for the kernel or the process rather than the interpreter, and so suits many threads."""
         for pid in pids:
-            self.smaps[pid] = procfs.read_smaps(pid)
             self.reports[pid] = self.reports.get(pid) or Report(self.parked.remotes[pid])
+            self.memory_maps[pid] = MemoryMap(self.parked.remotes[pid])
 
 
 def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, node: NodeAtCut) -> None:
@@ -108,7 +108,7 @@ def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, no
             report = node.reports[pid]
             status = procfs.table(pid, "status")
             node.isolation.check(pid, status, parked.remotes)
-            space = AddressSpace(remote, node.smaps.pop(pid), report.vdso, report.excluded, node.mapped)
+            space = AddressSpace(remote, node.memory_maps.pop(pid), report.vdso, report.excluded, node.mapped)
             process.state = _capture_process(remote, report, found, status, space, captured.files)
             process.state.timers = read_timers(remote, pids, keeps_thread_ids=node.level > FIRST_LEVEL)
             process.state.pending_infos = read_pending(remote, _pending_signals(pid, report, found, status), pids)

@@ -1,9 +1,12 @@
 """A node's images between `freeze` and `store`."""
 
 import asyncio
+import contextlib
+import functools
 import os
+from collections import deque
 from collections.abc import Callable, Sequence
-from concurrent.futures import Executor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import TypeVar, TypeVarTuple
 
@@ -14,7 +17,7 @@ from towline.pilot.image import codec, pages
 from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.capture import CapturedProcess, CapturedRank
 from towline.pilot.image.copies import Copies, put_file
-from towline.pilot.image.page_table import PageTable
+from towline.pilot.image.page_table import Chunk, PageTable
 from towline.pilot.image.records import IMAGE_VERSION, FileCopy, NodeImages
 from towline.protocol.base import Digest
 from towline.store.api import Writer
@@ -33,6 +36,19 @@ class StoredPages:
     tables: dict[int, PageTable] = field(default_factory=dict)
 
 
+@dataclass
+class _Encoder:
+    """Serves one segment at a time."""
+
+    thread: ThreadPoolExecutor
+    window: Buffer | None = None  # made when a parked process first needs it
+
+
+def _bind_thread(core: int) -> None:
+    with contextlib.suppress(OSError):  # only speed depends on it
+        os.sched_setaffinity(0, {core})
+
+
 class FrozenImages:
     """Implements `Frozen`. A process that has no entry in `buffers` is read bit by bit, and must stay parked."""
 
@@ -42,6 +58,7 @@ class FrozenImages:
         copies: Copies,
         stored: StoredPages,
         threads: Executor,
+        ranks_cores: int,
         on_done: Callable[["FrozenImages"], None],
     ) -> None:
         self.buffers: dict[int, Buffer] = {}
@@ -49,18 +66,26 @@ class FrozenImages:
         self._copies = copies
         self._stored = stored
         self._threads = threads
+        self._ranks_cores = ranks_cores
         self._on_done = on_done
-        self._turns: asyncio.LifoQueue[Buffer | None] = (
-            asyncio.LifoQueue()
-        )  # each with its window, if it has needed one
+        self._idle: asyncio.LifoQueue[_Encoder] = asyncio.LifoQueue()
 
     async def _run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
         return await asyncio.get_running_loop().run_in_executor(self._threads, function, *arguments)
 
+    def _add_encoders(self) -> None:
+        """Ranks wait for each other, so all lose as much time as the core that encodes the most.
+
+        So there is a thread for each core, and where running ranks have most of the cores, each keeps to its own.
+        """
+        cores = sorted(os.sched_getaffinity(0))
+        is_crowded = self.buffers and 2 * self._ranks_cores > len(cores)
+        for core in cores[: _MOST_AT_ONCE if self.buffers else _MOST_WINDOWS]:
+            bind = functools.partial(_bind_thread, core) if is_crowded else None
+            self._idle.put_nowait(_Encoder(ThreadPoolExecutor(1, "encode", bind)))
+
     async def store(self, writer: Writer) -> Digest:
-        # Ranks wait for each other, so work on some of their cores would hold up all of them, and for longer.
-        for _ in range(min(len(os.sched_getaffinity(0)), _MOST_AT_ONCE if self.buffers else _MOST_WINDOWS)):
-            self._turns.put_nowait(None)
+        self._add_encoders()
         outside = {path: found for captured in self._ranks for path, found in captured.outside_files.items()}
         copies: dict[bytes, FileCopy] = {}
         earlier, self._stored.tables = self._stored.tables, {}  # after a failure, nothing is known to be kept
@@ -105,15 +130,18 @@ class FrozenImages:
     async def _store_segment(
         self, writer: Writer, process: CapturedProcess, table: PageTable, some: codec.Table
     ) -> None:
-        window = await self._turns.get()
+        encoder = await self._idle.get()
         if whole := self.buffers.get(process.remote.pid):
             parts = pages.from_buffer(whole, some)
         else:
-            parts = pages.through_window(process.remote, process.space, window := window or Buffer(), some)
-        chunks = pages.changed_chunks(self._stored.key, table, parts, len(some))
-        while made := await self._run(lambda: next(chunks, None)):
-            made[0].digest = await writer.put(made[1])
-        self._turns.put_nowait(window)
+            encoder.window = encoder.window or Buffer()
+            parts = pages.through_window(process.remote, process.space, encoder.window, some)
+        unnamed: deque[Chunk] = deque()
+        chunks = pages.changed_chunks(self._stored.key, table, parts, len(some), unnamed.append)
+        while done := await writer.put_some(chunks, encoder.thread):
+            for digest, _ in done:
+                unnamed.popleft().digest = digest
+        self._idle.put_nowait(encoder)
 
     async def _store_rank(self, writer: Writer, captured: CapturedRank, copies: dict[bytes, FileCopy]) -> Digest:
         image = captured.image
@@ -126,6 +154,6 @@ class FrozenImages:
     def discard(self) -> None:
         for captured in self._ranks:
             captured.files.close()
-        while not self._turns.empty():
-            self._turns.get_nowait()
+        while not self._idle.empty():
+            self._idle.get_nowait()  # its thread ends with the last reference
         self._on_done(self)

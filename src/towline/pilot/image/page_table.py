@@ -46,9 +46,16 @@ class Chunk:
 class PageTable:
     pages: codec.Table = field(default_factory=lambda: np.zeros(0, codec.PAGE))  # by rising address
     chunks: list[Chunk] = field(default_factory=list)
+    runs: Sequence[SavedRun] = ()  # that the pages make up
 
     def carried_to(self, runs: Sequence[SavedRun]) -> "PageTable":
-        """A table of the pages that the process has now. Each has its old place, until the codec finds it changed."""
+        """A table of the pages that the process has now. Each has its old place, until the codec finds it changed.
+
+        It may take over this table's memory.
+        """
+        if runs == self.runs:  # as at most cuts of a program that has settled down
+            self.pages["source"] = np.arange(len(self.pages), dtype=np.uint32)
+            return PageTable(self.pages, list(self.chunks), runs)
         starts, lengths, keeps_zeros = np.array(runs, np.int64).reshape(-1, 3).T
         addresses = counting_up(starts, lengths // PAGE_BYTES, PAGE_BYTES).view(np.uint64)
         assert (addresses[1:] > addresses[:-1]).all(), "a checkpoint with a page twice could not be restored"
@@ -56,15 +63,13 @@ class PageTable:
         if not len(earlier):
             pages = np.zeros(len(addresses), codec.PAGE)
             pages["chunk"] = codec.NOT_STORED
-        elif np.array_equal(earlier, addresses):
-            pages = self.pages.view(np.uint8).copy().view(codec.PAGE)
         else:
             nearest = np.searchsorted(earlier, addresses).clip(max=len(earlier) - 1)
             pages = self.pages.take(nearest)
             pages["chunk"][earlier[nearest] != addresses] = codec.NOT_STORED
         pages["address"], pages["source"] = addresses, np.arange(len(pages))
         pages["keeps_zeros"] = np.repeat(keeps_zeros, lengths // PAGE_BYTES)
-        return PageTable(pages, list(self.chunks))
+        return PageTable(pages, list(self.chunks), runs)
 
     def to_store_again(self, earlier_chunks: int) -> npt.NDArray[np.int64]:
         """The pages that keep an earlier chunk alive which is mostly out of use, or is one of too many small ones."""
@@ -80,24 +85,20 @@ class PageTable:
         return kept.compress(unwanted[numbers[kept]])
 
     def finish(self, key: codec.Key) -> Memory:
-        """Drops the pages of zeros and the chunks that are out of use, and describes the rest for the image."""
-        if (self.pages["chunk"] < 0).any():
-            self.pages = self.pages.compress(self.pages["chunk"] >= 0)
+        """Drops the chunks that are out of use, and describes the pages for the image, without those of zeros."""
         pages = self.pages
-        memory = Memory(key=key.seed, checksum=codec.checksum(pages["address"], pages["print"]), chunks=[])
-        is_used = np.bincount(pages["chunk"], minlength=len(self.chunks)) > 0
+        stored = np.flatnonzero(pages["chunk"] >= 0)
+        addresses, numbers, slots = (pages[name][stored] for name in ("address", "chunk", "slot"))
+        memory = Memory(key=key.seed, checksum=codec.checksum(addresses, pages["print"][stored]), chunks=[])
+        is_used = np.bincount(numbers, minlength=len(self.chunks)) > 0
         self.chunks = [chunk for chunk, used in zip(self.chunks, is_used, strict=True) if used]
         if not self.chunks:
             return memory
-        pages["chunk"] = numbers = (np.cumsum(is_used) - 1)[pages["chunk"]]
-        addresses, slots = pages["address"], pages["slot"]
+        pages["chunk"][stored] = numbers = (np.cumsum(is_used, dtype=np.int32) - 1)[numbers]
         firsts = run_starts(np.diff(numbers) == 0, np.diff(addresses) == PAGE_BYTES, np.diff(slots) == 1)
         runs = np.empty(len(firsts), RUN)
-        runs["address"], runs["slot"], runs["count"] = (
-            addresses[firsts],
-            slots[firsts],
-            np.diff(firsts, append=len(pages)),
-        )
+        runs["address"], runs["slot"] = addresses[firsts], slots[firsts]
+        runs["count"] = np.diff(firsts, append=len(stored))
         by_chunk = runs.take(np.argsort(numbers[firsts], kind="stable"))
         ends = np.cumsum(np.bincount(numbers[firsts]))
         for chunk, own in zip(self.chunks, np.split(by_chunk, ends[:-1]), strict=True):

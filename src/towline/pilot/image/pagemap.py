@@ -6,6 +6,7 @@ import mmap
 import os
 import re
 import struct
+from typing import BinaryIO
 
 import numpy as np
 
@@ -18,6 +19,7 @@ Run = tuple[int, int]  # address and length
 Stretch = tuple[int, int]  # start and end
 
 _STEP_BYTES = 256 << 20
+_LARGE_BYTES = 16 << 20
 _NEGLIGIBLE_PART = 100
 # By the top byte of a page's entry. An own page is in memory or swapped out, and is neither a file's nor a guard.
 _IS_OWN_PAGE = bytes(top >= 0x40 and not top & 0x24 for top in range(256))
@@ -39,6 +41,23 @@ def is_nearly_full(pagemap: int, region: Region) -> bool:
     if b"gu" in region.flags or region.size_bytes - region.own_bytes > region.size_bytes // _NEGLIGIBLE_PART:
         return False
     return not _IS_GUARD_PAGE[os.pread(pagemap, 8, region.start // PAGE_BYTES * 8)[7]]
+
+
+def open_pagemap(pid: int) -> BinaryIO:
+    return open(f"/proc/{pid}/pagemap", "rb", buffering=0)
+
+
+class MemoryMap:
+    """A parked process's regions, with the pages of the large ones. Those take the kernel 8 ms a GB to list."""
+
+    def __init__(self, remote: RemoteProcess) -> None:
+        self.regions = procfs.regions(procfs.read_smaps(remote.pid))
+        self.own_and_guard_pages: dict[int, tuple[list[Run], list[Run]]] = {}  # by the region's start
+        for region in self.regions:
+            if _LARGE_BYTES <= region.own_bytes < region.size_bytes:
+                with open_pagemap(remote.pid) as pagemap:
+                    if not is_nearly_full(pagemap.fileno(), region):
+                        self.own_and_guard_pages[region.start] = own_and_guard_pages(remote, pagemap.fileno(), region)
 
 
 def own_and_guard_pages(remote: RemoteProcess, pagemap: int, region: Region) -> tuple[list[Run], list[Run]]:

@@ -4,7 +4,7 @@ import mmap
 import os
 import resource
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
@@ -66,9 +66,16 @@ def through_window(
 
 
 def changed_chunks(
-    key: codec.Key, table: PageTable, parts: Iterator[tuple[Buffer, codec.Table]], count: int
-) -> Iterator[tuple[Chunk, Data]]:
-    """Encodes those of `count` pages that have changed, and notes their places. The caller adds each digest."""
+    key: codec.Key,
+    table: PageTable,
+    parts: Iterator[tuple[Buffer, codec.Table]],
+    count: int,
+    on_chunk: Callable[[Chunk], None],
+) -> Iterator[Data]:
+    """Encodes those of `count` pages that have changed, and notes their places.
+
+    `on_chunk` gets the table's entry for each chunk, in order, so that the caller can add its digest.
+    """
 
     def open_chunk() -> codec.OpenChunk:
         with _numbering:
@@ -76,14 +83,16 @@ def changed_chunks(
             number = len(table.chunks) - 1
         return codec.OpenChunk(number, count)
 
-    def close(chunk: codec.OpenChunk) -> Iterator[tuple[Chunk, Data]]:
+    def close(chunk: codec.OpenChunk) -> Iterator[Data]:
         table.chunks[chunk.number].record_bytes = chunk.record_bytes
         if data := chunk.close():
-            yield table.chunks[chunk.number], data
+            on_chunk(table.chunks[chunk.number])
+            yield data
 
     chunk = open_chunk()
     for buffer, pages in parts:
         while (done := chunk.add(key, buffer.fd, pages)) < len(pages):
             yield from close(chunk)
+            del chunk  # its memory may be free by now, and still in the processor's cache
             chunk, pages = open_chunk(), pages[done:]
     yield from close(chunk)

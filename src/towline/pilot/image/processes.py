@@ -218,7 +218,9 @@ class Processes:
     async def freeze(self, *, stay_parked: bool) -> Frozen:
         now = clocks.read_host()
         ranks = [self._empty_capture(rank, entry, now) for rank, entry in self._ranks.items()]
-        frozen = FrozenImages(ranks, self._copies, self._stored_pages, self._threads, self._on_stored)
+        spec = self._context.launch.spec
+        cores = spec.slots_of([rank for rank in self._ranks if 0 <= rank < spec.ranks])
+        frozen = FrozenImages(ranks, self._copies, self._stored_pages, self._threads, cores, self._on_stored)
         try:
             await (self._capture(ranks) if stay_parked else self._capture_to_buffers(ranks, frozen.buffers))
         except BaseException as error:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 DELETED = b" (deleted)"
 _SYS_GETDENTS64, _SYS_KCMP = 217, 312
 _libc = ctypes.CDLL(None, use_errno=True)
+_libc.syscall.restype = ctypes.c_long
 
 _ROW = re.compile(rb"([^:\n]+):[ \t]*(.*)\n")
 _SMAPS_STEP_BYTES, _SMAPS_STEPS = 2048, 128

@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import sys
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import Executor
 from typing import Any
 
 from towline.host.tasks import cancel_all, together
@@ -41,13 +42,20 @@ class CountingWriter:
         self.written_bytes = 0
 
     async def put(self, data: Data) -> Digest:
-        digest, size_bytes = await self._writer.put(data), memoryview(data).nbytes
+        self._count(digest := await self._writer.put(data), memoryview(data).nbytes)
+        return digest
+
+    async def put_some(self, chunks: Iterator[Data], threads: Executor) -> list[tuple[Digest, int]]:
+        for digest, size_bytes in (done := await self._writer.put_some(chunks, threads)):
+            self._count(digest, size_bytes)
+        return done
+
+    def _count(self, digest: Digest, size_bytes: int) -> None:
         if digest not in self.sizes and digest not in self._earlier:
             self.written_bytes += size_bytes
         self.sizes[digest] = size_bytes
         if self._announcer:
             self._announcer.note(digest, size_bytes)
-        return digest
 
     async def put_manifest(
         self, payload: bytes, chunks: Iterable[Digest] = (), manifests: Iterable[Digest] = ()
