@@ -185,11 +185,84 @@ static void plan_alltoall_by_nodes(struct planner *p) {
     }
 }
 
+/* With tiny blocks, each node sends one message to each other. It has a row for each receiver. */
+
+static void send_to_node(struct planner *p, int node, struct spot columns) {
+    size_t each = p->call->count;
+    int local = members_of(p, p->node, p->me, p->members), count = members_of(p, p->node, node, p->members);
+    struct spot rows = scratch(p, local * count * each);
+    for (int at = 0; at < local * count; at++)
+        copy(p, after(columns, (at % local * count + at / local) * each), after(rows, at * each), each);
+    send_to(p, relay_for(p, p->node, node, p->node[p->me]), rows, local * count * each);
+}
+
+static void plan_alltoall_by_node_pairs(struct planner *p) {
+    size_t each = p->call->count;
+    int own = p->node[p->me], index = index_in(p->node, p->me), *members = temporary(p, p->ranks, sizeof *members);
+    int local = members_of(p, p->node, p->me, members);
+    struct {
+        int relay; /* on this node */
+        size_t bytes; /* of one block for each of its ranks */
+        struct spot packed, table;
+    } *nodes = temporary(p, p->ranks, sizeof *nodes);
+#define EACH_OTHER_NODE(node) EACH(node) if (nodes[node].bytes && node != own)
+    EACH (rank) nodes[p->node[rank]].bytes += each;
+    EACH_OTHER_NODE (node) {
+        nodes[node].relay = relay_for(p, p->node, own, node);
+        bool is_relay = nodes[node].relay == p->me;
+        if (is_relay) nodes[node].table = scratch(p, local * nodes[node].bytes);
+        struct spot packed = is_relay ? after(nodes[node].table, index * nodes[node].bytes) : scratch(p, nodes[node].bytes);
+        int count = members_of(p, p->node, node, p->members);
+        for (int i = 0; i < count; i++) copy(p, input_for(p, p->members[i]), after(packed, i * each), each);
+        if (!is_relay) send_to(p, nodes[node].relay, packed, nodes[node].bytes);
+        for (int i = 0; is_relay && i < local; i++)
+            if (i != index) receive_from(p, members[i], after(nodes[node].table, i * nodes[node].bytes), nodes[node].bytes);
+    }
+    wait_for_all(p);
+    EACH_OTHER_NODE (node)
+        if (nodes[node].relay == p->me) send_to_node(p, node, nodes[node].table);
+    for (int i = 0; i < local; i++) {
+        if (i == index) continue;
+        send_to(p, members[i], input_for(p, members[i]), each);
+        receive_from(p, members[i], output_of(p, members[i]), each);
+    }
+    copy(p, input_for(p, p->me), output_of(p, p->me), each);
+    EACH_OTHER_NODE (node) {
+        if (nodes[node].relay != p->me) continue;
+        nodes[node].table = scratch(p, local * nodes[node].bytes);
+        receive_from(p, relay_for(p, p->node, node, own), nodes[node].table, local * nodes[node].bytes);
+    }
+    wait_for_all(p);
+    EACH_OTHER_NODE (node) {
+        bool is_relay = nodes[node].relay == p->me;
+        nodes[node].packed = is_relay ? after(nodes[node].table, index * nodes[node].bytes) : scratch(p, nodes[node].bytes);
+        if (!is_relay) receive_from(p, nodes[node].relay, nodes[node].packed, nodes[node].bytes);
+        for (int i = 0; is_relay && i < local; i++)
+            if (i != index) send_to(p, members[i], after(nodes[node].table, i * nodes[node].bytes), nodes[node].bytes);
+    }
+    wait_for_all(p);
+    EACH (from) {
+        if (p->node[from] == own) continue;
+        copy(p, nodes[p->node[from]].packed, output_of(p, from), each);
+        nodes[p->node[from]].packed.at += each;
+    }
+}
+
+static long most_ranks_on_a_node(struct planner *p) {
+    int *sizes = temporary(p, p->ranks, sizeof *sizes), most = 0;
+    EACH (rank) sizes[p->node[rank]]++;
+    EACH (node) most = MAX(most, sizes[node]);
+    return most;
+}
+
 static bool bundles_blocks(const struct planner *p) {
     return p->spans_nodes && p->call->count <= p->tuning->bundled_block_bytes;
 }
 
 void plan_alltoall(struct planner *p) {
+    long most = most_ranks_on_a_node(p);
+    if (p->spans_nodes && most * most * p->call->count <= p->tuning->node_pair_bytes)
+        return plan_alltoall_by_node_pairs(p);
     if (bundles_blocks(p)) return plan_alltoall_by_nodes(p);
     p->plan.is_large = true;
     send_blocks(p, NULL);
@@ -251,28 +324,53 @@ void plan_gather(struct planner *p) {
     }
 }
 
+/* By bundler: the rank of the root's node that sends it its bundle. */
+static int *scatterers(struct planner *p, const size_t *sizes) {
+    int root = p->call->root, *senders = counterparts(p, p->node, root);
+    EACH (to) {
+        bool is_near = p->node[to] != p->node[root] && p->site[to] == p->site[root];
+        if (!is_near || !sizes[to] || (long)sizes[to] > p->tuning->relayed_bytes)
+            senders[to] = root;
+        else if (bundles_blocks(p))
+            senders[to] = relay_for(p, p->node, root, to);
+    }
+    return senders;
+}
+
+static void scatter_from_root(struct planner *p, const size_t *sizes, const int *senders) {
+    struct spot *spots = bundled_spots(p, INPUT, sizes);
+    EACH (rank) copy(p, input_for(p, rank), spots[rank], p->call->count);
+    EACH (to)
+        if (senders[to] != p->me) send_to(p, senders[to], spots[to], sizes[to]);
+    for (int is_late = 0; is_late <= 1; is_late++) {
+        EACH (to)
+            if (to != p->me && sizes[to] && senders[to] == p->me && goes_late(p, to, sizes[to]) == is_late)
+                send_to(p, to, spots[to], sizes[to]);
+    }
+    copy(p, spots[p->me], p->output, p->call->count);
+}
+
 void plan_scatter(struct planner *p) {
     size_t each = p->call->count, *sizes = bundle_sizes(p);
-    int root = p->call->root;
+    const int *senders = scatterers(p, sizes);
     p->plan.is_large = true;
-    if (p->me == root) {
-        struct spot *spots = bundled_spots(p, INPUT, sizes);
-        EACH (rank) copy(p, input_for(p, rank), spots[rank], each);
-        for (int is_late = 0; is_late <= 1; is_late++) {
-            EACH (to)
-                if (to != root && sizes[to] && goes_late(p, to, sizes[to]) == is_late)
-                    send_to(p, to, spots[to], sizes[to]);
-        }
-        copy(p, spots[root], p->output, each);
-    } else if (sizes[p->me] > each) {
+    if (p->me == p->call->root) return scatter_from_root(p, sizes, senders);
+    EACH (to) {
+        if (senders[to] != p->me) continue;
+        struct spot relayed = scratch(p, sizes[to]);
+        receive_from(p, p->call->root, relayed, sizes[to]);
+        wait_for_all(p);
+        send_to(p, to, relayed, sizes[to]);
+    }
+    if (sizes[p->me] > each) {
         struct spot bundle = scratch(p, sizes[p->me]);
         int members = 1;
-        receive_from(p, root, bundle, sizes[p->me]);
+        receive_from(p, senders[p->me], bundle, sizes[p->me]);
         wait_for_all(p);
         EACH (to)
             if (to != p->me && bundler_of(p, to) == p->me) send_to(p, to, after(bundle, members++ * each), each);
         copy(p, bundle, p->output, each);
     } else {
-        receive_from(p, sizes[p->me] ? root : bundler_of(p, p->me), p->output, each);
+        receive_from(p, sizes[p->me] ? senders[p->me] : bundler_of(p, p->me), p->output, each);
     }
 }

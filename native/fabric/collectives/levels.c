@@ -80,7 +80,8 @@ static void slice(struct planner *p, int level, int group, int *owners) {
 static bool top_swaps(const struct planner *p) {
     int subgroups = 0;
     EACH (rank) subgroups += p->levels[p->top - 1].group[rank] == rank;
-    if (p->plan.is_large) return p->spans_sites || (p->spans_nodes && subgroups == 2);
+    if (p->plan.is_large)
+        return p->spans_sites || (p->spans_nodes && subgroups == 2 && (long)bytes_of(p, p->call->count) <= p->tuning->swapped_bytes);
     return p->spans_nodes || subgroups <= p->tuning->node_swappers;
 }
 
@@ -112,14 +113,12 @@ struct range passes(const struct planner *p, int level, int from, int to) {
 
 /* Swapping */
 
-/* A send on a socket keeps its sender in the kernel for most of the way. So where a leader swaps with several nodes of
- * its site, other ranks of its node each take one of them. Returns the rank through which `leader` talks to `other`. */
-static int relay_for(struct planner *p, int level, int leader, int other, int *members) {
-    if (p->node[leader] == p->node[other] || p->site[leader] != p->site[other]) return leader;
+int relay_for(struct planner *p, const int *group, int from, int to) {
+    if (p->node[from] == p->node[to] || p->site[from] != p->site[to]) return from;
     int earlier = 0;
-    for (int rank = 0; rank < other; rank++) earlier += rank != leader && length_of(p->levels[level - 1].owns[rank]);
-    int count = members_of(p, p->node, leader, members);
-    return members[(index_in(p->node, leader) + count - earlier % count) % count];
+    for (int rank = 0; rank < group[to]; rank++) earlier += group[rank] == rank && rank != group[from];
+    int count = members_of(p, p->node, from, p->members);
+    return p->members[(index_in(p->node, from) + count - earlier % count) % count];
 }
 
 struct link {
@@ -130,13 +129,14 @@ struct link {
 
 /* The links of this rank's leader that this rank has a part in. Returns how many. */
 static int find_links(struct planner *p, int level, int leader, struct link *links) {
-    int *members = temporary(p, p->ranks, sizeof *members), count = 0;
+    const int *below = p->levels[level - 1].group;
+    int count = 0;
     for (int turn = 1; turn < p->ranks; turn++) {
         int other = (leader + turn) % p->ranks;
         if (!length_of(p->levels[level - 1].owns[other])) continue;
-        int near = relay_for(p, level, leader, other, members);
+        int near = relay_for(p, below, leader, other);
         if (p->me == leader || p->me == near)
-            links[count++] = (struct link){other, near, relay_for(p, level, other, leader, members)};
+            links[count++] = (struct link){other, near, relay_for(p, below, other, leader)};
     }
     return count;
 }
@@ -198,9 +198,36 @@ static void spread(struct planner *p, int level, bool upwards) {
     if (receives) wait_for_all(p);
 }
 
+/* The whole of a small output, from a group's leader to those of its subgroups. */
+static void spread_through_relays(struct planner *p, int level) {
+    int leader = leader_of(p, level, p->me);
+    size_t bytes = bytes_of(p, p->call->count);
+    bool *has_it = temporary(p, p->ranks, sizeof *has_it);
+    int *relays = temporary(p, p->ranks, sizeof *relays);
+    has_it[leader] = true;
+    EACH (to) {
+        bool needs_it = to != leader && length_of(travels(p, level, to, leader, false));
+        relays[to] = needs_it ? relay_for(p, p->levels[level - 1].group, leader, to) : -1;
+        if (!needs_it || has_it[relays[to]]) continue;
+        has_it[relays[to]] = true;
+        if (p->me == leader) send_to(p, relays[to], p->output, bytes);
+    }
+    if (p->me != leader && (has_it[p->me] || relays[p->me] >= 0)) {
+        receive_from(p, has_it[p->me] ? leader : relays[p->me], p->output, bytes);
+        wait_for_all(p);
+    }
+    EACH (to)
+        if (relays[to] == p->me) send_to(p, to, p->output, bytes);
+}
+
 void come_down(struct planner *p) {
-    for (int level = p->top; level; level--)
-        if (!p->levels[level].swaps) spread(p, level, false);
+    for (int level = p->top; level; level--) {
+        if (p->levels[level].swaps) continue;
+        if (p->plan.is_large)
+            spread(p, level, false);
+        else
+            spread_through_relays(p, level);
+    }
 }
 
 void plan_broadcast(struct planner *p) {

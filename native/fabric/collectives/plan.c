@@ -91,6 +91,7 @@ struct plan plan_for(const struct layout *layout, const struct call *call) {
         p->spans_nodes |= p->node[rank] != 0;
         p->spans_sites |= p->site[rank] != 0;
     }
+    p->members = temporary(p, p->ranks, sizeof *p->members);
     scratch(p, 1); /* at OWN_MODE_AT */
     MAKERS[call->collective](p);
     wait_for_all(p);

@@ -32,6 +32,7 @@ struct planner {
     int top;
     struct spot output; /* in a reduce, only the root has one of its own */
     struct temporary *temporaries;
+    int *members; /* room for `members_of` */
 };
 
 static inline struct spot after(struct spot spot, size_t bytes) { return (struct spot){spot.base, spot.at + bytes}; }
@@ -59,6 +60,10 @@ int index_in(const int *group, int rank);
 int leader_of(const struct planner *p, int level, int rank);
 /* What `from` sends to `to` on the way up to a level. On the way down, the same range goes back. */
 struct range passes(const struct planner *p, int level, int from, int to);
+/* A send on a socket keeps its sender in the kernel for most of the way. So where a rank talks to several nodes of its
+ * site, other ranks of its node each take one of them. Returns the rank through which `from` talks to `to`, where it
+ * talks to one rank in each `group`. */
+int relay_for(struct planner *p, const int *group, int from, int to);
 /* The leaders below a level swap whole blocks. `sizes` and `spots` are by leader. */
 void swap_blocks(struct planner *p, int level, const size_t *sizes, const struct spot *spots);
 /* Brings the output from the owners at the top to the ranks that need it. */

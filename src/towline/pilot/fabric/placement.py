@@ -26,6 +26,9 @@ class Tuning(NamedTuple):
     large_allgather_bytes: int = 64 << 10
     bundled_block_bytes: int = 8 << 10
     unbundled_calls: int = 100
+    node_pair_bytes: int = 16 << 10
+    relayed_bytes: int = 1 << 20
+    swapped_bytes: int = 128 << 10
     lent_bytes: int = 96 << 10
     light_spin_ns: int = 100_000_000
     light_bytes: int = 64 << 10
