@@ -1,6 +1,7 @@
 /* Joins the node in each incarnation, gives each peer a carrier, and sleeps until one of them has something.
  * A process sleeps on its doorbell, a datagram socket. The proxy also hands it sockets through that. */
 #include "carriers.h"
+#include <errno.h>
 #include <pthread.h>
 #include <string.h>
 #include <sys/socket.h>
@@ -14,7 +15,7 @@ struct mailbox *own;
 struct route *routes;
 int self_id, ranks_on_node;
 static size_t node_bytes;
-static int doorbell, times_open;
+static int doorbell, router_bell, times_open;
 static bool may_have_saved; /* the file has not been looked for yet */
 static uint64_t notices_seen;
 
@@ -33,7 +34,7 @@ static void lay_routes(void) {
     own = self_id < FIRST_SPAWNED_ID ? routes[peer_of(self_id)].mailbox : spawned_mailbox(peer_of(self_id));
     if (!own) die("a spawned process may run only one MPI program");
     notices_seen = 0;
-    doorbell = -1;
+    doorbell = router_bell = -1;
     for (int i = 0; i < CARRIER_COUNT; i++) CARRIERS[i]->reset();
 }
 
@@ -103,12 +104,26 @@ bool transport_was_opened(void) { return node; }
 
 /* The fence pairs with the sleeper's, so that it sees our record or we see its flag. It stalls for a cache line's round
  * trip, so ranks with cores of their own, which rarely sleep, go without and watch their rings a little longer. */
-void ring_doorbell(_Atomic uint64_t *sleeps, bool fence, const char *name, int number) {
+static bool claim_wake_up(_Atomic uint64_t *sleeps, bool fence) {
     if (fence) atomic_thread_fence(memory_order_seq_cst);
     atomic_signal_fence(memory_order_seq_cst);
-    if (!*sleeps || !atomic_exchange(sleeps, 0)) return;
+    return *sleeps && atomic_exchange(sleeps, 0);
+}
+
+void ring_doorbell(_Atomic uint64_t *sleeps, bool fence, const char *name, int number) {
+    if (!claim_wake_up(sleeps, fence)) return;
     struct sockaddr_un address = run_path(name, number, -1);
     SYS(sendto, doorbell, "", 0, MSG_DONTWAIT, &address, sizeof address);
+}
+
+/* Through a socket that stays connected, since looking up a path is slow once the caches are cold. */
+void wake_router(void) {
+    if (!claim_wake_up(&node->router_sleeps[own->plane], true)) return;
+    if (router_bell >= 0 && SYS(sendto, router_bell, "", 0, MSG_DONTWAIT, NULL, 0) != -ENOTCONN) return;
+    struct sockaddr_un address = run_path("bell.outbound.", own->plane, -1);
+    SYS(sendto, doorbell, "", 0, MSG_DONTWAIT, &address, sizeof address);
+    if (router_bell < 0) router_bell = shim_hide_fd(SYS(socket, AF_UNIX, SOCK_DGRAM));
+    SYS(connect, router_bell, &address, sizeof address);
 }
 
 void hint_to_proxy(const char *word) {

@@ -53,6 +53,7 @@ bool carriers_read(int awaited_peer);
 void carriers_sleep(int64_t ns);
 /* Wakes the process whose datagram socket is called `name` and `number`, if its flag says that it sleeps. */
 void ring_doorbell(_Atomic uint64_t *sleeps, bool fence, const char *name, int number);
+void wake_router(void);
 
 /* Tells the proxy something that it would also find out by itself, unless it is too busy to listen. */
 void hint_to_proxy(const char *word);

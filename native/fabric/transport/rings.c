@@ -113,7 +113,7 @@ static void router_reset(void) {
 
 static size_t router_write(int peer, const struct iovec pieces[2]) {
     size_t length = ring_write(own, TO_ROUTER, &router_consumed, id_of(peer), node->ring_bytes / 4, pieces);
-    ring_doorbell(&node->router_sleeps[own->plane], true, "bell.outbound.", own->plane);
+    wake_router();
     if (length) count_routed(id_of(peer), length);
     return length;
 }

@@ -14,7 +14,8 @@ from towline.pilot.fabric.router.packets import NUMBER, records_in
 from towline.pilot.fabric.router.wire import Wire
 from towline.protocol.spawned import root_rank_of
 
-# An acknowledgement costs each gateway as much as 64 KB do, so those of a burst wait for each other.
+# An acknowledgement costs each gateway as much as 64 KB do, so those of a burst wait for each other. One to another
+# site always waits, or it would be in the way of the ranks' reply.
 _BURST_BYTES, _ACKNOWLEDGE_AFTER_S = 192 << 10, 0.003
 
 
@@ -81,7 +82,7 @@ class Deliveries:
 class Inbound(Loop[control.ToInbound]):
     def __init__(self, proxy: control.Control[control.ToInbound], routes: control.Routes, plane: int) -> None:
         super().__init__(proxy, f"bell.inbound.{plane}")
-        self._plane = plane
+        self._plane, self._far = plane, set(routes.far)
         file = NodeFile(Path())
         self._mailboxes = file.mailboxes
         self._deliveries = Deliveries(file, routes.node_of, plane)
@@ -124,7 +125,7 @@ class Inbound(Loop[control.ToInbound]):
             for contents in self._receivers[node].accept(packet):
                 self._deliveries.deliver(node, contents)
             self._counts[wire] += 1
-        if size_bytes >= _BURST_BYTES:
+        if size_bytes >= _BURST_BYTES or (size_bytes and node in self._far):
             self._owed_at_s.setdefault(wire, monotonic() + _ACKNOWLEDGE_AFTER_S)
         elif size_bytes:
             self._acknowledge(wire)

@@ -18,6 +18,7 @@ _LEAST_DELAY_S, _TIE_BYTES = 0.001, 12 << 20
 _OVERDUE_FACTOR, _OVERDUE_MARGIN_S = 2.0, 0.010
 _REMEASURE_S = 0.25
 _UNMEASURED_S = 0.1
+_WARM_S = 0.005
 # When everything is slow, copies only add to the load. So they are rationed, except from a lane that has fallen silent.
 _COPY_SHARE, _MOST_COPY_BYTES, _SILENT_S = 0.05, 8 << 20, 0.25
 
@@ -62,10 +63,15 @@ class Sender:
         self.pending_bytes = 0
         self.progress_at_s = 0.0
         self._unassigned: list[_Packet] = []
+        self._warm_lane: Lane | None = None
+        self._warm_until_s = 0.0
         self._copy_bytes: float = _MOST_COPY_BYTES
 
-    def send(self, body: bytearray, now_s: float) -> None:
-        """`body` begins with room for its NUMBER, and is the sender's from now on."""
+    def send(self, body: bytearray, now_s: float, *, warms_up: bool = False) -> None:
+        """`body` begins with room for its NUMBER, and is the sender's from now on.
+
+        If it only `warms_up` a lane, the next packet follows it there.
+        """
         NUMBER.pack_into(body, 0, self.sent)
         if not self.pending:
             self.progress_at_s = now_s
@@ -74,18 +80,21 @@ class Sender:
         self.pending_bytes += len(body)
         self._copy_bytes = min(self._copy_bytes + _COPY_SHARE * len(body), _MOST_COPY_BYTES)
         packet = _Packet(body)
-        self._assign(packet, now_s)
+        lane = self._assign(packet, now_s, self._warm_lane if now_s < self._warm_until_s else None)
+        self._warm_lane, self._warm_until_s = lane, now_s + _WARM_S if warms_up else 0.0
         # A lane that was found slow gets no packets, and would never be measured again. So it gets a spare copy.
         for lane in self.lanes:
             if not lane.flight and now_s - lane.active_at_s > _REMEASURE_S:
                 lane.carry(packet, now_s)
                 break
 
-    def _assign(self, packet: _Packet, now_s: float) -> None:
-        if self.lanes:
-            min(self.lanes, key=Lane.expected_s).carry(packet, now_s)
+    def _assign(self, packet: _Packet, now_s: float, preferred: Lane | None = None) -> Lane | None:
+        lane = preferred if preferred in self.lanes else min(self.lanes, key=Lane.expected_s, default=None)
+        if lane:
+            lane.carry(packet, now_s)
         else:
             self._unassigned.append(packet)
+        return lane
 
     def add(self, lane: Lane, now_s: float) -> None:
         lane.delay_s = min((other.delay_s for other in self.lanes), default=0.0)

@@ -10,6 +10,7 @@ from towline.pilot.fabric.router.loop import Loop
 from towline.pilot.fabric.router.node_file import NodeFile, Ring, memory_fence
 from towline.pilot.fabric.router.ordered_stream import Lane, Sender
 from towline.pilot.fabric.router.packets import ADDRESS, NUMBER
+from towline.pilot.fabric.router.warm_ups import WarmUps
 from towline.pilot.fabric.router.wire import Wire
 from towline.protocol.spawned import root_rank_of
 
@@ -33,6 +34,8 @@ class Outbound(Loop[control.ToOutbound]):
         self._lanes: dict[Wire, tuple[Lane, control.NewLane]] = {}
         self._lane_counts: dict[int, int] = defaultdict(int)  # open or being dialled
         self._busy: set[int] = set()  # nodes to which packets were pending at the last tick, or have been sent since
+        self._warm_ups = WarmUps()
+        self._last_pairs: dict[int, tuple[int, int]] = {}  # of ranks, by node
         self._settling: int | None = None
         self._unreachable: list[int] = []
         for node in routes.early_nodes if plane < routes.early_planes else ():
@@ -46,7 +49,11 @@ class Outbound(Loop[control.ToOutbound]):
             self._handle(events)
             if self._settling is not None:
                 self._collect()  # the ranks may have written between the last look and their parking
-            if self._busy and (now_s := monotonic()) >= tick_at_s:
+            now_s = monotonic()
+            for node in self._warm_ups.take_due(now_s):
+                if self._settling is None:
+                    self._send(node, bytearray(NUMBER.size) + ADDRESS.pack(*self._last_pairs[node], 0), warms_up=True)
+            if self._busy and now_s >= tick_at_s:
                 tick_at_s = now_s + _TICK_S
                 self._tick(now_s)
             self._flush()
@@ -56,8 +63,14 @@ class Outbound(Loop[control.ToOutbound]):
             self._file.set_router_sleeps(self._plane, True)
             memory_fence()
             has_work = any(ring.has_records for _, ring in self._rings())
-            events = self._wait(0 if has_work else _TICK_S if self._busy else -1)
+            events = self._wait(0 if has_work else self._idle_s())
             self._file.set_router_sleeps(self._plane, False)
+
+    def _idle_s(self) -> float:
+        """How long it may wait for events. Negative: for ever."""
+        if (warm_up_at_s := self._warm_ups.next_at_s) is not None:
+            return min(max(0.0, warm_up_at_s - monotonic()), _TICK_S)
+        return _TICK_S if self._busy else -1
 
     def _rings(self) -> list[tuple[int, Ring]]:
         if self._file.refresh() or not self._known_rings:
@@ -71,6 +84,7 @@ class Outbound(Loop[control.ToOutbound]):
         for rank, ring in self._rings():
             for peer, data in ring.records(consume=True) if ring.has_records else ():
                 node = self._node_of[root_rank_of(peer)]
+                self._last_pairs[node] = rank, peer
                 packet = packets[node]
                 packet += ADDRESS.pack(rank, peer, len(data))
                 packet += data
@@ -79,10 +93,12 @@ class Outbound(Loop[control.ToOutbound]):
         for node, packet in packets.items():
             self._send(node, packet)
 
-    def _send(self, node: int, packet: bytearray) -> None:
-        sender = self._senders[node]
-        sender.send(packet, monotonic())
+    def _send(self, node: int, packet: bytearray, *, warms_up: bool = False) -> None:
+        sender, now_s = self._senders[node], monotonic()
+        sender.send(packet, now_s, warms_up=warms_up)
         self._flush()
+        if node in self._far and not warms_up:
+            self._warm_ups.note_packet(node, now_s)
         self._busy.add(node)
         spread = min(2, self._gateways) if sender.sent > _SPREAD_AFTER_PACKETS else 1
         if sender.pending_bytes > _SPREAD_FULLY_BYTES:

@@ -1,0 +1,46 @@
+"""When to send an empty packet to another site, just ahead of a real one. No sockets and no clock.
+
+A message between sites passes two routers and two gateways. After 10 ms of idling their caches are cold, and it takes
+them over twice as long. Programs send in a rhythm, so the recent gaps between bursts tell when the next one will come.
+A wrong guess costs a small packet, and there are at most two for each real burst. See journal/between-sites.md.
+"""
+
+from collections import defaultdict, deque
+
+_LEAD_S = 0.0018  # a wait ends up to 1 ms late
+_SHORTEST_GAP_S = 0.003  # a path that is used more often stays warm
+_LONGEST_GAP_S = 0.2
+_GAPS = 2
+
+
+class WarmUps:
+    def __init__(self) -> None:
+        self._burst_at_s: dict[int, float] = {}  # all by node
+        self._gaps_s: dict[int, deque[float]] = defaultdict(lambda: deque(maxlen=_GAPS))
+        self._due_at_s: dict[int, list[float]] = {}
+
+    @property
+    def next_at_s(self) -> float | None:
+        return min((min(times_s) for times_s in self._due_at_s.values()), default=None)
+
+    def note_packet(self, node: int, now_s: float) -> None:
+        gap_s = now_s - self._burst_at_s.setdefault(node, now_s)
+        if gap_s < _SHORTEST_GAP_S:
+            return
+        self._burst_at_s[node] = now_s
+        self._gaps_s[node].append(gap_s)
+        expected_s = (each_s for each_s in self._gaps_s[node] if _SHORTEST_GAP_S + _LEAD_S < each_s < _LONGEST_GAP_S)
+        self._plan(node, [now_s + each_s - _LEAD_S for each_s in expected_s])
+
+    def take_due(self, now_s: float) -> list[int]:
+        """The nodes that should get an empty packet now."""
+        nodes = [node for node, times_s in self._due_at_s.items() if min(times_s) <= now_s]
+        for node in nodes:
+            self._plan(node, [at_s for at_s in self._due_at_s[node] if at_s > now_s + _LEAD_S])
+        return nodes
+
+    def _plan(self, node: int, times_s: list[float]) -> None:
+        if times_s:
+            self._due_at_s[node] = times_s
+        else:
+            self._due_at_s.pop(node, None)
