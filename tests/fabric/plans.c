@@ -15,7 +15,7 @@ static struct message *queues[MOST][MOST];
 static int node[MOST], site[MOST];
 static struct rank { struct plan plan; char *bases[BASES]; int at, received, crossings; bool is_varied; } ranks[MOST];
 static struct tally { long between_nodes, site_bytes; int crossings; } tally;
-static struct tuning tuning = {8, 8, 4, 256, 4, 4, 8 << 10, 64 << 10, 16 << 10};
+static struct tuning tuning = {8, 8, 4, 256, 4, 4, 8 << 10, 64 << 10, 16 << 10, 512 << 10};
 
 void *pool_alloc(size_t size) { return malloc(size); }
 void pool_free(void *block, size_t size) { free(block); }
@@ -177,7 +177,7 @@ static int place_at_random(int size) {
 static void try_at_random(int size) {
     int sites = place_at_random(size), collective = rand() % (SCATTERV + 1);
     tuning = (struct tuning){2 + rand() % 8, 2 + rand() % 8, 2 + rand() % 4, 64, 2 << rand() % 5, rand() % 6, 64 << rand() % 6, 128 << rand() % 6, 8 << rand() % 8,
-                             .node_pair_bytes = 8 << rand() % 14, 8 << rand() % 10, 8 << rand() % 14, 8 << rand() % 8};
+                             8 << rand() % 14, .node_pair_bytes = 8 << rand() % 14, 8 << rand() % 10, 8 << rand() % 8};
     long count = 1 + rand() % (1 << rand() % (collective < ALLGATHER ? 12 : 6));
     bool has_root = collective != ALLREDUCE && collective != ALLGATHER && collective != ALLTOALL;
     struct call call = {collective, has_root ? rand() % size : 0, collective == REDUCE && rand() % 2 ? BINOMIAL : PAIRED, 8, count};

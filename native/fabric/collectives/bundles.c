@@ -88,12 +88,12 @@ static void relay_for_root(struct planner *p, struct relaying *r) {
 }
 
 static size_t room_for(const struct planner *p, int blocks) {
-    return blocks * (sizeof(struct label) + p->tuning->bundled_block_bytes) + sizeof(struct label);
+    return blocks * (sizeof(struct label) + p->bundled_bytes) + sizeof(struct label);
 }
 
 static bool is_bundled(const struct planner *p, const struct relaying *r, int to) {
     long bytes = p->call->sends[to].bytes;
-    return to != p->me && r->relay[to] != NO_RELAY && bytes && bytes <= p->tuning->bundled_block_bytes;
+    return to != p->me && r->relay[to] != NO_RELAY && bytes && bytes <= p->bundled_bytes;
 }
 
 /* The bundle for this rank itself goes to `own_bundle`. */

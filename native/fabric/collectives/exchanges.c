@@ -248,20 +248,12 @@ static void plan_alltoall_by_node_pairs(struct planner *p) {
     }
 }
 
-static long most_ranks_on_a_node(struct planner *p) {
-    int *sizes = temporary(p, p->ranks, sizeof *sizes), most = 0;
-    EACH (rank) sizes[p->node[rank]]++;
-    EACH (node) most = MAX(most, sizes[node]);
-    return most;
-}
-
 static bool bundles_blocks(const struct planner *p) {
-    return p->spans_nodes && p->call->count <= p->tuning->bundled_block_bytes;
+    return p->spans_nodes && p->call->count <= p->bundled_bytes;
 }
 
 void plan_alltoall(struct planner *p) {
-    long most = most_ranks_on_a_node(p);
-    if (p->spans_nodes && most * most * p->call->count <= p->tuning->node_pair_bytes)
+    if (p->spans_nodes && p->fullest_node * p->fullest_node * p->call->count <= p->tuning->node_pair_bytes)
         return plan_alltoall_by_node_pairs(p);
     if (bundles_blocks(p)) return plan_alltoall_by_nodes(p);
     p->plan.is_large = true;

@@ -80,8 +80,7 @@ static void slice(struct planner *p, int level, int group, int *owners) {
 static bool top_swaps(const struct planner *p) {
     int subgroups = 0;
     EACH (rank) subgroups += p->levels[p->top - 1].group[rank] == rank;
-    if (p->plan.is_large)
-        return p->spans_sites || (p->spans_nodes && subgroups == 2 && (long)bytes_of(p, p->call->count) <= p->tuning->swapped_bytes);
+    if (p->plan.is_large) return p->spans_sites || (p->spans_nodes && subgroups == 2);
     return p->spans_nodes || subgroups <= p->tuning->node_swappers;
 }
 
@@ -198,36 +197,9 @@ static void spread(struct planner *p, int level, bool upwards) {
     if (receives) wait_for_all(p);
 }
 
-/* The whole of a small output, from a group's leader to those of its subgroups. */
-static void spread_through_relays(struct planner *p, int level) {
-    int leader = leader_of(p, level, p->me);
-    size_t bytes = bytes_of(p, p->call->count);
-    bool *has_it = temporary(p, p->ranks, sizeof *has_it);
-    int *relays = temporary(p, p->ranks, sizeof *relays);
-    has_it[leader] = true;
-    EACH (to) {
-        bool needs_it = to != leader && length_of(travels(p, level, to, leader, false));
-        relays[to] = needs_it ? relay_for(p, p->levels[level - 1].group, leader, to) : -1;
-        if (!needs_it || has_it[relays[to]]) continue;
-        has_it[relays[to]] = true;
-        if (p->me == leader) send_to(p, relays[to], p->output, bytes);
-    }
-    if (p->me != leader && (has_it[p->me] || relays[p->me] >= 0)) {
-        receive_from(p, has_it[p->me] ? leader : relays[p->me], p->output, bytes);
-        wait_for_all(p);
-    }
-    EACH (to)
-        if (relays[to] == p->me) send_to(p, to, p->output, bytes);
-}
-
 void come_down(struct planner *p) {
-    for (int level = p->top; level; level--) {
-        if (p->levels[level].swaps) continue;
-        if (p->plan.is_large)
-            spread(p, level, false);
-        else
-            spread_through_relays(p, level);
-    }
+    for (int level = p->top; level; level--)
+        if (!p->levels[level].swaps) spread(p, level, false);
 }
 
 void plan_broadcast(struct planner *p) {

@@ -73,6 +73,18 @@ static void number_messages(struct planner *p) {
         if (step->verb == SEND || step->verb == RECEIVE) step->ordinal = counts[step->rank][step->verb == SEND]++;
 }
 
+static void survey(struct planner *p) {
+    int *node_sizes = temporary(p, p->ranks, sizeof *node_sizes);
+    EACH (rank) {
+        p->spans_nodes |= p->node[rank] != 0;
+        p->spans_sites |= p->site[rank] != 0;
+        node_sizes[p->node[rank]]++;
+        p->fullest_node = MAX(p->fullest_node, node_sizes[p->node[rank]]);
+    }
+    p->bundled_bytes = MIN(p->tuning->bundled_block_bytes, p->tuning->bundle_bytes / p->fullest_node);
+    p->members = temporary(p, p->ranks, sizeof *p->members);
+}
+
 struct plan plan_for(const struct layout *layout, const struct call *call) {
     static void (*const MAKERS[])(struct planner *) = {
         [ALLREDUCE] = plan_reduction, [REDUCE] = plan_reduction,  [BROADCAST] = plan_broadcast,
@@ -87,11 +99,7 @@ struct plan plan_for(const struct layout *layout, const struct call *call) {
                               .site = layout->site,
                               .output = {OUTPUT}};
     struct planner *p = &planner;
-    EACH (rank) {
-        p->spans_nodes |= p->node[rank] != 0;
-        p->spans_sites |= p->site[rank] != 0;
-    }
-    p->members = temporary(p, p->ranks, sizeof *p->members);
+    survey(p);
     scratch(p, 1); /* at OWN_MODE_AT */
     MAKERS[call->collective](p);
     wait_for_all(p);

@@ -28,6 +28,8 @@ struct planner {
     int ranks, me;
     const int *node, *site;
     bool spans_nodes, spans_sites;
+    long fullest_node; /* its ranks */
+    long bundled_bytes; /* the largest block that travels in a bundle */
     struct level levels[MAX_LEVELS];
     int top;
     struct spot output; /* in a reduce, only the root has one of its own */

@@ -13,11 +13,11 @@ struct tuning {
     int64_t node_swappers; /* up to so many leaders on one node swap their vectors */
     int64_t slice_bytes; /* the least that is worth an owner of its own */
     int64_t large_allgather_bytes; /* in all */
-    int64_t bundled_block_bytes; /* blocks up to this size travel between nodes in bundles */
+    int64_t bundled_block_bytes; /* blocks up to this size travel between nodes in bundles, */
+    int64_t bundle_bytes; /* if one for each rank of a node makes no more than this */
     int64_t unbundled_calls; /* after an alltoallv in which bundles paid for no rank, so many go without */
     int64_t node_pair_bytes; /* up to this size, all that one node has for another in an alltoall is one message */
     int64_t relayed_bytes; /* up to this size, other ranks of the root's node help it send a scatter's messages */
-    int64_t swapped_bytes; /* up to this size, two nodes of a site swap a large vector rather than halve it */
     int64_t lent_bytes; /* a parcel of this size in a node is read straight from its sender's memory */
     int64_t light_spin_ns; /* how long a rank with a core of its own polls while the routers have little to do, */
     int64_t light_bytes; /* which is while it has passed them fewer bytes than this in each recent exchange */

@@ -24,11 +24,11 @@ class Tuning(NamedTuple):
     node_swappers: int = 4
     slice_bytes: int = 16 << 10
     large_allgather_bytes: int = 64 << 10
-    bundled_block_bytes: int = 8 << 10
+    bundled_block_bytes: int = 32 << 10
+    bundle_bytes: int = 512 << 10
     unbundled_calls: int = 100
-    node_pair_bytes: int = 16 << 10
+    node_pair_bytes: int = 64 << 10
     relayed_bytes: int = 1 << 20
-    swapped_bytes: int = 128 << 10
     lent_bytes: int = 96 << 10
     light_spin_ns: int = 100_000_000
     light_bytes: int = 64 << 10

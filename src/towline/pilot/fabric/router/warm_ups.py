@@ -2,12 +2,14 @@
 
 A message between sites passes two routers and two gateways. After 10 ms of idling their caches are cold, and it takes
 them over twice as long. Programs send in a rhythm, so the recent gaps between bursts tell when the next one will come.
-A wrong guess costs a small packet, and there are at most two for each real burst. See journal/between-sites.md.
+A steady rhythm costs two small packets for each real burst, and an uneven one four. See journal/between-sites.md.
 """
 
 from collections import defaultdict, deque
 
-_LEAD_S = 0.0018  # a wait ends up to 1 ms late
+# A wait ends up to 1 ms late. TCP acknowledges each second small segment before the read returns, so after a single
+# warm-up the real packet would pay for that at each hop.
+_LEADS_S = 0.0028, 0.0018
 _SHORTEST_GAP_S = 0.003  # a path that is used more often stays warm
 _LONGEST_GAP_S = 0.2
 _GAPS = 2
@@ -29,14 +31,16 @@ class WarmUps:
             return
         self._burst_at_s[node] = now_s
         self._gaps_s[node].append(gap_s)
-        expected_s = (each_s for each_s in self._gaps_s[node] if _SHORTEST_GAP_S + _LEAD_S < each_s < _LONGEST_GAP_S)
-        self._plan(node, [now_s + each_s - _LEAD_S for each_s in expected_s])
+        earlier_s, later_s = min(self._gaps_s[node]), max(self._gaps_s[node])
+        expected_s = [earlier_s] if later_s - earlier_s < max(_LEADS_S) else [earlier_s, later_s]
+        worthwhile_s = (each_s for each_s in expected_s if 2 * _SHORTEST_GAP_S < each_s < _LONGEST_GAP_S)
+        self._plan(node, [now_s + each_s - lead_s for each_s in worthwhile_s for lead_s in _LEADS_S])
 
     def take_due(self, now_s: float) -> list[int]:
         """The nodes that should get an empty packet now."""
         nodes = [node for node, times_s in self._due_at_s.items() if min(times_s) <= now_s]
         for node in nodes:
-            self._plan(node, [at_s for at_s in self._due_at_s[node] if at_s > now_s + _LEAD_S])
+            self._plan(node, [at_s for at_s in self._due_at_s[node] if at_s > now_s])
         return nodes
 
     def _plan(self, node: int, times_s: list[float]) -> None:
