@@ -92,5 +92,5 @@ async def test_a_cut_does_not_wait_for_a_receiver_that_never_reads(tmp_path, pro
 async def test_an_unknown_format_is_refused(tmp_path):
     store = MemoryStore()
     manifest = await store.put_manifest(msgspec.msgpack.encode({"version": in_flight.VERSION + 1}))
-    with pytest.raises(ValueError, match=f"format {in_flight.VERSION + 1}"):
+    with pytest.raises(ValueError, match=f"version {in_flight.VERSION + 1}"):
         await in_flight.read([manifest], store, [0])

@@ -12,6 +12,7 @@ from towline.pilot.fabric.router.inbound import Deliveries
 from towline.pilot.fabric.router.node_file import Limits, NodeFile
 from towline.pilot.fabric.router.ordered_stream import Lane, Receiver, Sender
 from towline.pilot.fabric.router.packets import NUMBER
+from towline.pilot.fabric.router.warm_ups import WarmUps
 from towline.pilot.fabric.router.wire import MAX_FRAME_BYTES, Wire
 
 KEYS = (bytes(32), bytes([1]) * 32)
@@ -89,6 +90,31 @@ def test_each_packet_arrives_once_and_in_order_whatever_the_lanes_do(seed):
         ordered_stream.tick()
     assert ordered_stream.got == sent
     assert ordered_stream.sender.pending == ordered_stream.sender.pending_bytes == 0
+
+
+def warm_ups_ms(packets_ms):
+    warm_ups, sent_ms = WarmUps(), []
+    for now_ms in range(max(packets_ms) + 1000):
+        if now_ms in packets_ms:
+            warm_ups.note_packet(7, now_ms / 1e3)
+        sent_ms += [now_ms for node in warm_ups.take_due(now_ms / 1e3) if node == 7]
+    assert warm_ups.next_at_s is None
+    return sent_ms
+
+
+def test_warm_ups_go_just_ahead_of_a_rhythm_and_end_with_it():
+    assert warm_ups_ms([0, 1, 10, 11, 20, 21]) == [18, 19, 28, 29]
+    assert {68, 69, 88, 89} <= set(warm_ups_ms([0, 10, 30, 40, 60, 70, 90])[-12:]), "two gaps that alternate"
+    assert warm_ups_ms(range(100)) == warm_ups_ms([0, 500, 1000]) == [], "it is warm already, or too idle to matter"
+
+
+def test_a_packet_takes_the_lane_that_was_just_warmed():
+    ordered_stream = SimulatedTrunk([10, 10])
+    first, second = ordered_stream.paths
+    ordered_stream.sender.send(bytearray(NUMBER.size), 0, warms_up=True)
+    ordered_stream.send(b"follows")
+    ordered_stream.send(b"takes the emptier")
+    assert (len(first.flight), len(second.flight)) == (2, 1)
 
 
 def test_a_slow_lane_is_avoided_and_used_again_when_it_recovers():
