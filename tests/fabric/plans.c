@@ -1,7 +1,7 @@
 /* Runs every rank's plan in one process, with a fold that neither commutes nor associates. Build it with the planner.
  *   plans TRIALS   random calls on random layouts
  *   plans          prints how many messages pass between nodes for 512 ranks on 8: in an allreduce, and in a small
- *                  alltoallv, gatherv and scatterv */
+ *                  alltoall, alltoallv, gatherv and scatterv */
 #include "fabric/collectives/plan.h"
 #include <assert.h>
 #include <stdio.h>
@@ -197,7 +197,8 @@ int main(int argc, char **argv) {
     for (int rank = 0; rank < MOST; rank++) node[rank] = rank / 64 * 64;
     run(MOST, (struct call){ALLREDUCE, .extent = 8, .count = 1});
     printf("%ld", tally.between_nodes);
-    tuning.bundled_block_bytes = 64;
+    tuning.bundled_block_bytes = 64, tuning.node_pair_bytes = 64 << 10;
+    run(MOST, (struct call){ALLTOALL, .extent = 1, .count = 8}), printf(" %ld", tally.between_nodes);
     for (int collective = ALLTOALLV; collective <= SCATTERV; collective++)
         run(MOST, (struct call){collective, .extent = 1, .count = 64}), printf(" %ld", tally.between_nodes);
 }

@@ -20,7 +20,7 @@ ROUNDS = 24
 @pytest.fixture(scope="module")
 def plans(tmp_path_factory):
     program = tmp_path_factory.mktemp("plans") / "plans"
-    names = "plan", "levels", "reductions", "exchanges", "bundles"
+    names = "plan", "levels", "reductions", "exchanges", "alltoall", "bundles"
     planner = (NATIVE / "fabric" / "collectives" / f"{name}.c" for name in names)
     options = ["-O1", "-D_GNU_SOURCE", f"-I{NATIVE}", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
     subprocess.run(["cc", *options, "-o", program, Path(__file__).with_name("plans.c"), *planner], check=True)
@@ -34,7 +34,7 @@ def test_any_layout_folds_one_tree_and_crosses_between_sites_once(plans):
 
 def test_small_calls_on_eight_nodes_send_few_messages_between_them(plans):
     counts = subprocess.check_output([plans], text=True, env={"ASAN_OPTIONS": "detect_leaks=0"}).split()
-    assert list(map(int, counts)) == [8 * 7, 512 * 7, 7, 7]  # allreduce, alltoallv, gatherv, scatterv
+    assert list(map(int, counts)) == [8 * 7, 8 * 7, 512 * 7, 7, 7]  # allreduce, alltoall, alltoallv, gatherv, scatterv
 
 
 async def lines_on_one_node(path, spec):

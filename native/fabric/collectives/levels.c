@@ -62,17 +62,21 @@ int leader_of(const struct planner *p, int level, int rank) {
 static void slice(struct planner *p, int level, int group, int *owners) {
     const struct range *had = p->levels[level - 1].owns;
     long count = p->call->count, units = (count + SLICE_UNIT - 1) / SLICE_UNIT;
-    int found = 0;
+    int found = 0, below = 0;
     EACH (rank) { /* in the order of the middles of their ranges */
         if (p->levels[level].group[rank] != group || !length_of(had[rank])) continue;
+        below += p->levels[level - 1].group[rank] == group;
         int at = found++;
         for (; at && had[owners[at - 1]].low + had[owners[at - 1]].high > had[rank].low + had[rank].high; at--)
             owners[at] = owners[at - 1];
         owners[at] = rank;
     }
     long slices = MIN(MIN(found, units), (long)bytes_of(p, count) / p->tuning->slice_bytes);
+    if (slices > below) slices -= slices % below; /* so that a slice has one source in each subgroup */
+    /* Where all get the result, the subgroups take turns. */
+    long turns = p->call->collective == ALLREDUCE ? found / slices : 1;
     for (long i = 0; i < slices; i++)
-        p->levels[level].owns[owners[i * found / slices]] =
+        p->levels[level].owns[owners[i * found / slices + i % turns]] =
             (struct range){units * i / slices * SLICE_UNIT, MIN(units * (i + 1) / slices * SLICE_UNIT, count)};
 }
 

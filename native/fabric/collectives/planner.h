@@ -41,6 +41,19 @@ static inline struct spot after(struct spot spot, size_t bytes) { return (struct
 static inline long length_of(struct range range) { return MAX(range.high - range.low, 0); }
 static inline size_t bytes_of(const struct planner *p, long elements) { return elements * p->call->extent; }
 
+static inline struct block block_of(const struct planner *p, const struct block *blocks, int rank) {
+    return blocks ? blocks[rank] : (struct block){rank * p->call->count, p->call->count};
+}
+static inline struct spot input_for(const struct planner *p, int rank) {
+    return (struct spot){INPUT, block_of(p, p->call->sends, rank).at};
+}
+static inline struct spot output_of(const struct planner *p, int rank) {
+    return (struct spot){OUTPUT, block_of(p, p->call->receives, rank).at};
+}
+static inline bool bundles_blocks(const struct planner *p) {
+    return p->spans_nodes && p->call->count <= p->bundled_bytes;
+}
+
 /* plan.c */
 /* Zeros, which last until the plan is made. */
 void *temporary(struct planner *p, size_t count, size_t each);
@@ -77,7 +90,6 @@ void plan_reduction(struct planner *p);
 
 /* exchanges.c */
 void plan_allgather(struct planner *p);
-void plan_alltoall(struct planner *p);
 void plan_gather(struct planner *p);
 void plan_scatter(struct planner *p);
 /* For each rank: the member of `host`'s group that has its index, counting round if that group is smaller. */
@@ -85,6 +97,9 @@ int *counterparts(struct planner *p, const int *group, int host);
 /* Each block straight to its receiver, unless `is_sent`, which is by rank and may be null. */
 void send_blocks(struct planner *p, const bool *is_sent);
 void receive_blocks(struct planner *p);
+
+/* alltoall.c */
+void plan_alltoall(struct planner *p);
 
 /* bundles.c */
 void plan_varied(struct planner *p);
