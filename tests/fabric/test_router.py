@@ -96,7 +96,7 @@ def warm_ups_ms(packets_ms):
     warm_ups, sent_ms = WarmUps(), []
     for now_ms in range(max(packets_ms) + 1000):
         if now_ms in packets_ms:
-            warm_ups.note_packet(7, now_ms / 1e3)
+            warm_ups.note_packet(7, now_ms / 1e3, round_trip_s=0.02)
         sent_ms += [now_ms for node in warm_ups.take_due(now_ms / 1e3) if node == 7]
     assert warm_ups.next_at_s is None
     return sent_ms
@@ -105,7 +105,7 @@ def warm_ups_ms(packets_ms):
 def test_warm_ups_go_just_ahead_of_a_rhythm_and_end_with_it():
     assert warm_ups_ms([0, 1, 10, 11, 20, 21]) == [18, 19, 28, 29]
     assert {68, 69, 88, 89} <= set(warm_ups_ms([0, 10, 30, 40, 60, 70, 90])[-12:]), "two gaps that alternate"
-    assert warm_ups_ms(range(100)) == warm_ups_ms([0, 500, 1000]) == [], "it is warm already, or too idle to matter"
+    assert warm_ups_ms(range(100)) == warm_ups_ms([0, 50, 100]) == [], "it is warm already, or the ranks compute"
 
 
 def test_a_packet_takes_the_lane_that_was_just_warmed():

@@ -117,7 +117,7 @@ static void swap_tables(struct planner *p, const struct pairing *pairing, struct
 
 static void plan_alltoall_by_node_pairs(struct planner *p, const struct pairing *pairing) {
     size_t each = p->call->count;
-    EACH_OTHER (other) {
+    EACH_OTHER(other) {
         make_table(p, pairing, other);
         members_of(p, p->node, other->first, p->members);
         for (int i = 0; i < other->ranks; i++)
@@ -125,8 +125,8 @@ static void plan_alltoall_by_node_pairs(struct planner *p, const struct pairing 
         pass_rows(p, pairing, other, true);
     }
     wait_for_all(p);
-    EACH_OTHER (other)
-        if (other->relay == p->me) swap_tables(p, pairing, other);
+    EACH_OTHER(other)
+    if (other->relay == p->me) swap_tables(p, pairing, other);
     EACH (rank) {
         if (rank == p->me || p->node[rank] != p->node[p->me]) continue;
         send_to(p, rank, input_for(p, rank), each);
@@ -134,9 +134,9 @@ static void plan_alltoall_by_node_pairs(struct planner *p, const struct pairing 
     }
     copy(p, input_for(p, p->me), output_of(p, p->me), each);
     wait_for_all(p);
-    EACH_OTHER (other) pass_rows(p, pairing, other, false);
+    EACH_OTHER(other) pass_rows(p, pairing, other, false);
     wait_for_all(p);
-    EACH_OTHER (other) {
+    EACH_OTHER(other) {
         members_of(p, p->node, other->first, p->members);
         for (int i = 0; i < other->ranks; i++)
             copy(p, after(other->own_row, i * each), output_of(p, p->members[i]), each);

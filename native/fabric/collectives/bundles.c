@@ -2,7 +2,8 @@
  *
  * A sender alone decides whether a block is small. If so, the block travels in two labelled bundles: to a relay, and
  * from there to its receiver. Bundles always pass between the same ranks, even when they are empty. A block that comes
- * out of one counts as a message straight from its sender, so the receiver waits for it in the same way in both cases. */
+ * out of one counts as a message straight from its sender, so the receiver waits for it in the same way in both cases.
+ */
 #include "planner.h"
 #include <string.h>
 

@@ -89,7 +89,7 @@ struct plan plan_for(const struct layout *layout, const struct call *call) {
     static void (*const MAKERS[])(struct planner *) = {
         [ALLREDUCE] = plan_reduction, [REDUCE] = plan_reduction,  [BROADCAST] = plan_broadcast,
         [ALLGATHER] = plan_allgather, [ALLTOALL] = plan_alltoall, [GATHER] = plan_gather,
-        [SCATTER] = plan_scatter,     [ALLTOALLV] = plan_varied, [GATHERV] = plan_varied,
+        [SCATTER] = plan_scatter,     [ALLTOALLV] = plan_varied,  [GATHERV] = plan_varied,
         [SCATTERV] = plan_varied};
     struct planner planner = {.call = call,
                               .tuning = layout->tuning,

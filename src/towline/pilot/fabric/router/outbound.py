@@ -98,7 +98,7 @@ class Outbound(Loop[control.ToOutbound]):
         sender.send(packet, now_s, warms_up=warms_up)
         self._flush()
         if node in self._far and not warms_up:
-            self._warm_ups.note_packet(node, now_s)
+            self._warm_ups.note_packet(node, now_s, min((lane.delay_s for lane in sender.lanes), default=0))
         self._busy.add(node)
         spread = min(2, self._gateways) if sender.sent > _SPREAD_AFTER_PACKETS else 1
         if sender.pending_bytes > _SPREAD_FULLY_BYTES:

@@ -11,7 +11,8 @@ from collections import defaultdict, deque
 # warm-up the real packet would pay for that at each hop.
 _LEADS_S = 0.0028, 0.0018
 _SHORTEST_GAP_S = 0.003  # a path that is used more often stays warm
-_LONGEST_GAP_S = 0.2
+# Ranks that pause for over a round trip are computing. They gain little, and on a full node warm-ups take their cores.
+_SLACK_S = 0.005
 _GAPS = 2
 
 
@@ -25,7 +26,7 @@ class WarmUps:
     def next_at_s(self) -> float | None:
         return min((min(times_s) for times_s in self._due_at_s.values()), default=None)
 
-    def note_packet(self, node: int, now_s: float) -> None:
+    def note_packet(self, node: int, now_s: float, round_trip_s: float) -> None:
         gap_s = now_s - self._burst_at_s.setdefault(node, now_s)
         if gap_s < _SHORTEST_GAP_S:
             return
@@ -33,8 +34,9 @@ class WarmUps:
         self._gaps_s[node].append(gap_s)
         earlier_s, later_s = min(self._gaps_s[node]), max(self._gaps_s[node])
         expected_s = [earlier_s] if later_s - earlier_s < max(_LEADS_S) else [earlier_s, later_s]
-        worthwhile_s = (each_s for each_s in expected_s if 2 * _SHORTEST_GAP_S < each_s < _LONGEST_GAP_S)
-        self._plan(node, [now_s + each_s - lead_s for each_s in worthwhile_s for lead_s in _LEADS_S])
+        if earlier_s < 2 * _SHORTEST_GAP_S or later_s > round_trip_s + _SLACK_S:
+            expected_s = []
+        self._plan(node, [now_s + each_s - lead_s for each_s in expected_s for lead_s in _LEADS_S])
 
     def take_due(self, now_s: float) -> list[int]:
         """The nodes that should get an empty packet now."""
