@@ -36,7 +36,10 @@ from towline.pilot.fabric import in_flight, spawn_request
 from towline.pilot.fabric.router import node_file, packets, wire
 from towline.pilot.files import file_table, snapshot, unobserved
 from towline.pilot.files import requests as file_requests
+from towline.pilot.files.content_requests import ContentRequests
 from towline.pilot.files.errors import Unseen
+from towline.pilot.files.outside_requests import OutsideRequests
+from towline.pilot.files.turn_requests import TurnRequests
 from towline.pilot.image import capture, layout, packing
 from towline.pilot.image import records as images
 from towline.pilot.image.remote_process import RemoteProcess
@@ -443,10 +446,11 @@ class _Obliging(int):
 def file_request():
     """Whatever is raised here gives the process EIO."""
     loop, part = asyncio.new_event_loop(), _Obliging()
-    server = file_requests.Requests.__new__(file_requests.Requests)
-    vars(server).update(
-        dict.fromkeys([*server.__dataclass_fields__, "_header", "_unwatched"], part), prepare_to_execute=part
-    )
+    content = ContentRequests(*[part] * 7)
+    content._unwatched = part
+    handlers = {**content.handlers, **TurnRequests(*[part] * 5).handlers, **OutsideRequests(*[part] * 3).handlers}
+    server = file_requests.Requests(part, part, part, part, handlers, part)
+    server._socket.close()
     part.path = lambda _: b"name"
 
     def read(data):

@@ -103,7 +103,7 @@ def _member(
     directory = named = Path(fill(job.input, values))
     if not directory.is_dir():
         raise Refusal(f"the input directory {directory} does not exist")
-    directory = directory.resolve()
+    directory = machine.real_path(directory.absolute())
     env = {name: fill(str(value), values) for name, value in job.env.items()}
     env.update({f"TOWLINE_PARAMETER_{name.upper()}": value for name, value in parameters.items() if value})
     bundle = Bundle(scope, machine.installations, directory, env)

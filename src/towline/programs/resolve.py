@@ -34,7 +34,8 @@ class Resolver:
     """Resolves the commands of one job, and adds what they need to `bundle`."""
 
     def __init__(self, directory: Path, env: Mapping[str, str], machine: Machine, bundle: Bundle) -> None:
-        self._directory, self._env, self._machine, self._bundle = directory.resolve(), env, machine, bundle
+        self._directory, self._env, self._machine, self._bundle = machine.real_path(directory), env, machine, bundle
+        self._real = machine.real_path
         self._commands = Commands(self._directory, env, machine, bundle)
         self._programs: list[Binary] = []
         self.code: set[Path] = set()  # the binaries and scripts that the job is seen to run
@@ -76,7 +77,7 @@ class Resolver:
 
     def own_builds(self) -> set[Path]:
         """The job's programs, and those of their libraries that the system did not bring."""
-        return self.code | {path for path in self._libraries if not path.resolve().is_relative_to("/usr/lib")}
+        return self.code | {path for path in self._libraries if not self._real(path).is_relative_to("/usr/lib")}
 
     def suits_any_vendor(self) -> bool:
         return suits_any_vendor(self._started, self._libraries)
@@ -85,7 +86,7 @@ class Resolver:
         bundle = self._bundle
         may_matter = bundle.scope.elsewhere or not any(binary.uses_mpi for binary in self._programs)
         for path in self._machine.binaries_in(self._directory) if may_matter else ():
-            if path in self._started and path.resolve() in self.code:
+            if path in self._started and self._real(path) in self.code:
                 continue
             with contextlib.suppress(Refusal, OSError):  # a script may build its name, or never use it
                 if not linkage(path).is_library:
@@ -113,7 +114,7 @@ class Resolver:
         if self._bundle.scope.elsewhere:
             paths |= {Path(word) for word in words if word.startswith("/") and word.endswith(".py")}
         for path in sorted(paths):  # also as in $PWD/model
-            if not os.path.isfile(path) or path.resolve() in self.code or _INTERPRETER.fullmatch(path.name):
+            if not os.path.isfile(path) or self._real(path) in self.code or _INTERPRETER.fullmatch(path.name):
                 continue
             if os.access(path, os.X_OK) and is_elf(path):
                 if linkage(path).is_library:
@@ -144,7 +145,7 @@ class Resolver:
             raise Refusal(f"the program {name} was not found{where}")
         if not os.access(path, os.X_OK):
             raise Refusal(f"{path} is not executable: chmod +x it, or name its interpreter first")
-        real = path.parent.resolve() / path.name
+        real = self._real(path.parent) / path.name
         if real.is_relative_to(self._directory) and not path.is_relative_to(self._directory):
             path = real
         return path, path.is_relative_to(self._directory) and not _INTERPRETER.fullmatch(path.name)
@@ -152,7 +153,7 @@ class Resolver:
     def _add_binary(self, path: Path, *, travels: bool) -> bool:
         binary = self._machine.binary(path, self._bundle.library_path)
         if travels or binary.uses_mpi:
-            self.code.add(path.resolve())
+            self.code.add(self._real(path))
             self._libraries.update(Path(library.path) for library in binary.libraries.values())
             self._programs.append(binary)
             self._bundle.add_binary(binary, Evidence.RUN)
@@ -168,7 +169,7 @@ class Resolver:
             raise Refusal(f"{path} is run by {interpreter}, which is statically linked: name a dynamically linked one")
         if not (text.startswith("#!") or path.suffix in (".sh", ".py")):
             return False
-        self.code.add(path.resolve())
+        self.code.add(self._real(path))
         if path.suffix != ".py" and (launch := _LAUNCH_LINE.search(text)):
             line = text.count("\n", 0, launch.start()) + 1
             raise Refusal(
@@ -177,8 +178,8 @@ class Resolver:
             )
         if path.suffix != ".py":
             self._refuse_modules(text, str(path))
-        elif self._bundle.scope.elsewhere and not path.resolve().is_relative_to(self._directory):
-            self._bundle.add(modules_in(str(path.resolve().parent), self._machine.installations))
+        elif self._bundle.scope.elsewhere and not self._real(path).is_relative_to(self._directory):
+            self._bundle.add(modules_in(str(self._real(path).parent), self._machine.installations))
         self._add_mentioned([line for line in text.splitlines() if not line.lstrip().startswith("#")])
         self._commands.add_script(text, is_python=path.suffix == ".py")
         if os.access(path, os.X_OK):

@@ -26,8 +26,10 @@ class Claims:
         self._foreign: dict[int, set[int]] = defaultdict(set)  # by node
         self._releasing = asyncio.Lock()
         self._released = Wakeup()
+        if exchange.nodes > 1:
+            replica.on_written = self._on_written
 
-    def on_written(self, file_id: int, appended: bool) -> None:
+    def _on_written(self, file_id: int, appended: bool) -> None:
         """Comes in the drain that found the write, so the claim travels with it, and messages wait for both."""
         if file_id in self._contended or _ALL in self._contended or self._releasing.locked():
             return

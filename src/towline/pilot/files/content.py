@@ -14,7 +14,7 @@ from towline.net.link import Link
 from towline.pilot.contracts import NodeContext
 from towline.pilot.files.disk import read_at, write_at
 from towline.pilot.files.model import AtNode, InChunk, Source
-from towline.pilot.files.replica import UNASKED, Replica
+from towline.pilot.files.replica import UNASKED, Preserve, Replica
 from towline.pilot.files.spans import END, Spans
 from towline.pilot.files.wire import dial
 from towline.protocol.base import Digest, Message, Refusal
@@ -39,8 +39,8 @@ class Read(Message):
 
 
 class Content:
-    def __init__(self, context: NodeContext, replica: Replica, tasks: Tasks) -> None:
-        self._context, self._replica, self._tasks = context, replica, tasks
+    def __init__(self, context: NodeContext, replica: Replica, preserve: Preserve, tasks: Tasks) -> None:
+        self._context, self._replica, self._preserve, self._tasks = context, replica, preserve, tasks
         self._numbers = itertools.count(UNASKED + 1)
         self._room = asyncio.Semaphore(_LOADS_AT_ONCE)
         self._room_to_serve = asyncio.Semaphore(_LOADS_AT_ONCE)
@@ -216,7 +216,7 @@ class Content:
                             self._still_awaited(number, piece) if is_current or replica.may_be_mapped(file_id) else []
                         )
                         for start, end in ranges:
-                            await replica.preserve(file_id, start, end, fd)
+                            await self._preserve(file_id, start, end, fd)
                             await write_at(fd, memoryview(data)[start - piece[1] : end - piece[1]], start)
                         present += ranges if is_current else []
                     replica.restore_times(inode, fd)

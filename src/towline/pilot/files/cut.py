@@ -37,24 +37,19 @@ class Cuts:
     """All cuts that are frozen and not yet stored."""
 
     def __init__(
-        self,
-        replica: Replica,
-        repacking: Repacking,
-        outside: dict[bytes, bytes],
-        *,
-        leads: bool,
-        on_error: Callable[[CannotFollow], None],
+        self, replica: Replica, repacking: Repacking, *, leads: bool, on_error: Callable[[CannotFollow], None]
     ) -> None:
         self.replica, self.leads, self.on_error = replica, leads, on_error
-        self.repacking, self.outside = repacking, outside
+        self.repacking = repacking
         self.final = False  # the next cuts are the output, which has no scratch files
         self.earlier: EarlierVersions | None = None
         self.frozen: list[FrozenFiles] = []
 
-    def freeze(self, unwanted: set[int]) -> "FrozenFiles":
+    def freeze(self, unwanted: set[int], outside: dict[bytes, bytes]) -> "FrozenFiles":
+        """`outside` has the fingerprints of the files outside that the job has read."""
         replica = self.replica
         replica.drain()
-        self.frozen.append(FrozenFiles(self, unwanted))
+        self.frozen.append(FrozenFiles(self, unwanted, outside))
         replica.fresh = Fresh(replica.fresh.cuts + 1)
         replica.file_table.header.cut = replica.file_table.stamp()
         return self.frozen[-1]
@@ -78,8 +73,8 @@ class Cuts:
 
 
 class FrozenFiles:
-    def __init__(self, cuts: Cuts, unwanted: set[int]) -> None:
-        self._cuts, self._replica, self._unwanted = cuts, cuts.replica, unwanted
+    def __init__(self, cuts: Cuts, unwanted: set[int], outside: dict[bytes, bytes]) -> None:
+        self._cuts, self._replica, self._unwanted, self._outside = cuts, cuts.replica, unwanted, outside
         self._view, self._number = self._replica.model.view(), self._replica.fresh.cuts
         self._frozen_ns = max(time.time_ns(), self._replica.file_table.header.latest_ns)
         self._in_place: dict[int, Spans[None]] = {}  # what is still needed from a file itself
@@ -188,7 +183,7 @@ class FrozenFiles:
             if count % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
         part.fingerprint = fingerprint.digest()
-        part.outside = self._cuts.outside if self._cuts.leads else {}
+        part.outside = self._outside if self._cuts.leads else {}
         part.paths = self._replica.mounts.paths if self._cuts.leads else None
         return part, fresh
 

@@ -24,7 +24,7 @@ from towline.pilot.files.content import Content
 from towline.pilot.files.file_table import Doorbell
 from towline.pilot.files.hub import Applied, Batch, Hub, Note, Settled
 from towline.pilot.files.kept_current import KeptCurrent
-from towline.pilot.files.replica import Replica
+from towline.pilot.files.replica import Preserve, Replica
 from towline.pilot.files.staging import Staged, Stager
 from towline.pilot.files.wire import Wire, dial
 
@@ -41,13 +41,10 @@ _Naming = TypeVar("_Naming", Created, Removed)
 
 
 class Exchange:
-    """`on_note` and `on_change` get what is not about names or content, in the hub's order."""
-
-    on_note: Callable[[Note], None]
-    on_change: Callable[[Change, int], Awaitable[None]]
-
-    def __init__(self, context: NodeContext, replica: Replica, content: Content, tasks: Tasks) -> None:
-        self._context, self._replica, self._tasks = context, replica, tasks
+    def __init__(
+        self, context: NodeContext, replica: Replica, content: Content, preserve: Preserve, tasks: Tasks
+    ) -> None:
+        self._context, self._replica, self._preserve, self._tasks = context, replica, preserve, tasks
         self._content, self.kept_current = content, KeptCurrent(replica, content)
         self.node, self.nodes = context.node, len(context.launch.nodes)
         self._inbox: asyncio.Queue[Note] = asyncio.Queue()  # bounded by every node's _MAX_UNSETTLED_BYTES
@@ -64,7 +61,9 @@ class Exchange:
         self._wires: dict[int, Wire] = {}
         self._hub: Hub | None = None
 
-    def start(self) -> None:
+    def start(self, on_note: Callable[[Note], None], on_change: Callable[[Change, int], Awaitable[None]]) -> None:
+        """The two functions get the notes and changes that are not about names or content, in the hub's order."""
+        self._on_note, self._on_change = on_note, on_change
         self._tasks.start(self._watch_log())
         if self.nodes == 1:
             return
@@ -169,7 +168,7 @@ class Exchange:
                 if note.origin == self.node:
                     self._replica.confirm(own := self._unconfirmed.popleft())
                     if own and isinstance(own[-1], Marked):  # `flush` puts it last
-                        await self.on_change(own[-1], self.node)
+                        await self._on_change(own[-1], self.node)
                 else:
                     await self._apply(note)
                     unreported += 1
@@ -179,7 +178,7 @@ class Exchange:
                 if self._replica.outbox:  # drained on the way
                     self.ring()
             else:
-                self.on_note(note)
+                self._on_note(note)
 
     async def _apply(self, batch: Batch) -> None:
         """A batch may show a write before a change that came first, so readers wait for the files that it touches."""
@@ -216,13 +215,13 @@ class Exchange:
             elif change is staged.writes.get(change.id):
                 continue
             elif isinstance(change, (Wrote, Resized)):
-                await replica.apply_content([change, *self._take_further_writes(change, todo)], origin)
+                await replica.apply_content([change, *self._take_further_writes(change, todo)], origin, self._preserve)
                 self._content.note_written(change.id, origin)
                 self.kept_current.on_applied(change)
             elif isinstance(change, Touched):
                 await replica.apply_touch(change)
             else:
-                await self.on_change(change, origin)
+                await self._on_change(change, origin)
         return False
 
     def _is_of_file(self, change: Change) -> bool:

@@ -40,6 +40,9 @@ from towline.pilot.files.unconfirmed import UnconfirmedByFile
 UNASKED = 0  # in `missing`; any other value is the number of the fetch that is under way
 _UNREAD_NS = 0  # the access time on the disk of a file that may lack content, until something reads it
 
+# Sets aside what a cut still needs of a range, before it is overwritten: the file's id, the range, and a descriptor.
+Preserve = Callable[[int, int, int, int], Awaitable[None]]
+
 
 class Replica:
     def __init__(self, root: Path, file_table: FileTable) -> None:
@@ -58,7 +61,6 @@ class Replica:
         self.keeps_all_current = False
         self.on_written: Callable[[int, bool], None] = lambda file_id, appended: None  # once a drain, for each file
         self.on_own_change: Callable[[Change], None] | None = None
-        self.preserve: Callable[[int, int, int, int], Awaitable[None]]  # comes before this overwrites a range
         self._unconfirmed = UnconfirmedByFile()
         self._is_alone = bool(file_table.header.alone)
 
@@ -298,7 +300,7 @@ class Replica:
                     self.set_attributes(inode, self.model.path(inode.id))
                 self.show(inode)
 
-    async def apply_content(self, changes: Sequence[Wrote | Resized], origin: int) -> None:
+    async def apply_content(self, changes: Sequence[Wrote | Resized], origin: int, preserve: Preserve) -> None:
         """The changes are to one file: some writes, or one change of size."""
         if (inode := self.model.inodes.get(changes[0].id)) is None:
             return
@@ -309,18 +311,20 @@ class Replica:
                 if self.may_be_mapped(inode.id):  # a read waits for the batch by itself
                     self.early_bytes.expect(origin)
                 for change in changes:
-                    await self._apply_before_own(change, source, inode, fd)
+                    await self._apply_before_own(change, source, inode, fd, preserve)
                 self._conform(inode, fd, status)
 
-    async def _apply_before_own(self, change: Wrote | Resized, source: AtNode, inode: Inode, fd: int) -> None:
+    async def _apply_before_own(
+        self, change: Wrote | Resized, source: AtNode, inode: Inode, fd: int, preserve: Preserve
+    ) -> None:
         own, size = self._unconfirmed.of(inode.id), inode.size
         parts = own.untouched(*_range_of(change)) if own else [_range_of(change)]
         for start, end in parts:
             if isinstance(change, Resized):
-                await self.preserve(inode.id, start, end, fd)
+                await preserve(inode.id, start, end, fd)
                 self._mark_missing(inode.id, start, min(end, size))
             elif change.data:
-                await self.preserve(inode.id, start, end, fd)
+                await preserve(inode.id, start, end, fd)
                 self._warn_readers(inode.id)
                 write_now(fd, change.data[start - change.start : end - change.start], start)
                 if missing := self.missing.get(inode.id):

@@ -25,12 +25,14 @@ from towline.pilot.files.changes import (
 )
 from towline.pilot.files.claims import Claims
 from towline.pilot.files.content import Content
+from towline.pilot.files.content_requests import ContentRequests
 from towline.pilot.files.cut import Cuts
 from towline.pilot.files.deadlocks import Deadlocks
 from towline.pilot.files.earlier_versions import EarlierVersions
 from towline.pilot.files.errors import CannotFollow, Unseen
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import OUTSIDE, FileTable
+from towline.pilot.files.guard import Guard
 from towline.pilot.files.hub import Grant, Note, Probe, Probed, Revoke
 from towline.pilot.files.layout import lay_out
 from towline.pilot.files.loader_calls import SYSTEMS_LOADER, calls_of
@@ -40,6 +42,7 @@ from towline.pilot.files.markers import Markers
 from towline.pilot.files.model import Inode, is_library
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.outside_inputs import NOT_DATA, OutsideInputs
+from towline.pilot.files.outside_requests import OutsideRequests
 from towline.pilot.files.packing import Repacking
 from towline.pilot.files.raw_paths import Finder, RawPaths
 from towline.pilot.files.replica import Replica
@@ -47,6 +50,7 @@ from towline.pilot.files.requests import Requests
 from towline.pilot.files.snapshot import get_saved, is_input
 from towline.pilot.files.token_holder import TokenHolder
 from towline.pilot.files.tracer import Tracer
+from towline.pilot.files.turn_requests import TurnRequests
 from towline.pilot.files.unlinked import Unlinked
 from towline.pilot.files.unobserved import is_code
 from towline.protocol.base import Digest
@@ -67,29 +71,19 @@ class Workspace:
         root.mkdir(parents=True)
         self.roots: Mapping[str, Path] = {"job": root}
         self.cwd = root / "work"
-        alone = len(context.launch.nodes) == 1
-        file_table = FileTable(context.run_dir / "files.board", root, context.launch.incarnation.epoch, alone=alone)
-        spans_sites = len({node.endpoint.site for node in context.launch.nodes}) > 1
-        file_table.header.small_bytes = 0 if alone else _SMALL_BYTES_ACROSS_SITES if spans_sites else _SMALL_BYTES
-        not_data = b"\0".join(NOT_DATA)
-        file_table.header.not_data[: len(not_data)] = not_data
-        for name in ("board", "socket"):
-            (root / f".{name}").symlink_to(context.run_dir.resolve() / f"files.{name}")
-
+        file_table = _make_file_table(context, root)
         tasks = self._tasks = Tasks(self._on_error)
         replica = self._replica = Replica(root, file_table)
-        self._content = Content(context, replica, tasks)
-        self.looking = Looking(replica, self._content)
-        exchange = self._exchange = Exchange(context, replica, self._content, tasks)
+        repacking = Repacking(replica, context.reader, context.launch.spec.inputs)
+        cuts = self._cuts = Cuts(replica, repacking, leads=context.node == 0, on_error=self._on_error)
+        content = self._content = Content(context, replica, cuts.preserve, tasks)
+        self.looking = Looking(replica, content)
+        exchange = self._exchange = Exchange(context, replica, content, cuts.preserve, tasks)
         self._token = TokenHolder(replica, exchange, tasks)
         self._locks = Locks(replica, exchange, tasks)
         self._deadlocks = Deadlocks(replica, exchange)
         self._claims = Claims(replica, exchange)
         self._inputs = OutsideInputs(context, exchange)
-        repacking = Repacking(replica, context.reader, context.launch.spec.inputs)
-        self._cuts = Cuts(
-            replica, repacking, self._inputs.fingerprints, leads=context.node == 0, on_error=self._on_error
-        )
         self._unlinked = Unlinked(replica, exchange, self._on_forgotten)
         self._markers = Markers(context, replica, exchange, tasks)
         self._outside = Outside(context, root, exchange)
@@ -97,27 +91,16 @@ class Workspace:
         self._raw_paths = RawPaths(replica, self._outside, self._inputs)
         self._loader_calls: dict[tuple[int, int], None] = {}
         self.add_loaders([SYSTEMS_LOADER])
-        self._requests = Requests(
-            context,
-            replica,
-            exchange,
-            self._token,
-            self._locks,
-            self._claims,
-            self._content,
-            self._cuts,
-            self._markers,
-            self._outside,
-            self._inputs,
-            self._deadlocks,
-            self._raw_paths,
-            Tracer(self._raw_paths, self._on_error),
-            tasks,
-        )
-        exchange.on_note, exchange.on_change = self._on_note, self._on_change
-        replica.preserve = self._cuts.preserve
-        if not alone:
-            replica.on_written = self._claims.on_written
+
+        tracer = Tracer(self._raw_paths, self._on_error)
+        self._content_requests = ContentRequests(replica, exchange, self._claims, content, cuts, tracer, tasks)
+        handlers = {
+            **self._content_requests.handlers,
+            **TurnRequests(file_table, self._token, self._locks, self._deadlocks, self._markers).handlers,
+            **OutsideRequests(replica, self._outside, self._inputs).handlers,
+        }
+        guard = Guard(replica, self._outside, self._raw_paths, self._content_requests.bring, tasks)
+        self._requests = Requests(context, replica, exchange, guard, handlers, tasks)
         self._laying_out: asyncio.Future[None] | None = None
         self._own_restarts = context.launch.spec.checkpoint == "files"
         self._closed = False
@@ -145,7 +128,7 @@ class Workspace:
             )
             replica.dates_foreign_writes = True
         self._content.start()
-        self._exchange.start()
+        self._exchange.start(self._on_note, self._on_change)
         self._requests.listen(self._context.run_dir / "files.socket")
         self._tasks.start(self._unlinked.run())
 
@@ -179,9 +162,9 @@ class Workspace:
 
         Unless it is code, which nobody rewrites while it runs, it is then kept current, as a mapping needs.
         """
-        await self._requests.bring_whole(bytes(path))
+        await self._content_requests.bring_whole(bytes(path))
         if not is_code(bytes(path)):
-            await self._requests.bring_whole(bytes(path), keep_current=True)
+            await self._content_requests.bring_whole(bytes(path), keep_current=True)
 
     async def compare_between_nodes(self, path: bytes) -> None:
         """For a site's file that a process reads. The job fails if another node has read other bytes there."""
@@ -260,7 +243,7 @@ class Workspace:
         await self._exchange.settle()
 
     async def freeze(self) -> Frozen:
-        return self._cuts.freeze(self._unlinked.unwanted())
+        return self._cuts.freeze(self._unlinked.unwanted(), self._inputs.fingerprints)
 
     def thaw(self) -> None:
         self._unlinked.end_cut()
@@ -323,3 +306,16 @@ class Workspace:
         else:
             log.error("the working directory failed", exc_info=error)
             self._context.break_off(f"the working directory failed: {error!r}")
+
+
+def _make_file_table(context: NodeContext, root: Path) -> FileTable:
+    """Processes reach the table and the proxy's socket through links in the job's directory."""
+    alone = len(context.launch.nodes) == 1
+    file_table = FileTable(context.run_dir / "files.board", root, context.launch.incarnation.epoch, alone=alone)
+    spans_sites = len({node.endpoint.site for node in context.launch.nodes}) > 1
+    file_table.header.small_bytes = 0 if alone else _SMALL_BYTES_ACROSS_SITES if spans_sites else _SMALL_BYTES
+    not_data = b"\0".join(NOT_DATA)
+    file_table.header.not_data[: len(not_data)] = not_data
+    for name in ("board", "socket"):
+        (root / f".{name}").symlink_to(context.run_dir.resolve() / f"files.{name}")
+    return file_table

@@ -1,0 +1,77 @@
+"""Answers a process that reads or changes a file outside the job's directory."""
+
+import contextlib
+import errno
+import os
+
+from towline.pilot.files.errors import Unseen
+from towline.pilot.files.file_table import MAX_FILES, OUTSIDE, WRITABLE
+from towline.pilot.files.outside import Outside
+from towline.pilot.files.outside_inputs import OutsideInputs
+from towline.pilot.files.replica import Replica
+from towline.pilot.files.requests import ASK_AGAIN, Handlers, Kind, Request
+from towline.pilot.image.node_objects import is_shared_memory
+
+_MOST_TO_REMEMBER = MAX_FILES // 2
+_NO_FILE = 2  # RANK_GIVEN_NO_FILE in native/files/call.h
+_OUTSIDE_NAME, _OUTSIDE_PERHAPS = 1, 2
+
+
+class OutsideRequests:
+    def __init__(self, replica: Replica, outside: Outside, inputs: OutsideInputs) -> None:
+        self._replica, self._outside, self._inputs = replica, outside, inputs
+        self._header = replica.file_table.header
+        self.handlers: Handlers = {
+            Kind.WRITE_OUTSIDE: self._write,
+            Kind.READ_OUTSIDE: self._read,
+            Kind.KILLED: self._killed,
+        }
+
+    async def _killed(self, _: Request) -> int:
+        self._outside.refuse_killed()
+        return -errno.ECHILD
+
+    async def _write(self, request: Request) -> int:
+        is_name, certain = request.detail == _OUTSIDE_NAME, request.detail != _OUTSIDE_PERHAPS
+        path = _join(request.real_path, request.given_path) if is_name else request.real_path
+        file_table, root = self._replica.file_table, bytes(self._replica.root) + b"/"
+        if path.startswith(root) and not is_name:
+            async with file_table.names:  # it may have been in the making
+                status = os.stat(path) if os.path.exists(path) else None
+                if status and self._replica.id_of(status) is None:
+                    raise Unseen(path.removeprefix(root), "created")
+            return ASK_AGAIN
+        if error := self._outside.judge(path, certain=certain, rank=_rank_of(request), is_file=request.end != _NO_FILE):
+            return -error
+        if not is_name and not self._outside.is_one_ranks(path):
+            await self._remember(path, WRITABLE)
+        return int(self._header.epoch)
+
+    async def _read(self, request: Request) -> int:
+        if is_shared_memory(real_path := request.real_path):
+            self._outside.check_reader(real_path, _rank_of(request))
+        elif not self._outside.is_inside(real_path):
+            if not self._outside.is_named(real_path):
+                with contextlib.suppress(OSError):  # removed meanwhile
+                    await self._inputs.on_opened(real_path, request.given_path)
+            await self._remember(real_path, 0)
+        return int(self._header.epoch)
+
+    async def _remember(self, path: bytes, flags: int) -> None:
+        """So that the next use need not ask."""
+        file_table = self._replica.file_table
+        async with file_table.names:
+            with contextlib.suppress(OSError):
+                if entry := file_table.find((status := os.stat(path)).st_dev, status.st_ino):
+                    entry.flags |= flags
+                elif self._header.files < _MOST_TO_REMEMBER:
+                    file_table.add(status, 0, OUTSIDE | flags)
+
+
+def _join(real_parent: bytes, given_path: bytes) -> bytes:
+    return os.path.join(real_parent, os.path.basename(given_path.rstrip(b"/")))
+
+
+def _rank_of(request: Request) -> int | None:
+    """The first release's library does not say."""
+    return request.start if request.end else None

@@ -1,0 +1,41 @@
+"""Answers a process that must wait its turn among the nodes: for the token, a file lock, or a restart set."""
+
+import errno
+
+from towline.pilot.files.deadlocks import Deadlocks
+from towline.pilot.files.file_table import FileTable, Token
+from towline.pilot.files.locks import Locks
+from towline.pilot.files.markers import Markers
+from towline.pilot.files.requests import Handlers, Kind, Request
+from towline.pilot.files.token_holder import TokenHolder
+
+_LOCK_EXCLUSIVE, _LOCK_WHOLE_FILE = 1, 2
+
+
+class TurnRequests:
+    def __init__(
+        self, file_table: FileTable, token: TokenHolder, locks: Locks, deadlocks: Deadlocks, markers: Markers
+    ) -> None:
+        self._header, self._locks, self._deadlocks, self._markers = file_table.header, locks, deadlocks, markers
+        self.handlers: Handlers = {
+            Kind.TOKEN: lambda request: token.acquire(Token(request.detail)),
+            Kind.LOCK: self._lock,
+            Kind.STUCK: self._report_stuck,
+            Kind.CLOSED: self._report_closed,
+        }
+
+    async def _lock(self, request: Request) -> int:
+        exclusive, whole_file = bool(request.detail & _LOCK_EXCLUSIVE), bool(request.detail & _LOCK_WHOLE_FILE)
+        turn = await self._locks.may_lock(
+            request.file_id, request.start, request.end, exclusive=exclusive, whole_file=whole_file
+        )
+        return -errno.EAGAIN if turn is None else turn
+
+    async def _report_stuck(self, request: Request) -> int:
+        wanted = request.file_id, request.start, request.end, bool(request.detail & _LOCK_EXCLUSIVE)
+        is_deadlocked = self._deadlocks.report(request.thread, request.detail >> 1, wanted)
+        return -errno.EDEADLK if is_deadlocked else int(self._header.epoch)
+
+    async def _report_closed(self, request: Request) -> int:
+        await self._markers.on_closed(request.file_id, rank=request.detail)
+        return int(self._header.epoch)
