@@ -3,8 +3,7 @@
 scripts/with-namespaces .venv/bin/python -m benchmarks.pinned_bytes [--checkpoints N] [--restart-kb N] [--history-kb N]
 
 In every step the job rewrites a restart file, adds a line to a log and a record to a history file, and changes its
-memory. One site's nodes write packs, and the other's go through its servers. What the inputs take is left out: the same
-job has already run with no steps.
+memory. One site's nodes write packs, and the other's go through its servers. What the inputs take is left out.
 """
 
 import argparse
@@ -27,9 +26,9 @@ while [[ ! -e $1 ]]; do
     head -c $3 /dev/urandom | tee -a history | md5sum >> log
     sleep 0.3
 done
-md5sum log history restart 2> /dev/null > sums || true
+md5sum log history restart > sums
 """
-MOVES = 3
+SITES, MOVES = ("kestrel", "marlin"), 3
 SETTLED_S = 20
 
 
@@ -75,18 +74,20 @@ def main():
             (top / folder).mkdir()
         (top / "in/model").write_text(MODEL)
         (top / "in/model").chmod(0o755)
-        (stop := top / "shared/stop").touch()
+        stop = top / "shared/stop"
         command = ["./model", str(stop), str(args.restart_kb * 1000), str(args.history_kb * 1000)]
         job = Job(command=command, ranks=1, input=str(top / "in"), env={"TOWLINE_WRITABLE": str(stop.parent)})
-        options = {"shared": [str(stop.parent)], "shared_storage": ["kestrel"]}
+        options = {"shared": [str(stop.parent)], "shared_storage": [SITES[0]]}
         with (
-            running_lab(top / "lab", trace(site("kestrel"), site("marlin")), **options) as lab,
+            running_lab(top / "lab", trace(*map(site, SITES)), **options) as lab,
             Client(lab.home) as client,
         ):
-            client.wait(client.submit(job))
-            before = settled(client)
-            stop.unlink()
+            for place in SITES:
+                client.drain(place)
             ids = client.submit(job)
+            before = settled(client)
+            for place in SITES:
+                client.drain(place, draining=False)
             for number in range(args.checkpoints):
                 wait_until(lambda: client.status(ids[0]).state == "running")
                 time.sleep(0.3)

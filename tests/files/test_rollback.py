@@ -161,3 +161,15 @@ async def test_what_is_overwritten_before_it_is_packed_again_stays_as_it_was_at_
     frozen = await job.freeze()
     await a("Path('kept').write_text('new')")
     assert (await job.fetch(await job.save(frozen)) / "kept").read_text() == "old"
+
+
+async def test_an_output_pins_nothing_that_was_replaced_several_moves_ago(job):
+    saved = None
+    for _ in range(4):
+        _a, b = await job.start(2, saved)
+        await b.shell("head -c 300000 /dev/urandom > restart; date >> log")
+        saved = await job.cut()
+    await job.start(2, saved)
+    for space in job.spaces:
+        space.prepare_output()
+    assert await pinned_over_size(job, await job.cut()) < 1.5

@@ -146,6 +146,7 @@ class FrozenFiles:
             raise CannotCut(str(error), lasting=not self._replica.file_table.names.torn) from None
         for file_id, extent in stored:
             part.extents.setdefault(file_id, []).append(extent)
+        part.chunk_bytes = self._cuts.repacking.sizes_of_partly_used(part.extents)
         chunks = {extent.chunk: None for extents in part.extents.values() for extent in extents}
         chunks |= {extent.chunk: None for file in (earlier.needed if earlier else ()) for extent in file.extents}
         manifest = await writer.put_manifest(msgspec.msgpack.encode(part), chunks)

@@ -12,17 +12,14 @@ from collections import Counter, defaultdict
 from towline.pilot.files.disk import read_at
 from towline.pilot.files.model import InChunk
 from towline.pilot.files.replica import Replica
-from towline.pilot.files.snapshot import Listing
+from towline.pilot.files.snapshot import SavedFiles
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Reader, StoreError, Writer
 from towline.store.tree import Extent, File, cut_extent, read_tree
 
 Extents = dict[int, list[Extent]]  # by file id
 
-_LEAST_USE = 0.75
-_LEAST_INHERITED_USE = (
-    0.9  # of what was in use at the restore; with the above, an output keeps under 1.5 times its size
-)
+_LEAST_USE = 0.75  # of a chunk's bytes, so an output keeps under 1.5 times its size
 _PATIENCE_S = 10.0
 # A restore pays for each chunk and each extent, and a log or a patched file would gain some at every checkpoint.
 _SMALL_CHUNK_BYTES, _MOST_SMALL_CHUNKS = 512 << 10, 8
@@ -59,27 +56,39 @@ class Packer:
             self._packed, self._used = [], 0
 
 
+def _used_bytes(extents: Extents) -> Counter[Digest]:
+    used: Counter[Digest] = Counter()
+    for of_file in extents.values():
+        for extent in of_file:
+            used[extent.chunk] += extent.length
+    return used
+
+
 class Repacking:
     def __init__(self, replica: Replica, reader: Reader, inputs: Digest) -> None:
         self._replica, self._reader, self._inputs = replica, reader, inputs
         self.chunk_bytes: dict[Digest, int] = {}  # of those that this node has put
         self._inherited_bytes: Counter[Digest] = Counter()
 
-    def serve_prefetch(self, listing: Listing) -> None:
-        """From the checkpoint that this incarnation resumes."""
-        for _, entry, _ in listing:
+    def inherit(self, saved: SavedFiles) -> None:
+        """Learns the sizes of the chunks in the checkpoint that this incarnation resumes."""
+        for _, entry, _ in saved.listing:
             for extent in entry.extents if isinstance(entry, File) else ():
                 self._inherited_bytes[extent.chunk] += extent.length
+        self._inherited_bytes |= Counter(saved.chunk_bytes)
+
+    def sizes_of_partly_used(self, extents: Extents) -> dict[Digest, int]:
+        """For the checkpoint, since a later incarnation could not tell them from the extents."""
+        used = _used_bytes(extents)
+        sizes = {chunk: self.chunk_bytes.get(chunk) or self._inherited_bytes[chunk] for chunk in used}
+        return {chunk: size for chunk, size in sizes.items() if used[chunk] < size}
 
     async def repack(self, extents: Extents, packer: Packer, *, final: bool) -> set[Digest]:
         """Moves some of `extents` to the packer, and returns the chunks that they were in.
 
         Inherited chunks wait for the final cut, since any node may yet fetch from them.
         """
-        used: Counter[Digest] = Counter()
-        for of_file in extents.values():
-            for extent in of_file:
-                used[extent.chunk] += extent.length
+        used = _used_bytes(extents)
         for chunk in self.chunk_bytes.keys() - used.keys():
             del self.chunk_bytes[chunk]
         own = {chunk for chunk, size in self.chunk_bytes.items() if used[chunk] < _LEAST_USE * size}
@@ -94,7 +103,7 @@ class Repacking:
                 of_file[:] = [extent for extent in of_file if extent not in moved]
         if final:
             sizes = self._inherited_bytes
-            await self._pack_from_store({c for c in used if used[c] < _LEAST_INHERITED_USE * sizes[c]}, extents, packer)
+            await self._pack_from_store({c for c in used if used[c] < _LEAST_USE * sizes[c]}, extents, packer)
         await packer.finish_chunk()  # what has outlived its neighbours tends to last, so it is kept from new bytes
         return left
 

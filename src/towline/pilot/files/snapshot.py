@@ -68,6 +68,7 @@ class Part(Versioned):
     history: list[History] = []  # of the entries
     read_ns: dict[int, _Time] = {}  # by file id: the access times that reads on this node have set
     earlier: Earlier = msgspec.field(default_factory=Earlier)
+    chunk_bytes: dict[Digest, int] = {}  # the sizes of the chunks that `extents` use only in part
 
 
 Listing = list[tuple[int, Entry, History]]
@@ -80,6 +81,7 @@ class SavedFiles:
     rewritten: Sequence[int] = ()
     outside: dict[bytes, bytes] = field(default_factory=dict)
     earlier: Earlier = field(default_factory=Earlier)
+    chunk_bytes: dict[Digest, int] = field(default_factory=dict)  # as in `Part`
 
 
 def is_input(file_id: int) -> bool:
@@ -118,7 +120,8 @@ def combine(payloads: Sequence[bytes]) -> SavedFiles:
     tops[TOPS[SCRATCH]] = SCRATCH, Directory  # the job may have removed or replaced it
     if data_bytes != lead.data_bytes or tops != {name: (top, Directory) for top, name in TOPS.items()}:
         raise StoreError("invalid saved files: a node's part is missing", "invalid")
-    return SavedFiles(listing, lead.paths, lead.rewritten, lead.outside, lead.earlier)
+    chunk_bytes = {chunk: size for part in parts for chunk, size in part.chunk_bytes.items()}
+    return SavedFiles(listing, lead.paths, lead.rewritten, lead.outside, lead.earlier, chunk_bytes)
 
 
 def _history_of(entry: Entry) -> History:

@@ -121,7 +121,7 @@ class Workspace:
             self._context.fail(str(error))
             raise
         if saved and context.node == 0:
-            self._cuts.repacking.serve_prefetch(files.listing)
+            self._cuts.repacking.inherit(files)
         if self._own_restarts and context.node == 0:
             self._cuts.earlier = EarlierVersions(
                 files, replica.model, self._markers.is_named_restart_file, self._markers.has_seen_marker
