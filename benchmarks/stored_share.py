@@ -2,7 +2,7 @@
 
 .venv/bin/python -m benchmarks.stored_share [-n RANKS] [--input DIR] [--after SECONDS] [--every SECONDS] [-- COMMAND]
 
-With no command it runs the ocean example. The program must outlast four cuts. Resident memory is the ranks' own pages,
+With no command it runs the ocean example. The program must outlast five cuts. Resident memory is the ranks' own pages,
 and what a cut stores is how much the store's folder grows, so it includes what the program has written to its files.
 """
 
@@ -17,9 +17,9 @@ import psutil
 from tests.support.rig import Rig
 from towline.pilot.memory import resident_bytes
 from towline.protocol.deployment import Timing
-from towline.protocol.orders import CutStored, Started
+from towline.protocol.orders import CutStored, Started, Unpark
 
-CUTS = 4
+CUTS = 5
 OCEAN = ["./ocean", "nx=2400", "ny=2400", "steps=1000000", "report_every=1000000"]
 
 
@@ -43,12 +43,12 @@ async def measure(directory, args):
             each for each in psutil.Process(nodes[0].process.pid).children() if "rank_parent" in str(each.cmdline())
         )
         for number in range(1, CUTS + 1):
-            resident, before = sum(resident_bytes(rank.pid) for rank in rank_parent.children()), stored_bytes(directory)
-            await run.cut()
-            share, whole = (
-                (stored_bytes(directory) - before) / resident,
-                run.reports(CutStored)[-1].size_bytes / resident,
-            )
+            before = stored_bytes(directory)
+            await run.cut(stay_parked=True)  # so that the resident size is that of the cut
+            resident = sum(resident_bytes(rank.pid) for rank in rank_parent.children())
+            nodes[0].order(Unpark(incarnation=run.incarnation, cut=number))
+            share = (stored_bytes(directory) - before) / resident
+            whole = run.reports(CutStored)[-1].size_bytes / resident
             print(
                 f"cut {number}: {resident / 1e6:.0f} MB resident; it adds {share:.3f} of that, and reaches {whole:.3f}"
             )
