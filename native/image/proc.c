@@ -22,14 +22,19 @@ static int holds_ids(const char *start, const char *end) {
     return (end - start == 6 && ends_with(start, end, "/proc/")) || ends_with(start, end, "/task/");
 }
 
-/* Puts this node's path of a descriptor or of the current directory into `out`, if that lies in /proc. */
-static int locate_in_proc(int fd, char out[LONGEST_PATH]) {
+/* Puts this node's path of a descriptor or of the current directory into `out`, leaving room for a slash. */
+static int read_fd_link(int fd, char out[LONGEST_PATH]) {
     char link[32] = "/proc/self/cwd";
     if (fd != AT_FDCWD) put_decimal(stpcpy(link, "/proc/self/fd/"), (unsigned)fd);
     long length = SYS(readlink, link, out, LONGEST_PATH - 2);
-    if (length < 5 || length == LONGEST_PATH - 2) return 0;
-    strcpy(out + length, "/");
-    return !strncmp(out, "/proc/", 6);
+    if (length < 0 || length == LONGEST_PATH - 2) return 0;
+    out[length] = 0;
+    return 1;
+}
+
+/* The same with a last slash, if it lies in /proc. */
+static int locate_in_proc(int fd, char out[LONGEST_PATH]) {
+    return read_fd_link(fd, out) && !strncmp(strcat(out, "/"), "/proc/", 6);
 }
 
 /* Appends `rest` to the directory in `out`, with each id in it translated. Returns 0 if it does not fit. */
@@ -103,13 +108,19 @@ static char *translate_status(const char *text, char *out) {
 
 static char *translate_children(const char *text, char *out) { return translate_line(&text, out, 1); }
 
-/* Makes `fd` a file in memory that holds the translated text. */
-static void translate_file(int fd, int flags, char *(*translate)(const char *, char *)) {
+/* The name of such a copy is the file's path as the program knows it, so that it can be made again. */
+static long create_copy(const char *path) {
+    char known[LONGEST_PATH] = "";
+    return SYS(memfd_create, append_translated(known, path, program_pid) ? known : "proc", MFD_CLOEXEC);
+}
+
+/* Makes `fd`, which is open at `path`, a file in memory that holds the translated text. */
+static void translate_file(int fd, int flags, const char *path, char *(*translate)(const char *, char *)) {
     long room =
         SYS(mmap, 0, 8 * TEXT_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (room < 0) return;
     char *text = (char *)room, *translated = text + TEXT_BYTES;
-    long length = 0, more, copy = SYS(memfd_create, "proc", MFD_CLOEXEC);
+    long length = 0, more, copy = create_copy(path);
     while (copy >= 0 && (more = SYS(pread64, fd, text + length, TEXT_BYTES - 1 - length, length)) > 0) length += more;
     if (length) {
         SYS(pwrite64, copy, translated, translate(text, translated) - translated, 0);
@@ -119,12 +130,37 @@ static void translate_file(int fd, int flags, char *(*translate)(const char *, c
     SYS(munmap, room, 8 * TEXT_BYTES);
 }
 
-static void translate_opened(int fd, int flags, const char *path) {
+static char *(*translation_for(const char *path))(const char *, char *) {
     const char *name = strrchr(path, '/') + 1;
-    if (flags & (O_ACCMODE | O_PATH) || name == path + 6) return; /* /proc/stat is the machine's */
-    if (!strcmp(name, "stat")) translate_file(fd, flags, translate_stat);
-    if (!strcmp(name, "status")) translate_file(fd, flags, translate_status);
-    if (!strcmp(name, "children")) translate_file(fd, flags, translate_children);
+    if (name == path + 6) return 0; /* /proc/stat is the machine's */
+    if (!strcmp(name, "stat")) return translate_stat;
+    if (!strcmp(name, "status")) return translate_status;
+    return strcmp(name, "children") ? 0 : translate_children;
+}
+
+static void translate_opened(int fd, int flags, const char *path) {
+    char real[LONGEST_PATH]; /* with an id in place of `self` */
+    if (flags & (O_ACCMODE | O_PATH) || !translation_for(path) || !read_fd_link(fd, real)) return;
+    translate_file(fd, flags, real, translation_for(path));
+}
+
+/* A monitor keeps such a file open, and gets fresh values each time that it reads from the start. */
+static void refresh_if_translated(int fd) {
+    static const char prefix[] = "/memfd:";
+    char link[LONGEST_PATH], path[LONGEST_PATH] = "";
+    if (!read_fd_link(fd, link)) return;
+    int is_copy = !strncmp(link, prefix, strlen(prefix));
+    char *name = is_copy ? link + strlen(prefix) : link;
+    if (strncmp(name, "/proc/", 6)) return;
+    name[strcspn(name, " ")] = 0; /* "(deleted)" follows */
+    if (!translation_for(name) || (is_copy && !append_translated(path, name, host_task))) return;
+    long offset = SYS(lseek, fd, 0, SEEK_CUR);
+    long fresh = SYS(open, is_copy ? path : name, O_RDONLY | O_CLOEXEC);
+    if (fresh < 0) return (void)SYS(ftruncate, fd, 0); /* its process has gone */
+    translate_opened(fresh, O_CLOEXEC, name);
+    SYS(lseek, fresh, offset, SEEK_SET);
+    SYS(dup3, fresh, fd, SYS(fcntl, fd, F_GETFD) & FD_CLOEXEC ? O_CLOEXEC : 0);
+    SYS(close, fresh);
 }
 
 /* ---- listings and links ---- */
@@ -221,11 +257,15 @@ long shim_proc_call(long number, long *arguments, long (*make)(void *), void *ca
     int index = path_index(number);
     const char *path = index < 0 ? 0 : (char *)arguments[index];
     int is_exe = number == SYS_readlinkat && path && ends_with(path, path + strlen(path), "exe");
-    if (!is_exe && !(has_other_pids() && (path || number == SYS_getdents64))) return SHIM_NOT_PROC;
+    int rewinds = (number == SYS_lseek && !arguments[1] && (int)arguments[2] == SEEK_SET) ||
+                  (number == SYS_pread64 && !arguments[3]);
+    if (!is_exe && !(has_other_pids() && (path || rewinds || number == SYS_getdents64))) return SHIM_NOT_PROC;
     long result = SHIM_NOT_PROC;
     shim_enter(); /* this node's ids must not rest in memory at a cut */
     if (path)
         result = translate_call(number, arguments, index, make, call);
+    else if (rewinds)
+        refresh_if_translated(arguments[0]);
     else if (lists_ids(arguments[0]))
         result = list_ids(arguments[0], (char *)arguments[1], arguments[2]);
     shim_leave();

@@ -45,8 +45,16 @@ held = os.open(f"/proc/{early.pid}", os.O_RDONLY)
 ended = subprocess.Popen(["true"])
 ended.wait()
 check(early)
+monitored = open("/proc/self/status", "rb", buffering=0)
 while not os.path.exists(os.environ["HURRY"]):
+    monitored.seek(0)
     time.sleep(0.1)
+for name in (b"first", b"second"):
+    ctypes.CDLL(None).prctl(15, name)  # PR_SET_NAME
+    monitored.seek(0)
+    assert b"Name:\t%s\n" % name in (text := monitored.read()) and b"\nPid:\t%d\n" % os.getpid() in text
+ctypes.CDLL(None).prctl(15, b"third")
+assert os.pread(monitored.fileno(), 11, 0) == b"Name:\tthird"
 late = nap()
 time.sleep(0.5)
 assert late.pid > 1 << 22 and not os.path.exists(f"/proc/{ended.pid}")

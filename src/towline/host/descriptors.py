@@ -28,4 +28,4 @@ def pidfd_send_signal(pidfd: int, signum: int) -> None:
 
 
 def memfd_create(name: str) -> int:
-    return _syscall(_MEMFD_CREATE, name.encode(), _MFD_CLOEXEC)
+    return _syscall(_MEMFD_CREATE, os.fsencode(name), _MFD_CLOEXEC)

@@ -128,6 +128,7 @@ def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, no
     except Unsupported as error:
         raise CannotCut(f"rank {captured.rank} {error}") from None
     image.files, image.pipes, image.sockets = captured.files.files, captured.files.pipes, captured.files.sockets.ends
+    image.memfd_names = captured.files.memfd_names
     image.shared_memory_names = captured.files.name_shared_memory(node.made_in_shared_memory.get(captured.rank, ()))
 
 

@@ -24,6 +24,7 @@ from towline.pilot.image.sockets import Sockets
 Identity = tuple[int, int]  # device and inode
 
 _PLAIN_DEVICES = (b"/dev/null", b"/dev/zero", b"/dev/full", b"/dev/random", b"/dev/urandom")
+_MEMFD = b"/memfd:"
 _MOST_SPARE_BYTES = 16 << 20  # copied while the ranks are parked
 _LOCK = re.compile(rb"^lock:\s+\d+: (\w+) +\w+ +(\w+) +\S+ \S+ (\d+) (\w+)", re.MULTILINE)
 _WATCH = re.compile(rb"tfd: *(\d+) events: *(\w+) data: *(\w+)")
@@ -43,6 +44,7 @@ class OpenFiles:
         self.unnamed: list[BinaryIO | None] = []
         self.unnamed_numbers: dict[Identity, int] = {}
         self.written_unnamed: dict[Identity, bytes] = {}  # with what they were called
+        self.memfd_names: dict[int, bytes] = {}
         self._in_shared_memory: set[Identity] = set()
         self.outside_files: dict[bytes, os.stat_result] = {}
         self._stdio = stdio
@@ -67,6 +69,8 @@ class OpenFiles:
             self._in_shared_memory.add(file)
         if file not in self.unnamed_numbers:
             self.unnamed_numbers[file] = len(self.unnamed)
+            if path.startswith(_MEMFD):
+                self.memfd_names[len(self.unnamed)] = path.removeprefix(_MEMFD).removesuffix(procfs.DELETED)
             self.unnamed.append(None)
         return self.unnamed_numbers[file]
 

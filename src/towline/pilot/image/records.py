@@ -185,6 +185,7 @@ class RankImage(Record):
     # The contents of files that no directory lists. None: only mappings reach it, and they have its pages.
     unnamed: list[list[Digest] | None] = []
     shared_memory_names: dict[bytes, int] = {}  # those of `unnamed` that do have a name, in /dev/shm
+    memfd_names: dict[int, bytes] = {}  # of those that memfd_create made
     copies: list[FileCopy] = []
     clocks_ns: dict[int, int] = {}  # as the program would have read them at the cut
 

@@ -130,8 +130,9 @@ class Restoration:
         file: BinaryIO
         if names := [path for path, named in image.shared_memory_names.items() if named == number]:
             file = stack.enter_context(self.objects.make_again(rank, names))
-        elif views:
-            file = stack.enter_context(os.fdopen(memfd_create("shared"), "r+b"))
+        elif views or number in image.memfd_names:
+            name = os.fsdecode(image.memfd_names.get(number, b"shared"))
+            file = stack.enter_context(os.fdopen(memfd_create(name), "r+b"))
         else:
             file = stack.enter_context(tempfile.TemporaryFile(dir=self.context.data_dir))  # noqa: SIM115
         if (chunks := image.unnamed[number]) is None:
