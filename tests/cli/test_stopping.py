@@ -102,7 +102,8 @@ def test_down_ends_a_pilot_that_an_earlier_supervisor_left(towline):
 
 def test_run_fails_with_the_remedy_when_its_temporary_disk_stays_full(towline, tmp_path):
     """One job fills the disk itself. The other leaves no room for the store's copy of its output."""
-    script = 'mount -t tmpfs -o size=100m none "$TMPDIR" && exec "$0" run -n 1 -- sh -c "head -c $1 /dev/urandom > out"'
+    job = "sleep 2; head -c $1 /dev/urandom > out"
+    script = f'mount -t tmpfs -o size=100m none "$TMPDIR" && exec "$0" run -n 1 -- sh -c "{job}"'
     runs = []
     for size in ("150M", "70M"):
         (small := tmp_path / size).mkdir()
@@ -114,6 +115,7 @@ def test_run_fails_with_the_remedy_when_its_temporary_disk_stays_full(towline, t
         said = run.communicate(timeout=150)[1].decode()
         assert run.returncode == 1 and "Traceback" not in said
         assert "set TMPDIR to a larger one" in said or "No space left on device" in said, said
+    assert 70 << 20 in [path.stat().st_size for path in towline.cwd.glob("rescued-*/out")], said
 
 
 def test_a_job_whose_input_does_not_fit_the_nodes_disk_fails_with_the_cause(towline, tmp_path):

@@ -91,6 +91,32 @@ async def test_only_what_the_job_wrote_to_a_file_shows_success(rig, tmp_path):
         assert ((await outcome(rig, spec, nodes)).failure is None) == expected, script
 
 
+@pytest.mark.parametrize("rank", [0, 1])
+async def test_a_copy_of_an_old_log_shows_no_success(rig, tmp_path, rank):
+    (inputs := tmp_path / "inputs").mkdir()
+    for log in (inputs / "old.log", inputs / "model.log.1", tmp_path / "elsewhere.log"):
+        log.write_text("step 1\nNORMAL END\n")
+    (inputs / "model.log.status").write_text("NORMAL END\n")
+    nodes, check = await rig.add_nodes("a", "a"), SuccessCheck(text="NORMAL END", file="model.log*")
+    model = "printf 'step 1\\nNORMAL END\\n' > model.log"
+    succeeds = {
+        "cp old.log model.log": False,
+        "cp model.log.1 model.log.2; echo step 1 > model.log.1": False,
+        "echo restarted > model.log; cat old.log >> model.log; echo step 2 >> model.log": False,
+        "sed -i s/x/y/ model.log.1": False,
+        f"cat {tmp_path}/elsewhere.log > model.log": False,
+        "cp old.log model.log; echo NORMAL END >> model.log": True,
+        model: True,
+        f"{model}; sleep 0.05; cmp old.log model.log": True,
+        "grep END model.log.status; echo NORMAL END > model.log.status": True,
+    }
+    for script, expected in succeeds.items():
+        spec = await rig.spec(
+            2, "sh", "-c", f"[ $PMI_RANK != {rank} ] || {{ {script}; }}", inputs=inputs, success=check
+        )
+        assert ((await outcome(rig, spec, nodes)).failure is None) == expected, script
+
+
 @pytest.mark.parametrize(("warned", "cause"), [(True, "pilot"), (False, "restore")])
 async def test_a_rank_killed_from_outside_has_not_failed(rig, warned, cause):
     [node] = await rig.add_nodes("a")

@@ -13,16 +13,20 @@ import subprocess
 import sys
 import tarfile
 import threading
+import time
 
 import boto3
 import pytest
 from botocore.stub import Stubber
+from moto.ec2.exceptions import EC2ClientError
+from moto.ec2.models.instances import InstanceBackend
 from moto.server import ThreadedMotoServer
 
 from tests.support.halo import halo_job
 from tests.support.lab import wait_until
 from towline.client import Client
-from towline.protocol.deployment import AgentConfig, StoreConfig
+from towline.embedded import describe_local
+from towline.protocol.deployment import AgentConfig, StoreConfig, Timing
 from towline.protocol.providers import Ec2Config, PilotRequest
 from towline.site.providers import handover, open_provider
 from towline.site.providers.base import QueueError, QueueRefusal
@@ -196,3 +200,46 @@ async def test_a_shortage_tries_the_next_type_and_an_outage_is_no_refusal(cloud,
         with pytest.raises(QueueError) as raised:
             await provider.submit(PilotRequest(id="p", nodes=1))
         assert not isinstance(raised.value, QueueRefusal)
+
+
+def test_workers_that_never_boot_stay_within_the_budget(cloud, describe, start_daemons, tmp_path):
+    budget_slot_s, billed_slot_s = 240.0, 0.0
+    home = describe(cloud.config(), orphan_s=8, budget_slot_hours=budget_slot_s / 3600)
+    start_daemons(home)
+    with Client(home.path) as client:
+        (id,) = client.submit(halo_job(tmp_path / "input", ranks=4, run_s=1)[0])
+        wait_until(cloud.running)
+        give_up_s = (then_s := time.monotonic()) + 150
+        while (workers := cloud.running()) or "budget" not in (client.status(id).reason or ""):
+            assert then_s < give_up_s, client.status(id).reason
+            time.sleep(0.1)
+            then_s, before_s = time.monotonic(), then_s
+            billed_slot_s += 2 * len(workers) * (then_s - before_s)
+        assert 0 < billed_slot_s <= budget_slot_s
+
+
+def test_a_pool_that_grants_part_of_a_gang_is_used_with_another_site(cloud, start_daemons, tmp_path, monkeypatch):
+    launch = InstanceBackend.run_instances
+
+    def at_most_one(backend, *arguments, **options):
+        if any(instance.state == "running" for instance in backend.all_instances()):
+            raise EC2ClientError("InsufficientInstanceCapacity", "there is none")
+        return launch(backend, *arguments, **options)
+
+    monkeypatch.setattr(InstanceBackend, "run_instances", at_most_one)
+    timing = Timing(lease_s=4, patience_s=5, idle_pilot_s=5, orphan_s=60)
+    home = describe_local(tmp_path / "h", ["pool", "cluster"], slots_per_node=2, gateways=1, timing=timing)
+    pool = home.deployment.sites["pool"]
+    pool.provider, pool.node_limit = cloud.config(), 4
+    for daemon in (*pool.agents, *pool.stores, *pool.gateways):  # a worker has a home of its own
+        daemon.address = daemon.address.replace("unix:", f"unix:{home.path}/")
+    pool.gateways[0].public = pool.gateways[0].address
+    home.save(home.deployment)
+    start_daemons(home)
+    job, expected = halo_job(tmp_path / "input", ranks=4, run_s=1)
+    with Client(home.path) as client:
+        (id,) = client.submit(job)
+        wait_until(lambda: cloud.boot_new() or client.status(id).state == "completed", 200)
+        assert client.status(id).incarnations[-1].sites == {"pool": 2, "cluster": 2}
+        assert b"".join(client.logs(id)) == expected
+    wait_until(lambda: not cloud.running())

@@ -11,8 +11,10 @@ import queue
 import shutil
 import signal
 import sys
+import tempfile
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
 
 from towline.cli.common import as_ranges, note, show_live
 from towline.client import Client
@@ -34,8 +36,9 @@ _LAST_LINES_S = 5.0  # once the jobs are cancelled, a reader that has stalled is
 
 
 class Attendant:
-    def __init__(self, client: Client, ids: Sequence[JobId]) -> None:
-        self._client, self._ids = client, ids
+    def __init__(self, client: Client, inputs: Mapping[JobId, Path]) -> None:
+        """`inputs` has each job's input directory."""
+        self._client, self._ids, self._inputs = client, list(inputs), inputs
         self._events: queue.SimpleQueue[int | Callable[[], None]] = queue.SimpleQueue()  # safe inside a handler
         self._interrupted = self._cancelled = self._ended = False
         self._jobs: list[JobStatus] = []
@@ -158,10 +161,21 @@ class Attendant:
             self._full_since_s = now_s()
             note(f"the disk of {path} is full, so the job cannot go on until there is room")
         elif now_s() > self._full_since_s + _FULL_LIMIT_S and not sys.stderr.isatty():
+            self._rescue_files()
             variable = "TOWLINE_HOME" if path == Home(default_home()).path else "TMPDIR"
             raise Refusal(
                 f"the disk of {path} is full. It needs room for the job's files twice: set {variable} to a larger one"
             )
+
+    def _rescue_files(self) -> None:
+        """Into a new folder, so that nothing of the user's is overwritten."""
+        for job in (job for job in self._jobs if job.lead):
+            try:
+                folder = Path(tempfile.mkdtemp(prefix=f"rescued-{job.id}-", dir=self._inputs[job.id]))
+                self._client.rescue(job, self._inputs[job.id], folder)
+                note(f"what job {job.id} has written is in {folder}")
+            except (OSError, Refusal) as error:
+                note(f"the files of job {job.id} could not all be rescued: {error}")
 
     def _require_daemons(self) -> None:
         """Nobody else would start an embedded deployment again. Any other may only be restarting."""

@@ -61,7 +61,7 @@ def run(output: str | None, **options: Any) -> None:
             client = stack.enter_context(Client(home.path, on_delay=note_delay))
         with progress_bar("Sending") as progress:
             ids = client.submit_members(members, job.key, progress)
-        attendant = Attendant(client, ids)
+        attendant = Attendant(client, {id: member.directory for id, member in zip(ids, members, strict=True)})
         stack.enter_context(attendant.taking_signals())
         with _keeping_the_work(client, ids, ended=False):
             attendant.wait()

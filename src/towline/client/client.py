@@ -171,6 +171,10 @@ class Client:
             return self._iterate(looking.FileFollower(self._session, os.fsencode(path), on_note).follow(job))
         return self._iterate(looking.read_file(self._session, job, os.fsencode(path), on_note))
 
+    def rescue(self, job: JobStatus, sent_from: Path, folder: Path) -> None:
+        """Copies what a running job has written from its node, for when the deployment cannot store it."""
+        self._run(looking.copy_from_node(self._session, job, sent_from, folder))
+
     def update_inputs(self, job: JobId, directory: Path | str, progress: Progress | None = None) -> list[Path]:
         """Does to the directory that was submitted what the job did to its copy.
 

@@ -6,6 +6,7 @@ import contextlib
 import os
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any, Literal
 
 from towline.client.download import open_snapshot
@@ -158,6 +159,39 @@ async def read_file(session: Session, name: JobId, path: bytes, tell: Tell) -> A
                         piece = await source.read(path, offset)
                     except _Gone:
                         raise Refusal(f"job {job.id} stopped or moved during the reading: try again") from None
+
+
+async def copy_from_node(session: Session, job: JobStatus, sent_from: Path, folder: Path) -> None:
+    """Writes the job's files that differ from those in `sent_from`. It asks neither a coordinator nor a store."""
+    inputs, waiting = bytes(sent_from), [b"."]
+    with contextlib.closing(_Live(session, job)) as live:
+        try:
+            while waiting:
+                directory = waiting.pop()
+                for listed in await live.listing(directory):
+                    path = os.path.join(directory, os.path.basename(listed.name))
+                    if listed.kind == "directory":
+                        waiting.append(path)
+                    elif not _is_as_listed(os.path.join(inputs, path), listed):
+                        await _copy(live, path, listed, folder / os.fsdecode(path))
+        except _Gone:
+            raise Refusal(f"the node of job {job.id} does not answer") from None
+
+
+def _is_as_listed(real: bytes, listed: Listed) -> bool:
+    with contextlib.suppress(OSError):
+        status = os.lstat(real)
+        return (status.st_size, status.st_mtime_ns) == (listed.size_bytes, listed.mtime_ns)
+    return False
+
+
+async def _copy(live: _Live, path: bytes, listed: Listed, target: Path) -> None:
+    target.parent.mkdir(parents=True, exist_ok=True)
+    if listed.target:
+        return os.symlink(listed.target, target)
+    with target.open("xb") as file:
+        while file.tell() < listed.size_bytes and (data := (await live.read(path, file.tell())).data):
+            file.write(data)
 
 
 class FileFollower:

@@ -5,6 +5,7 @@ left behind from what did not exist (survey.py).
 """
 
 import functools
+import glob
 import os
 import re
 from collections.abc import Iterator, Mapping
@@ -144,8 +145,8 @@ class Installations:
         """Where a compiler or an interpreter that does not travel may look, so that what a site lacks there shows."""
         real = os.path.realpath(path)
         prefix, name = os.path.dirname(os.path.dirname(real)), re.sub(r"script$|-?[\d.]+$", "", os.path.basename(path))
-        below = ("include", "local/include", "lib/gcc", *(f"{top}/{name}" for top in ("lib", "local/lib", "share")))
-        trees = [os.path.join(prefix, each) for each in below] if is_common(prefix) else [prefix]
+        below = ("include", *(f"{top}/{glob.escape(name)}*" for top in ("lib", "local/lib", "libexec", "share")))
+        trees = [tree for each in below for tree in glob.glob(f"{prefix}/{each}")] if is_common(prefix) else [prefix]
         return [self.to_survey(tree) for tree in trees if os.path.isdir(tree)]
 
 

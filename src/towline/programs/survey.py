@@ -36,9 +36,17 @@ _MOST_IDENTITIES = 1_000
 _SYSTEM_TREES = ("/etc", "/usr", "/var")
 _NOT_WORTH_LISTING = re.compile(
     rf"^({MACHINES_PATH.pattern})$|{SECRET_PATH.pattern}"
-    r"|^/(usr|var)/(.*/)?(doc|man|info|include|src|tmp|node_modules|(site|dist)-packages)$|^/usr/share/locale/|/\.git$"
+    r"|^/(usr|var)/(.*/)?(doc|man|info|src|tmp|node_modules|(site|dist)-packages)$|^/usr/share/locale/|^/usr/include/|/\.git$"
 )
 _SYSTEM = (*SYSTEM_LIBRARY_DIRS, "/usr/share", "/usr/local/share", "/usr/local/lib", "/usr/libexec", "/opt")
+# A compiler tries each of these for every header, also when a Makefile or a Python package has started it.
+_HEADERS = (
+    "/usr/lib/gcc",
+    "/usr/include/c++",
+    "/usr/include/finclude",
+    "/usr/include/x86_64-linux-gnu",
+    "/usr/local/include",
+)
 _LISTED_BY_HABIT = re.compile(r"/(etc|usr(/[^/]+)?|s?bin)")
 
 
@@ -78,14 +86,17 @@ class _Surveyor:
             listing.directories += b"".join(map(name_hash, names))
             listing.identities += [UNKNOWN_IDENTITY] * len(names)
 
-    def spread(self, starts: Iterable[str], known: set[str], most: int) -> None:
-        """Breadth first, so that the nearest come first. Adds the directories that it meets to `known`."""
+    def spread(self, starts: Iterable[str], known: set[str], most: int, *, is_wanted: bool = False) -> None:
+        """Breadth first, so that the nearest come first. Adds the directories that it meets to `known`.
+
+        Unless all below the starts `is_wanted`, it leaves out what jobs seldom look at.
+        """
         waiting, end_s, most_names = deque(dict.fromkeys(starts)), now_s() + MOST_S, self.names + MOST_NAMES
         for _ in range(most):
             if not waiting or self.names > most_names or now_s() > end_s:
                 break
             below = [path for path in self.visit(waiting.popleft()) if path not in known]
-            waiting += [path for path in below if not _NOT_WORTH_LISTING.search(path)]
+            waiting += [path for path in below if not (SECRET_PATH if is_wanted else _NOT_WORTH_LISTING).search(path)]
             known.update(below)
 
 
@@ -121,7 +132,8 @@ def survey(inputs: Collection[Path], searched: Iterable[str], trees: Iterable[st
     }:
         for directory in itertools.takewhile(lambda each: each not in known, map(str, (*reversed(path.parents), path))):
             surveyor.visit(directory)
-    surveyor.spread((tree for tree in sorted(trees) if tree not in known), known, MOST_OF_THE_SYSTEM)
+    wanted = (tree for tree in (*_HEADERS, *sorted(trees)) if tree not in known)
+    surveyor.spread(wanted, known, MOST_OF_THE_SYSTEM, is_wanted=True)
     # /tmp and /home are other people's too.
     starts = [*parents[:1], home, *(os.path.dirname(parent) for parent in parents[:1])]
     surveyor.spread((start for start in starts if start.count("/") > 1 or start == home != "/"), known, MOST_NEARBY)

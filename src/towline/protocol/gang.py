@@ -80,6 +80,10 @@ class Search(Message):
     text: str
 
 
+class ListReads(Message):
+    """-> dict[int, int]: see `Workspace.input_reads_ns`."""
+
+
 class SignalRanks(Message):
     """-> None. `index` counts the job's signals."""
 
@@ -159,4 +163,4 @@ class EndCut(Message):
 
 
 CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
-Request = Prepare | Begin | Watch | Measure | Search | SignalRanks | CatchUp | Follow | CutStep
+Request = Prepare | Begin | Watch | Measure | Search | ListReads | SignalRanks | CatchUp | Follow | CutStep

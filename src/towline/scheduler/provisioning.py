@@ -58,7 +58,9 @@ class Provisioning:
     def _watch_grants(self, site: Site, need: Need) -> None:
         state = self._state
         wanted_nodes = math.ceil(site.wanted_slots / site.config.slots_per_node - 1e-6)
-        is_asking = not site.problem and (site.refusals or site.dry_s or site.queued)
+        # An agent reports each refusal as a problem. If the site runs other pilots, it is only short of nodes.
+        is_short = site.refusals and site.running_nodes
+        is_asking = is_short or (not site.problem and (site.refusals or site.dry_s or site.queued))
         is_limited = site.node_limit < site.stated_node_limit
         starves = is_limited and any(
             site in job.per_node and sum(limits(job).values()) < job.spec.ranks

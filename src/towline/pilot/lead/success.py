@@ -1,7 +1,7 @@
 """The check for models that exit with status 0 after a fatal error.
 
 The text must stand as whole words in a rank's stdout or stderr, or in a file. Only what the job wrote counts, since
-the log of an earlier run is often among the inputs.
+the log of an earlier run is often among the inputs, and a script may copy it.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ from pathlib import Path
 
 from towline.pilot.files.model import Inode
 from towline.pilot.files.snapshot import is_input
+from towline.pilot.lead.copies import Originals
 from towline.pilot.lead.gang import Gang
 from towline.pilot.node.words import WordSearch
 from towline.protocol.gang import Failure, Search
@@ -42,12 +43,17 @@ async def _search_files(text: str, pattern: str, nodes: Gang) -> str | None:
     inputs = await _input_files(reader, nodes.launch.spec.inputs, files.shown_path(bytes(files.cwd.resolve())))
     as_sent = {(file.size_bytes, file.mtime_ns) for file in inputs.values()}  # renaming an input changes neither
     written = [path for path in paths if (path.stat().st_size, path.stat().st_mtime_ns) not in as_sent]
+    originals, is_copy = Originals(nodes, text), False
     for path in written:
         await files.materialize(path)
         origins = _origins(path, files.inode_at(path), inputs.get(files.shown_path(bytes(path))), inputs.values())
         start = max([sent.size_bytes for sent in origins if await _begins_with(path, sent, reader)], default=0)
-        if await asyncio.to_thread(_holds, path, start, text):
-            return None
+        if await asyncio.to_thread(_holds, path, [(0, start)], text):
+            if await asyncio.to_thread(_holds, path, [(0, start), *await originals.copied_to(path)], text):
+                return None
+            is_copy = True
+    if is_copy:
+        return f"{text!r} is in {pattern} only as part of a copy of a file that the job had read"
     if not written:
         return f"it did not write {pattern}: that is as it was among the inputs"
     return f"{text!r} is not in {pattern}, as whole words that the job wrote"
@@ -80,11 +86,14 @@ async def _begins_with(path: Path, sent: File, reader: Reader) -> bool:
     return True
 
 
-def _holds(path: Path, start: int, text: str) -> bool:
-    search = WordSearch(text)
+def _holds(path: Path, skipped: list[tuple[int, int]], text: str) -> bool:
+    """Outside the ranges that are `skipped`."""
+    size_bytes, start = path.stat().st_size, 0
     with path.open("rb") as file:
-        file.seek(start)
-        while data := file.read(_READ_BYTES):
-            if search.feed(data):
+        for end, next_start in (*sorted(skipped), (size_bytes, size_bytes)):
+            search, offsets = WordSearch(text), range(start, end, _READ_BYTES)
+            pieces = (os.pread(file.fileno(), min(_READ_BYTES, end - offset), offset) for offset in offsets)
+            if any(map(search.feed, pieces)) or search.feed(b""):
                 return True
-    return search.feed(b"")
+            start = max(start, next_start)
+    return False

@@ -169,6 +169,8 @@ class NodeIncarnation:
                 return msgspec.convert(traffic | {"resident_bytes": self._rank_processes.resident_bytes()}, gang.Usage)
             case gang.Search(text=text):
                 return await self._output.contains(text)
+            case gang.ListReads():
+                return self.files.input_reads_ns()
             case gang.SignalRanks(index=index, number=number):
                 if index == self.signals:
                     self.signals += 1

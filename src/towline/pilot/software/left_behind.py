@@ -145,7 +145,9 @@ class LeftBehind:
         return None
 
     def is_in_sites_installation(self, path: str) -> bool:
-        """A site's program, such as its Python, looks for optional files around itself."""
+        """A site's program, such as its Python, looks for optional files around itself and in its account's home."""
+        if path.startswith(os.path.expanduser("~/.")):
+            return True
         prefixes = (str(prefix) for prefix in Path(path).parents[:-1] if not self._home.startswith(f"{prefix}/"))
         return any(os.path.isdir(f"{prefix}/bin") and os.path.isdir(f"{prefix}/lib") for prefix in prefixes)
 
