@@ -25,6 +25,7 @@ STEP_MS = 40
 SLOTS_PER_NODE = 2
 QUEUE_WAIT_S = (0.2, 1.0)
 SITES = {"kestrel": ("batch", 1.2), "marlin": ("batch", 1.0), "pool": ("on_demand", 1.1)}  # and their wall limits
+SETTLE_S = 5  # in which a new deployment forms its etcd cluster and opens its connections
 CAUSES = ("start", "stop", "copy", "slot", "restore", "pauses", "slow", "end")
 
 
@@ -201,6 +202,7 @@ def main():
         simulated_s = towline.json("simulate", top / "simulated.json")["makespan_s"]
         towline("lab", "up", top / "lab.json", "--home", top / "home")
         try:
+            time.sleep(SETTLE_S)
             makespan_s, sent_bytes = run_ensemble(args, top, towline, expected, step_s)
         finally:
             if args.logs:

@@ -42,7 +42,8 @@ async def submit(session: Session, members: Sequence[Member], key: str, progress
     plan = await session.leader.call(BeginUpload(key=key, sites=members[0].spec.sites), UploadPlan)
     problems = []
     for site in await session.store.answering_first(plan.sites):
-        writer = session.store.writer(site, Hold.of_upload(plan.hold))
+        copy_to = list(dict.fromkeys([site, *plan.sites]))  # so that the second copy is made during the upload
+        writer = session.store.writer(site, Hold.of_upload(plan.hold), copy_to)
         try:
             specs = await _store(writer, members, scans, progress)
         except StoreError as error:
