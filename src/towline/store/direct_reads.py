@@ -49,7 +49,10 @@ class DirectReads:
         if not (look_up := self._look_ups.get(digest)):
             return None
         look_up.task = look_up.task or self._fleet.background.start(self._find(look_up.digests))
-        if not (where := (await asyncio.shield(look_up.task)).get(digest)):
+        found = await asyncio.shield(look_up.task)
+        if digest not in found:  # a copy may have brought it since
+            found = await self._find([digest])
+        if not (where := found.get(digest)):
             return None
         with contextlib.suppress(OSError):
             return await asyncio.get_running_loop().run_in_executor(self._fleet.disk_threads, _read, digest, *where)
