@@ -5,19 +5,26 @@
 
 The figure is the longest gap between two steps, on the program's own clock, less one step. `planned` is a preemption
 with notice; `kill` is unwarned; after a `crash` the death cannot be confirmed, so the lease must run out.
-The transfer time is the size of the cut over the link for a planned move. Otherwise the new site has a copy already,
+For a planned move, the transfer time is the size of the cut over the slower of the link and half the disk, which both
+sites share. Otherwise the new site has a copy already,
 and it is the state over the nodes' own connections.
 """
 
 import argparse
+import contextlib
 import itertools
 import json
+import re
 import statistics
 import tempfile
 import time
+from collections import Counter
 from pathlib import Path
 
+import psutil
+
 from benchmarks.checkpoint import build_dirty, step_times
+from benchmarks.disk_rate import disk_bytes_s
 from tests.support.lab import running_lab, site, trace, wait_until
 from towline.client import Client, Job
 from towline.protocol.deployment import Timing
@@ -31,6 +38,28 @@ def proxies_steps(home, since_at):
         for line in log.read_text(errors="replace").splitlines():
             if '"towline.pilot.' in line and (entry := json.loads(line))["at"] >= since_at:
                 yield entry["at"], f"  proxy: {entry['text']} {entry.get('steps_s', '')}"
+
+
+class CpuLedger:
+    """The core-seconds of each kind of process in a lab. Call `look` often, since some of them end."""
+
+    def __init__(self, lab):
+        self._top, self._latest = psutil.Process(lab.pid()), {}
+        self.look()
+        self._first = dict(self._latest)
+
+    def look(self):
+        for process in self._top.children(recursive=True):
+            with contextlib.suppress(psutil.Error):
+                command = " ".join(process.cmdline())
+                words = re.findall(r"(?:-m towline\.|--site )(\S+)|(delay_line)", command)
+                self._latest[process.pid] = " ".join(map("".join, words)) or "ranks", sum(process.cpu_times()[:2])
+
+    def __str__(self):
+        spent_s = Counter()
+        for pid, (kind, cpu_s) in self._latest.items():
+            spent_s[kind] += cpu_s - self._first.get(pid, (kind, 0.0))[1]
+        return ", ".join(f"{kind} {cpu_s:.1f}" for kind, cpu_s in spent_s.most_common() if cpu_s >= 0.1)
 
 
 def measure(kind, args, scratch):
@@ -60,9 +89,15 @@ def measure(kind, args, scratch):
         time.sleep(3)  # by then its size is known, as that of any job that is worth moving
         if args.saved_before:
             client.checkpoint([job_id])
-        struck_at = time.time()
+        ledger, struck_at = CpuLedger(lab), time.time()
         lab.fault(FAULTS[kind], pilot=lab.wait_for_pilot().id)
-        wait_until(lambda: len((status := client.status(job_id)).incarnations) > 1 and status.state == "running", 300)
+
+        def has_moved():
+            if args.verbose:
+                ledger.look()
+            return len((status := client.status(job_id)).incarnations) > 1 and status.state == "running"
+
+        wait_until(has_moved, 300)
         steps = len(step_times(log))
         wait_until(lambda: len(step_times(log)) > steps + 5)
         log.with_suffix(".stop").touch()
@@ -74,7 +109,7 @@ def measure(kind, args, scratch):
     gaps = [(end - start, start) for start, end in itertools.pairwise(step_times(log)) if end > struck_at - 2]
     if args.verbose:
         print(*(f"  {at - struck_at:7.3f} s  {text}" for at, text in story), sep="\n")
-        print(f"  the gap began at {max(gaps)[1] - struck_at:.3f} s")
+        print(f"  the gap began at {max(gaps)[1] - struck_at:.3f} s; core-seconds: {ledger}")
     return max(gaps)[0] - statistics.median(gap_s for gap_s, _ in gaps), max(sizes, default=None)
 
 
@@ -92,14 +127,16 @@ def main():
     state_bytes = args.ranks * args.megabytes << 20
     for kind in args.kinds:
         with tempfile.TemporaryDirectory() as scratch:
+            disk_mb_s = disk_bytes_s(scratch) / 1e6
             still_s, stored_bytes = measure(kind, args, Path(scratch))
-        transfer_s = (stored_bytes or state_bytes) / (
-            args.link_mb_s * 1e6 if kind == "planned" else min(args.nodes * NODE_BYTES_S, STORAGE_BYTES_S)
-        )
+        copy_bytes_s = min(args.link_mb_s, disk_mb_s) * 1e6
+        read_bytes_s = min(args.nodes * NODE_BYTES_S, STORAGE_BYTES_S)
+        transfer_s = (stored_bytes or state_bytes) / (copy_bytes_s if kind == "planned" else read_bytes_s)
         allowed_s = 1.25 * transfer_s + 2 + (Timing().lease_s if kind == "crash" else 0)
         if kind == "planned":
             allowed_s = 1.1 * transfer_s + 0.2 + 8 * args.rtt_ms / 1000
-        print(f"{kind}: still for {still_s:.2f} s; transfer {transfer_s:.2f} s, target {allowed_s:.2f} s", flush=True)
+        print(f"{kind}: still for {still_s:.2f} s; transfer {transfer_s:.2f} s, target {allowed_s:.2f} s", end="")
+        print(f"; half the disk takes {disk_mb_s:.0f} MB/s", flush=True)
 
 
 if __name__ == "__main__":
