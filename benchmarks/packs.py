@@ -1,8 +1,9 @@
-"""Times one store server beside the limits of its disk: a cut from many nodes, its restore, and its copy.
+"""Times one host's store servers beside the limits of its disk: a cut from many nodes, its restore, and its copy.
 
-.venv/bin/python -m benchmarks.packs [--nodes N] [--megabytes N] [--through-servers]
+.venv/bin/python -m benchmarks.packs [--nodes N] [--megabytes N] [--servers N] [--through-servers]
 
 The nodes are processes that hash and write incompressible chunks. The two sites talk over loopback, with no gateway.
+Both have the same disk, unless `--first-site-in` gives the first another directory, such as /dev/shm.
 """
 
 import argparse
@@ -101,8 +102,9 @@ async def read_share(client, manifest, digests, start_at):
 
 
 def cpu_s(stores, site):
-    fields = Path(f"/proc/{stores.processes['store', site, 0].pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    pids = [process.pid for (_, at, _), process in stores.processes.items() if at == site]
+    stats = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
+    return sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
 
 
 async def measure(args, stores, pool):
@@ -111,7 +113,7 @@ async def measure(args, stores, pool):
 
     async def on_nodes(calls, after=None):
         """Returns the seconds, each site's server's core-seconds a gigabyte, and the results."""
-        start_at = time.monotonic() + 2.5
+        start_at = time.monotonic() + 1.5
         ends = [loop.run_in_executor(pool, *call, start_at) for call in calls]
         await asyncio.sleep(start_at - time.monotonic())
         before = [cpu_s(stores, site) for site in "ab"]
@@ -147,7 +149,7 @@ async def measure(args, stores, pool):
     await asyncio.gather(*(admin.collect(site, keep_nothing) for site in "ab"))
     streamed = [(as_node, home, write_share, Hold("1", 1, 2), chunks, ["a", "b"])] * args.nodes
     copy_s, copy_cpu, _ = await on_nodes(streamed, count)
-    print(f"{gigabytes:.1f} GB from {args.nodes} nodes; core-seconds are a server's, for each GB")
+    await asyncio.gather(*(admin.collect(site, keep_nothing) for site in "ab"))
     for what, took_s, limit_s, cpu in (
         ("cut", cut_s, write_limit_s, cut_cpu),
         ("read", read_s, read_limit_s, read_cpu),
@@ -167,19 +169,28 @@ def free_address():
 
 
 async def run(args, pool):
-    with tempfile.TemporaryDirectory() as name:
-        stores = Stores(Path(name), servers=1, gateways=0, lease_s=20, direct=not args.through_servers)
-        for site in stores.home.deployment.sites.values():
-            site.stores[0].address = free_address()
+    with tempfile.TemporaryDirectory() as name, tempfile.TemporaryDirectory(dir=args.first_site_in) as first:
+        stores = Stores(Path(name), servers=args.servers, gateways=0, lease_s=20, direct=not args.through_servers)
+        for site_name, site in stores.home.deployment.sites.items():
+            for index, store in enumerate(site.stores):
+                store.address = free_address()
+                store.path = f"{first}/{index}" if site_name == "a" else store.path
         async with stores:
-            await measure(args, stores, pool)
+            print(
+                f"{args.nodes} nodes of {args.megabytes} MiB; core-seconds are those of a site's servers, for each GB"
+            )
+            for _ in range(args.rounds):
+                await measure(args, stores, pool)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--megabytes", type=int, default=1024, help="of each node")
+    parser.add_argument("--servers", type=int, default=1, help="of each site")
+    parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--through-servers", action="store_true", help="as at a site with no shared file system")
+    parser.add_argument("--first-site-in", metavar="DIRECTORY")
     args = parser.parse_args()
     with ProcessPoolExecutor(args.nodes, multiprocessing.get_context("spawn")) as pool:
         uvloop.run(run(args, pool))

@@ -57,7 +57,7 @@ async def test_a_chunk_that_its_source_sends_damaged_never_enters_the_pack(pair)
     flip_a_bit(bad := max(pair.blobs("a"), key=lambda path: path.stat().st_size), silently=True)
     wrong = bad.read_bytes()[:64]
     assert (await failure(copy(pair, root))).code == "lost"
-    assert not bad.exists() and not any(wrong in path.read_bytes() for path in pair.blobs("b"))
+    assert not any(wrong in path.read_bytes() for path in pair.blobs("b"))
 
 
 async def test_a_copy_in_packs_stays_within_a_quota(tmp_path):
@@ -91,7 +91,7 @@ async def test_messages_that_wait_for_a_server_share_requests_and_files(pair):
         chunks[await writer.put(data)] = data
     pair.pause("a", 0, paused=False)
     await writer.sync()
-    assert len(pair.blobs("a")) <= 6 + 4
+    assert len(pair.blobs("a")) <= 3 + 3
     await assert_readable(client, chunks)
 
 

@@ -70,6 +70,12 @@ async def test_a_copy_to_a_bucket_is_a_few_objects(endpoint, tmp_path):
         await assert_readable(stores.client("b"), chunks)
 
 
+def test_an_empty_chunk_is_gone_with_its_pack(endpoint):
+    boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="empty")
+    with pytest.raises(FileNotFoundError):
+        S3Blobs("s3://empty/towline", endpoint, "store-a-0").read(f"p-0.0.0-ab/0.pack@0+0:{digest_of(b'')}")
+
+
 async def test_a_collection_asks_nothing_of_a_bucket_for_each_chunk(endpoint, tmp_path):
     boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="pool")
     blobs, requests = S3Blobs("s3://pool/towline", endpoint, "store-a-0"), []

@@ -116,6 +116,18 @@ async def test_a_node_pauses_its_packs_while_a_more_urgent_one_writes(site):
     await until(True, True)
 
 
+async def test_an_upload_leaves_a_server_that_turns_out_to_be_slow(tmp_path, monkeypatch):
+    async with Stores(tmp_path / "home", "a", servers=2, lease_s=60) as stores, asyncio.timeout(120):
+        for name, value in (switch := DiskSwitch(tmp_path / "switch")).environment.items():
+            monkeypatch.setenv(name, value)
+        stores.kill("a", 1)
+        await stores.start("a", 1)
+        switch.limit_iops(0.2)
+        _, chunks = await write(stores.client("a"), "a", Hold.of_upload("inputs"), SIZES * 4)
+        stores.kill("a", 1)
+        await assert_readable(stores.client("a"), chunks)
+
+
 async def test_work_avoids_a_slow_server_which_is_named(tmp_path, monkeypatch):
     async with Stores(tmp_path / "home", "a", servers=3) as stores, asyncio.timeout(120):
         for name, value in (switch := DiskSwitch(tmp_path / "switch")).environment.items():

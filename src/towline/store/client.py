@@ -6,12 +6,15 @@ from collections.abc import Iterable, Sequence
 
 from towline.net.network import Network
 from towline.protocol.base import Digest
-from towline.protocol.store import GetThrough, Hold, WarmUp
+from towline.protocol.store import Get, GetThrough, Hold, WarmUp
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, Reader, StoreError, Writer
 from towline.store.direct_reads import DirectReads
 from towline.store.fleet import Fleet
+from towline.store.joining import Joiner
 from towline.store.manifest import load_manifest
+from towline.store.remote import Server
+from towline.store.wire import Chunks
 from towline.store.writer import SiteWriter
 
 _READS_AT_ONCE = 24
@@ -25,12 +28,26 @@ class NearestReader:
         self._sites = fleet.search_order(sites)
         is_node = fleet.network.identity.role == "proxy" and fleet.network.identity.site in self._sites
         self._direct = DirectReads(fleet) if is_node else None
+        self._joiners: dict[Server, Joiner[Digest, Chunks]] = {}
 
     async def get(self, chunk: Digest) -> Data:
         async with self._room:
             if self._direct and (data := await self._direct.get(chunk)) is not None:
                 return data
+            if self._direct and (data := await self._get_joined(chunk)) is not None:
+                return data
             return await self._fleet.patiently(lambda: self._get(chunk))
+
+    async def _get_joined(self, chunk: Digest) -> Data | None:
+        """From the one server of this site that should have it, together with other reads. It only saves time."""
+        server = self._fleet.ranked(self._fleet.network.identity.site, chunk)[0]
+        joiner = self._joiners.setdefault(server, Joiner(server, self._get_several, self._fleet.background))
+        with contextlib.suppress(StoreError):
+            return None if server.is_suspect() else (await server.promptly(joiner.ask(chunk))).get(chunk)
+        return None
+
+    async def _get_several(self, server: Server, chunks: list[Digest]) -> Chunks:
+        return await server.fetch(Get(digests=chunks, urgency=self._urgency, unchecked=True, in_parts=len(chunks) > 1))
 
     async def _get(self, chunk: Digest) -> Data:
         if (here := self._fleet.network.identity.site) in self._sites:

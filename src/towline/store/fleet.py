@@ -201,7 +201,7 @@ class Fleet:
         async def place_share(server: Server) -> None:
             try:
                 placing = place(server, shares[server])
-                await (placing if patient or len(self.servers(site)) == 1 else server.promptly(placing))
+                await (placing if patient or len(self.servers(site)) == 1 else server.promptly(placing, self.is_slow))
             except StoreError as error:
                 if error.code not in ("unreachable", "full"):
                     raise

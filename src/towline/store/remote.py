@@ -11,7 +11,7 @@ import asyncio
 import contextlib
 import functools
 import math
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -93,14 +93,16 @@ class Server:
         with contextlib.suppress(StoreError):
             await self.call(request)
 
-    async def promptly(self, call: Awaitable[T]) -> T:
-        """However long `call` takes, so long as the server shows that it lives."""
+    async def promptly(self, call: Awaitable[T], is_too_slow: Callable[["Server"], bool] | None = None) -> T:
+        """However long `call` takes, so long as the server shows that it lives, and does not prove too slow."""
         task = asyncio.ensure_future(call)
         try:
             await asyncio.wait([task], timeout=0 if self._quiet or self.is_silent() else DOUBT_S)
             while not task.done():
                 if self._quiet or self.is_silent():
                     raise Quiet(f"{self} is out of reach: it does not answer")
+                if is_too_slow and is_too_slow(self):
+                    raise Quiet(f"{self} is slow")
                 if now_s() - self._heard_at_s < DOUBT_S:
                     await asyncio.wait([task], timeout=DOUBT_S)
                     continue

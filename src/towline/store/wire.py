@@ -20,18 +20,17 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, Any, TypeVar
 
 import msgspec
-from blake3 import blake3
 
 from towline.net.channel import decoder_of
 from towline.net.frames import LENGTH_BYTES, SEALED_OVERHEAD_BYTES, SealedFrames
 from towline.net.link import Link
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Data, ErrorCode, StoreError, digest_of
-from towline.store.pool import LEAST_POOLED_BYTES, borrow, finish
+from towline.store.pool import LEAST_POOLED_BYTES, borrow, hash_once
 
 WIRE_VERSION = 2
 MAX_CHUNKS = 1024  # in one message, and together at most MAX_CHUNK_BYTES
-MAX_REQUEST_MESSAGES = 4  # a request's chunks would fit so many
+MAX_REQUEST_MESSAGES = 8  # one request carries at most as much as this many messages
 MAX_HEADER_BYTES = 1 << 20
 MAX_LEADER_HEADER_BYTES = 64 << 20  # a coordinator lists every root
 _FRAME_BYTES = 1 << 20
@@ -301,14 +300,11 @@ class Wire:
     def _read_chunks(self, sizes: list[int]) -> Chunks:
         data = borrow(sum(sizes))
         buffer = borrow(min(len(data), _FRAME_BYTES) + SEALED_OVERHEAD_BYTES)
-        hasher = blake3()
         for at in range(0, len(data), _FRAME_BYTES):
             plain = data[at : at + _FRAME_BYTES]
             self._framing.open_into(self._fill(buffer[: len(plain) + SEALED_OVERHEAD_BYTES]), plain)
-            if len(sizes) == 1:
-                hasher.update(plain)  # while it is in the processor's cache
         if len(sizes) == 1:
-            return {(digest := hasher.hexdigest()): finish(data, digest)}
+            return dict([hash_once(data)])
         chunks: Chunks = {}
         for size in sizes:
             chunk, data = bytes(data[:size]), data[size:]

@@ -11,14 +11,14 @@ from concurrent.futures import Executor
 
 from blake3 import blake3
 
-from towline.host.tasks import together
+from towline.host.tasks import batches, together
 from towline.protocol.base import Digest
-from towline.protocol.store import Claim, Hold, Put
+from towline.protocol.store import MAX_DIGESTS, Claim, Hold, Put
 from towline.protocol.transfers import Urgency
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
 from towline.store.fleet import Fleet
+from towline.store.joining import Joiner
 from towline.store.manifest import save_manifest
-from towline.store.outbox import Outbox
 from towline.store.pack_writer import PackWriter
 from towline.store.pool import borrow, finish, finished_digest
 from towline.store.remote import Server
@@ -59,7 +59,7 @@ class SiteWriter:
         self._failure: StoreError | None = None
         is_own_cut = hold.epoch > 0 and (fleet.network.identity.role, fleet.network.identity.site) == ("proxy", site)
         self._is_own_cut = is_own_cut
-        self._outboxes: dict[Server, Outbox] = {}
+        self._joiners: dict[Server, Joiner[Chunks, None]] = {}
         self._packs = PackWriter(fleet, hold, self._copy_to, urgency, self._through_servers) if is_own_cut else None
 
     async def put(self, data: Data) -> Digest:
@@ -155,15 +155,18 @@ class SiteWriter:
         def place(server: Server, digests: list[Digest]) -> Awaitable[None]:
             share = {digest: chunks[digest] for digest in digests}
             if not may_join:
-                return self._store_at(server, share)
-            return self._outboxes.setdefault(server, Outbox(server, self._store_at, self._fleet.background)).send(share)
+                return self._store_at(server, [share])
+            return self._joiners.setdefault(server, Joiner(server, self._store_at, self._fleet.background)).ask(share)
 
         await self._fleet.spread(self._site, chunks, place, patient=self._hold.epoch > 0)
 
-    async def _store_at(self, server: Server, chunks: Chunks) -> None:
+    async def _store_at(self, server: Server, messages: list[Chunks]) -> None:
+        chunks = {digest: data for message in messages for digest, data in message.items()}
         was_slow = self._fleet.is_slow(server)
-        claim = Claim(digests=list(chunks), hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)
-        had = await server.call(claim, dict[Digest, int])
+        had: dict[Digest, int] = {}
+        for batch in batches(list(chunks), MAX_DIGESTS):
+            claim = Claim(digests=list(batch), hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)
+            had |= await server.call(claim, dict[Digest, int])
         missing = {digest: data for digest, data in chunks.items() if digest not in had}
         if missing and self._fleet.is_slow(server) and not was_slow:  # its answer has just said so
             groups = fit_messages({digest: len(data) for digest, data in missing.items()})

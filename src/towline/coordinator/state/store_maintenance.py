@@ -31,6 +31,7 @@ class _Chores:
     auditing: bool = False
     collected_since_s: float = -math.inf  # when the last collection that has ended began
     probing_after_s: float = -math.inf  # that time, as it was when the probe under way began
+    spanned: set[str] = field(default_factory=set)  # the sites that jobs spanned at the last probe
     took_s: float = 0.0  # the last collection
     rested_at_s: float = 0.0
     audit_at_s: float = 0.0
@@ -203,12 +204,14 @@ class StoreMaintenance:
     def tick(self, runs: Runs) -> None:
         context = self._context
         now_s, lease_s = context.now_s, context.timing.lease_s
+        spanned = {site for active in runs.active.values() if len(active.sites) > 1 for site in active.sites}
         for site, chores in self._chores.items():
-            if not chores.probing and now_s >= chores.probe_at_s:
+            # The stores pace their copies as soon as they hear that a job spans.
+            if not chores.probing and (now_s >= chores.probe_at_s or spanned - chores.spanned):
                 chores.probing, chores.probe_at_s = True, now_s + lease_s / 4
                 chores.probing_after_s = chores.collected_since_s
-                spanning = (active.sites for active in runs.active.values() if len(active.sites) > 1)
-                context.instruct(ProbeStorage(site, sorted({name for sites in spanning for name in sites})))
+                chores.spanned = spanned
+                context.instruct(ProbeStorage(site, sorted(spanned)))
             storage, audit = self._replication.storage[site], now_s >= chores.audit_at_s
             wanted = (audit or chores.garbage_marks != context.garbage_marks) and now_s >= chores.rested_at_s
             ready = storage.reachable and storage.usage.servers_up and chores.collecting_since_s is None

@@ -175,6 +175,12 @@ class Index:
         """How long a commit takes. One that was slow does not count, unless it is still going on."""
         return max(sorted(self._commits_s)[1], now_s() - self._committing_since_s)
 
+    def measure_lag(self) -> None:
+        """Makes a commit, unless one is under way, so that `lag_s` shows how the disk is doing now."""
+        if self._committer is None or self._committer.done():
+            commit = self.change(lambda db: put_fact(db, "timed_at_s", now_s()))
+            commit.add_done_callback(lambda _: commit.exception())  # a failure shows at the next real commit
+
     def load(self) -> None:
         """Blocks. A damaged fact is forgotten, as if the disk were new: a wrong term would refuse every leader."""
         [(self.size_bytes, self.chunk_count)] = self.query(_TOTALS)

@@ -118,8 +118,8 @@ class S3Blobs:
 
     def read_part(self, name: str, offset: int, size_bytes: int) -> bytes:
         """It gives less if the object is shorter."""
-        try:
-            return self._get(name, Range=f"bytes={offset}-{offset + size_bytes - 1}") if size_bytes else b""
+        try:  # no range is empty, and even an empty chunk is gone with its pack
+            return self._get(name, Range=f"bytes={offset}-{offset + max(size_bytes - 1, 0)}")[:size_bytes]
         except OSError as error:
             if error.errno != errno.ERANGE:
                 raise

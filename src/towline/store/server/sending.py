@@ -65,7 +65,9 @@ class Sender:
             return [finding.data for finding in found if finding.data is not None]
 
         parts: list[Callable[[], Sequence[Data]]] = [
-            fresh.copy if (fresh := self.fresh.take(group)) else functools.partial(read, group)
+            fresh.copy
+            if peer.site != self._site and (fresh := self.fresh.take(group))
+            else functools.partial(read, group)
             for group in fit_parts(sizes)
         ]
         return Sending(await self._await_turn(peer, sum(sizes.values()), request.urgency), (), parts, findings)
