@@ -175,7 +175,7 @@ def copy(args):
     """Halo steps while a checkpoint of 256 MB a rank crosses the same link of 4 Gbit/s."""
     with in_the_lab(2, 1, (args.ranks or 8) // 2, link_bytes_s=500e6) as bench, Client(bench.lab.home) as client:
         for _ in range(args.repeats):
-            quiet_ms = bench.towline("halo", 150, 40, 130_000)["p99_ms"]
+            quiet_ms = bench.towline("halo", 150, 40, 130_000, 256)["p99_ms"]
             process = bench.start_towline("halo", 400, 40, 130_000, 256, options=("--checkpoint-every", "6s"))
             result, during = result_of(process), []
             durable = [line.at for line in client.story("last") if line.kind == "checkpointed"]

@@ -83,7 +83,7 @@ static void halo_steps(int steps, double compute_s, long bytes, long state_bytes
         if (!step) began_at = seconds(CLOCK_REALTIME);
         if (!step && !me) fprintf(stderr, "warm\n");
         double start = now();
-        for (long i = 0; i < state_bytes / 8; i += 4096) state[i]++; /* so that every checkpoint is all new */
+        for (long i = 0; i < state_bytes / 8; i += 512) state[i]++; /* every page, so that each checkpoint is all new */
         compute(compute_s);
         if (logged && me == ranks - 1) log_step(step);
         double computed = now();
