@@ -1,0 +1,34 @@
+# A checkpoint that reuses a damaged chunk
+
+**Problem.** The promise is "fsynced and hash-checked at two sites". A server relied on a hash check for 6 to 12 hours, and a cut names the unchanged
+pages of earlier cuts without writing them. So after a bit flipped under a running server, one checkpoint after another counted with one sound copy. The
+fault campaign saw that, and its checker had been told to excuse it.
+
+No check can rule out damage a moment later. So the question is only how old a check may be, and what that costs.
+
+| Option | Why not |
+|---|---|
+| Read everything for every root | A root reaches the job's inputs. 300 members that share 100 GB and count a checkpoint every half hour would have both sites read 17 GB/s. |
+| One short age, such as a lease | The same: the shared inputs would be read again every 20 s, and every move would stand still for it. |
+| One long age, such as an hour | Bearable, but it gives small jobs nothing for a cost that they do not have, and no test lasts long enough to hold the stores to it. |
+| A faster scrub of running jobs' chunks | It gives no statement about a checkpoint: a scrub that falls behind tells nobody. |
+| **A lease, or as long as the scrub takes to read the root's bytes** | Chosen. Any one root's chunks are read again at no more than 50 MB/s on average, and a root of up to 1 GB is always fresh. |
+
+These were reasoned out, and only the last was built. The age counts from when the site was asked, or a long copy would have to read its own beginning again.
+Reused chunks are hashed while the new ones are being copied. The price that remains: a move that comes long after the last checkpoint reads all that it reuses
+before it counts, at the disk's speed.
+
+Only reads that pass the page cache count as checks. Before, a client's read did too.
+
+## The auditors had nothing to see
+
+Both now excuse only damage that struck less than a lease before the root was written. The simulation passed at once, but a scene written to break the old rule
+found nothing to damage: its jobs rewrote every block within ten steps, so no chunk lived for a lease. Each simulated job now has a file that never changes, and the old rule is one of the broken builds.
+
+## More disks that fail
+
+The simulated stores used to start their parts by hand, so the loop that reopens an index never ran there. They now run the daemon's own, and a failing disk fails SQLite's
+statements as "malformed", as the real one does. Setting a sound index aside is a breach. A lone coordinator's records get flipped bits, and its disk and the agents'
+give EIO; an agent's file is damaged and read by the real loader. 2,100 seeds found no fault in the product.
+
+Not simulated: damage to the structure of an SQLite file, and damage under etcd, whose checksums are in a client that the simulation replaces. Tests with real files cover those.
