@@ -191,7 +191,7 @@ class DiskBlobs:
         return PackFile(self._path / name)
 
     def make_directory(self, name: str) -> None:
-        (self._path / name).mkdir(mode=0o700)
+        (self._path / name).mkdir(mode=0o700, exist_ok=True)
 
     def list_directory(self, name: str) -> list[str]:
         with contextlib.suppress(FileNotFoundError):

@@ -6,7 +6,6 @@ synced, with its table, so it is never seen half written and never written again
 
 import asyncio
 import contextlib
-import secrets
 import threading
 from collections.abc import Iterator
 
@@ -25,8 +24,11 @@ _UNSTORED_PACKS = 8  # their worth of bytes may be on the way to the index
 class OwnPack:
     def __init__(self, store: ChunkStore, hold: Hold | None, open_s: float, background: Tasks) -> None:
         self._store, self._hold, self._files = store, hold, store.blobs.pack_files
-        self._directory = f"p-0.0.0-{secrets.token_hex(8)}"  # a hold that no job has
-        self._name = f"{self._directory}/0.pack"
+        self._name = store.packs.name_own_pack()
+        self._directory = self._name.partition("/")[0]
+        self._taking = contextlib.ExitStack()
+        for name in (self._directory, self._name):
+            self._taking.enter_context(store.packs.taking(name))
         self._began_s = now_s()
         self.is_open = True
         self._writers = self._expected_bytes = self._expected_chunks = 0
@@ -76,7 +78,7 @@ class OwnPack:
     async def _store_when_closed(self, open_s: float) -> StoreError | None:
         packs = self._store.packs
         try:
-            with packs.taking(self._directory), packs.taking(self._name):
+            with self._taking:
                 await self._changed.until(lambda: not self.is_open, open_s)
                 self.is_open = False
                 await self._changed.until(lambda: not self._writers)

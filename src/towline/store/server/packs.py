@@ -29,6 +29,7 @@ _LOOK_AGAIN_S = (0.05, 0.5, 2.0)  # NFS may go on saying for a while that a new 
 # A pack is compacted when less of it is in use: always, and if its chunks will last or room is short.
 _NEARLY_EMPTY, _WASTEFUL = 0.125, 0.7
 _COMPACTED_BYTES_PER_SWEEP = 4 << 30
+_OWN_PACKS_PER_DIRECTORY = 4096
 _ROWS_OF_PACK = "FROM chunks WHERE blob > ?1 || '@' AND blob < ?1 || 'A'"  # A follows @
 
 log = logging.getLogger(__name__)
@@ -43,6 +44,7 @@ class Packs:
         self._thinned = store.table.thinned_packs
         self._taking: Counter[str] = Counter()  # packs and directories that are on their way into the index
         self._removing: set[str] = set()
+        self._own_directory, self._own_count = "", 0  # where this server's next pack goes, and how many have gone there
 
     async def open_directory(self, hold: Hold) -> PackDirectory:
         if not hold_of(name := f"p-{hold.name}.{hold.epoch}.{hold.cut}-{secrets.token_hex(8)}"):
@@ -52,6 +54,20 @@ class Packs:
         self._opened[name] = set()
         await self._off_loop(self._files.make_directory, name)
         return PackDirectory(name=name, most_bytes=self.allowance_bytes())
+
+    def name_own_pack(self) -> str:
+        """For a pack that this server is about to write. Its directory has a hold that no job has."""
+        if not self._own_directory or self._own_count == _OWN_PACKS_PER_DIRECTORY:
+            self._own_directory, self._own_count = f"p-0.0.0-{secrets.token_hex(8)}", 0
+        self._own_count += 1
+        return f"{self._own_directory}/{self._own_count}.pack"
+
+    async def _remove_if_empty(self, directory: str) -> None:
+        """No pack is named in the directory from now on, so none can find it gone."""
+        if directory == self._own_directory:
+            self._own_directory = ""
+        if directory not in self._taking:
+            await self._off_loop(self._files.remove_if_empty, directory)
 
     def allowance_bytes(self) -> int:
         """For a writer's next pack. A pack counts only once it is handed over, so the writers share the room."""
@@ -203,7 +219,7 @@ class Packs:
                 is_garbage = handed_over is not None and pack not in handed_over
                 if is_garbage or not await self._adopt(pack):
                     await self.remove(pack)
-        await self._off_loop(self._files.remove_if_empty, directory)
+        await self._remove_if_empty(directory)
         self._opened.pop(directory, None)
         self._unknown.discard(directory)
 
@@ -220,7 +236,7 @@ class Packs:
             if not await self._store.index.change(is_unused):  # in line, and it needs no room on a full disk
                 return False
             await self._off_loop(self._files.delete, pack)
-            await self._off_loop(self._files.remove_if_empty, pack.partition("/")[0])
+            await self._remove_if_empty(pack.partition("/")[0])
             await self.forget([pack])
         finally:
             self._removing.discard(pack)
