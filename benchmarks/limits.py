@@ -195,7 +195,7 @@ def file_rows(data, directory):
     row("read, O_DIRECT", read, size_bytes)
 
 
-def run_without_avx512(arguments):
+def run_without_avx512(module):
     """Libraries ask the processor what it has, so they run under the library that hides features from a job."""
     if not can_mask_cpuid():
         sys.exit("this processor cannot hide its features")
@@ -205,7 +205,8 @@ def run_without_avx512(arguments):
     with tempfile.TemporaryDirectory() as directory:
         NodePage(Path(directory))
         env |= {"LD_PRELOAD": str(layout.LIBRARY), "TOWLINE_RUN_DIR": directory}
-        return subprocess.run([sys.executable, "-m", __spec__.name, *arguments], env=os.environ | env).returncode
+        arguments = [word for word in sys.argv[1:] if word != "--without-avx512"]
+        return subprocess.run([sys.executable, "-m", module, *arguments], env=os.environ | env).returncode
 
 
 def main():
@@ -219,7 +220,7 @@ def main():
     parser.add_argument("--directory", help="for the files")
     args = parser.parse_args()
     if args.without_avx512:
-        sys.exit(run_without_avx512([word for word in sys.argv[1:] if word != "--without-avx512"]))
+        sys.exit(run_without_avx512(__spec__.name))
     print(f"{f'{len(CORES)} cores, load {os.getloadavg()[0]:.0f}':44}{'GB/s':>7}{'worst':>7}{'core-s/GB':>11}")
     with tempfile.TemporaryDirectory(dir=args.directory) as directory:
         for name in args.only or stages:

@@ -1,6 +1,6 @@
 """Times one host's store servers beside the limits of its disk: a cut from many nodes, its restore, and its copy.
 
-.venv/bin/python -m benchmarks.packs [--nodes N] [--megabytes N] [--servers N] [--through-servers]
+.venv/bin/python -m benchmarks.packs [--nodes N] [--megabytes N] [--servers N] [--through-servers] [--without-avx512]
 
 The nodes are processes that hash and write incompressible chunks. The two sites talk over loopback, with no gateway.
 Both have the same disk, unless `--first-site-in` gives the first another directory, such as /dev/shm.
@@ -12,6 +12,7 @@ import mmap
 import multiprocessing
 import os
 import socket
+import sys
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -19,6 +20,7 @@ from pathlib import Path
 
 import uvloop
 
+from benchmarks.limits import run_without_avx512
 from tests.support.stores import Stores
 from towline.host.home import Home
 from towline.host.tasks import for_each
@@ -191,7 +193,10 @@ def main():
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--through-servers", action="store_true", help="as at a site with no shared file system")
     parser.add_argument("--first-site-in", metavar="DIRECTORY")
+    parser.add_argument("--without-avx512", action="store_true")
     args = parser.parse_args()
+    if args.without_avx512:
+        sys.exit(run_without_avx512(__spec__.name))
     with ProcessPoolExecutor(args.nodes, multiprocessing.get_context("spawn")) as pool:
         uvloop.run(run(args, pool))
 

@@ -142,7 +142,13 @@ def a_rank_is_killed_as_a_cut_begins():
 
 
 def a_proxy_thaws_as_it_begins_to_store():
-    scene, job = running(ranks=2, steps=100, sites="ab", compute="b", max_nodes_per_pilot=1)
+    """Whether its late write gets to a server before the proxy gives the cut up depends on the seed."""
+    for seed in (1, 2, 3):
+        thaw_as_the_store_begins(seed)
+
+
+def thaw_as_the_store_begins(seed):
+    scene, job = running(ranks=2, steps=100, sites="ab", compute="b", max_nodes_per_pilot=1, seed=seed)
     (node,) = nodes_of(scene, job)
     (hosted,) = node._proxy._hosted.values()
     cutter, store = hosted.lead._cutter, hosted.lead._cutter.store
