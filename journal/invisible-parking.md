@@ -68,3 +68,33 @@ start-up and compares their bytes.
 
 They need no descriptor, and `/proc/sysvipc` names no owner for a semaphore set. Answering ENOSYS would make a program that checks no errors
 finish with nothing done. So `msgget` and its relatives leave a note in the run directory, and a cut is refused while a noted object exists.
+
+## A socket's time limit
+
+The kernel starts a socket's limit afresh with each call, so a call that was made again after a cut could wait nearly twice as long, and `accept`
+could wait for ever under frequent cuts. Two things were missing: when the call began, and a way to end it early.
+
+| Option | Verdict |
+|---|---|
+| The thread's `se.exec_start` in `/proc`, for the start | It is on a clock that leaves out stolen time for each processor, so a wait could end early. Not built. |
+| Wrappers that read the clock, once the program has set a limit on any socket (chosen) | `syscall()` is covered too. stdio and assembly are not, and are late once by at most the limit. |
+| Shortening the socket's limit for the rest | Other threads and processes would see it. Not built. |
+| A timer that sends the park signal to the thread when the limit is up (chosen) | The handler already knows how to end a call, and a signal that comes too late is invisible by design. |
+
+## Thread ids, timers and datagrams
+
+The proxy cannot put threads in the table of ids, since each process makes its own after the proxy has written that. So each restored thread
+appends its pair to the same file. The first release's C reads only as many pairs as the header counts, and does not see them. With stable
+ids, a timer that is tied to a thread is an ordinary timer, made once the threads are back.
+
+libc serves `SIGEV_THREAD` from a thread that blocks every signal and keeps its host id in a private variable. Neither can be reached from
+outside, so `timer_callbacks.c` does the same work with an ordinary thread.
+
+Datagrams are copied with `SO_PEEK_OFF`. Draining and refilling, as for pipes, fails when the sender has closed. But the kernel marks an empty
+message once it has been peeked at, and skips it afterwards, so a second cut would lose it in silence. Such a socket is refused until it is empty.
+
+## How soon a refusal fails a job
+
+Everything but System V objects used to get a minute to pass. Failing at once would break a job script that runs a container or `nvidia-smi` on its
+way to the model. So the holder decides: a device, a sandbox or an unknown kernel feature in the rank's first process or its MPI program fails the job
+after 2 s, and the same in another command still gets the minute.

@@ -286,7 +286,7 @@ static int was_rewound_by_kernel(const greg_t *r) {
 
 static int is_marked(const greg_t *r, long mark) { return r[REG_RCX] == mark && is_syscall(r[REG_RIP]); }
 
-/* Of a call that the kernel has rewound. It rewinds some, such as fork, whatever the handler. */
+/* Whether a handler could end a call that the kernel has rewound. Some calls, such as fork, are always rewound. */
 static int can_give_eintr(const greg_t *r) {
     int operation = (int)r[REG_RSI] & FUTEX_CMD_MASK;
     switch (r[REG_RAX]) {

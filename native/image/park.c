@@ -15,7 +15,7 @@ static const long GATHER_LIMIT_NS = 1500000000;
 static const long RUN_BEFORE_RETRY_NS = 20000000;
 enum { FROM_NEXT_SIGNAL = -1 };
 static volatile long next_attempt_ns;
-/* It exists only while the proxy is parking processes. */
+/* The socket exists only while the proxy is parking processes. */
 static const struct sockaddr_un proxy = {AF_UNIX, RUN_DIR "/image.sock"};
 
 _Atomic(struct thread *) parked_threads; /* null unless some thread is gathering */
@@ -86,7 +86,7 @@ static int gather(void) {
     return 1;
 }
 
-/* Only now, since a thread that still ran could have signalled one that was parked. */
+/* Runs after all threads are parked, since a thread that still ran could signal a parked thread. */
 static void collect_pending_signals(struct thread *self) {
     unsigned long any = 0;
     SYS(rt_sigpending, &any, sizeof any);

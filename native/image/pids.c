@@ -60,7 +60,7 @@ int has_other_pids(void) { return table.generation != 0; }
 /* libc names a process's own threads by the host's ids. */
 int host_task(int id) { return host_pid(id) == NOBODY && !SYS(tgkill, SYS(getpid), id, 0) ? id : host_pid(id); }
 
-/* No handler of the program runs in between either, since one might leave by longjmp. */
+/* Blocks parking during the call, and the program's handlers too, since a handler might leave by longjmp. */
 #define ATOMICALLY(call) \
     ({ \
         unsigned long mask = block_signals(); \

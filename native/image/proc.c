@@ -32,7 +32,7 @@ static int read_fd_link(int fd, char out[LONGEST_PATH]) {
     return 1;
 }
 
-/* The same with a last slash, if it lies in /proc. */
+/* Like read_fd_link, but adds a last slash, and returns whether the path lies in /proc. */
 static int locate_in_proc(int fd, char out[LONGEST_PATH]) {
     return read_fd_link(fd, out) && !strncmp(strcat(out, "/"), "/proc/", 6);
 }
@@ -108,7 +108,7 @@ static char *translate_status(const char *text, char *out) {
 
 static char *translate_children(const char *text, char *out) { return translate_line(&text, out, 1); }
 
-/* The name of such a copy is the file's path as the program knows it, so that it can be made again. */
+/* A translated copy is named after the file's path as the program knows it, so that the copy can be made again. */
 static long create_copy(const char *path) {
     char known[LONGEST_PATH] = "";
     return SYS(memfd_create, append_translated(known, path, program_pid) ? known : "proc", MFD_CLOEXEC);
@@ -144,7 +144,7 @@ static void translate_opened(int fd, int flags, const char *path) {
     translate_file(fd, flags, real, translation_for(path));
 }
 
-/* A monitor keeps such a file open, and gets fresh values each time that it reads from the start. */
+/* A monitor keeps a `stat` or `status` file open, and gets fresh values each time that it reads from the start. */
 static void refresh_if_translated(int fd) {
     static const char prefix[] = "/memfd:";
     char link[LONGEST_PATH], path[LONGEST_PATH] = "";

@@ -8,7 +8,7 @@
 
 enum { MAX_CACHED_TIDS = 4096, UNLIKE_ANY_TID = 1 << 29, NAME_BYTES = 16 };
 static int cached_tids[MAX_CACHED_TIDS], cached_tid_count;
-static TLS struct identity { int host_tid, *cached_tid; } own; /* zero while libc's copy is right */
+static TLS struct identity { int host_tid, *cached_tid; } own; /* zero while libc's cached id is right */
 
 static struct identity *identity_of(pthread_t thread) { return (void *)((long)&own - pthread_self() + thread); }
 static int host_tid(pthread_t thread) { /* 0 also once the thread has ended */

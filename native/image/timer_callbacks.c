@@ -11,7 +11,7 @@ struct callback {
     size_t stack_bytes;
 };
 
-static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER; /* of these two */
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER; /* guards the next two variables */
 static _Atomic(struct callback *) callbacks;
 static pid_t server_tid;
 

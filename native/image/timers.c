@@ -7,7 +7,7 @@ static clockid_t timer_clocks[TIMER_IDS];
 
 static clockid_t *clock_of(timer_t timer) { return &timer_clocks[(unsigned long)timer % TIMER_IDS]; }
 
-/* A thread's clock names that thread, or the proxy could not tell whose it is. */
+/* A clock of a thread's processor time gets that thread's id, or the proxy could not tell which thread is meant. */
 static clockid_t host_clock(clockid_t clock) {
     if (clock == CLOCK_THREAD_CPUTIME_ID) return (unsigned)~SYS(gettid) << CLOCK_ID_SHIFT | THREAD_CPU_CLOCK;
     if (clock < 0) cpu_offset_ns(&clock);

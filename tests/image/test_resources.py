@@ -300,6 +300,7 @@ SURVIVORS = {
         """
         signal.setitimer(signal.ITIMER_REAL, 1000)
         libc = ctypes.CDLL(None); t = ctypes.c_void_p(); s = (ctypes.c_long * 4)(0, 0, 500)
+        for _ in range(120_000): libc.timer_create(1, None, ctypes.byref(t)); libc.timer_delete(t)
         for _ in range(3): libc.timer_create(1, None, ctypes.byref(t))
         libc.timer_settime(t, 0, s, None)""",
         "assert 900 < signal.getitimer(0)[0] < 1000 and libc.timer_gettime(t, s) == 0 and 400 < s[2] < 500",

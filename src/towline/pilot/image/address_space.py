@@ -51,7 +51,7 @@ class SavedRun(NamedTuple):
 
 @lru_cache(maxsize=1 << 15)  # nearly all regions are as they were at the last cut
 def _mapping_for(region: Region) -> Mapping:
-    """What makes such a mapping again, but for its file and its pages. It is shared, so copy it."""
+    """The arguments that recreate the region, without its file and pages. The result is cached: do not change it."""
     permissions, vm_flags = region.permissions, region.flags
     for flag in set(vm_flags.split()) - _KNOWN_FLAGS:
         what = _REFUSED_FLAGS.get(flag, f"the kernel's flag {flag.decode()!r}")
@@ -109,7 +109,7 @@ class AddressSpace:
                 self.mappings.append(mapping)
                 if region.end <= excluded_ends[bisect.bisect(excluded_starts, region.start) - 1]:
                     mapping.flags |= _MAP_NORESERVE
-                    mapping.lock, mapping.sealed = None, False  # a hook maps over it
+                    mapping.lock, mapping.sealed = None, False  # Towline's library maps over the region again
                 elif runs := self._choose_pages(region, mapping):
                     self._add_pages(mapping, runs)
 
@@ -157,7 +157,7 @@ class AddressSpace:
 def _joined(runs: Sequence[Run]) -> tuple[list[int], list[int]]:
     """The starts and ends of sorted runs, in whole pages and after an empty one at zero.
 
-    Those that touch become one, as the kernel may have merged their mappings.
+    Runs that touch are joined, since the kernel may have merged their mappings.
     """
     starts, ends = [0], [0]
     for start, length in runs:

@@ -62,5 +62,5 @@ def pin_to(baseline: Collection[str], user_env: Mapping[str, str]) -> dict[str, 
 
 
 def flags_in_use(baseline: Collection[str]) -> list[str]:
-    """Those that a process started on this node may have come to depend on."""
+    """The processor features that a process started on this node may have come to depend on."""
     return sorted(baseline or cpu_flags())

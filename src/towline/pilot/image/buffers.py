@@ -31,7 +31,7 @@ _MAP_FIXED, _MADV_COLLAPSE = 0x10, 25
 
 
 class Buffer:
-    """Goes only with its last reference, since the thread of a cancelled cut may still be using it."""
+    """A file in memory. It has no `close`, since the thread of a cancelled cut may still be using it."""
 
     def __init__(self) -> None:
         self.fd = memfd_create("towline-image")
@@ -43,7 +43,7 @@ class Buffer:
         return os.fstat(self.fd).st_blocks * 512
 
     def allocate(self, size_bytes: int, until_s: float) -> None:
-        """Blocks. It changes no contents, so it may overlap with a copy. The next call does what time left undone."""
+        """Blocks. It changes no contents, so it may overlap with a copy. If time runs out, the next call goes on."""
         with contextlib.suppress(OSError):  # the copy will meet the same trouble, and report it
             while self._allocated_bytes < size_bytes and now_s() < until_s:
                 offset = self._allocated_bytes - self._allocated_bytes % _HUGE_PAGE_BYTES
@@ -53,7 +53,7 @@ class Buffer:
                 self._allocated_bytes = offset + length
 
     def _ask_for_huge_pages(self, offset: int, length: int) -> None:
-        """They nearly halve the cost of writing and reading the buffer.
+        """Huge pages nearly halve the cost of writing and reading the buffer.
 
         Linux gives them from 6.1 on, even where they are off for shared memory, to a stretch that has one page and is
         mapped at a round address. Where it does not, nothing is lost.
@@ -80,7 +80,7 @@ class Buffers:
         self._watching = asyncio.create_task(self._watch_memory())
 
     async def prepare(self, first_pids: Iterable[int], within_s: float) -> None:
-        """For a cut that is about to come, while these processes and their descendants still run."""
+        """Allocates buffers for these processes and their descendants, which still run, ahead of a cut."""
         sizes = {pid: own_bytes(pid) for first in first_pids for pid in family(first)}
         if sum(sizes.values()) >= _NEGLIGIBLE_BYTES:
             self.keep(buffers := self.take(sizes))
@@ -90,18 +90,18 @@ class Buffers:
             )
 
     def take(self, sizes: Mapping[int, int]) -> dict[int, Buffer]:
-        """One for each pid, or none at all if the node cannot spare them."""
+        """A buffer for each pid, or none at all if the node cannot spare the memory."""
         buffers = {pid: self._kept.pop(pid) if pid in self._kept else Buffer() for pid in sizes}
         more_bytes = sum(max(0, sizes[pid] - buffer.used_bytes) for pid, buffer in buffers.items())
         # Half as much again must stay free, for a program that grows while its image is being stored.
-        # `_watch_memory` has seen to that for buffers that need not grow, so a pause does not wait to ask again.
+        # `_watch_memory` applies the same rule to kept buffers, so the pause is spared the look unless they must grow.
         if more_bytes and spare_bytes() - more_bytes < sum(sizes.values()) // 2:
             self._kept, buffers = self._kept | buffers, {}
         self._drop()
         return buffers
 
     def at_hand(self, pid: int, size_bytes: int) -> Buffer | None:
-        """Its kept buffer, if filling that takes next to no new memory. It must still be taken afterwards."""
+        """The process's kept buffer, if it is nearly large enough. The caller must still `take` it afterwards."""
         buffer = self._kept.get(pid)
         return buffer if buffer and size_bytes <= buffer.used_bytes * _AT_HAND_GROWTH else None
 

@@ -74,7 +74,7 @@ class NodeAtCut:
     """What the descriptions of all ranks draw on."""
 
     parked: Parked
-    reports: dict[int, Report]  # these two by pid
+    reports: dict[int, Report]  # by pid, as are the memory maps
     memory_maps: dict[int, MemoryMap]
     mapped: MappedFiles
     isolation: Isolation
@@ -82,7 +82,7 @@ class NodeAtCut:
     level: int
 
     def read_ahead(self, pids: Iterable[int]) -> None:
-        """The part that waits for the kernel or the process rather than the interpreter, and so suits many threads."""
+        """Reads what needs more of the kernel's time than the interpreter's, so many threads can do it at once."""
         for pid in pids:
             self.reports[pid] = self.reports.get(pid) or Report(self.parked.remotes[pid])
             self.memory_maps[pid] = MemoryMap(self.parked.remotes[pid])
@@ -133,7 +133,7 @@ def capture_rank(captured: CapturedRank, tops: Sequence[int], pids: PidTable, no
 
 
 def _is_the_program(pid: int, tree: Sequence[int]) -> bool:
-    """As against a command that its script runs on the way, which will end."""
+    """Whether the process is the rank's first or uses MPI. Any other is taken for a command that will soon end."""
     return pid == tree[0] or b"/libmpi" in procfs.read(pid, "maps")
 
 

@@ -84,11 +84,11 @@ class OpenChunk:
         return int(self._state.used_bytes)
 
     def close(self) -> Data | None:
-        """None if it is empty."""
+        """The finished chunk, or None if it holds no page."""
         if not self._state.slots:
             return None
         data = self._data[: _native.close_chunk(ctypes.addressof(self._state))]
-        if 4 * len(data) < len(self._data):  # or it would hold the whole buffer until it is stored
+        if 4 * len(data) < len(self._data):  # a small chunk should not keep a large buffer from the pool
             small = borrow(len(data))
             small[:] = data
             data = small
@@ -106,6 +106,6 @@ def decode(key: Key, chunk: Data, slots: npt.NDArray[np.uint16], out: memoryview
 
 
 def checksum(addresses: npt.NDArray[np.uint64], prints: Table) -> bytes:
-    """Of a process's stored pages, by rising address. It differs if any is wrong, missing or misplaced."""
+    """Over a process's stored pages, by rising address. It changes if a page is wrong, missing or misplaced."""
     hasher = blake3(np.ascontiguousarray(addresses).view(np.uint8).data)
     return hasher.update(np.ascontiguousarray(prints).view(np.uint8).data).digest()

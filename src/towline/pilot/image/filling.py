@@ -37,17 +37,17 @@ class Windows:
 
 
 class Filling(Protocol):
-    """One process's. The methods block, so they are for threads."""
+    """Fills the memory of one process. The methods block, so they are for threads."""
 
     chunks: list[Digest]
 
     def addresses(self) -> npt.NDArray[np.int64]:
-        """Of all stored pages, rising."""
+        """The addresses of all stored pages, in rising order."""
 
     def fill(self, index: int, chunk: Data) -> None: ...
 
     def check(self) -> None:
-        """Once every chunk is in."""
+        """Call it once every chunk is in. Raises CannotRestore if the memory is not what was saved."""
 
 
 def filling_for(remote: RemoteProcess, state: ProcessState, windows: Windows) -> Filling:

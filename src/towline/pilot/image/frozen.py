@@ -30,7 +30,7 @@ _Arguments = TypeVarTuple("_Arguments")
 
 @dataclass
 class StoredPages:
-    """What the last cut that was stored holds, by pid. It lives in the proxy: a rank's image would bring it back."""
+    """The page tables of the last stored cut, by pid. Inside a rank, a restore would bring back stale ones."""
 
     key: codec.Key = field(default_factory=codec.Key)
     tables: dict[int, PageTable] = field(default_factory=dict)
@@ -38,10 +38,10 @@ class StoredPages:
 
 @dataclass
 class _Encoder:
-    """Serves one segment at a time."""
+    """A thread that encodes one segment of a process's memory at a time."""
 
     thread: ThreadPoolExecutor
-    window: Buffer | None = None  # made when a parked process first needs it
+    window: Buffer | None = None  # through which a parked process passes its pages; made on first use
 
 
 def _bind_thread(core: int) -> None:
@@ -118,7 +118,7 @@ class FrozenImages:
         table = await self._run(earlier.carried_to, process.space.runs)
         del earlier
         await store(table.pages)
-        # These go into chunks of their own, so pages that seldom change end up apart from those that always do.
+        # Leftover pages get chunks of their own, so pages that seldom change end up apart from those that always do.
         if earlier_chunks and len(again := await self._run(table.to_store_again, earlier_chunks)):
             leftovers = table.pages.take(again)
             leftovers["chunk"] = codec.NOT_STORED

@@ -30,14 +30,14 @@ class NodeObjects:
         self._directory = bytes(run_dir / "objects")
 
     def _notes(self) -> Iterator[tuple[bytes, bytes, bytes]]:
-        """The path of each, its kind and the object's name."""
+        """For each note: its path, the kind of object, and the object's name."""
         with contextlib.suppress(FileNotFoundError):
             for note in os.listdir(self._directory):
                 kind, _, name = note.partition(b"-")
                 yield os.path.join(self._directory, note), kind, name
 
     def check(self) -> dict[int, list[bytes]]:
-        """For a cut. Returns the files in /dev/shm that each rank has made."""
+        """Refuses the cut if the job has an object that cannot move. Returns each rank's files in /dev/shm."""
         made: dict[int, list[bytes]] = {}
         for note, kind, name in self._notes():
             if kind in _SYSTEM_V and name in _system_v_ids(kind):
@@ -81,7 +81,7 @@ class NodeObjects:
         return open(fd, "r+b")
 
     def remove_made(self) -> None:
-        """Once the processes are dead. A later incarnation on this node must find only what its checkpoint holds."""
+        """Call it once the processes are dead, so that a later incarnation finds only what its checkpoint holds."""
         for _, kind, name in self._notes():
             if kind.isdigit():
                 with contextlib.suppress(OSError):

@@ -25,7 +25,7 @@ _SMALL_CHUNK_PAGES, _MOST_SMALL_CHUNKS = 256, 8
 
 
 def counting_up(starts: npt.NDArray[np.generic], counts: npt.NDArray[np.generic], step: int) -> npt.NDArray[np.int64]:
-    """For each start, that many numbers from it on."""
+    """For each start and count, `count` numbers from `start` on, `step` apart, all in one array."""
     lengths = counts.astype(np.int64)
     before = np.cumsum(lengths) - lengths
     return np.repeat(starts.astype(np.int64) - before * step, lengths) + np.arange(0, lengths.sum() * step, step)
@@ -46,14 +46,14 @@ class Chunk:
 class PageTable:
     pages: codec.Table = field(default_factory=lambda: np.zeros(0, codec.PAGE))  # by rising address
     chunks: list[Chunk] = field(default_factory=list)
-    runs: Sequence[SavedRun] = ()  # that the pages make up
+    runs: Sequence[SavedRun] = ()  # the stretches of memory that `pages` cover
 
     def carried_to(self, runs: Sequence[SavedRun]) -> "PageTable":
         """A table of the pages that the process has now. Each has its old place, until the codec finds it changed.
 
         It may take over this table's memory.
         """
-        if runs == self.runs:  # as at most cuts of a program that has settled down
+        if runs == self.runs:  # the usual case once a program has allocated its arrays
             self.pages["source"] = np.arange(len(self.pages), dtype=np.uint32)
             return PageTable(self.pages, list(self.chunks), runs)
         starts, lengths, keeps_zeros = np.array(runs, np.int64).reshape(-1, 3).T
@@ -72,7 +72,7 @@ class PageTable:
         return PageTable(pages, list(self.chunks), runs)
 
     def to_store_again(self, earlier_chunks: int) -> npt.NDArray[np.int64]:
-        """The pages that keep an earlier chunk alive which is mostly out of use, or is one of too many small ones."""
+        """The indices of pages whose earlier chunk is mostly out of use, or is one of too many small chunks."""
         numbers = self.pages["chunk"]
         kept = np.flatnonzero((numbers >= 0) & (numbers < earlier_chunks))
         counts = np.bincount(numbers[kept], minlength=earlier_chunks)

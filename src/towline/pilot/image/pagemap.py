@@ -48,7 +48,7 @@ def open_pagemap(pid: int) -> BinaryIO:
 
 
 class MemoryMap:
-    """A parked process's regions, with the pages of the large ones. Those take the kernel 8 ms a GB to list."""
+    """A parked process's regions, and the pages of its large regions, which the kernel lists at 8 ms a GB."""
 
     def __init__(self, remote: RemoteProcess) -> None:
         self.regions = procfs.regions(procfs.read_smaps(remote.pid))

@@ -30,7 +30,7 @@ class Parked:
     children: dict[int, list[int]] = field(default_factory=dict)
 
     def family(self, tops: Iterable[int]) -> list[int]:
-        """Those of them and of their descendants that are alive."""
+        """The processes among `tops` and their descendants that are alive."""
         tree = list(tops)
         for pid in tree:
             tree += self.children.get(pid, ())
@@ -42,7 +42,7 @@ class Parked:
 
 
 async def park_all(run_dir: Path, rank_parent_pid: int, accounted_for: Callable[[Parked], bool]) -> Parked:
-    """`accounted_for` confirms that the end of each rank that is not among the parked has been heard of."""
+    """`accounted_for` must confirm that every rank is either parked or known to have ended."""
     if not os.path.exists("/proc/thread-self/children"):
         raise CannotCut("this node's kernel lacks CONFIG_CHECKPOINT_RESTORE. Keep the job off its site", lasting=True)
     parked = Parked()

@@ -151,7 +151,7 @@ class Processes:
                 entry.pid, entry.ending, entry.pids, entry.time = restored
             if image.exit_status is not None:
                 ended.set_result(image.exit_status)
-                entry.pid, entry.ending = 0, ended  # what was restored are its orphans
+                entry.pid, entry.ending = 0, ended  # only its orphans were restored
             self._adopt(rank, entry)
 
         try:
@@ -200,7 +200,7 @@ class Processes:
         return {rank: entry.pid for rank, entry in self._ranks.items() if entry.live}
 
     async def prepare_buffers(self, within_s: float) -> None:
-        if self._frozen is None:  # or it has the buffers, and this would make a second set
+        if self._frozen is None:  # a cut that is being stored has the buffers, and a second set is not wanted
             await self._buffers.prepare(self.pids().values(), within_s)
 
     async def park(self) -> None:
@@ -272,7 +272,7 @@ class Processes:
             if then:
                 await then(rank)
 
-        # Each must be done with its pipes before any process is released, so none is cancelled.
+        # Describing a rank empties and refills its pipes, so it must finish before any process is released.
         await to_the_end(*map(describe, ranks))
         check_nothing_is_shared(ranks)
 

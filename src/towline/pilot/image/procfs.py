@@ -89,7 +89,7 @@ def regions(smaps: bytes) -> list[Region]:
     return found
 
 
-@lru_cache(maxsize=1 << 15)  # nearly all are as they were at the last cut
+@lru_cache(maxsize=1 << 15)  # nearly all regions are as they were at the last cut
 def _region(heading: bytes, own_kb: int, flags: bytes) -> Region:
     span, permissions, offset, device, inode, *path = heading.split(None, 5)
     start, end = span.split(b"-")
@@ -129,7 +129,7 @@ def name(pid: int) -> str:
 
 
 def children(pid: int) -> list[int]:
-    """Complete only while none of them is being reaped. Empty if the process is gone."""
+    """The list is complete only while no child is being reaped. It is empty if the process is gone."""
     try:
         threads = os.listdir(f"/proc/{pid}/task")
         return [int(child) for thread in threads for child in read(pid, f"task/{thread}/children").split()]

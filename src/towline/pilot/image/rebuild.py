@@ -170,7 +170,7 @@ def resume(remote: RemoteProcess, state: ProcessState, vdso: Sequence[int]) -> N
 
 
 def finish(remote: RemoteProcess, state: ProcessState, host_ids: dict[int, int]) -> None:
-    """Once all of the rank's threads are back. `host_ids` are by the ids that the program knows."""
+    """Call it once all of the rank's threads are back. `host_ids` maps the program's ids to this kernel's."""
     create_timers(remote, state.timers, host_ids)
     for number in state.pending_signals:
         os.kill(remote.pid, number)

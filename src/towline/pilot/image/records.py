@@ -126,8 +126,8 @@ class SocketEnd(Record):
     peer: int | None = None  # None: the other end has hung up
     type: int = socket.SOCK_STREAM.value
     data: bytes = b""  # yet to be read here
-    messages: list[bytes] = []  # in its place, for the other types
-    at_end: bool = False  # nothing can follow that
+    messages: list[bytes] = []  # in place of `data`, for datagram and packet sockets
+    at_end: bool = False  # nothing more can arrive
     listens_at: bytes | None = None  # the address, if it is not connected but waits for connections
     options: dict[int, bytes] = {}  # of SOL_SOCKET
 
@@ -139,8 +139,8 @@ class Timer(Record):
     signal: int
     value: int
     setting: bytes  # struct itimerspec
-    thread: int = 0  # that is signalled, if it is not the whole process
-    clock_thread: int = 0  # whose processor time it counts
+    thread: int = 0  # the thread that is signalled, or 0 for the whole process
+    clock_thread: int = 0  # the thread whose processor time the timer counts, or 0
 
 
 class ProcessState(Record):
@@ -154,7 +154,7 @@ class ProcessState(Record):
     descriptors: list[Descriptor]
     mappings: list[Mapping]
     memory: Memory | None = None
-    pages: list[Pages] = []  # in its place in version 4
+    pages: list[Pages] = []  # in place of `memory` in version 4
     hard_limits: dict[int, int] = {}
     pending_signals: list[int] = []  # version 4 has only their numbers
     pending_infos: list[bytes] = []  # a siginfo_t for each, in order
@@ -185,7 +185,7 @@ class RankImage(Record):
     # The contents of files that no directory lists. None: only mappings reach it, and they have its pages.
     unnamed: list[list[Digest] | None] = []
     shared_memory_names: dict[bytes, int] = {}  # those of `unnamed` that do have a name, in /dev/shm
-    memfd_names: dict[int, bytes] = {}  # of those that memfd_create made
+    memfd_names: dict[int, bytes] = {}  # for each of `unnamed` that memfd_create made, its label
     copies: list[FileCopy] = []
     clocks_ns: dict[int, int] = {}  # as the program would have read them at the cut
 

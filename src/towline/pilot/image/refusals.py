@@ -21,11 +21,11 @@ class Unsupported(Exception):
 
 
 class UnknownState(Unsupported):
-    """Of a kind that programs set up once and keep, such as a device, a sandbox or a kernel feature."""
+    """State of a kind that programs set up once and keep, such as a device, a sandbox or a kernel feature."""
 
 
 class LikelyToStay(CannotCut):
-    """The rank's program itself has such state. It is given a moment, in case it was only probing for a feature."""
+    """The rank's own program has unknown state. It gets a moment, in case it was only probing for a feature."""
 
 
 class WillStay(CannotCut):

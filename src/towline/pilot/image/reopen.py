@@ -86,7 +86,7 @@ def reopen_all(
 
 
 def _listen(remote: RemoteProcess, fd: int, address: bytes) -> None:
-    """The process does it itself, since the path may lead through its descriptors or its current directory."""
+    """The process binds the socket itself, since the path may lead through its descriptors or its current directory."""
     at = remote.write(SCRATCH_START, struct.pack("H", socket.AF_UNIX) + address + b"\0")
     if not address.startswith(b"\0"):
         with contextlib.suppress(FileNotFoundError):

@@ -61,7 +61,7 @@ class Restored(NamedTuple):
 
 @dataclass
 class Restoration:
-    """One node's, with `remotes` for the caller to dismiss whether or not it succeeds."""
+    """The restore of one node's ranks. The caller must dismiss `remotes`, whether or not it succeeds."""
 
     context: NodeContext
     rank_parent: RankParent

@@ -19,12 +19,12 @@ _OPTIONS = (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO, socket.SO_RCVLOWAT, socket.S
 _FOREIGN = "holds a socket whose other end no checkpoint can save. Communicate through MPI or files"
 _SO_PEEK_OFF = 42
 _MOST_MESSAGE_BYTES = 8 << 20
-_MESSAGE_OVERHEAD_BYTES = 1024  # that each takes of its sender's buffer
+_MESSAGE_OVERHEAD_BYTES = 1024  # what a message takes of its sender's buffer, beyond its own size
 _with_empty_message: set[int] = set()  # by inode
 
 
 class Sockets:
-    """Those of one rank's parked processes."""
+    """The sockets of one rank's parked processes."""
 
     def __init__(self) -> None:
         self.ends: list[SocketEnd] = []
@@ -93,12 +93,12 @@ def _events(copy: socket.socket, wanted: int) -> int:
 
 
 def _is_anonymous(*names: str | bytes) -> bool:
-    """Whether each is no name, or one of the kernel's choosing."""
+    """Whether all of these addresses are empty or were chosen by the kernel."""
     return all(re.fullmatch(rb"(\0[0-9a-f]{5})?", os.fsencode(name)) for name in names)
 
 
 def _has_lost_peer(copy: socket.socket) -> bool:
-    """A datagram socket is not told. A peer that any rank still holds gets a name in this cut, and answers to it."""
+    """A datagram socket gets no hang-up. But this cut names every socket that a rank holds, so its peer is probed."""
     if copy.type != socket.SOCK_DGRAM:
         return bool(_events(copy, select.POLLHUP))
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as probe:
@@ -121,7 +121,7 @@ def _peek(copy: socket.socket, most_bytes: int) -> bytes:
 
 
 def _peek_messages(copy: socket.socket) -> list[bytes]:
-    """Linux shows an empty message to only one such walk through the queue, so a socket that had one is remembered."""
+    """Linux hides an empty message from a second walk through the queue, so sockets that had one are remembered."""
     messages: list[bytes] = []
     inode = os.fstat(copy.fileno()).st_ino
     if not _events(copy, select.POLLIN):

@@ -16,7 +16,7 @@ _TIMER = re.compile(rb"ID: (\d+)\nsignal: (\d+)/(\w+)\nnotify: (\w+)/(\w+)\.(\d+
 _SIGEV_SIGNAL, _SIGEV_NONE, _SIGEV_THREAD_ID = 0, 1, 4
 _EVENT = struct.Struct("Qiii44x")
 _SETTING_BYTES = 32
-_MAX_TIMER_ID = 100_000
+_SKIPPED_AT_ONCE = 10_000
 # A clock of processor time is negative. Above these bits it has the complement of its owner's id, or of 0 for oneself.
 _OWNER_SHIFT, _KIND_BITS, _IS_OF_THREAD = 3, 7, 4
 
@@ -44,7 +44,7 @@ def read_timers(remote: RemoteProcess, pids: PidTable, *, keeps_thread_ids: bool
 
 
 def _name_threads(timer: Timer, pid: int, target: int, pids: PidTable) -> None:
-    """By the ids that the program knows. A timer whose thread has ended stays, but does nothing."""
+    """Puts the program's ids of its threads in the timer. A timer whose thread has ended is kept, but disarmed."""
 
     def known_id(thread: int) -> int:
         return pids.program_pid(thread) if os.path.exists(f"/proc/{pid}/task/{thread}") else 0
@@ -69,7 +69,7 @@ def _clock_of(owner: int, like: int) -> int:
 
 
 def create_timers(remote: RemoteProcess, timers: Sequence[Timer], host_ids: Mapping[int, int]) -> None:
-    """Once the process's threads are back."""
+    """Call it once the process's threads are back."""
     for timer in timers:
         clock = _clock_of(host_ids[timer.clock_thread], timer.clock) if timer.clock_thread else timer.clock
         event = _EVENT.pack(timer.value, timer.signal, timer.notify, timer.thread and host_ids[timer.thread])
@@ -81,9 +81,13 @@ def create_timers(remote: RemoteProcess, timers: Sequence[Timer], host_ids: Mapp
 def _create(remote: RemoteProcess, wanted: int, clock: int, event: int) -> None:
     """The kernel numbers a process's timers in turn, so it is asked until it gives the number that the program has."""
     answer = event + _EVENT.size
-    for _ in range(_MAX_TIMER_ID):
+    while True:
         remote.call(Call.TIMER_CREATE, clock, event, answer)
         if (number := struct.unpack("i", remote.read(answer, 4))[0]) == wanted:
             return
+        if number > wanted:
+            raise CannotRestore(f"this kernel would not give a timer the number {wanted}")
         remote.post(Call.TIMER_DELETE, number)
-    raise CannotRestore(f"this kernel would not give a timer the number {wanted}")
+        for skipped in range(number + 1, min(wanted, number + _SKIPPED_AT_ONCE)):
+            remote.post(Call.TIMER_CREATE, clock, event, answer)
+            remote.post(Call.TIMER_DELETE, skipped)
