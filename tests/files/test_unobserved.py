@@ -14,6 +14,7 @@ import pytest
 from tests.support.rig import Rig
 from towline.pilot.contracts import CannotCut
 from towline.pilot.files import filters, guard, tracer, unwatched
+from towline.pilot.files.glibc_calls import SYSTEMS_LOADER
 from towline.pilot.files.unobserved import reads_by_itself
 from towline.protocol.orders import Exited, Started
 
@@ -283,3 +284,30 @@ async def test_a_traced_program_keeps_its_signals_children_and_status(job, kerne
     printed = await a.shell(f"busybox sh -c {shlex.quote(script + ' /proc/self/status; exit 3')} || echo $?")
     assert printed.split() == ["caught", "TracerPid:", "0", "3"]
     await job.cut()
+
+
+@pytest.fixture
+async def own_system_on_old_kernel(job, monkeypatch):
+    """Returns a process of a job that has brought a glibc."""
+    monkeypatch.setattr(filters, "can_notify", lambda: False)
+    await job.start(1)
+    job.spaces[0].follow_raw_calls(None, [SYSTEMS_LOADER])
+    return await job.process(0)
+
+
+async def test_an_old_kernel_lets_ordinary_and_traced_programs_look(job, own_system_on_old_kernel):
+    python = "import ctypes, ssl, glob, subprocess; libc = ctypes.CDLL(None); libc.nftw(b'd', libc.sched_yield, 9, 0); "
+    python += "subprocess.run('true'); print(len(glob.glob('d/**', recursive=True)))"
+    script = f'mkdir -p d/e; echo x > d/e/f; find d | wc -l; tar cf t d; cp -r d c; du -s c >&2; python3 -c "{python}"'
+    assert await own_system_on_old_kernel.shell(f"{script}; busybox cat c/e/f; rm -r c") == "3\n3\nx\n"
+    await job.cut()
+
+
+@pytest.mark.parametrize("link", ["-static", "-static-pie", "-pie"])
+async def test_an_old_kernel_stops_a_look_that_nothing_follows(
+    job, own_system_on_old_kernel, tmp_path, monkeypatch, link
+):
+    monkeypatch.setattr(tracer, "_ptrace", lambda *_: -1)
+    finder = build_with_path(tmp_path, "/left/behind", "raw(SYS_openat, AT_FDCWD, PATH, O_RDONLY | O_CLOEXEC)", link)
+    await own_system_on_old_kernel.shell(f"{finder} || true")
+    assert "SIGSYS" in job.failures.pop()

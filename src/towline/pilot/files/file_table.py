@@ -9,13 +9,12 @@ import os
 import secrets
 import struct
 import threading
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from ctypes import c_char, c_char_p, c_int16, c_int32, c_int64, c_uint8, c_uint64, c_void_p
 from pathlib import Path
 from typing import Final
 
 from towline.host.native import NATIVE_DIR
-from towline.pilot.files.filters import filters
 
 SLOTS, MAX_FILES, LOG_BYTES, BLOCK_BYTES, MAX_NODES = 1 << 20, 750_000, 8 << 20, 1 << 16, 1 << 14
 STALE, FOREIGN, QUIET, SOLE, OUTSIDE, UNLOCKED, MAPPED, WRITABLE = (1 << bit for bit in range(8))
@@ -174,9 +173,9 @@ class FileTable:
         self.header.token = Token.EXCLUSIVE if alone else Token.SHARED
         self.header.token_grants, self.header.doorbell = self._stamp, Doorbell.ALWAYS
 
-    def set_filters(self, loader_calls: Collection[tuple[int, int]] | None) -> None:
+    def set_filters(self, filters: Iterable[tuple[int, bytes]]) -> None:
         """For the processes that are started or restored from now on."""
-        for place, (flags, code) in zip(self.header.filters, filters(loader_calls), strict=False):
+        for place, (flags, code) in zip(self.header.filters, filters, strict=False):
             place.flags, place.length = flags, len(code) // 8
             place.code[: place.length] = memoryview(code).cast("Q")
 

@@ -17,10 +17,10 @@ from ctypes import c_int
 
 from towline.host.tasks import Tasks
 from towline.pilot.files.errors import Unseen
-from towline.pilot.files.filters import CHANGES_DIRECTORY, LOOKS, READS, WRITES, WRITING, Call
+from towline.pilot.files.filters import CHANGES_DIRECTORY, PATH_CALLS, READS, WRITES, Call, PathArguments, only_looks
 from towline.pilot.files.mounts import Mounts
 from towline.pilot.files.outside import Outside
-from towline.pilot.files.raw_paths import PATH_CALLS, PathArguments, RawPaths, path_given, resolve
+from towline.pilot.files.raw_paths import RawPaths, path_given, resolve
 from towline.pilot.files.replica import Replica
 
 _NOTICE, _RESPONSE = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
@@ -91,7 +91,7 @@ class Guard:
         if number in CHANGES_DIRECTORY:
             self._replica.file_table.trailer.has_raw_chdir = True
         try:
-            changes = number not in (*LOOKS, *CHANGES_DIRECTORY) and not _only_reads(number, arguments)
+            changes = number not in CHANGES_DIRECTORY and not only_looks(number, arguments)
             refusal = await self._judge(thread, Call(number), arguments) if changes else 0
             error = refusal or await self._judge_path(thread, address, number, arguments)
         except PermissionError:
@@ -174,8 +174,3 @@ def _changed_paths(thread: int, call: Call, arguments: Sequence[int], mounts: Mo
         path = find(where)
         if may_change_name(path) and (call in _REPLACES or not os.path.lexists(path)):
             yield path, True
-
-
-def _only_reads(number: int, arguments: Sequence[int]) -> bool:
-    """Whether the call opens a file that it cannot change."""
-    return number in (Call.OPEN, Call.OPENAT) and not arguments[_OPENS[Call(number)][1] + 1] & WRITING

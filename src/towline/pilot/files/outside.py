@@ -112,6 +112,6 @@ class Outside:
     def refuse_killed(self) -> None:
         self._fail(
             "a process was killed by SIGSYS. Towline stops 32-bit programs in this way, and on kernels before 5.8 any"
-            " that open a file for writing or change a name without going through the C library, as statically linked"
-            " and Go programs do. Use a dynamically linked 64-bit program."
+            " that use a path without going through the C library. There a statically linked or Go program may only"
+            " read, and only if the node allows ptrace. Use a dynamically linked 64-bit program, or another site."
         )

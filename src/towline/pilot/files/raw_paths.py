@@ -14,8 +14,8 @@ from ctypes import c_int
 from dataclasses import dataclass
 
 from towline.pilot.files.errors import Unmapped
-from towline.pilot.files.filters import LOOKS, Call
-from towline.pilot.files.loader_calls import is_loader
+from towline.pilot.files.filters import LOOKS, PATH_CALLS, PathArguments
+from towline.pilot.files.glibc_calls import Part, examine
 from towline.pilot.files.mounts import Mounts
 from towline.pilot.files.outside import Outside
 from towline.pilot.files.outside_inputs import OutsideInputs
@@ -23,11 +23,9 @@ from towline.pilot.files.replica import Replica
 from towline.pilot.files.unobserved import reads_by_itself
 from towline.protocol.software import MACHINES_PATH
 
-PathArguments = tuple[int | None, int]  # which arguments are a directory's descriptor and a path from there
 # From a path, whether a link at its end is followed, whether it is read, and whether the program is the job's own
 Finder = Callable[[bytes, bool, bool, bool], Awaitable[bytes]]
 
-PATH_CALLS: dict[int, PathArguments] = LOOKS | {Call.OPEN: (None, 0), Call.OPENAT: (0, 1)}
 EXECVE = 59
 
 _AT_CWD, _AT_SYMLINK_NOFOLLOW, _PATH_BYTES, _MOST_LINKS = -100, 0x100, 4096, 40
@@ -47,6 +45,11 @@ class RawPaths:
     def __init__(self, replica: Replica, outside: Outside, inputs: OutsideInputs) -> None:
         self._replica, self._outside, self._inputs = replica, outside, inputs
         self.find: Finder | None = None  # knows what the job has brought, and what it has left behind
+
+    @property
+    def is_unwatched(self) -> bool:
+        """Whether this node's filters kill a call that they would otherwise hand to the guard."""
+        return bool(self._replica.file_table.header.unwatched)
 
     async def detour(self, thread: int, address: int, number: int, arguments: Sequence[int]) -> Detour | None:
         """None if the call at `address` is right as it is. Raises Unmapped, or OSError with an error for the call."""
@@ -118,7 +121,9 @@ def _is_own_programs(thread: int, address: int) -> bool | None:
         for line in maps:
             start, end = (int(edge, 16) for edge in line.partition(b" ")[0].split(b"-"))
             file = line.rstrip(b"\n").partition(b" /")[2]
-            if start <= address < end and (os.path.basename(file).startswith(b"libtowline") or is_loader(b"/" + file)):
+            if start <= address < end and (
+                os.path.basename(file).startswith(b"libtowline") or examine(b"/" + file)[0] is Part.LOADER
+            ):
                 return None
     with open(f"/proc/{thread}/environ", "rb") as variables:
         is_named_own = b"\0TOWLINE_PROGRAM=" in b"\0" + variables.read()

@@ -13,9 +13,10 @@ import mmap
 import os
 import signal
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
-from towline.pilot.files.raw_paths import EXECVE, PATH_CALLS, Detour, RawPaths
+from towline.pilot.files.filters import MARK, PATH_CALLS, only_looks
+from towline.pilot.files.raw_paths import EXECVE, Detour, RawPaths
 from towline.pilot.files.unobserved import reads_by_itself
 
 _GET_REGISTERS, _SET_REGISTERS, _DETACH, _TO_NEXT_CALL, _SEIZE, _INTERRUPT, _LISTEN = (
@@ -112,14 +113,14 @@ class _Family:
         return _TO_NEXT_CALL, 0
 
     def _before_call(self, thread: int, registers: _Registers) -> None:
-        before = _Registers.from_buffer_copy(registers)
+        before, arguments = _Registers.from_buffer_copy(registers), [getattr(registers, name) for name in _ARGUMENTS]
         try:
-            if not (detour := self._ask(thread, registers)):
-                return
-            if thread not in self._pages:
-                return self._map_page(thread, registers, before)
-            with open(f"/proc/{thread}/mem", "wb", buffering=0) as memory:
-                os.pwrite(memory.fileno(), detour.wanted[: mmap.PAGESIZE - 1] + b"\0", self._pages[thread])
+            if detour := self._ask(thread, registers.rip, registers.number, arguments):
+                if thread not in self._pages:
+                    return self._map_page(thread, registers, before)
+                with open(f"/proc/{thread}/mem", "wb", buffering=0) as memory:
+                    os.pwrite(memory.fileno(), detour.wanted[: mmap.PAGESIZE - 1] + b"\0", self._pages[thread])
+                setattr(registers, _ARGUMENTS[detour.argument], self._pages[thread])
         except Exception as error:
             if not isinstance(error, OSError):
                 self._loop.call_soon_threadsafe(self._on_error, error)
@@ -127,9 +128,9 @@ class _Family:
             registers.number = _GETPID
             self._after_call[thread] = lambda after: setattr(after, "rax", result)
             return
-        name = _ARGUMENTS[detour.argument]
-        setattr(registers, name, self._pages[thread])
-        self._after_call[thread] = lambda after: setattr(after, name, getattr(before, name))
+        if only_looks(registers.number, arguments) and self._paths.is_unwatched:  # or the filter may kill it
+            registers.r9 = MARK
+        self._after_call[thread] = lambda after: _set_arguments(after, arguments)
 
     def _map_page(self, thread: int, registers: _Registers, before: _Registers) -> None:
         """Takes the place of the call, which is then made again. A Go program's stack has no room for a path."""
@@ -143,22 +144,23 @@ class _Family:
                 after.rax, after.rip = before.number, before.rip - _SYSCALL_BYTES
 
         flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
-        for name, value in zip(
-            _ARGUMENTS, (0, mmap.PAGESIZE, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0), strict=True
-        ):
-            setattr(registers, name, value)
+        _set_arguments(registers, (0, mmap.PAGESIZE, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0))
         registers.number, self._after_call[thread] = _MMAP, repeat_call
 
-    def _ask(self, thread: int, registers: _Registers) -> Detour | None:
+    def _ask(self, thread: int, address: int, number: int, arguments: Sequence[int]) -> Detour | None:
         """Its parent cannot reap a process that is killed meanwhile before this thread has, so that ends the wait."""
-        arguments = [getattr(registers, name) for name in _ARGUMENTS]
-        question = self._paths.detour(thread, registers.rip, registers.number, arguments)
+        question, registers = self._paths.detour(thread, address, number, arguments), _Registers()
         answer = asyncio.run_coroutine_threadsafe(question, self._loop)
         while not concurrent.futures.wait([answer], _LOOK_AGAIN_S).done:
             if _ptrace(_GET_REGISTERS, thread, 0, ctypes.addressof(registers)):
                 answer.cancel()
                 return None
         return answer.result()
+
+
+def _set_arguments(registers: _Registers, values: Sequence[int]) -> None:
+    for name, value in zip(_ARGUMENTS, values, strict=True):
+        setattr(registers, name, value)
 
 
 def _loads_the_shim(thread: int) -> bool:

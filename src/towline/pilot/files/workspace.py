@@ -32,10 +32,11 @@ from towline.pilot.files.earlier_versions import EarlierVersions
 from towline.pilot.files.errors import CannotFollow, Unseen
 from towline.pilot.files.exchange import Exchange
 from towline.pilot.files.file_table import OUTSIDE, FileTable
+from towline.pilot.files.filters import filters
+from towline.pilot.files.glibc_calls import SYSTEMS_LOADER, GlibcCalls
 from towline.pilot.files.guard import Guard
 from towline.pilot.files.hub import Grant, Note, Probe, Probed, Revoke
 from towline.pilot.files.layout import lay_out
-from towline.pilot.files.loader_calls import SYSTEMS_LOADER, calls_of
 from towline.pilot.files.locks import Locks
 from towline.pilot.files.looking import Looking
 from towline.pilot.files.markers import Markers
@@ -89,8 +90,8 @@ class Workspace:
         self._outside = Outside(context, root, exchange)
         file_table.set_changeable(self._outside.changeable)
         self._raw_paths = RawPaths(replica, self._outside, self._inputs)
-        self._loader_calls: dict[tuple[int, int], None] = {}
-        self.add_loaders([SYSTEMS_LOADER])
+        self._glibc_calls, self._has_own_system = GlibcCalls(), False
+        self.add_glibcs([SYSTEMS_LOADER])
 
         tracer = Tracer(self._raw_paths, self._on_error)
         self._content_requests = ContentRequests(replica, exchange, self._claims, content, cuts, tracer, tasks)
@@ -171,13 +172,17 @@ class Workspace:
         with contextlib.suppress(OSError):
             await self._inputs.check(path, os.path.normpath(path))
 
-    def follow_raw_calls(self, find: Finder) -> None:
-        self._raw_paths.find = find
+    def follow_raw_calls(self, find: Finder, own_loaders: Sequence[bytes]) -> None:
+        """`own_loaders` are those that the job has brought."""
+        self._raw_paths.find, self._has_own_system = find, bool(own_loaders)
+        self.add_glibcs(own_loaders)
 
-    def add_loaders(self, paths: Iterable[bytes]) -> None:
-        """Before processes that run on them are started or restored."""
-        self._loader_calls |= {call: None for path in paths for call in sorted(calls_of(os.path.realpath(path)))}
-        self._replica.file_table.set_filters(self._loader_calls if self._context.launch.level >= 1 else None)
+    def add_glibcs(self, paths: Iterable[bytes]) -> None:
+        """Takes note of the loaders and C libraries among these files, before processes that run on them start."""
+        self._glibc_calls.add(paths)
+        loaders = self._glibc_calls.of_loaders() if self._context.launch.level >= 1 else None
+        glibcs = self._glibc_calls.of_all() if loaders and self._has_own_system else None
+        self._replica.file_table.set_filters(filters(loaders, glibcs))
 
     def all_readable(self) -> contextlib.AbstractContextManager[None]:
         """For while processes are restored: they may have files open that their modes no longer let anyone reach."""

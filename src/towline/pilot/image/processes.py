@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import re
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -42,6 +43,7 @@ from towline.protocol.jobs import WRITABLE_VARIABLE
 
 _THREADS = 64  # they mostly wait for a rank
 _LINGER_POLL_S = 0.05
+_MAY_BE_GLIBC = re.compile(rb"/(ld-|libc[.-]|mapped/)[^/]*$")  # the last is a copy from an earlier restore
 _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
 
@@ -137,8 +139,8 @@ class Processes:
 
     async def load(self, saved: Sequence[Digest], stdio: Mapping[int, Stdio]) -> None:
         images = await read_images(self._context.reader, saved, stdio.keys())
-        loaders = (copy for image in images.values() for copy in image.copies if b"/ld-" in copy.path)
-        await self._software.restore(_names_in_bundle(images.values()), await together(map(self._copies.find, loaders)))
+        glibcs = (copy for image in images.values() for copy in image.copies if _MAY_BE_GLIBC.search(copy.path))
+        await self._software.restore(_names_in_bundle(images.values()), await together(map(self._copies.find, glibcs)))
         restoration = Restoration(
             self._context, self._rank_parent, self._roots, self._copies, self._objects, self._threads
         )

@@ -82,8 +82,7 @@ class JobSoftware:
         )
         self.library_dirs = [context.run_dir / SHARED_LINKS]
         (context.run_dir / _ANSWERS).mkdir()
-        job.follow_raw_calls(self._find_for_raw_call)
-        job.add_loaders(bytes(bundle / loader) for loader in software.loaders.values())
+        job.follow_raw_calls(self._find_for_raw_call, [bytes(bundle / loader) for loader in software.loaders.values()])
         if software.iconv_modules:
             (context.run_dir / ICONV_LINK).symlink_to(f"{bundle}/{COPIES}{software.iconv_modules}")
         if "GCONV_PATH" in software.env:  # no image shows that a process has read the list of modules
@@ -112,10 +111,10 @@ class JobSoftware:
             return self._first.start(real, path, argv0, caller.library_path)
         return await self._starter.start(real, path, name, argv0, caller) if self._starter else Start(path, [argv0])
 
-    async def restore(self, names: Iterable[bytes], loaders: Iterable[bytes]) -> None:
-        """Fetches the bundle's files and directories that an image has mapped or open. `loaders` are other sites'."""
+    async def restore(self, names: Iterable[bytes], glibcs: Iterable[bytes]) -> None:
+        """Fetches the bundle's files and directories that an image has mapped or open. `glibcs` may be other sites'."""
         if self._job:
-            self._job.add_loaders(loaders)
+            self._job.add_glibcs(glibcs)
         view, prefix = self._view, f"{COPIES}/"
 
         async def bring(name: str) -> None:

@@ -8,7 +8,7 @@ import enum
 import errno
 import os
 import re
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, Protocol
@@ -35,9 +35,11 @@ class JobFiles(Protocol):
 
     async def compare_between_nodes(self, path: bytes, /) -> None: ...
 
-    def follow_raw_calls(self, find: Callable[[bytes, bool, bool, bool], Awaitable[bytes]], /) -> None: ...
+    def follow_raw_calls(
+        self, find: Callable[[bytes, bool, bool, bool], Awaitable[bytes]], own_loaders: Sequence[bytes], /
+    ) -> None: ...
 
-    def add_loaders(self, paths: Iterable[bytes], /) -> None: ...
+    def add_glibcs(self, paths: Iterable[bytes], /) -> None: ...
 
 
 class Use(enum.IntFlag):
