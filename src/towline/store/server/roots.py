@@ -5,6 +5,7 @@ lease, or for a large root as long as the scrub takes to read that much. So a ch
 not reused in one checkpoint after another, and inputs that many jobs share are not read again for each of their cuts.
 """
 
+import functools
 import logging
 import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
@@ -21,6 +22,7 @@ from towline.store.server.inspection import TRUSTED_S
 from towline.store.server.scrub import SCRUB_BYTES_S
 
 _MANIFESTS_AT_ONCE = 32
+_BATCHES_AT_ONCE = 4  # of manifests; each takes several round trips to another site, and a commit
 _ROOTS_AT_ONCE = 128
 _MAX_COPY_ROUNDS = 5
 
@@ -34,17 +36,18 @@ async def _walk(roots: Iterable[Digest], prepare: Callable[[Sequence[Digest]], A
     manifests: Manifests = {}
     level = list(dict.fromkeys(roots))
 
-    async def visit(digest: Digest) -> None:
+    async def visit(get: Get, digest: Digest) -> None:
         try:
             manifest = await load_manifest(get, digest)
             manifests[digest] = Manifest(b"", manifest.chunks, manifest.manifests)
         except StoreError as error:
             manifests[digest] = error
 
+    async def visit_all(batch: Sequence[Digest]) -> None:
+        await for_each(batch, functools.partial(visit, await prepare(batch)), _MANIFESTS_AT_ONCE)
+
     while level:
-        for batch in batches(level, MAX_PROMPT_DIGESTS):
-            get = await prepare(batch)
-            await for_each(batch, visit, _MANIFESTS_AT_ONCE)
+        await for_each(batches(level, MAX_PROMPT_DIGESTS), visit_all, _BATCHES_AT_ONCE)
         read = (each for digest in level if isinstance(each := manifests[digest], Manifest))
         level = [child for child in dict.fromkeys(d for each in read for d in each.manifests) if child not in manifests]
     return manifests
