@@ -50,14 +50,15 @@ def run(output: str | None, **options: Any) -> None:
     with contextlib.ExitStack() as stack:
         if takes_stdin := job.stdin is None:
             job.stdin = stack.enter_context(saved_stdin())
-        members = _expand(job)
+        has_deployment = Home(default_home()).file.exists()
+        home = None if has_deployment else stack.enter_context(temporary_deployment(_slots(job)))
+        members = _expand(job)  # while that deployment's daemons start
         destinations = _destinations(members, output)
-        if Home(default_home()).file.exists():
+        if home is None:
             client = stack.enter_context(connect())
         else:
             if "TOWLINE_HOME" in os.environ:
                 note(f"there is no deployment in {default_home()}, so this runs on this machine")
-            home = stack.enter_context(temporary_deployment(_slots(members)))
             client = stack.enter_context(Client(home.path, on_delay=note_delay))
         with progress_bar("Sending") as progress:
             ids = client.submit_members(members, job.key, progress)
@@ -83,7 +84,7 @@ def submit(dry_run: bool, as_json: bool, **options: Any) -> None:
     if not Home(default_home()).file.exists():
         if dry_run:
             return _show_plan([member.spec for member in members], as_json)
-        create_embedded(default_home(), _slots(members))
+        create_embedded(default_home(), _slots(job))
         note(f"there was no deployment, so one now runs on this machine, in {default_home()}. `towline down` stops it")
     with connect() as client:
         if dry_run:
@@ -122,8 +123,8 @@ def _expand(job: Job) -> list[Member]:
     return expand(job, home.deployment if home.file.exists() else None)
 
 
-def _slots(members: Sequence[Member]) -> int:
-    return sum(size.ranks * size.cores for size in members[0].spec.sizes)
+def _slots(job: Job) -> int:
+    return sum(each.ranks * (each.cores_per_rank or job.cores_per_rank) for each in job.commands)
 
 
 def _destinations(members: Sequence[Member], output: str | None) -> list[Path]:

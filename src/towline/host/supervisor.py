@@ -171,6 +171,7 @@ def main() -> None:
         _supervise(home, [each for each in services(home.deployment) if each.name in args.names], args.temporary)
         if args.temporary and not keep_marker(home).exists():
             remove_tree(home.path)
+    os._exit(0)  # `run` waits for this process, and Python's own shutdown is slow
 
 
 if __name__ == "__main__":
