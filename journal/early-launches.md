@@ -51,11 +51,42 @@ A busy machine hides milliseconds, but at 300 or 400 ms a round trip they can be
 The first row was a wrong guess. Warming up looked free, but it was 24 probes, each with a dial of eight round trips, four dials at a
 time, and the real fetches queued behind them while open connections stood idle.
 
-In the best run, 0.5 went to the offer, 3.4 to the largest fetch, 0.5 to the answer, 1 to the commit's mirror and 0.5 to the launch. The
-spread is in that fetch. It is probably TCP's slow start on a connection that has been idle; leaving BBR on between the gateways made no
-difference (12.5).
+In the best run, 0.5 went to the offer, 3.4 to the largest fetch, 0.5 to the answer, 1 to the commit's mirror and 0.5 to the launch.
 
-The figures in seconds are in [moves.md](../docs/performance/moves.md). A move that its link limits meets the target; a small one does not.
+## Slow start
+
+Four ranks of 1 MB stood still for 0.78 to 0.95 s at 60 ms, where the target is 0.7. A log of every call between the stores, at 200 ms a round
+trip, showed why. The messages take 3.5 round trips, as above. But each fetch of 1 to 4 MB took 6 to 8, since the connections that are kept open
+carry only probes, and their windows start at about 64 KB. An earlier checkpoint did not help, although it left the libraries out.
+
+| Change, each on top of the last | Stands still |
+|---|---|
+| None | 0.78 to 0.92 s |
+| A cut is stored and offered while the ranks run on, and they are parked 8 round trips later | 0.70, 0.72, 0.83 |
+| A node keeps to one server for its packs; a new connection is taken last; three offers may be under way; no warm-up for a small cut | 0.61, 0.63, 0.63, 0.66 |
+
+The second row disappointed until the same log showed that the two cuts had gone to different servers, by a random choice, and that
+connections which had just been dialled were preferred to those that had just carried 4 MB. The second cut had warmed nothing that it used.
+
+- Padding would warm the connections without a second cut. It was not built: nobody knows beforehand which pairs of servers the cut will use, so
+  it needs about five times the cut's bytes, and it does not take the libraries along.
+- The first cut is written under the move's own hold and is never reported, so the coordinator and the rules for counting did not change.
+- The first rule for "has time left" used the margin before a wall limit. That includes a change of leader, is longer than a notice of 60 s, and so
+  never allowed it.
+
+## Is reading ahead still needed?
+
+Early launches fill the ranks once the cut has a root. `prefetch.py` covers the time before that, and looked like a leftover. Four ranks on an
+8-core machine, in turn, three runs each:
+
+| | With | Without |
+|---|---|---|
+| 256 MB a rank at 10 Gbit/s | 3.74, 4.55, 4.22 s | 4.60, 5.21, 4.36 s |
+| 128 MB a rank at 2 Gbit/s | 2.91, 3.11, 2.71 s | 2.92, 3.44, 2.97 s |
+
+It won all six pairs, by 0.01 to 0.9 s, so it stays.
+
+## The lease
 
 A launch used to wait one more round trip for a lease that names it. The agent now extends the lease that it holds to a launch that was
 decided after that lease was granted. The coordinator waits out every lease granted before a stop anyway, so nothing runs for longer.

@@ -125,9 +125,6 @@ baseline. An earlier run of seed 6 gave 57.1 s.
 ## Open
 
 - `login_node` averages 72 h over five seeds, where the two that it was tuned on gave 65 to 69, and the prototype 67.
-- With preemptions the small ensemble loses 0.53 and 0.61 of what `e28670a` does, and the target is half. In both runs of seed 6 above,
-  the last member spent 38 or 39 s stopping and redoing work, and stayed at the pool through five or six unwarned losses.
-- A job may still wait up to four times the cost of a move for a full pool, beside idle slots elsewhere.
 - The simulator's check for idle slots counts a wait only if it is seen at two looks, `patience_s` apart, on a pilot with most of its life left.
 - The simulator's profiles have no computing share, so it never tests the measured slowdown, only the predicted one.
 
