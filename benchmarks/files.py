@@ -1,6 +1,6 @@
 """Times the working directory with real proxies and ranks, beside stock mpiexec on the same disk. Reads are checked.
 
-.venv/bin/python benchmarks/files.py small|large|calls|names|churn|rows|memory|pause|steps [--repeats N] [--counts N...]
+.venv/bin/python benchmarks/files.py CASE [--repeats N] [--counts N...]
 """
 
 import argparse
@@ -132,9 +132,23 @@ def steps(scratch, inputs, repeats):
             print(f"step of 40 ms, file habit {habit}: {spread(steps_s)} ms", flush=True)
 
 
+def submitted(scratch, inputs, counts, repeats):
+    """Through the command line: three ranks on two nodes of one site. The churn has a checkpoint every two seconds."""
+    files, rounds = counts
+    with running_lab(scratch / "lab", trace(site("kestrel", wall_limit_s=3600), site("marlin"))) as lab:
+        for options, *arguments in (((), "names", str(files)), (("--checkpoint-every", "2s"), "churn", str(rounds))):
+            command = ["run", "-n", 3, "--site", "kestrel", *options, "--output", scratch / "output", "--", "./files"]
+            for _ in range(repeats):
+                stock = run_stock(inputs, arguments, ranks=3)
+                mine = phases(lab.towline(*command, *arguments, cwd=inputs, timeout_s=900).stdout)
+                shutil.rmtree(scratch / "output")
+                cells = (f"{phase} {mine[phase]:.3f} s, {mine[phase] / stock[phase]:.2f}x" for phase in stock)
+                print(f"{arguments[1]}: {'; '.join(cells)}", flush=True)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    cases = ["small", "large", "calls", "names", "churn", "rows", "memory", "pause", "steps"]
+    cases = ["small", "large", "calls", "names", "churn", "rows", "memory", "pause", "steps", "submitted"]
     parser.add_argument("case", choices=cases)
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--gigabytes", type=int, default=10, help="for `pause`; it needs twice that of free disk")
@@ -160,6 +174,8 @@ def main():
             asyncio.run(memory(scratch, inputs, args.counts))
         elif args.case == "pause":
             asyncio.run(pauses(scratch, inputs, args.repeats, args.gigabytes))
+        elif args.case == "submitted":
+            submitted(scratch, inputs, args.counts, args.repeats)
         else:
             steps(scratch, inputs, args.repeats)
 
