@@ -123,3 +123,13 @@ def test_a_listing_is_read_rightly_or_refused(describe, config, text):
         except (QueueError, msgspec.DecodeError):
             continue
         assert all(1 <= each.nodes < 10**6 for each in listing)
+
+
+async def test_a_pbs_pilot_that_dies_between_two_polls_shows_its_last_output(describe, fake_queue):
+    home = describe(PbsConfig(env=fake_queue, setup=["modul load sea"]))
+    provider = open_provider(home, "here")
+    await provider.submit(PilotRequest(id="p", nodes=1))
+    async with asyncio.timeout(60):
+        while not (ended := [each for each in await provider.poll() if each.state == "ended"]):
+            await asyncio.sleep(0.1)
+    assert "modul: command not found" in ended[0].detail
