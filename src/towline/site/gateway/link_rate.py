@@ -1,11 +1,12 @@
 """Learns how fast copies may cross a link with no queue building up in front of the jobs' messages.
 
-It is told the kernel's own round-trip times, which no busy process adds to. The rate rises until the round trip does.
-What the link was carrying then is taken for its capacity, and the rate drops to just below that and creeps up again.
+Its input is the kernel's own round-trip times, which a busy process does not inflate. The rate rises until the round
+trip does. What the link was carrying then is taken for its capacity. The rate drops to just below that, and creeps up.
 Several gateways on one link each do the same, and so share it.
 
-Others' traffic can delay a link too, and no slowing down would end that. So delay that comes well below the last
-capacity makes it tolerate more, and calm slowly takes that back. `journal/urgency.md` has the measurements.
+Others' traffic can delay a link too, and no slowing down would end that. So each delay that comes well below the
+last capacity raises the delay that is tolerated, and a calm link slowly lowers it again.
+`journal/urgency.md` has the measurements.
 """
 
 import math
@@ -16,14 +17,15 @@ _FIRST_BYTES_S, _LEAST_BYTES_S = 25e6, 1e6
 _SHARE = 0.9  # of the capacity, after a drop
 _LEAST_TOLERATED_S, _TOLERATED_SHARE = 0.001, 0.04  # of delay; the second is a share of the quiet round trip
 _LEAST_ROUND_S, _LEAST_ROUND_BYTES = 0.02, 128 << 10  # a round is a round trip, but no less than these
-_ROUNDS_BETWEEN_DROPS = 4  # until it shows, and other gateways have dropped too
-_DRAINING_SHARE = 0.03  # of a round, by which the round trip falls in one
-# Delay is put down to others if the rate is below one share of the last capacity, and the other share of it arrives.
-_UNEXPLAINED_SHARE, _CARRIED_SHARE = 0.95, 0.8
+_ROUNDS_BETWEEN_DROPS = 4  # so that the last drop shows, and other gateways have dropped too
+_DRAINING_SHARE = 0.03  # the queue is draining if the round trip falls by this share of a round in each round
+# A delay is put down to others' traffic if both of these hold:
+_UNEXPLAINED_SHARE = 0.95  # the rate is below this share of what the link last carried
+_CARRIED_SHARE = 0.8  # and this share of the rate is getting through
 _MORE_TOLERANT = 1.5
-# The rest are for each round.
-_CREEP, _CLIMB = 0.004, 0.15
-_CREEPING_ROUNDS, _ROUNDS_TO_DOUBLE = 40, 4  # it then climbs ever faster: another's share may have come free
+# The factors below apply once in each round.
+_CREEP, _CLIMB = 0.004, 0.15  # the least and the most by which the rate rises
+_CREEPING_ROUNDS, _ROUNDS_TO_DOUBLE = 40, 4  # then the rise speeds up, since another gateway's share may be free
 _LESS_TOLERANT = 0.995
 _QUIET_MEMORY_S = 60.0  # the quiet round trip is the least of one to two such periods, since routes change
 

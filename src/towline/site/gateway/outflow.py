@@ -35,13 +35,13 @@ class Flow:
 
     @property
     def delivered_bytes(self) -> int:
-        """Since they were last counted."""
+        """The bytes that have been acknowledged since they were last counted."""
         return self.acked_bytes - self.counted_bytes
 
     def measure(self) -> None:
         try:
             info = self._sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        except OSError:  # it has been closed
+        except OSError:  # the socket has been closed
             self.unsent_bytes = 0
             return
         round_trip_us, self.acked_bytes, self.unsent_bytes = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
@@ -60,7 +60,7 @@ class Outflow:
         self._most_urgent_waiting = max(Urgency)
 
     def allowance(self, flow: Flow) -> int:
-        """How many bytes it may write now. With 0, ask again in a millisecond."""
+        """How many bytes the flow may write now. With 0, ask again in a millisecond."""
         with self._lock:
             if (now := now_s()) > self._looked_at_s + _LOOK_EVERY_S:
                 self._look(now)

@@ -65,9 +65,9 @@ class Puller:
                     return found[digest]
             if not self._fetcher.is_arriving(digest):
                 break
-            await self._fetcher.await_arrivals([digest])
+            await self._fetcher.await_arrivals([digest], urgency)
         with contextlib.ExitStack() as bringing:
-            bringing.enter_context(self._fetcher.bringing([digest]))
+            bringing.enter_context(self._fetcher.bringing([digest], urgency))
             with contextlib.suppress(StoreError):  # it may be at another server here, or have just arrived
                 located, _ = await self._fleet.locate([digest], self._fleet.responsive(self._site))
                 if located and digest in (found := await located[digest][0].get([digest])):
@@ -141,7 +141,7 @@ class Puller:
             for hold in [hold for hold, offered in self._offered.items() if not offered.bulk.isdisjoint(copy.bulk)]:
                 self._withdraw(hold)
             await together(map(fetch_all, copy.batches.values()))
-            await self._fetcher.await_arrivals(missing)
+            await self._fetcher.await_arrivals(missing, request.urgency)
             asked_at_s = now_s()
             missing = await self._missing(missing, None)
 

@@ -29,9 +29,10 @@ from towline.store.wire import MAX_CHUNKS, Chunks, fit_messages
 WRITES_AT_ONCE = 24  # of files; for each site, beside its streams
 _SMALL_STREAMS = 8
 _REMEMBERED_ARRIVALS = 1 << 16
-_REQUEST_S = 0.015  # a request asks for as much as has lately come in this time
+_REQUEST_S = 0.015  # a request asks for as many bytes as have lately arrived in this time
 _MOST_MESSAGES = 8  # in one request
 _RATE_MEMORY_S = 0.1
+_OVERTAKE_S = 1.0
 _AWAITED_PACK_S, _PACK_S = 0.1, 2.0  # how long a pack stays open, if ranks may be filled from it, and otherwise
 
 
@@ -66,8 +67,9 @@ class Batch:
             self.pack.close()
 
 
-@dataclass
+@dataclass(eq=False)
 class _Arrival:
+    urgency: Urgency
     hurry: Callable[[], None] | None
     over: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -98,26 +100,41 @@ class Fetcher:
         return self._inflows[site].large.most
 
     @contextlib.contextmanager
-    def bringing(self, digests: Sequence[Digest], hurry: Callable[[], None] | None = None) -> Iterator[None]:
-        """`hurry` is called when somebody waits for them."""
-        self._arriving.update(dict.fromkeys(digests, arrival := _Arrival(hurry)))
+    def bringing(
+        self, digests: Sequence[Digest], urgency: Urgency, hurry: Callable[[], None] | None = None
+    ) -> Iterator[None]:
+        """Marks these chunks as on their way. `hurry` is called when somebody waits for them."""
+        self._arriving.update(dict.fromkeys(digests, arrival := _Arrival(urgency, hurry)))
         try:
             yield
         finally:
-            for digest in digests:
-                del self._arriving[digest]
+            self._forget(dict.fromkeys(digests, arrival))
             arrival.over.set()
+
+    def _forget(self, arrivals: dict[Digest, _Arrival]) -> None:
+        for digest, arrival in arrivals.items():
+            if self._arriving.get(digest) is arrival:
+                del self._arriving[digest]
 
     def is_arriving(self, digest: Digest) -> bool:
         return digest in self._arriving
 
-    async def await_arrivals(self, digests: Iterable[Digest]) -> None:
-        """Until those that are on their way have been stored, or have failed."""
-        arrivals = [self._arriving[digest] for digest in digests if digest in self._arriving]
+    async def await_arrivals(self, digests: Iterable[Digest], urgency: Urgency) -> None:
+        """Waits until the chunks that are on their way have been stored, or have failed.
+
+        A gateway may be holding a less urgent fetch back. So after a short wait, its chunks may be fetched again.
+        """
+        awaited = {digest: self._arriving[digest] for digest in digests if digest in self._arriving}
+        arrivals = dict.fromkeys(awaited.values())
         for arrival in arrivals:
             if arrival.hurry:
                 arrival.hurry()
-        for arrival in arrivals:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_OVERTAKE_S):
+                for arrival in [each for each in arrivals if each.urgency > urgency]:
+                    await arrival.over.wait()
+        self._forget({digest: arrival for digest, arrival in awaited.items() if arrival.urgency > urgency})
+        for arrival in [each for each in arrivals if each.urgency <= urgency]:
             await arrival.over.wait()
 
     async def write(self, chunks: Chunks, hold: Hold | None) -> None:
@@ -132,9 +149,9 @@ class Fetcher:
             self._arrived_at_s.popitem(last=False)
 
     async def fetch_all(self, batch: Batch) -> None:
-        """Until none is waiting and all have been stored, or one has failed. More may be added meanwhile.
+        """Returns once the batch is stored, or a fetch has failed. Messages may be added to the batch meanwhile.
 
-        If it is cancelled, those under way go on: to break a message off would waste it, and its connection.
+        If it is cancelled, the fetches under way go on: to break a message off would waste it, and its connection.
         """
         inflow, under_way = self._inflows[batch.source.site], set[asyncio.Task[None]]()
         window = inflow.large if batch.is_bulk else inflow.small
@@ -163,7 +180,7 @@ class Fetcher:
         return batch.is_bulk and batch.size_bytes >= self._store.blobs.pack_files.least_packed_bytes
 
     def _take_next(self, batch: Batch) -> list[Wanted]:
-        """Fewer towards the end, so that the streams finish together."""
+        """The messages for one request: fewer towards the end, so that the streams finish together."""
         inflow, most = self._inflows[batch.source.site], 1
         if self._is_packed(batch):
             by_rate = round(inflow.count(0) * _REQUEST_S / MAX_CHUNK_BYTES)
@@ -201,7 +218,7 @@ class Fetcher:
         self, batch: Batch, digests: list[Digest], arrived: dict[Digest, int], leave: Callable[[], None]
     ) -> None:
         chunks: Chunks = {}
-        with self.bringing(digests):
+        with self.bringing(digests, batch.rank[0]):
             await self._get(batch, digests, arrived, chunks.update, in_parts=False)
             if chunks:
                 async with self._inflows[batch.source.site].writes:
@@ -215,7 +232,7 @@ class Fetcher:
             if not ((pack := batch.pack) and pack.is_open):
                 open_s = _AWAITED_PACK_S if batch.rank[0] <= Urgency.MOVE else _PACK_S
                 pack = batch.pack = self._packs.begin(batch.hold, open_s)
-            with self.bringing(list(sizes), pack.close):
+            with self.bringing(list(sizes), batch.rank[0], pack.close):
                 with pack.writing(sum(sizes.values()), len(sizes)):
                     await self._get(batch, list(sizes), arrived, pack.write, in_parts=True)
                 leave()

@@ -18,7 +18,7 @@ from towline.store.server.blobs import OpenPack
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.wire import Chunks, fit_messages
 
-_UNSTORED_PACKS = 8  # their worth of bytes may be on the way to the index
+_UNSTORED_PACKS = 8  # at most this many full packs' worth of bytes may be on the way to the index
 
 
 class OwnPack:
@@ -33,8 +33,8 @@ class OwnPack:
         self.is_open = True
         self._writers = self._expected_bytes = self._expected_chunks = 0
         self._changed = Wakeup()
-        self.stored = background.start(self._store_when_closed(open_s))  # gives the error, if it is not
-        self._lock = threading.Lock()  # for the rest
+        self.stored = background.start(self._store_when_closed(open_s))  # its result is None, or the error
+        self._lock = threading.Lock()  # the writing threads share the fields below
         self._file: OpenPack | None = None
         self._end = 0
         self._places: list[Place] = []
@@ -42,7 +42,7 @@ class OwnPack:
 
     @contextlib.contextmanager
     def writing(self, size_bytes: int, chunk_count: int) -> Iterator[None]:
-        """Call `write` only in here, and only while the pack `is_open` at the start."""
+        """Keeps the pack from being finished. Enter it only while the pack `is_open`, and call `write` only inside."""
         self._writers += 1
         self._expected_bytes += size_bytes
         self._expected_chunks += chunk_count
@@ -71,7 +71,7 @@ class OwnPack:
             self._failure = error
 
     def close(self) -> None:
-        """It is stored as soon as those who are writing have finished."""
+        """Takes no new writers. The pack is stored as soon as its present writers have finished."""
         self.is_open = False
         self._changed.notify()
 
@@ -112,7 +112,7 @@ class OwnPacks:
         return pack
 
     async def write(self, chunks: Chunks, hold: Hold | None) -> None:
-        """As one pack, if they are enough for that. Otherwise as `ChunkStore.write`."""
+        """Stores the chunks as one pack if they are large enough together, and otherwise as separate files."""
         sizes = {digest: len(data) for digest, data in chunks.items()}
         if sum(sizes.values()) < self._store.blobs.pack_files.least_packed_bytes:
             return await self._store.write(chunks, hold)
