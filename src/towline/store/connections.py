@@ -5,6 +5,7 @@ none idle takes whichever comes first: the one that is dialled for it, or one th
 """
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Awaitable, Callable
 
@@ -22,11 +23,16 @@ class Connections:
         self._idle: deque[tuple[Wire, float]] = deque()  # with when each was last used, oldest first
         self._waiting: dict[asyncio.Future[Wire], None] = {}  # in order
         self._dials = 0
+        self._given_back_at_s = -math.inf
 
     def count_idle(self) -> int:
         while self._idle and now_s() - self._idle[0][1] > IDLE_S:
             self._idle.popleft()[0].close()
         return len(self._idle)
+
+    def is_cold(self) -> bool:
+        """Whether no connection has been made or used lately."""
+        return now_s() > self._given_back_at_s + IDLE_S
 
     async def take(self, *, oldest: bool = False) -> Wire:
         """Raises OSError. Follow it with `give_back`, or close the connection."""
@@ -46,6 +52,7 @@ class Connections:
 
     def give_back(self, wire: Wire, *, is_new: bool = False) -> None:
         """A new one is taken last, since it has TCP's slow start ahead of it."""
+        self._given_back_at_s = now_s()
         if turn := self._next_turn():
             turn.set_result(wire)
         elif len(self._idle) >= _MOST_IDLE:

@@ -142,7 +142,7 @@ class Server:
         return self._pool(Bulk(urgency, self._spanning.may_share_link(self.site)))
 
     def _connections_of(self, request: Message) -> Connections:
-        """A copy that somebody waits for waits for no dial. A small one takes a connection that is up to speed."""
+        """An urgent copy borrows the connections that are kept open: if it is small, or until it has its own."""
         if not (self._copies_cross_link and isinstance(request, Get)) or request.urgency is None:
             return self.connections
         own = self.connections_for(request.urgency)
@@ -150,7 +150,7 @@ class Server:
             return own
         if not (request.in_parts or self._spanning.may_share_link(self.site)):
             return self.connections
-        if own.count_idle() or not self.connections.count_idle():
+        if not (own.is_cold() and self.connections.count_idle()):
             return own
         own.open(_DIALLED_WHILE_BORROWING)
         return self.connections
