@@ -24,7 +24,7 @@ _UNEXPLAINED_SHARE = 0.95  # the rate is below this share of what the link last 
 _CARRIED_SHARE = 0.8  # and this share of the rate is getting through
 _MORE_TOLERANT = 1.5
 # The factors below apply once in each round.
-_CREEP, _CLIMB = 0.004, 0.15  # the least and the most by which the rate rises
+_CREEP, _CLIMB = 0.004, 0.08  # the least and the most by which the rate rises
 _CREEPING_ROUNDS, _ROUNDS_TO_DOUBLE = 40, 4  # then the rise speeds up, since another gateway's share may be free
 _LESS_TOLERANT = 0.995
 _QUIET_MEMORY_S = 60.0  # the quiet round trip is the least of one to two such periods, since routes change
@@ -39,6 +39,7 @@ class _Sample(NamedTuple):
 class LinkRate:
     def __init__(self) -> None:
         self.bytes_s = _FIRST_BYTES_S
+        self.paused_until_s = -math.inf
         self._samples: deque[_Sample] = deque()  # of the last round
         self._least_s, self._least_since_s = [math.inf, math.inf], -math.inf
         self._capacity_bytes_s = 0.0
@@ -69,6 +70,7 @@ class LinkRate:
         is_draining = round_trip_s < oldest.round_trip_s - _DRAINING_SHARE * round_s
         if has_lasted and not is_draining and now_s > self._dropped_at_s + _ROUNDS_BETWEEN_DROPS * round_s:
             self._drop(now_s, (delivered_bytes - oldest.delivered_bytes) / (now_s - oldest.at_s), tolerated_s)
+            self.paused_until_s = now_s + min(delay_s, round_s)  # which empties the queue
 
     def _quiet_round_trip_s(self, now_s: float, round_trip_s: float) -> float:
         if now_s > self._least_since_s + _QUIET_MEMORY_S:

@@ -88,7 +88,7 @@ class Outflow:
     def _paced_bytes(self, flow: Flow, now: float) -> int:
         bytes_s = self._rate.bytes_s
         most_bytes = max(_BURST_S * bytes_s, _LEAST_BURST_BYTES)
-        earned_bytes = (now - self._paid_at_s) * bytes_s
+        earned_bytes = max(0.0, now - max(self._paid_at_s, self._rate.paused_until_s)) * bytes_s
         self._credit_bytes, self._paid_at_s = min(max(self._credit_bytes, -most_bytes) + earned_bytes, most_bytes), now
         if self._credit_bytes < _LEAST_BYTES:
             flow.refused_at_s = now
