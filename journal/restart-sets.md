@@ -50,3 +50,17 @@ The first node hears of every truncation and removal, so it now counts those: a 
 has not grown, is no history. Once is not enough, since a model may create its history file twice at the start. That the restarted
 program has read the file is no proof either: it may only check the header. With one set in each incarnation, copies are still kept,
 and `--restart-files` avoids them.
+
+## What the copies could still lose
+
+Reading the rule for losses found three. A script that clears `hist_*` at each start, and does not make the same names again, lost them.
+A direct-access history whose first few records were overwritten lost those, being under a tenth. A small history that was created three
+times at the start passed for a routine. Now whatever is discarded before an incarnation's first marker is kept, and proves no routine. A
+file that loses any bytes without growing is kept too. The price is a needless copy of a scratch file or an old restart set that the program
+removes early, which `--restart-files` avoids. A file that loses under a tenth and also grows is still taken for one that is appended to.
+
+## A marker that never comes
+
+Such a job said why it restarted, but went on for ever. Failing it after a fixed number of restarts would also fail a job that is only
+unlucky: with preemptions every half hour and a set every hour, seven runs in a row save nothing on average. So lost run time is compared with
+the job's longest run. It fails at 3.5 times that, and a run that did not meet its wall limit counts for a tenth.

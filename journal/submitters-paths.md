@@ -69,6 +69,11 @@ the 32 KiB which glibc gives a child of `posix_spawn`, and `popen` died. No test
 already have ids that last through moves, and inputs are numbered in the order of their tree. So the output tree says which input
 each inode came from, at no cost to the job, and a renamed input of any size comes back without being sent.
 
+Size and time alone overwrote an edit that kept both, as one within the same second does on Lustre. A file is now read before it is
+overwritten or removed, unless its change time is the one that the fetch recorded. A half-written file was first known by a window of time,
+which also took in the user's edits; it is now the fetch's own only if each byte is the old version's or the new one's. Appends were noted
+only for the last job, and not at all after `run`, so a later fetch repeated lines. The record now has a size for each file and job.
+
 Merging appends was first planned by content: if both versions start with what was sent, join the tails. But two runs that each
 write `out.nc` from nothing pass that test, and the result is a corrupt file. So the model notes whether every write had `O_APPEND`.
 

@@ -25,6 +25,7 @@ static int find_path_arguments(const struct call *call, struct path_argument fou
     switch (call->number) {
     case SYS_openat:
         found[0] = (struct path_argument){0, 1, a[2] & O_NOFOLLOW ? LOOKS : FOLLOWS, !(a[2] & O_PATH)};
+        if ((a[2] & O_TMPFILE) == O_TMPFILE) found[0].reads = 0; /* the directory is opened, but cannot be listed */
         if (a[2] & O_CREAT && a[2] & O_EXCL) found[0].use = NAMES;
         return 1;
     case SYS_newfstatat:

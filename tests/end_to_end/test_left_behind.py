@@ -164,6 +164,12 @@ def test_a_directory_that_a_script_names_is_surveyed(run, top):
     assert run("--", "./go", prefix=submitter_has("/usr/share/doc/bash", "true")) == "1\n"
 
 
+def test_a_nameless_file_in_tmp_is_no_listing_of_it(run, top):
+    build(top, "in/model", '#include <stdio.h>\nint main(void) { puts(tmpfile() ? "made" : "failed"); }')
+    assert run("--", "./model") == "made\n"
+    assert "--bring /tmp," in run("--", "ls", "/tmp", fails=True)
+
+
 def test_an_input_in_shared_memory_is_not_absent(run, top):
     script(top / "in/go", b"#!/bin/sh\n[ -e /dev/shm/forcing ] || echo absent\n")
     make = 'mount -t tmpfs tmpfs /dev/shm && touch /dev/shm/forcing && exec "$@"'
