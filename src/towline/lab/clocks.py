@@ -82,7 +82,7 @@ class Clocks:
         for site, offset_s in self._offsets_s.items():
             wanted = _code_for(offset_s)
             for pid in processes_of(each for each in self._machines.by_name.values() if each.site == site):
-                with contextlib.suppress(OSError):  # it has ended, or is in the middle of an exec
+                with contextlib.suppress(OSError):  # the process has ended, or is in the middle of an exec
                     self._set(pid, wanted, seen.get(pid, (0, time.monotonic())), young_s)
 
     def _set(self, pid: int, wanted: bytes, seen: tuple[int, float], young_s: float) -> None:
@@ -94,7 +94,7 @@ class Clocks:
                     return
             vdso = _find_vdso(pid).start
             self._seen[pid] = (vdso, found_s)
-            if b"TracerPid:\t0\n" not in Path(f"/proc/{pid}/status").read_bytes():  # it is being restored
+            if b"TracerPid:\t0\n" not in Path(f"/proc/{pid}/status").read_bytes():  # the process is being restored
                 return
             # A thread that runs may be inside the very bytes that change.
             must_stop = _runs(pid)

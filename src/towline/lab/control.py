@@ -72,7 +72,7 @@ class LabPilot(Record):
     state: Literal["queued", "running", "ended"]
     nodes: int
     ends_in_s: float | None
-    ending: str | None  # its fate, once that is sealed
+    ending: str | None  # how the pilot will end, once that is settled
     processes: int
 
 

@@ -80,7 +80,7 @@ def down(home: Path) -> bool:
         return False
     while _is_claimed(lab.files):
         was_running = True
-        with contextlib.suppress(Refusal, ProcessLookupError):  # it is just starting, or just ending
+        with contextlib.suppress(Refusal, ProcessLookupError):  # the lab is just starting, or just ending
             pidfd = pidfd_open(lab.pid())
             try:
                 pidfd_send_signal(pidfd, signal.SIGKILL)

@@ -48,7 +48,7 @@ def processes_of(machines: Iterable[Machine]) -> list[int]:
 
 
 def send_signal(machines: list[Machine], signum: int) -> None:
-    """To every process, those that fork meanwhile included if the signal stops them from forking on."""
+    """Signals every process. A signal that kills or stops is also sent to processes that are forked meanwhile."""
     reached: set[int] = set()
     while fresh := [pid for pid in processes_of(machines) if pid not in reached]:
         for pid in fresh:

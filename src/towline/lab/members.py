@@ -38,7 +38,7 @@ class Users:
         shutil.copyfile(Path(__file__).with_name("halo.py"), self._input / "halo.py")
 
     def submit(self, members: list[Member]) -> None:
-        """They are one user's, so they go in one request, as an array does."""
+        """The members are one user's, so they go in one request, as an array does."""
         client = self._client(members[0].user)
         jobs = [job for member in members for job in expand(self._job(member))]
         try:

@@ -146,7 +146,7 @@ class Wan:
         return [addresses.edge for name, addresses in self.addresses.items() if name != site]
 
     def _device(self, source: str, target: str) -> str:
-        """Its name at both ends of the cable from the source's border to the delay line."""
+        """The device's name, at both ends of the cable from the source's border to the delay line."""
         return f"wan{self._numbers[source]}to{self._numbers[target]}"
 
     def _lay_link(self, source: str, target: str, bytes_s: float) -> None:

@@ -35,7 +35,7 @@ class QueuedPilot:
     luck: PilotLuck
     state: Literal["queued", "running", "ended"] = "queued"
     machines: list[Machine] = field(default_factory=list)
-    proxies: dict[int, int] = field(default_factory=dict)  # pids of those that live, by node
+    proxies: dict[int, int] = field(default_factory=dict)  # the pids of the living proxies, by node
     timers: list[asyncio.TimerHandle] = field(default_factory=list)
     deadline_s: float = math.inf
     ending: Ending | None = None  # set as soon as its fate is sealed
@@ -209,7 +209,10 @@ class Queue:
         self._start_what_fits()
 
     def _linger(self, pilot: QueuedPilot) -> None:
-        """Its agent would simply tell it to exit. So it is cut off from the agents, and from nothing else."""
+        """The pilot's agent would simply tell it to exit.
+
+        So the pilot is cut off from the agents, and from nothing else.
+        """
         agents = [each for each in self._machines.by_name.values() if each.name.startswith(f"agent-{self.site.name}-")]
 
         def block(on: bool) -> None:

@@ -108,7 +108,7 @@ class Agent:
         return self._acting is not None
 
     async def _look(self) -> dict[int, AgentView]:
-        """Returns the other agents that answer, having yielded to one that acts by a better right."""
+        """Returns the other agents that answer. This agent first yields to any that acts by a better right."""
         others = [index for index in range(len(self._agents)) if index != self._index]
         answers = await asyncio.gather(*map(self._ask, others))
         views = {index: view for index, view in zip(others, answers, strict=True) if view}

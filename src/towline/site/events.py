@@ -78,7 +78,8 @@ class SubmitResult:
 class PollResult:
     pilots: list[Listed]
     error: str | None = None
-    is_certain: bool = False  # the provider has looked at the processes themselves, so one that it leaves out is gone
+    # The provider has looked at the processes themselves, so a pilot that it leaves out is gone.
+    is_certain: bool = False
 
 
 @dataclass

@@ -195,12 +195,12 @@ class Leases:
             self._settle(incarnation, run, now_s)
 
     def deaf_nodes(self, sent_before_s: float) -> list[NodeKey]:
-        """Those that have yet to take a launch which was first sent before then."""
+        """The nodes that have yet to take a launch which was first sent before `sent_before_s`."""
         live = (run for run in self.runs.values() if not run.stopped)
         return [node for run in live for node, sent_s in run.awaited.items() if sent_s < sent_before_s]
 
     def excuse_absence(self, node: NodeKey) -> None:
-        """It has just joined, and may have missed the launches so far."""
+        """The node has just joined, and may have missed the launches so far."""
         for run in self.runs.values():
             if node in run.awaited:
                 run.awaited[node] = math.inf

@@ -53,7 +53,7 @@ class Pilot:
         return self.request.nodes > 0 and all(index in self.nodes for index in range(self.request.nodes))
 
     def silence_s(self, now_s: float) -> float:
-        """That of its quietest node, since a pilot is lost whole."""
+        """The silence of the pilot's quietest node, since a pilot is lost whole."""
         return max((now_s - node.heard_at_s for node in self.nodes.values()), default=0.0)
 
     def likely_end(self, now_s: float, slack_s: float) -> PilotEnd:

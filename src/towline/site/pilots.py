@@ -110,7 +110,7 @@ class Pilots:
             pilot.seen_queued_at_s = asked_at_s
         if is_stranger := not pilot.request.nodes:
             pilot.request = PilotRequest(id=pilot.id, nodes=listed.nodes)
-            if listed.state == "queued":  # one that is starting would be cancelled as a surplus request
+            if listed.state == "queued":  # a pilot that is starting would be cancelled as a surplus request
                 self._on_change(pilot)
         if listed.state == "running":
             if pilot.starting_at_s is None:

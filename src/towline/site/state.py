@@ -52,7 +52,7 @@ class AgentState:
 
         self._unsaved = True
         self._saving: list[Launch] | None = None  # the launches that wait for the write under way
-        self._to_launch: list[Launch] = []  # and those that wait for the next
+        self._to_launch: list[Launch] = []  # the launches that wait for the next write
         self._save_at_s = now_s
         self._disk_problem: str | None = None
 
@@ -219,7 +219,7 @@ class AgentState:
         self._unsaved, self._renew_at_s = True, now_s
 
     def _forget_dead_nodes(self, now_s: float) -> None:
-        """Those that died before a launch named them."""
+        """Nodes may have died before a launch named them."""
         for key in [key for run in self.leases.runs.values() if run.stopped for key in run.holders]:
             if (node := self.pilots.node(key)) and node.dead:
                 self.leases.node_died(key, now_s)

@@ -244,14 +244,20 @@ class Checkpoints:
         return stuck_s > self._context.timing.patience_s
 
     def _judge_loss(self, job: Job, lost: Candidate) -> None:
-        """One wipe may destroy several cuts, so only a cut that began after it shows that writing again is no help."""
+        """One wiped disk may destroy several cuts.
+
+        Only the loss of a cut that began later shows that writing again is no help.
+        """
         if (run := job.run) and not run.first_cut_after_loss:
             run.first_cut_after_loss = run.asked_cut + 1
         elif run and lost.whole and lost.cut >= run.first_cut_after_loss:
             self._runs.stop(job, "even a cut that wrote everything again was destroyed")
 
     def _give_up_on_later(self, job: Job, stranded: Candidate) -> None:
-        """They may name what it names. It stays, in case its server comes back before the next epoch."""
+        """Later cuts may name the stranded cut's chunks.
+
+        The stranded cut stays, in case its server comes back in time.
+        """
         self._runs.stop(job, "later cuts would build on data that is out of reach")
         if job.run and not job.run.closed:
             job.run.closed = True
@@ -281,7 +287,8 @@ class Checkpoints:
         self._runs.credit(job, candidate.taken_at)
         self._traffic.add_copy(candidate.sources, sites, candidate.size_bytes)
         context.tell(events.CutCommitted(job=job.id, cut=candidate.cut, sites=sites))
-        job.progress_s = context.scheduler.progress_s(job.id) or job.progress_s  # it forgets a job that is ending
+        # The scheduler forgets a job that is ending.
+        job.progress_s = context.scheduler.progress_s(job.id) or job.progress_s
         job.state_bytes = candidate.size_bytes
         for older in [older for older in job.candidates if older.cut <= candidate.cut]:
             self._drop(job, older, superseded=True)

@@ -119,7 +119,7 @@ class Dependencies:
                     self._context.due[name] = None
 
     def _sites_with_parts(self, name: JobId) -> list[str]:
-        """Those that hold most of it come first, so that the least is copied."""
+        """The sites that hold most of the data come first, so that the least is copied."""
         tables, held = self._context.tables, defaultdict[str, int](int)
         spec = tables.specs[name]
         outputs = [tables.jobs[giver].output for taken in spec.input_from for giver in taken.jobs]

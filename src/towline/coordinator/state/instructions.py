@@ -54,7 +54,7 @@ class Collect:
     """Answered by `Coordinator.collected`. On the way, the store asks for `Coordinator.keep`."""
 
     site: str
-    audit: bool  # it also checks that all which should be there is there
+    audit: bool  # also check that everything which should be at the site is there
 
 
 @dataclass(slots=True)
@@ -111,7 +111,7 @@ class Batch:
     revision: int
     instructions: list[Instruction]
     sequence: int
-    statuses: dict[JobId, JobStatus | None]  # of the jobs that it changes; None for one that it removes
+    statuses: dict[JobId, JobStatus | None]  # of the jobs that the batch changes; None for a removed job
     promised: int = 0  # the newest revision, up to its own, that holds a promise
-    promised_jobs: Collection[JobId] = ()  # those about which it makes one
+    promised_jobs: Collection[JobId] = ()  # the jobs about which the batch makes a promise
     must_replicate: bool = False  # even with no new promise, the state waits to hear that it is replicated

@@ -34,7 +34,8 @@ def _in_detail(spec: JobSpec, old: JobSpec) -> list[str]:
     if spec == old:
         return []
     names = [field.name for field in fields(JobSpec) if getattr(spec, field.name) != getattr(old, field.name)]
-    names = [name for name in names if name != "bundle"]  # it lists the submitter's directories, which keep changing
+    # A bundle lists the submitter's directories, which keep changing.
+    names = [name for name in names if name != "bundle"]
     variables = sorted({name for name, _ in spec.env.items() ^ old.env.items()})
     return [
         *(f"the {_WORDS[name]}" if name in _WORDS else f"`{name}`" for name in names if name != "env"),

@@ -86,7 +86,7 @@ class Outcomes:
         failure, retries = job.ending.failure, self._context.tables.specs[job.id].retries
         is_excused = run.disturbed and job.excuses < MAX_EXCUSES
         if job.halting:
-            if is_excused or job.retries_used < retries:  # it would have run again, so it has not failed for good
+            if is_excused or job.retries_used < retries:  # the job would have run again, so it has not failed for good
                 job.ending.failure, job.ending.halted = None, True
         elif is_excused:
             job.excuses += 1

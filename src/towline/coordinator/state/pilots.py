@@ -20,8 +20,8 @@ class Pilots:
         self._context = context
         self._on_end = on_end
         self._pilots = context.tables.pilots
-        self._ordered_s: dict[PilotId, float] = {}  # those with an order outstanding
-        self._missing_s = missing_s  # those that their agent's hello left out
+        self._ordered_s: dict[PilotId, float] = {}  # the pilots with an order outstanding
+        self._missing_s = missing_s  # the pilots that their agent's hello left out
         for pilot in self._pilots.values():
             if pilot.site not in context.deployment.sites:
                 self._missing_s[pilot.news.id] = context.now_s
@@ -64,7 +64,8 @@ class Pilots:
             return
         if news.state == "ended":
             self._end(pilot, news)
-        elif pilot.started_at is not None and news.state == "queued":  # its proxies have yet to find a new agent
+        # The pilot's proxies have yet to find a new agent.
+        elif pilot.started_at is not None and news.state == "queued":
             self._missing_s.setdefault(news.id, context.now_s)
         elif pilot.started_at is not None and _endpoints(news) != _endpoints(pilot.news):
             self._lose(pilot, "the queue has started it afresh")

@@ -42,7 +42,7 @@ class Run(Record, omit_defaults=True):
     started_at: float | None = None
     end: str = ""  # why it was stopped
     broken: bool = False  # a proxy or an agent said that it could not go on
-    strike: bool = False  # it went wrong on pilots that seemed healthy
+    strike: bool = False  # the incarnation went wrong on pilots that seemed healthy
     disturbed: bool = False  # a pilot or a site was lost or silent before its ranks were known to be dead
     closed: bool = False  # no further cut or exit of it is taken
     asked_cut: int = 0
@@ -98,7 +98,7 @@ class Candidate(Record):
     copy_to: list[str]  # empty: not to be copied so far
     size_bytes: int
     taken_at: float
-    whole: bool = False  # it was asked to build on no earlier cut
+    whole: bool = False  # the cut was asked to build on no earlier cut
     urgency: Urgency = Urgency.RESTART  # of its copy
     written_bytes: int | None = None  # None: all of it
     pause_s: float = 0.0
@@ -164,7 +164,7 @@ class Job(Record, omit_defaults=True):
     wanted_cut: int = 0  # a user waits for this cut of its newest incarnation, or a later one, to count
     failed_saves: int = 0  # how often the work that a user was waiting to have saved was lost first
     run_s: float = 0.0  # over all its incarnations; counted only if it has a limit
-    epochs_before: int = 0  # those of the job from whose checkpoint it goes on
+    epochs_before: int = 0  # the epochs of the job whose checkpoint this job continues
     signals: list[int] = []
     signal_key: str = ""  # of the last request, which may come again
 

@@ -87,7 +87,7 @@ class Replication:
         return Stored(root=root, sites=sorted(holders, key=lambda site: not self.storage[site].reachable))
 
     def is_safe(self, root: Digest) -> bool:
-        """Whether enough sites hold it, with nothing to suggest that one of them does not."""
+        """Whether enough sites hold the root, with no sign of trouble at any of them."""
         sites = self._context.deployment.sites
         return self._needed <= sum(
             (storage := self.storage[site]).reachable
@@ -204,7 +204,7 @@ class Replication:
             return
         context = self._context
         idle = [site for site in copying.targets if site not in copying.done and site not in copying.flying]
-        # Sites that have not failed come first, and then the one that has rested longest.
+        # Sites that have not failed come first, and then the site that failed longest ago.
         for site in sorted(idle, key=lambda site: copying.failures[site][0] if site in copying.failures else -1e18):
             if len(copying.done) + len(copying.flying) >= self._needed:
                 break
@@ -217,7 +217,7 @@ class Replication:
         self._judge(copying)
 
     def _judge(self, copying: Copying) -> None:
-        """It is stuck while too few sites are done or on their first try."""
+        """A copy is stuck while too few sites have it or are on their first try."""
         hopeful = [site for site in copying.flying if site not in copying.failures]
         if len(copying.done) + len(hopeful) >= self._needed:
             copying.stuck_since_s = copying.inexplicable_since_s = copying.trouble = None

@@ -31,7 +31,7 @@ def input_roots(spec: JobSpec) -> list[Digest]:
 
 
 def counted_roots(job: Job, spec: JobSpec) -> Iterator[Digest]:
-    """Those that must stay whole at two sites, the most precious first."""
+    """The job's roots that must stay whole at two sites, the most precious first."""
     if job.output:
         yield job.output
     for checkpoint in reversed(job.kept):
@@ -101,7 +101,7 @@ class Retention:
             if job.ending:
                 note(job.ending.root, job.ending.sources)
             if (run := job.run) and not run.closed:
-                # A failed cut's hold has ended too. The lead builds no later cut on one that it could not store.
+                # A failed cut's hold has ended too. The lead builds no later cut on a cut that it could not store.
                 answered = max(run.stored_cut, run.answered_cut)
                 holds.append(Hold.of_cut(run.incarnation, answered + 1 if answered else 0))
                 if site in run.sites and run.phase == "starting":

@@ -71,7 +71,7 @@ class Room:
             return True
         cut, needs = (job.id, job.epoch, run.asked_cut + 1), self._needs(job, order.copy_to)
         is_urgent = order.stay_parked or order.urgency == Urgency.RESCUE
-        for site, size_bytes in needs.items():  # its last cut may have been ordered before its size was known
+        for site, size_bytes in needs.items():  # the job's last cut may have been ordered before its size was known
             if not self._sites[site].reserved.get(last := (job.id, job.epoch, run.stored_cut), True):
                 self._sites[site].reserved[last] = size_bytes
         short = [site for site, size in needs.items() if size > self._spare_bytes(site, job.id, is_urgent)]
@@ -94,7 +94,7 @@ class Room:
             return math.inf  # the write finds another site, or says what is wrong
         turn = not is_urgent, self._refused[job].since_s if job in self._refused else math.inf
         ahead = (each for each in self._refused.values() if (not each.is_urgent, each.since_s) < turn)
-        # One that can never fit must not keep out those that can.
+        # A job that can never fit must not keep out the jobs that can.
         most_bytes = storage.usage.free_bytes if self._sites[site].is_exhausted else math.inf
         owed_bytes = sum(need for each in ahead if (need := each.needs.get(site, 0)) <= most_bytes)
         return storage.usage.free_bytes - sum(self._sites[site].reserved.values()) - owed_bytes
@@ -103,7 +103,7 @@ class Room:
         context, run = self._context, job.run
         assert run
         rivals = {cut for site in short for cut in self._sites[site].reserved if cut[0] != job.id}
-        if is_urgent:  # it cannot wait for room to be made, so it waits only for others of its kind
+        if is_urgent:  # an urgent cut cannot wait for room to be made, so it waits only for other urgent cuts
             return not any(self._is_parked_for(cut) for cut in rivals)
         long_ago_s = context.now_s - context.timing.patience_s
         (_, epoch, number), tried_at_s = self._tried.get(job.id, (("", 0, 0), -math.inf))
@@ -174,7 +174,7 @@ class Room:
         }
 
     def _next_needs(self, job: Job) -> dict[str, int]:
-        """It probably goes where the last one went."""
+        """The job's next cut probably goes to the same sites as its last."""
         if job.id in self._refused:
             return self._refused[job.id].needs
         assert job.run
@@ -241,7 +241,7 @@ class Room:
                     yield job
 
     def _drop_older_checkpoints(self, site: str, shortage_bytes: int) -> bool:
-        """Jobs that wait for room give up their own first, and then those with the most."""
+        """Jobs that wait for room give up their older checkpoints first, and then the largest jobs do."""
         jobs = list(self._with_spare_checkpoint(site))
         for job in sorted(jobs, key=lambda job: (job.id not in self._refused, -self._size_bytes(job))):
             if shortage_bytes <= 0:

@@ -95,7 +95,7 @@ class Runs:
         run.resume, run.pilot_level = resume.root if resume else None, LEVEL
         run.early = self.early.conclude(job, run)
         if resume is None or context.tables.specs[job.id].checkpoint == "files":
-            job.signals = []  # they were meant for processes that are no more
+            job.signals = []  # the signals were meant for processes that no longer exist
         status = IncarnationStatus(epoch=job.epoch, sites=run.sites, resumed_from=resume.number if resume else None)
         job.incarnations = [*job.incarnations[1 - MAX_HISTORY :], status]
         where = ", ".join(f"{ranks} at {site}" for site, ranks in run.sites.items())

@@ -106,7 +106,7 @@ class StoreMaintenance:
         context, chores, storage = self._context, self._chores[site], self._replication.storage[site]
         began_s = chores.collecting_since_s or context.now_s
         chores.collecting_since_s = None
-        # One that was slow only because of an outage must not put off the next for longer still.
+        # A collection that was slow only because of an outage must not put off the next for longer still.
         cost_s, chores.took_s = min(context.now_s - began_s, chores.took_s), context.now_s - began_s
         chores.rested_at_s = context.now_s + max(context.timing.lease_s / 2, cost_s / COLLECTION_DUTY)
         if isinstance(result, StoreError):
@@ -118,7 +118,7 @@ class StoreMaintenance:
         chores.collected_since_s = began_s
         if result.freed_bytes or storage.usage.full:
             chores.probe_at_s = 0.0
-        if result.partial:  # it is tried again, since garbage is left and a server may be gone for good
+        if result.partial:  # the audit is repeated, since garbage is left and a server may be gone for good
             chores.audit_at_s = min(chores.audit_at_s, context.now_s + context.timing.patience_s / 2)
         elif chores.auditing and storage.replaced_at_s is not None and storage.replaced_at_s <= began_s:
             storage.replaced_at_s = None
@@ -255,7 +255,7 @@ class StoreMaintenance:
         else:
             for storage in replication.storage.values():
                 storage.lost_copies = False
-        # One that is stuck stays, and tries again by itself, but must not keep the others waiting.
+        # A stuck repair stays, and tries again by itself, but must not keep other repairs waiting.
         stuck = sum(copying.trouble is not None for copying in self._repairs.values())
         room = min(MAX_REPAIRS + stuck, 32 * MAX_REPAIRS) - len(self._repairs)
         for root in [root for root in needed if root in short and root not in self._repairs][: max(0, room)]:

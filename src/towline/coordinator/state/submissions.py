@@ -40,7 +40,7 @@ class _Pending:
     uploaded_to: str | None
     waiting: deque[Digest]
     forerunners: Sequence[Job]
-    listed: bool  # one root stands for all of the specs'. Its digest is worked out here, so it cannot leave one out
+    listed: bool  # one root lists all the specs' roots. Its digest is worked out here, so the list is complete
     copying: list[Copying] = field(default_factory=list)
     durable: list[Copying] = field(default_factory=list)
 
@@ -200,7 +200,7 @@ class Submissions:
         return jobs
 
     def _go_on_from(self, job: Job, old: Job) -> None:
-        """It takes over all that the checkpoint's processes were started with."""
+        """The new job takes over all the settings that the checkpoint's processes were started with."""
         job.kept, job.checkpoints = (
             old.kept[-1:],
             [each for each in old.checkpoints if each.number == old.kept[-1].number],

@@ -166,7 +166,7 @@ class UserRequests:
 
         jobs = self._ended(who, [name for name in ids if not is_removed(name)], "removed")
         for job in jobs:
-            self.lifecycle.dependencies.advance(job)  # it may have ended in this very batch
+            self.lifecycle.dependencies.advance(job)  # the job may have ended in this very batch
         for job in jobs:
             self.lifecycle.dependencies.refuse_removal(job)
             if job.holds_slots:

@@ -109,8 +109,10 @@ class Checkpoints:
         await self._cutter.end()
 
     async def _copy_ahead(self, order: TakeCut) -> None:
-        """Takes what will not change to the second site, and brings the connections up to speed. See the journal's
-        `early-launches.md`. It is written under the cut's own hold, so the cut may name its chunks."""
+        """Sends a first cut to the second site while the ranks run on, which brings the connections up to speed.
+
+        The first cut is written under the ordered cut's hold, so the ordered cut may name its chunks.
+        """
         with contextlib.suppress(CannotCut, TimeoutError):
             async with asyncio.timeout(2 * order.head_start_s):
                 capture = await self._cutter.capture(copy_to=order.copy_to, urgency=order.urgency)

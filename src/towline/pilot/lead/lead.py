@@ -64,7 +64,7 @@ class Lead:
         self._tasks.start(self._run())
 
     def note_launch(self) -> None:
-        """It may have been made well before."""
+        """Notes the time of the launch, since an early launch makes its Lead well before."""
         self._launched_s = now_s()
 
     def order(self, order: LeadOrder) -> None:
@@ -217,7 +217,7 @@ class Lead:
             gap_s = min(2 * gap_s, LAST_PROFILE_S)
 
     async def follow(self, request: Follow) -> list[Printed]:
-        """All nodes are asked before any is waited for, so that one that never stops printing hides no other."""
+        """All nodes are asked before any is waited for, so that a node which never stops printing hides no other."""
         return await self._gather_output(request, 0.0, asyncio.ALL_COMPLETED) or await self._gather_output(
             request, max(0.0, min(request.wait_s, MAX_FOLLOW_WAIT_S)), asyncio.FIRST_COMPLETED
         )

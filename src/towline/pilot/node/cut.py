@@ -145,7 +145,7 @@ class NodeCuts:
 
     @property
     def busy(self) -> bool:
-        """Whether a new attempt would spoil one that is still of use."""
+        """Whether a new attempt would spoil the present attempt while that is still of use."""
         return self._cut is not None and (self._cut.parked or gang.Store in self._steps)
 
     def expect(self, size_bytes: int, copy_to: Sequence[str], urgency: Urgency) -> None:
@@ -213,7 +213,7 @@ class NodeCuts:
             await self._end()
 
     async def _end(self) -> None:
-        if freezing := self._steps.get(gang.Freeze):  # it is quick, and what it captures must not be lost track of
+        if freezing := self._steps.get(gang.Freeze):  # freezing is quick, and its captures must be discarded afterwards
             await asyncio.wait([freezing])
         await cancel_all(self._steps.values())
         cut, self._cut, self._steps = self._cut, None, {}

@@ -137,7 +137,7 @@ class RankProcesses:
             raise CannotSpawn(
                 f"a rank and its offspring may have at most {MAX_RUNNING_SPAWNED} spawned processes at once, since"
                 " these share the rank's node. Spawn from several ranks, or start them with the job: -n 8 a : -n 2 b",
-                may_pass=request.count <= MAX_RUNNING_SPAWNED,  # those that have just disconnected are about to end
+                may_pass=request.count <= MAX_RUNNING_SPAWNED,  # processes that have just disconnected are about to end
             )
         counts = [command.count for command in request.commands]
         commands = [command for command in request.commands for _ in range(command.count)]
@@ -158,7 +158,7 @@ class RankProcesses:
         return {each: status for each, status in self._statuses.items() if root_rank_of(each) == root_rank}
 
     async def _forget_when_ended(self, spawned_id: int) -> None:
-        """One that has failed stays, to be judged. A cut must find a spawned process in all parts or in none."""
+        """A failed process stays, to be judged. A cut must find a spawned process in all parts or in none."""
         await asyncio.shield(self._statuses[spawned_id])
         if self._ending(spawned_id).clean:
             while self._parked or self._fabric.has_unsent(spawned_id) or not self.processes.forget(spawned_id):

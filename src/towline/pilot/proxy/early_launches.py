@@ -25,7 +25,7 @@ _MOST_NAMES_REMEMBERED = 10_000
 
 
 class GivenUp(Exception):
-    """The launch names an early one that this node no longer has."""
+    """The launch names an early launch that this node no longer has."""
 
 
 @dataclass
@@ -42,7 +42,7 @@ class EarlyLaunches:
     def __init__(
         self, node_resources: NodeResources, free_slots: Callable[[], int], report: Callable[[Report], None]
     ) -> None:
-        """`free_slots` counts those that no launched incarnation has."""
+        """`free_slots` counts the slots that no launched incarnation has."""
         self._node_resources, self._free_slots, self._report = node_resources, free_slots, report
         self._early: dict[JobId, _Early] = {}
         self._ended: dict[str, bool] = {}  # by name, oldest first: whether it had been built
@@ -100,7 +100,7 @@ class EarlyLaunches:
         if self._ended.get(launch.early) and len(launch.nodes) > 1:
             raise GivenUp("a node had given up what it had prepared for it")
         self._note_end(launch.early, True)
-        if len(launch.nodes) == 1:  # it starts afresh, while the one of that name may still be closing
+        if len(launch.nodes) == 1:  # the launch starts afresh, while the early launch of that name may still be closing
             launch.early = ""
         for other in [other for other, early in self._early.items() if early.hosted]:
             if self._spare_slots() < slots_taken(launch, node):

@@ -14,7 +14,10 @@ def slots_taken(launch: Launch, node: int) -> int:
 
 
 class HostedLaunch:
-    """It gets ready as far as it can until `resume_as`, and runs nothing until it has a lease."""
+    """A launch on this node.
+
+    It gets ready as far as it can until `resume_as`, and runs nothing until it has a lease.
+    """
 
     def __init__(
         self, node_resources: NodeResources, launch: Launch, node: int, report: Callable[[Report], None]
