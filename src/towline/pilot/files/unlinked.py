@@ -10,12 +10,14 @@ from towline.host.tasks import batches
 from towline.pilot.files.changes import Dropped
 from towline.pilot.files.disk import is_in_use, is_open_elsewhere
 from towline.pilot.files.exchange import Exchange
+from towline.pilot.files.file_table import MAX_FILES
 from towline.pilot.files.model import UNLINKED, unlinked_name
 from towline.pilot.files.replica import Replica
 
 _SWEEP_EVERY_S = 0.5
 _MOST_IN_A_PAUSE = 64
 _FILES_PER_TURN = 64
+_BURST_FILES, _MOST_WAITING, _MOST_WAITING_BYTES = 1000, 100_000, 256 << 20
 
 
 class Unlinked:
@@ -39,11 +41,19 @@ class Unlinked:
         self._restored = earlier = self._files()
         while True:
             await asyncio.sleep(_SWEEP_EVERY_S)
-            # One sweep late, as a process may have looked the name up just before it went, and be opening it still.
+            # A file waits for one sweep: a process may have looked its name up just before it went, and still open it.
             now = self._files()
-            await self._drop((earlier & now) - self._restored, lambda: self._cutting)
+            if not self._may_wait(now, len(now) - len(earlier)):
+                await self._drop((earlier & now) - self._restored, lambda: self._cutting)
+                await self._forget()
             earlier = now
-            await self._forget()
+
+    def _may_wait(self, files: set[int], added: int) -> bool:
+        """While the job is removing many small files, freeing them would compete with it for the lock on names."""
+        replica = self._replica
+        if added < _BURST_FILES or len(files) > _MOST_WAITING or replica.file_table.header.files > MAX_FILES // 2:
+            return False
+        return sum(replica.model.inodes[file_id].size for file_id in files) < _MOST_WAITING_BYTES
 
     async def begin_cut(self) -> None:
         """With the processes parked, the largest files are looked at once more, so that the cut need not store them."""
