@@ -30,7 +30,7 @@ static void unlock(struct lock *lock) { atomic_store_explicit(&lock->owner, 0, m
 
 void hold(struct call *call, struct lock *lock) {
     if (lock == call->held[0]) return;
-    /* A handler that used a file would wait for its own thread, and death could part a change from its record. */
+    /* Signals wait: a handler that used a file would deadlock, and a fatal one could come before a change is logged. */
     if (!call->held[0] && call->may_die)
         shim_hold_handlers();
     else if (!call->held[0])

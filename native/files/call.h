@@ -21,7 +21,7 @@ enum { DEVICE_MINOR = 0xfffff }; /* that the job's files are shown on: the last 
 
 enum {
     PASS = -5000, /* not about the job's files: make the call as it is */
-    ASK, /* put `request` to the proxy, then try again */
+    ASK, /* send `request` to the proxy, then try again */
     AGAIN,
     NEEDS_MAPPING, /* a call that `is_unmapped` has done nothing, since its path may lead elsewhere once mapped */
     WAIT /* sleep a little, then try again */
@@ -60,7 +60,7 @@ struct request {
 struct call {
     long number, arg[6];
     struct request request;
-    int64_t answer; /* to `request`: 0 for none yet, minus an errno, or the value that it is good for */
+    int64_t answer; /* the proxy's: 0 for none yet, minus an errno, or the stamp while which its consent holds */
     int path_at; /* the request also names this path, if there is one; "" stands for the descriptor itself */
     const char *path;
     struct lock *held[2];
@@ -68,10 +68,10 @@ struct call {
     int64_t end;
     uint64_t signal_mask, closed_id; /* closed_id: the call has finished this file, and only the proxy is waited for */
     long result; /* of a call that has been made; or the number of a wait for a lock */
-    int may_die; /* it only extends a file, which the proxy can make sense of if the process dies half way */
-    int is_unmapped; /* its relative paths are tried as they are, which is right if they end in a mount */
-    int is_in_mount; /* its paths are known to lead into a mount, so not to /proc or to an input from outside */
-    int cancels; /* it is a point at which a thread can be cancelled */
+    int may_die; /* the call only extends a file, so the proxy can mend the log if the process dies in it */
+    int is_unmapped; /* the call tries its paths unmapped, which is right if they turn out to end in a mount */
+    int is_in_mount; /* the paths are known to lead into a mount, so not to /proc or to an input from outside */
+    int cancels; /* the call is a cancellation point of POSIX threads */
     int ring, raced, thread, waits, appended;
 };
 
@@ -93,7 +93,8 @@ void back_off(int tries);
 long give_to_proxy(int fd);
 void hold(struct call *call, struct lock *lock);
 long need(struct call *call, struct request request);
-/* 0 if the proxy has agreed to just this while `current` had its present value; else ASK, or the proxy's error. */
+/* Returns 0 if the proxy has granted this very request, and the stamp `current` has not changed since. Otherwise it
+ * returns ASK, or the proxy's error. */
 long consent(struct call *call, struct request request, int64_t current);
 long consent_for_path(struct call *call, struct request request, int at, const char *path);
 /* 0 once a change may be made under the lock that is taken next: there is a lease, and room in the log. */
@@ -103,13 +104,14 @@ void record(struct call *call, struct entry *entry, struct record what, const ch
 /* The job's entry for a file, or null. */
 struct entry *entry_of(const struct stat *status);
 struct entry *entry_of_fd(int fd, struct stat *status);
-/* Waits until what came before the file's last change has arrived too. True if it had to. No lock may be held. */
+/* If the proxy is half way through a batch that has changed the file, waits for the rest of that batch. Returns whether
+ * it waited. No lock may be held. */
 int await_batch(struct entry *entry);
 /* The process may have seen bytes ahead of their turn, so this waits for what came before. No lock may be held. */
 void await_earlier_changes(void);
 /* True if a call must be repeated, since it may have seen a mode that the program did not set. */
 int saw_widened_modes(uint64_t widenings_before);
-/* Before a process sees a file of this size: a writer may have died between extending it and saying so. */
+/* Call this before a process sees a file of this size: a writer may have died between extending it and logging that. */
 long mend_if_torn(struct call *call, struct entry *entry, int64_t size);
 int is_writable_outside(const struct stat *status);
 uint64_t hash_name(uint64_t seed, const char *name);
@@ -122,7 +124,7 @@ long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *), on
 long on_sync(struct call *), report_closed(struct call *);
 /* write_runs.c */
 void forget_descriptors(void), note_own_pid(void);
-int has_own_memory(void); /* a child of vfork has not */
+int has_own_memory(void); /* false in a child of vfork */
 /* Under a lock, with signals blocked: the next write to `fd` may go on from `call->end`. `descriptors` is what
  * descriptor_changes gave before `fd` was seen to be that file. */
 void begin_write_run(struct call *call, struct entry *entry, int fd, int appends, uint64_t descriptors);

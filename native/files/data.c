@@ -32,8 +32,8 @@ static long perform_read(struct call *call, struct entry *entry, int fd) {
     return result;
 }
 
-/* Readers do not lock each other out. One that another node's change overtook may have read a placeholder's zeros,
- * so it reads again, under the lock. */
+/* A read takes no lock. If another node's change arrives during it, it may have read zeros where content is still
+ * missing, so it is repeated under the file's lock. */
 static long on_read(struct call *call) {
     struct stat status;
     struct entry *entry = entry_of_fd(call->arg[0], &status);
@@ -108,7 +108,7 @@ static int64_t time_set(struct call *call, int which, struct timespec on_disk, i
 
 /* Makes the call, which sets the mode or times of the file at (at, path, flags), and logs it. */
 static long touch(struct call *call, struct entry *entry, int at, const char *path, int flags) {
-    stamp_disk(entry, at, path, flags); /* or a new mode would bring a new time */
+    stamp_disk(entry, at, path, flags); /* otherwise a change of mode would show the disk's time as a new one */
     int64_t mtime_ns = shown_attributes(entry).mtime_ns;
     long result = perform(call);
     if (result < 0) return result;
@@ -221,7 +221,7 @@ long on_touch(struct call *call) {
     return change_by_path(call, TOUCHED, a[0], (char *)a[1], number == SYS_utimensat ? (int)a[3] : 0, -1);
 }
 
-/* Calls that move data or set modes behind the log's back. They are optional, and their users fall back on others. */
+/* Refuses calls whose changes could not be logged. File systems need not support them, so programs have fallbacks. */
 long on_bypass(struct call *call) {
     long *a = call->arg, number = call->number;
     struct stat status;
@@ -244,7 +244,7 @@ long report_closed(struct call *call) {
     return consent(call, request, file_table->epoch) == ASK ? ASK : call->result;
 }
 
-/* Only while the proxy waits for restart markers. */
+/* Reports that a written file is closed. Used only while the proxy waits for restart markers. */
 long on_close(struct call *call) {
     if (call->closed_id) return report_closed(call);
     struct stat status;

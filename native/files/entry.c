@@ -13,9 +13,9 @@
 #include <sys/single_threaded.h>
 #include <unistd.h>
 
-/* A function stands for the system call of its number, with the same arguments, unless it has one of these. */
+/* A function's code is the number of the system call with the same arguments. These codes are for the others. */
 enum { SYSCALL = 1000, GETCWD, FUTIMENS, FUTIMES, LUTIMES, FCHMODAT, FACCESSAT, POSIX_FALLOCATE, PREADV2, PWRITEV2 };
-enum { CANCELS = 1 << 16, VERSIONED = 1 << 17 }; /* a cancellation point; one whose first argument is to be dropped */
+enum { CANCELS = 1 << 16, VERSIONED = 1 << 17 }; /* flags: a cancellation point; the first argument is a version */
 
 #define SAME(name) \
     { #name, SYS_##name }
@@ -249,7 +249,7 @@ __attribute__((always_inline)) static inline long make_mapped_call(struct call *
         int may_be_outside = number == SYS_openat && !call->is_in_mount && !(call->arg[2] & (O_PATH | O_DIRECTORY));
         if (may_be_outside && result >= 0) run(call, on_opened);
     }
-    if (changes_descriptors) forget_descriptors(); /* again, for a thread that looked meanwhile */
+    if (changes_descriptors) forget_descriptors(); /* again, as another thread may have begun a run meanwhile */
     return result;
 }
 
@@ -410,7 +410,7 @@ __attribute__((constructor)) EXPORT void files_start(int count, char **arguments
     static const char key[] = "TOWLINE_FILES=";
     if (file_table) return;
     while (*env && strncmp(*env, key, strlen(key))) env++;
-    if (SYS(faccessat, ROOT_FD, ".board", F_OK)) { /* a child inherits it, and its environment may predate a move */
+    if (SYS(faccessat, ROOT_FD, ".board", F_OK)) { /* a child inherits ROOT_FD; its variable may predate a move */
         if (!*env) return;
         long fd = SYS(open, *env + strlen(key), O_RDONLY | O_DIRECTORY);
         SYS(dup2, fd, ROOT_FD);

@@ -20,17 +20,17 @@ enum { DOORBELL_OFF, DOORBELL_IF_URGENT, DOORBELL_ALWAYS };
 enum {
     STALE = 1, /* some of its content is not on this node */
     FOREIGN = 2, /* another node may have written to it without saying so yet */
-    QUIET = 4, /* the other nodes know that of this one, so no message waits for a write */
-    SOLE = 8, /* and this node may append without the token */
+    QUIET = 4, /* this node has claimed the file, so no message waits for a write to it */
+    SOLE = 8, /* this node may also append to it without the token */
     OUTSIDE = 16, /* not one of the job's files, but it has been judged */
     UNLOCKED = 32, /* no other node has a file lock on it, or can take one without asking this one */
     MAPPED = 64, /* other nodes' writes to it are brought here unasked */
-    WRITABLE = 128 /* though it is OUTSIDE */
+    WRITABLE = 128 /* the file is OUTSIDE, but the job may write to it */
 };
 
 struct lock {
     _Atomic int32_t owner; /* a thread id */
-    _Atomic int16_t wanted; /* by the proxy, which goes first */
+    _Atomic int16_t wanted; /* the proxy is waiting for the lock, and goes first */
     _Atomic int16_t torn; /* an owner died, perhaps between a change and its record */
 };
 
@@ -41,7 +41,7 @@ struct entry {
     _Atomic uint64_t flags;
     _Atomic int64_t version; /* the proxy renews it before it applies another node's change */
     _Atomic uint64_t present; /* of a STALE file: blocks that are here, as first << 32 | end */
-    _Atomic uint64_t used; /* through this library, so its access time proves nothing; USED_* */
+    _Atomic uint64_t used; /* USED_*: this library has used the file, so its access time shows no raw read */
     int64_t size, mtime_ns; /* after the last change that was seen */
     int64_t safe_cut, safe_from, safe_to; /* a range that the cut `safe_cut` does not need */
     int64_t lock_turn, lock_uses; /* the stamp under which this node may take the file locks it has asked for */
@@ -57,8 +57,8 @@ struct attributes {
     int64_t read_ns; /* if not 0: the access time that a read on this node has given it */
     uint8_t nameless; /* its only link is the hidden one */
     /* On an unwatched node the disk's access time shows a raw read of missing content, unless one of these is set. */
-    _Atomic uint8_t excused; /* this library has moved it */
-    _Atomic int32_t readers; /* or may be doing so now */
+    _Atomic uint8_t excused; /* this library has moved the access time */
+    _Atomic int32_t readers; /* calls of this library that may be moving it now */
 };
 
 struct filter {

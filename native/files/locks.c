@@ -14,7 +14,8 @@ static long free_elsewhere(struct call *call, struct entry *entry, struct reques
     return verdict;
 }
 
-/* The kernel sees no waiter here, so one that has waited long tells the proxy now and then. Each wait has a number. */
+/* A process polls for a lock, so the kernel cannot find deadlocks. A process that has waited long therefore reports to
+ * the proxy now and then, with a number that tells its waits apart. */
 static long check_for_deadlock(struct call *call, struct request request) {
     static _Atomic int64_t numbers;
     if (call->waits < WAITS_PER_REPORT) return 0;

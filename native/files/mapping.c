@@ -105,8 +105,8 @@ static int is_kernels(struct walk *walk) {
                             (walk->length > 8 && !memcmp(walk->shown, "/dev/fd/", 8)));
 }
 
-/* The walk has left the mounts and the way to them, and this node's links may not be the submitter's. Returns 0 if the
- * node's own path will do, or else the bits for the one in `out`. */
+/* Asks the proxy where the rest of the path leads, once the walk has left the mounts and the directories above them.
+ * Returns 0 if this node's own path is right. Otherwise it puts a path in `out`, and returns bits of `enum mapped`. */
 static long ask_about_rest(struct walk *walk, enum use use) {
     static const char *const machines[] = {"/proc", "/sys", "/dev"};
     int is_shared_memory = walk->length >= 8 && !memcmp(walk->shown, "/dev/shm", 8); /* people keep inputs there too */
@@ -140,7 +140,7 @@ static long take_steps(struct walk *walk, enum use use) {
             go_up(walk);
             walk->rest = end;
             if (!is_last) continue;
-            walk->rest = memcpy(walk->rest - 2, "/.", 2); /* it stays a name that cannot be removed */
+            walk->rest = memcpy(walk->rest - 2, "/.", 2); /* like "..", "." cannot be removed or renamed */
             return 0;
         }
         if (walk->length + (end - name) + 2 > walk->room) return -ENAMETOOLONG;

@@ -61,7 +61,7 @@ static uint64_t fresh_id(void) { return hash_name(file_table->next_id++, "") >> 
 static uint64_t id_for(struct place *place) {
     if (file_table->token == EXCLUSIVE_TOKEN) return fresh_id();
     uint64_t seed = hash_name(file_table->token_grants, "") ^ place->parent->id;
-    /* Unmixed, as in the first release, directories with neighbouring ids give one id to "a" and "b". */
+    /* The first release did not mix the seed, so "a" and "b" in directories with neighbouring ids got the same id. */
     if (shim_level() > 0) seed = hash_name(seed, "");
     return hash_name(seed, place->name) >> 1;
 }
@@ -85,7 +85,7 @@ static long create(struct call *call, struct place *place, uint64_t id, const ch
     note_modified(place->parent, what.time_ns);
     attributes_of(entry)->nameless = place->parent->id == UNLINKED_ID;
     record(call, entry, what, place->name, target);
-    entry->inode = status->st_ino; /* no record about it may come before that one */
+    entry->inode = status->st_ino; /* only now can others find the file, so its creation is logged first */
     if (call->number == SYS_openat) begin_write_run(call, entry, result, call->arg[2] & O_APPEND, descriptors);
     return result;
 }
@@ -212,7 +212,7 @@ static long displace(struct call *call, struct place *place, int64_t now_ns) {
     return 0;
 }
 
-/* Programs remove a directory's parents for as long as that works. 0 if it would work here. */
+/* The error that rmdir would give outside the job's directory, or 0. `rmdir -p` and the like expect to end on one. */
 static long rmdir_error(struct place *place) {
     if (!S_ISDIR(place->status.st_mode)) return -ENOTDIR;
     char names[512];

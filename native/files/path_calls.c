@@ -138,11 +138,11 @@ __attribute__((noinline)) static long map_arguments(struct call *call, long (*ma
         if (mapped[i] == -ENAMETOOLONG && room < PATH_MAX)
             error = AGAIN;
         else if (mapped[i] == -ENAMETOOLONG && *path != '/')
-            mapped[i] = 0; /* right as it is, short of odd links */
+            mapped[i] = 0; /* too long to walk; it is right unmapped unless a link leads out */
         else if (mapped[i] < 0)
             error = mapped[i];
         else
-            is_fetched |= mapped[i] & FETCHED && call->number != SYS_execve; /* which fetches for itself */
+            is_fetched |= mapped[i] & FETCHED && call->number != SYS_execve; /* execve fetches its files itself */
     }
     if (!is_fetched) shim_leave();
     for (int i = 0; i < count && !error; i++)

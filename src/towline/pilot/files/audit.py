@@ -1,4 +1,4 @@
-"""Compares the disk with the model, to catch what a process did behind the shim's back before a cut can count."""
+"""Compares the disk with the model, so that a cut never counts with changes that bypassed the shim."""
 
 import asyncio
 import contextlib
@@ -25,7 +25,7 @@ async def audit(replica: Replica) -> None:
 
 
 def _looks_right(replica: Replica, file_id: int) -> bool:
-    """Takes no lock, so it may be wrong when it says no."""
+    """Takes no lock, so a False may be a false alarm."""
     with contextlib.suppress(OSError):
         status, entry = os.lstat(replica.model.path(file_id), dir_fd=replica.root_fd), replica.entry(file_id)
         return (

@@ -83,7 +83,7 @@ class Claims:
         return any(file_id in files for files in self._foreign.values())
 
     async def _give_up(self, file_id: int) -> None:
-        """Ends all claims at once: who lists or reads one of this node's files tends to go on to the next."""
+        """Ends all of this node's claims, since a program that reads one of its files tends to read the next."""
         self._contended.add(file_id)
         async with self._releasing:
             if file_id not in self._own and not (file_id == _ALL and self._own):

@@ -110,7 +110,7 @@ class Content:
             await self.bring(file_id)
 
     def _unasked(self, file_id: int, start: int = 0, end: int = END) -> list[tuple[Piece, Source | None]]:
-        """What is missing of a range and not yet on its way, with its source. None stands for zeros."""
+        """The missing parts of a range that no fetch has been asked for, with their sources. None means zeros."""
         found: list[tuple[Piece, Source | None]] = []
         if missing := self._replica.missing.get(file_id):
             sources = self._replica.model.inodes[file_id].sources
@@ -187,7 +187,7 @@ class Content:
                 if count % 32 == 0:
                     self._arrived.notify()
                     await asyncio.sleep(0)
-        if not all(is_current for _, is_current in answers):  # a change that supersedes them is on its way
+        if not all(is_current for _, is_current in answers):  # a later change to these bytes will arrive
             await asyncio.sleep(_RETRY_S)
             for piece in load:
                 for start, end in self._still_awaited(number, piece):
@@ -211,7 +211,7 @@ class Content:
                     replica.drain()
                     replica.verify(inode, fd)
                     for piece, (data, is_current) in answers:
-                        # A mapping cannot wait for the change that supersedes them, and must not show older bytes.
+                        # A mapping cannot wait for that later change, so it gets even bytes that are out of date.
                         ranges = (
                             self._still_awaited(number, piece) if is_current or replica.may_be_mapped(file_id) else []
                         )

@@ -167,7 +167,7 @@ class Exchange:
                 header.batches_begun += 1
                 if note.origin == self.node:
                     self._replica.confirm(own := self._unconfirmed.popleft())
-                    if own and isinstance(own[-1], Marked):  # `flush` puts it last
+                    if own and isinstance(own[-1], Marked):  # `flush` puts a marker last in its batch
                         await self._on_change(own[-1], self.node)
                 else:
                     await self._apply(note)
@@ -175,7 +175,7 @@ class Exchange:
                 header.changes_applied[note.origin] = note.count
                 header.batches_applied += 1
                 self._replica.early_bytes.release()
-                if self._replica.outbox:  # drained on the way
+                if self._replica.outbox:  # applying the batch has drained this node's log
                     self.ring()
             else:
                 self._on_note(note)

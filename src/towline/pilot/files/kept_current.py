@@ -13,7 +13,7 @@ class KeptCurrent:
     def __init__(self, replica: Replica, content: Content) -> None:
         self._replica, self._content = replica, content
         self._owed: list[tuple[int, int, int]] = []  # ranges of files, in the order in which they were written
-        self._waited: Change | None = None  # the last that content had to come before
+        self._waited: Change | None = None  # the last change that was held back for content
 
     def includes(self, file_id: int) -> bool:
         replica = self._replica
@@ -34,7 +34,7 @@ class KeptCurrent:
         if not self._owed:
             return False
         if isinstance(change, Wrote) and self.includes(change.id):
-            change.data = b""  # it is fetched behind the others
+            change.data = b""  # its bytes are fetched after those that are owed already
         self._waited = change
         return isinstance(change, NameChange)
 

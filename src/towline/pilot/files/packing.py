@@ -104,7 +104,7 @@ class Repacking:
         if final:
             sizes = self._inherited_bytes
             await self._pack_from_store({c for c in used if used[c] < _LEAST_USE * sizes[c]}, extents, packer)
-        await packer.finish_chunk()  # what has outlived its neighbours tends to last, so it is kept from new bytes
+        await packer.finish_chunk()  # repacked bytes tend to last, so they share no chunk with new ones
         return left
 
     def _is_patchwork(self, of_file: list[Extent]) -> bool:

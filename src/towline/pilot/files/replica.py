@@ -57,7 +57,7 @@ class Replica:
         self.pins: Counter[int] = Counter()
         self.outbox: list[Change] = []
         self.fresh = Fresh(0)
-        self.dates_foreign_writes = False  # which costs a span for each cut in a file that grows
+        self.dates_foreign_writes = False  # by cut; a file that grows then gains a span at each cut
         self.keeps_all_current = False
         self.on_written: Callable[[int, bool], None] = lambda file_id, appended: None  # once a drain, for each file
         self.on_own_change: Callable[[Change], None] | None = None
@@ -111,7 +111,7 @@ class Replica:
             self.on_written(file_id, appended)
 
     def _adopt(self, change: ContentChange) -> None:
-        """It came after all that the model has, whatever its clock said."""
+        """Records a change of this node's. It is later than all changes in the model, whatever the clock said."""
         inode = self.model.inodes[change.id]
         self.outbox.append(change)
         if isinstance(change, Touched):
@@ -128,7 +128,7 @@ class Replica:
             self._unconfirmed.add(change)
 
     def confirm(self, changes: Iterable[Change]) -> None:
-        """The hub has given these changes of this node their place."""
+        """The hub has put these changes of this node into the order that all nodes share."""
         for change in changes:
             if isinstance(change, (Wrote, Resized)):
                 self._unconfirmed.confirm_oldest(change.id)
@@ -166,7 +166,7 @@ class Replica:
         self.note_latest()
 
     def _show_naming(self, inode: Inode) -> None:
-        """Leaves alone what a write may be changing meanwhile."""
+        """Shows a change of the file's names, but not its mtime, which a write may be changing meanwhile."""
         shown = self.attributes(inode.id)
         if shown.id != inode.id:
             self.show(inode)
@@ -341,7 +341,7 @@ class Replica:
         self.missing[file_id].set(start, end, UNASKED)
 
     def _warn_readers(self, file_id: int) -> None:
-        """They take no lock, but read again if the version has changed meanwhile."""
+        """Readers take no lock, but they read again if the file's version has changed meanwhile."""
         entry = self.entry(file_id)
         entry.flags |= STALE
         entry.present = 0
@@ -412,7 +412,7 @@ class Replica:
         return status
 
     def was_read_unseen(self, file_id: int, status: os.stat_result) -> bool:
-        """Whether something has read the file by itself while it was not current here."""
+        """Whether a raw system call has read the file while its content was not current here."""
         if status.st_atime_ns == _UNREAD_NS:
             return False
         entry, attributes = self.entry(file_id), self.attributes(file_id)

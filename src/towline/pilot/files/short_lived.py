@@ -10,7 +10,7 @@ from towline.pilot.files.own_changes import modification_record
 
 
 def without_short_lived(records: list[Record], file_table: FileTable, unlinked_fd: int) -> list[Record]:
-    """All that stays of such files is their directories' new times."""
+    """Replaces the records of such files by ones that only set their directories' times."""
     removed = {record[1] for record in records if record[0] == REMOVED | TIMED}
     if not removed:
         return records
@@ -32,7 +32,7 @@ def without_short_lived(records: list[Record], file_table: FileTable, unlinked_f
 
 
 def _free(file_id: int, slot: int, file_table: FileTable, unlinked_fd: int) -> bool:
-    """False if a process still has it open. One that is just opening it to read gets a whole, nameless file."""
+    """False if the file is still open. A process that is just then opening it gets a whole file with no name."""
     name = unlinked_name(file_id)
     try:
         if is_open_elsewhere(unlinked_fd, name) or file_table.entry(slot).lock.owner:

@@ -20,7 +20,7 @@ class Numbered(Message):
 
 
 class Wire:
-    """Notes are kept until one comes back that counts them. Each kind draws an answer, which bounds what is kept."""
+    """Keeps each note until the other end acknowledges it. Every note gets an answer, so few are kept."""
 
     def __init__(self, deliver: Callable[[Note], None]) -> None:
         self._deliver = deliver
@@ -71,7 +71,7 @@ class Wire:
 
 
 async def dial(peers: Peers, node: int, purpose: str) -> Link:
-    """Tries each gateway in turn, for as long as it takes: whether a node is lost is not for this part to say."""
+    """Tries each gateway in turn, for as long as it takes: the coordinator decides when a node is lost."""
     for attempt, wait_s in enumerate(growing_waits()):
         try:
             return await peers.dial(node, purpose, via=attempt or None)

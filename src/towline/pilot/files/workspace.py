@@ -221,7 +221,7 @@ class Workspace:
         await self._markers.whole_set()
 
     def pass_over(self) -> None:
-        """Lets that process go on without a cut."""
+        """Lets the process that completed a restart set go on without a cut."""
         self._markers.on_parked()
 
     async def flush(self) -> None:
