@@ -220,6 +220,8 @@ def test_a_locale_that_a_script_names_travels_and_any_other_fails_the_job(run, t
     script(top / "in/named", b"#!/bin/sh\nprintf 'B\\na\\n' | LC_ALL=sv_SE.UTF-8 sort\n")
     script(top / "in/built", b"#!/bin/sh\nn=sv; printf 'B\\na\\n' | LC_ALL=${n}_SE.UTF-8 sort\n")
     assert run("--", "./named", prefix=prefix) == "a\nB\n"
+    script(top / "in/unnamed", b"#!/bin/sh\nn=rt; printf 'B\\na\\n' | so$n\n")
+    assert run("--", "./unnamed", prefix=[*prefix, "env", "-u", "LC_ALL", "LANG=sv_SE.UTF-8"]) == "a\nB\n"
     path = run("--", "./built", fails=True, prefix=prefix).partition("--bring ")[2].partition(",")[0]
     assert run("--bring", path, "--", "./built", prefix=prefix) == "a\nB\n"
 

@@ -163,3 +163,12 @@ def test_what_looks_like_a_secret(name, value, secret):
 def test_nearly_all_random_keys_look_like_secrets():
     keys = [base64.b64encode(random.Random(seed).randbytes(30)).decode() for seed in range(1000)]
     assert sum(looks_secret("X", key) for key in keys) > 950
+
+
+def test_a_secret_that_an_imported_module_names_is_not_dropped_in_silence(tmp_path, monkeypatch):
+    (tmp_path / "model").mkdir()
+    (tmp_path / "model/__init__.py").write_text("import os; case = os.environ.get('CASE_KEY', 'default')")
+    (tmp_path / "main.py").write_text("import model")
+    monkeypatch.setenv("CASE_KEY", "spinup")
+    with pytest.raises(Refusal, match="--env CASE_KEY"):
+        member(tmp_path, "python3", "main.py")

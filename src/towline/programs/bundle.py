@@ -191,6 +191,12 @@ class Bundle:
         """Files and directories that need not exist. What is too large fails a job that uses it, with the remedy."""
         self._add_all(filter(None, map(self._installations.data, paths)))
 
+    def has_locale(self) -> bool:
+        """Whether the job uses a locale that a site's commands may lack."""
+        return any(
+            map(glibc.LOCALE_NAME.match, (*self._locales, self._env.get("LANG", ""), self._env.get("LC_ALL", "")))
+        )
+
     def add_fonts(self) -> bool:
         """Returns whether the job has a library that looks for them."""
         if draws_text := self.scope.elsewhere and any(map(self._installations.draws_text, self._parts)):

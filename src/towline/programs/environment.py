@@ -9,7 +9,7 @@ import mmap
 import os
 import re
 import resource
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
@@ -89,6 +89,7 @@ class Shell:
         self.env = {name: value for name, value in portable.items() if name not in self.secrets}
         self.tuning = {name: v for name, v in sorted(self.env.items()) if _TUNING.fullmatch(name) and v.isprintable()}
         self.umask = _umask()
+        self._modules_in = functools.cache(_modules_in)
 
     def settings(self, *, with_paths: bool) -> bytes:
         """The content of a bundle's SETTINGS_FILE."""
@@ -101,15 +102,22 @@ class Shell:
         )
         return msgspec.msgpack.encode(settings)
 
-    def refuse_secrets(self, code: Iterable[Path], given: Collection[str]) -> None:
+    def refuse_secrets(self, code: Collection[Path], given: Collection[str]) -> None:
         """Sending a secret would leak it, and holding it back would change what the program does. The user decides."""
-        for path in sorted(code):
+        folders = {path.parent for path in code if path.suffix == ".py"} if self.secrets else ()
+        for path in sorted({*code, *(module for folder in folders for module in self._modules_in(folder))}):
             for name in sorted(_named_in(path, path.stat().st_mtime_ns, self.secrets.difference(given))):
                 raise Refusal(
                     f"{path} names the variable {name}, which is set and looks like a secret. A job's variables are "
                     f"stored and sent to other sites. Pass it with --env {name}, or leave it out with --env {name}= "
                     "or `unset`"
                 )
+
+
+def _modules_in(folder: Path) -> list[Path]:
+    """The Python files that a script in this folder can import by their names."""
+    packages = (module for first in folder.glob("*/__init__.py") for module in first.parent.rglob("*.py"))
+    return [path for path in (*folder.glob("*.py"), *packages) if path.is_file() and os.access(path, os.R_OK)]
 
 
 def _umask() -> int:

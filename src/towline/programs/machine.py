@@ -18,6 +18,8 @@ from towline.programs.tools import refuse_tools
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import Mpi
 
+_TEXT_COMMANDS = ("awk", "comm", "date", "grep", "join", "ls", "printf", "sed", "sort", "tr", "uniq", "wc")
+
 
 class Machine:
     def __init__(self) -> None:
@@ -25,6 +27,7 @@ class Machine:
         self._pythons: dict[tuple[Path, str | None], Python] = {}
         self.real_path = functools.cache(lambda path: Path(os.path.realpath(path)))
         self.which = functools.cache(shutil.which)
+        self.text_commands = functools.cache(self._find_text_commands)
         self.perl_path = functools.cache(_perl_path)
         self.binaries_in = functools.cache(_binaries_in)
         self._checked: set[tuple[object, ...]] = set()
@@ -40,6 +43,14 @@ class Machine:
                 self._binaries[key] = refusal
         if isinstance(found := self._binaries[key], Refusal):
             raise found
+        return found
+
+    def _find_text_commands(self, library_path: LibraryPath) -> list[tuple[Path, Binary]]:
+        """What these print depends on the locale, and a program may run them by `system` without naming them."""
+        found = []
+        for path in (Path(name).absolute() for name in map(self.which, _TEXT_COMMANDS) if name):
+            with contextlib.suppress(Refusal, OSError):
+                found.append((path, self.binary(path, library_path)))
         return found
 
     def check_start(self, binary: Binary, mpi: Mpi, preloads: Sequence[str]) -> None:

@@ -99,6 +99,9 @@ class Resolver:
                     bundle.add_file(path)
         if bundle.scope.own_system:
             self._commands.add("/bin/sh")  # for `system`, `popen` and the steps
+            for path, binary in self._machine.text_commands(bundle.library_path) if bundle.has_locale() else ():
+                bundle.add_file(path)
+                bundle.add_needs(binary.libraries)
         if bundle.add_fonts():
             self._commands.add("fc-list")  # by which matplotlib finds them
         mpi, preloads = bundle.add_mpi(), bundle.add_preloads()
