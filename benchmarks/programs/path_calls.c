@@ -10,7 +10,7 @@
 
 #define CHECK(condition) if (!(condition)) fprintf(stderr, "wrong: %s\n", #condition), exit(1)
 enum { ROUNDS = 9, CALLS = 3000 };
-static int history;
+static int open_directory;
 
 static double cpu_us(void) {
     struct timespec now;
@@ -22,7 +22,7 @@ static void look(const char *path) { CHECK(!stat(path, &(struct stat){0})); }
 
 static void look_in_vain(const char *path) { CHECK(stat(path, &(struct stat){0})); }
 
-static void look_in_history(const char *path) { CHECK(!fstatat(history, path, &(struct stat){0}, AT_SYMLINK_NOFOLLOW)); }
+static void look_in(const char *path) { CHECK(!fstatat(open_directory, path, &(struct stat){0}, AT_SYMLINK_NOFOLLOW)); }
 
 static void check_access(const char *path) { CHECK(!access(path, R_OK)); }
 
@@ -63,16 +63,18 @@ int main(void) {
     CHECK(!mkdir("history", 0755) && !symlink("history", "link"));
     put("history/day1");
     put("data");
-    history = open("history", O_RDONLY);
+    open_directory = open("history", O_RDONLY);
     snprintf(absolute, sizeof absolute, "%s/history/day1", getcwd(directory, sizeof directory));
     time_call("stat", look, "data");
     time_call("stat-directory", look, "history");
     time_call("stat-missing", look_in_vain, "history/day2");
-    time_call("stat-in-open-directory", look_in_history, "day1");
+    time_call("stat-in-open-directory", look_in, "day1");
     time_call("stat-absolute", look, absolute);
     time_call("stat-through-link", look, "link/day1");
     time_call("stat-outside", look, "/usr/bin/env");
     time_call("stat-outside-missing", look_in_vain, "/usr/share/misc/none");
+    open_directory = open("/usr/bin", O_RDONLY);
+    time_call("stat-in-open-outside", look_in, "env");
     time_call("access", check_access, "history/day1");
     time_call("read", get, "data");
     time_call("read-absolute", get, absolute);

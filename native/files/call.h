@@ -70,6 +70,7 @@ struct call {
     long result; /* of a call that has been made; or the number of a wait for a lock */
     int may_die; /* the call only extends a file, so the proxy can mend the log if the process dies in it */
     int is_unmapped; /* the call tries its paths unmapped, which is right if they turn out to end in a mount */
+    int was_tried_unmapped; /* in vain */
     int is_in_mount; /* the paths are known to lead into a mount, so not to /proc or to an input from outside */
     int cancels; /* the call is a cancellation point of POSIX threads */
     int ring, raced, thread, waits, appended;

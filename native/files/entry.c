@@ -16,6 +16,7 @@
 /* A function's code is the number of the system call with the same arguments. These codes are for the others. */
 enum { SYSCALL = 1000, GETCWD, FUTIMENS, FUTIMES, LUTIMES, FCHMODAT, FACCESSAT, POSIX_FALLOCATE, PREADV2, PWRITEV2 };
 enum { CANCELS = 1 << 16, VERSIONED = 1 << 17 }; /* flags: a cancellation point; the first argument is a version */
+enum { TRIED_UNMAPPED = 1 << 18 }; /* a flag that stat_from_libc adds */
 
 #define SAME(name) \
     { #name, SYS_##name }
@@ -300,6 +301,7 @@ __attribute__((used, noinline)) static long from_libc(long a, long b, long c, lo
     struct stat status;
     struct timeval *times = (void *)b;
     if (code & VERSIONED) call = (struct call){call.number, {b, c, d, e}};
+    call.was_tried_unmapped = code & TRIED_UNMAPPED;
     switch (code) {
     case SYSCALL: call = (struct call){a, {b, c, d, e, f, g}}; break;
     case GETCWD: return (long)get_cwd((char *)a, b);
@@ -330,9 +332,13 @@ __attribute__((used)) IN_ONE_FRAME static long stat_from_libc(long a, long b, lo
     struct call call = {code, {a, b, c, d}};
     await_earlier_changes();
     to_at_form(&call);
-    if (!needs_no_mapping(&call) || (!call.is_in_mount && may_lead_to_proc((char *)call.arg[1])))
-        return from_libc(a, b, c, d, 0, 0, code, 0, 0);
-    return with_errno(run_stat(&call));
+    const char *path = (char *)call.arg[1];
+    int is_known = needs_no_mapping(&call);
+    call.is_unmapped = !is_known && *path != '/' && may_try_unmapped(path);
+    int may_try = call.is_unmapped || (is_known && (call.is_in_mount || !may_lead_to_proc(path)));
+    long result = may_try ? run_stat(&call) : NEEDS_MAPPING;
+    if (result != NEEDS_MAPPING) return with_errno(result);
+    return from_libc(a, b, c, d, 0, 0, code | (call.is_unmapped ? TRIED_UNMAPPED : 0), 0, 0);
 }
 
 /* A patched function jumps to one of these with its code in %rax, which becomes the last argument. */

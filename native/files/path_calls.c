@@ -154,13 +154,15 @@ __attribute__((noinline)) static long map_arguments(struct call *call, long (*ma
     return result;
 }
 
+int may_try_unmapped(const char *path) { return path && *path && !strstr(path, "..") && path[strlen(path) - 1] != '/'; }
+
 /* Gives `attempt` a relative path that the kernel may take to the same place as the walk would. An absolute one must
  * lie below a mount as it is written, and goes into `room`. */
 static int make_relative(struct call *attempt, struct path_argument argument, char room[USUAL_PATH_BYTES]) {
     const char *path = (char *)attempt->arg[argument.path];
-    long length = path ? strlen(path) : 0;
-    if (!length || strstr(path, "..") || path[length - 1] == '/') return 0;
+    if (!may_try_unmapped(path)) return 0;
     if (*path != '/') return 1;
+    long length = strlen(path);
     const struct mount *own_row, *mount = find_mount(path, length, &own_row);
     if (!mount || own_row || argument.directory == NO_DIRECTORY) return 0;
     if (mount->real_bytes + length >= USUAL_PATH_BYTES) return 0;
@@ -236,7 +238,7 @@ static long map_and_make(struct call *call, long (*make)(struct call *)) {
     struct path_argument arguments[2];
     int count = find_path_arguments(call, arguments);
     if (!count) return map_socket(call, make);
-    long result = try_unmapped(call, make, arguments, count);
+    long result = call->was_tried_unmapped ? NEEDS_MAPPING : try_unmapped(call, make, arguments, count);
     if (result != NEEDS_MAPPING) return result;
     result = map_arguments(call, make, arguments, count, USUAL_PATH_BYTES);
     return result == AGAIN ? map_arguments(call, make, arguments, count, PATH_MAX) : result;
