@@ -1,5 +1,6 @@
 """Each program of a job has its own cores and memory."""
 
+import json
 import shlex
 import sys
 
@@ -43,6 +44,30 @@ def test_each_program_is_held_to_its_own_memory(towline):
     server, grows = [":", "-n", 1, "--memory-per-rank", "1G"], [sys.executable, "-c", GROWS]
     towline(*job, "true", *server, *grows)
     assert "rank 0 ran out of memory" in towline(*job, *grows, *server, "true", status=1).stderr
+
+
+def test_a_rerun_with_more_memory_raises_only_the_programs_that_have_less(lab, tmp_path):
+    (tmp_path / "in").mkdir()
+    programs = [
+        "true",
+        ":",
+        "-n",
+        1,
+        "--memory-per-rank",
+        "100M",
+        "true",
+        ":",
+        "-n",
+        1,
+        "--memory-per-rank",
+        "1G",
+        "true",
+    ]
+    lab.towline("submit", "-n", 1, "--", *programs, cwd=tmp_path / "in")
+    lab.towline("wait", 1)
+    lab.towline("rerun", 1, "--memory-per-rank", "512M")
+    sizes = json.loads(lab.towline("status", 2, "--json").stdout)["sizes"]
+    assert [size["memory_bytes"] >> 20 for size in sizes] == [512, 512, 1024]
 
 
 @pytest.mark.parametrize("lab", [{"node_limit": 1}], indirect=True)

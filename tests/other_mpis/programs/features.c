@@ -36,6 +36,9 @@ static long pass_on(int step) {
     MPI_Message message;
     for (int i = 0; i < length; i++) out[i] = rank * step + i;
     (step % 2 ? MPI_Issend : MPI_Isend)(out, length, MPI_LONG, next, 5, *world, &request);
+#ifdef OPEN_MPI /* which never cancels a send, so the message still comes */
+    if (step % 5 < 2) MPI_Cancel(&request);
+#endif
     if (step % 3) {
         MPI_Recv(in, LONGEST, MPI_LONG, MPI_ANY_SOURCE, 5, *world, &status);
     } else {
