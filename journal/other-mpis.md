@@ -87,8 +87,9 @@ registries that CI uses: Intel's PyPI packages have only its run-time libraries,
 with no sources. So the tests have gfortran's two interfaces, the ocean example went from `mpi_f08` to `use mpi`, and a C program
 calls the entry points of ifx's `mpi_f08` reductions.
 
-HDF5 1.10.8, NetCDF 4.9.0, NetCDF-Fortran 4.5.4 and mpi4py 4.1.2, built from source against Intel MPI, gave their launcher's output
-and files across sites and through three restarts. A Python script that loads a library built with Intel's did not start, since only
+HDF5 1.10.8, NetCDF 4.9.0 and NetCDF-Fortran 4.5.4, built from source against Intel MPI, gave their launcher's output and files
+across sites and through three restarts. mpi4py 4.1.2, built likewise, gave the sum that arithmetic says. It has no reference run,
+since under Intel's own library it lacks `MPI_Buffer_iflush` and does not load. A Python script that loads a library built with Intel's did not start, since only
 programs among the inputs counted in choosing the MPI.
 
 ## conda-forge's MPICH
