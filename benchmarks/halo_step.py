@@ -14,6 +14,7 @@ from message_rig import in_the_lab, on_this_machine
 def halo_steps(args, nodes):
     place = in_the_lab(args.sites, args.nodes, args.ranks // nodes, args.rtt_ms)
     with place if nodes > 1 else on_this_machine(args.ranks) as bench:
+        bench.fills_nodes = args.full_nodes
         title = f"halo {args.bytes} B, {args.sites} x {args.nodes} nodes"
         arguments = ["halo", args.steps, args.compute_ms, args.bytes]
         yield from bench.compare(title, arguments, ["exchange_ms", "step_ms", "p99_ms", "max_ms"], args)
@@ -28,6 +29,7 @@ def main():
     parser.add_argument("--compute-ms", type=float, default=40)
     parser.add_argument("--bytes", type=int, default=130_000)
     parser.add_argument("--steps", type=int, default=100)
+    parser.add_argument("--full-nodes", action="store_true", help="a node has no core but its ranks'")
     add_options(parser)
     args = parser.parse_args()
     nodes = args.sites * args.nodes

@@ -7,7 +7,11 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import time
+from collections import defaultdict
 from pathlib import Path
+
+import psutil
 
 from towline.pilot.fabric.environment import library_dirs
 
@@ -35,13 +39,41 @@ class Bench:
 
     def __init__(self, directory, ranks, lab=None, places=None):
         self.inputs, self.ranks, self.lab, self.places = directory / "inputs", ranks, lab, places
+        self.fills_nodes = False  # see `fill_nodes`
         self.inputs.mkdir()
         source = Path(__file__).parent / "programs" / "traffic.c"
         subprocess.run(["mpicc.mpich", "-O2", "-o", self.inputs / "traffic", source], check=True)
 
     def start_towline(self, *arguments, options=("--checkpoint-every", "1h")):
         env = self.lab.env if self.lab else {key: value for key, value in os.environ.items() if key != "TOWLINE_HOME"}
-        return self.start([BIN / "towline", "run", "-n", self.ranks, *options, "--", "./traffic", *arguments], env)
+        process = self.start([BIN / "towline", "run", "-n", self.ranks, *options, "--", "./traffic", *arguments], env)
+        if self.fills_nodes:
+            self.fill_nodes()
+        return process
+
+    def lab_processes(self):
+        def is_in_lab(process):
+            return any(str(self.lab.home) in each.cmdline() for each in (process, *process.parents()))
+
+        return [each for each in psutil.process_iter() if _unless_gone(is_in_lab, each)]
+
+    def fill_nodes(self):
+        """As on a real cluster: each rank gets a core, its node's proxy and router get no other, and the gateways,
+        stores and the emulated link run on the rest. A node is known by its network namespace."""
+        ranks = []
+        while len(ranks) < self.ranks:
+            time.sleep(0.1)
+            processes = self.lab_processes()
+            ranks = [each for each in processes if _unless_gone(each.name) == "traffic"]
+        cores, node_cores = sorted(os.sched_getaffinity(0)), defaultdict(list)
+        own_core = {rank: cores.pop(0) for rank in sorted(ranks, key=_network_of)}
+        for rank, core in own_core.items():
+            node_cores[_network_of(rank)].append(core)
+        for process in processes:
+            with contextlib.suppress(OSError, psutil.Error):
+                allowed = [own_core[process]] if process in own_core else node_cores.get(_network_of(process), cores)
+                for thread in process.threads():
+                    os.sched_setaffinity(thread.id, allowed)
 
     def towline(self, *arguments):
         return result_of(self.start_towline(*arguments))
@@ -74,6 +106,15 @@ class Bench:
     def start(self, command, env):
         pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
         return subprocess.Popen(list(map(str, command)), cwd=self.inputs, env=env, text=True, **pipes)
+
+
+def _network_of(process):
+    return os.readlink(f"/proc/{process.pid}/ns/net")
+
+
+def _unless_gone(read, *arguments):
+    with contextlib.suppress(psutil.Error):
+        return read(*arguments)
 
 
 def result_of(process, limit_s=300):
