@@ -74,12 +74,12 @@ def limits(bench, sites):
     }
 
 
-def under_stock(bench, arguments):
+def under_stock(bench, arguments, devices=TCP):
     best = {}
-    for name, settings in TCP.items():
+    for name in devices:
         command = [*bench.lab.mpiexec(bench.places), bench.inputs / "traffic", *arguments]
         try:
-            result = result_of(bench.start(command, os.environ | stock_env(settings)), 90)
+            result = result_of(bench.start(command, os.environ | stock_env(TCP[name])), 90)
         except RuntimeError as error:
             print(f"stock with {name}: {str(error)[-200:]}", file=sys.stderr)
         else:
@@ -127,9 +127,8 @@ def report(shape, results, cases, only_summary, verbose):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("shapes", nargs="+")
-    parser.add_argument(
-        "--who", nargs="+", default=["limit", "stock", "towline"], help="or NAME=VALUE,... for Towline's ranks"
-    )
+    others = "or ucx or ofi for one device of stock, or NAME=VALUE,... for Towline's ranks"
+    parser.add_argument("--who", nargs="+", default=["limit", "stock", "towline"], help=others)
     parser.add_argument("--cases", nargs="+", default=MAIN_CASES.split(), help="see programs/collectives.c")
     parser.add_argument("--all", action="store_true", help="every collective: the geometric mean and the worst")
     parser.add_argument("--verbose", action="store_true", help="with --all: each case's time, and its ratio to stock")
@@ -149,8 +148,8 @@ def main():
             for who in args.who * args.repeats:
                 if who == "limit":
                     results[who].append({} if args.all else limits(bench, sites))
-                elif who == "stock":
-                    results[who].append(under_stock(bench, arguments))
+                elif who in ("stock", *TCP):
+                    results[who].append(under_stock(bench, arguments, TCP if who == "stock" else [who]))
                 else:
                     results[who].append(under_towline(bench, arguments, [] if who == "towline" else who.split(",")))
         report(shape, results, cases, args.all, args.verbose)

@@ -51,11 +51,14 @@ class Bench:
             self.fill_nodes()
         return process
 
-    def lab_processes(self):
-        def is_in_lab(process):
-            return any(str(self.lab.home) in each.cmdline() for each in (process, *process.parents()))
+    def lab_processes(self, word=None):
+        """All of them, or those that have `word` in their commands."""
 
-        return [each for each in psutil.process_iter() if _unless_gone(is_in_lab, each)]
+        def is_wanted(process):
+            is_in_lab = any(str(self.lab.home) in each.cmdline() for each in (process, *process.parents()))
+            return is_in_lab and word in (None, *process.cmdline())
+
+        return [each for each in psutil.process_iter() if _unless_gone(is_wanted, each)]
 
     def fill_nodes(self):
         """As on a real cluster: each rank gets a core, its node's proxy and router get no other, and the gateways,
@@ -63,13 +66,12 @@ class Bench:
         ranks = []
         while len(ranks) < self.ranks:
             time.sleep(0.1)
-            processes = self.lab_processes()
-            ranks = [each for each in processes if _unless_gone(each.name) == "traffic"]
+            ranks = [each for each in self.lab_processes() if _unless_gone(each.name) == "traffic"]
         cores, node_cores = sorted(os.sched_getaffinity(0)), defaultdict(list)
         own_core = {rank: cores.pop(0) for rank in sorted(ranks, key=_network_of)}
         for rank, core in own_core.items():
             node_cores[_network_of(rank)].append(core)
-        for process in processes:
+        for process in self.lab_processes():
             with contextlib.suppress(OSError, psutil.Error):
                 allowed = [own_core[process]] if process in own_core else node_cores.get(_network_of(process), cores)
                 for thread in process.threads():

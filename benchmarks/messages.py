@@ -10,7 +10,6 @@ import argparse
 import statistics
 import time
 
-import psutil
 from message_report import add_options, report
 from message_rig import UNLIMITED_BYTES_S, in_the_lab, on_this_machine, result_of
 
@@ -63,14 +62,6 @@ def halo_4mb(args):
         yield from bench.compare("4 MB halo across sites", ["halo", 30, 40, 4_000_000], HALO_FIGURES, args)
 
 
-def _lab_processes(lab, module):
-    def commands(process):
-        return [word for each in (process, *process.parents()) for word in each.cmdline()]
-
-    running = (each for each in psutil.process_iter(["cmdline"]) if module in (each.info["cmdline"] or []))
-    return [each for each in running if str(lab.home) in commands(each)]
-
-
 def _cpu_s(processes):
     return sum(sum(process.cpu_times()[:2]) for process in processes)
 
@@ -87,7 +78,7 @@ def throughput(args):
 def _stream(bench):
     modules, watch_s = {"router": "towline.pilot.fabric.router", "gateway": "towline.site.gateway"}, 2
     process = _once_warm(bench.start_towline("stream", watch_s + 2))
-    watched = {name: _lab_processes(bench.lab, module) for name, module in modules.items()}
+    watched = {name: bench.lab_processes(module) for name, module in modules.items()}
     before = {name: _cpu_s(processes) for name, processes in watched.items()}
     time.sleep(watch_s)
     cores = {name: (_cpu_s(processes) - before[name]) / watch_s for name, processes in watched.items()}
@@ -174,6 +165,7 @@ def _p99(steps_ms):
 def copy(args):
     """Halo steps while a checkpoint of 256 MB a rank crosses the same link of 4 Gbit/s."""
     with in_the_lab(2, 1, (args.ranks or 8) // 2, link_bytes_s=500e6) as bench, Client(bench.lab.home) as client:
+        bench.fills_nodes = args.full_nodes
         for _ in range(args.repeats):
             quiet_ms = bench.towline("halo", 150, 40, 130_000, 256)["p99_ms"]
             process = bench.start_towline("halo", 400, 40, 130_000, 256, options=("--checkpoint-every", "6s"))
@@ -182,7 +174,7 @@ def copy(args):
             for at in durable:  # each direction's 1 GB needs the link for the last 2 s at least
                 during += _steps_between(result, at - 1.9, at)
             figures = {"p99_ratio": _p99(during) / quiet_ms, "p99_copying_ms": _p99(during), "p99_without_ms": quiet_ms}
-            yield "halo during a copy", "towline", figures
+            yield "halo during a copy", "towline", figures | {"mean_copying_ms": statistics.mean(during)}
 
 
 def start(args):
@@ -209,6 +201,7 @@ def main():
     parser.add_argument("--nodes", type=int, default=16, help="for `start`")
     parser.add_argument("--rtt-ms", type=float, nargs="+", default=[10, 40], help="for `throughput`")
     parser.add_argument("--gateways", type=int, nargs="+", default=[4], help="for `throughput`")
+    parser.add_argument("--full-nodes", action="store_true", help="for `copy`: a node has no core but its ranks'")
     add_options(parser)
     args = parser.parse_args()
     report((run for name in args.rows for run in rows[name](args)), args)

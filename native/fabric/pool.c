@@ -3,8 +3,8 @@
 #include <sys/mman.h>
 
 /* Blocks come in powers of two, and are kept for reuse: fresh pages cost far more than copying a message. */
-enum { SMALLEST_SHIFT = 7, SLAB_BYTES = 64 << 10, KEPT_LARGE_BYTES = 32 << 20 };
-static struct block { struct block *next; } * free_blocks[64];
+enum { SHIFTS = 64, SMALLEST_SHIFT = 7, SLAB_BYTES = 64 << 10, KEPT_LARGE_BYTES = 32 << 20 };
+static struct block { struct block *next; } * free_blocks[SHIFTS];
 static size_t kept_large_bytes;
 
 static int shift_for(size_t size) {
@@ -31,13 +31,23 @@ void *pool_alloc(size_t size) {
     return (void *)slab;
 }
 
+/* The size that was freed last is the likeliest to be needed next, so blocks of that size are given back last. */
+static void give_back_excess(int newest_shift) {
+    for (int turn = 1; turn <= SHIFTS; turn++) {
+        int shift = (newest_shift + turn) % SHIFTS;
+        while (kept_large_bytes > KEPT_LARGE_BYTES && 1UL << shift >= SLAB_BYTES && free_blocks[shift])
+            SYS(munmap, pool_alloc(1UL << shift), 1UL << shift);
+    }
+}
+
 void pool_free(void *block, size_t size) {
     int shift = shift_for(size);
     size_t each = 1UL << shift;
-    if (each >= SLAB_BYTES && kept_large_bytes + each > KEPT_LARGE_BYTES) {
+    if (each > KEPT_LARGE_BYTES) {
         SYS(munmap, block, each);
         return;
     }
-    if (each >= SLAB_BYTES) kept_large_bytes += each;
     keep(block, shift);
+    if (each >= SLAB_BYTES) kept_large_bytes += each;
+    if (kept_large_bytes > KEPT_LARGE_BYTES) give_back_excess(shift);
 }

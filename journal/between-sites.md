@@ -1,0 +1,60 @@
+# What a message between sites pays beyond the wire
+
+An ocean model waits for the other site 36 to 325 times a step, and each message took 0.45 to 0.55 ms longer than bare TCP over the
+same emulated link. The target was 0.2. All figures are microseconds, from real processes in the lab on virtual machines, with sites
+20 ms apart.
+
+## The ledger
+
+Each stage wrote the wall clock, which the lab's machines share. A figure is the median over about 170 messages of 8 bytes. A rank
+and each router copy the message once each, beside the kernel's copies, and four processes wake up for it. None of the copies shows.
+
+| Stage, on 32 cores | Before | With warm-ups | Also with nobody ever asleep |
+|---|---|---|---|
+| From `MPI_Send` until the sending router runs | 72 | 76 | 20 |
+| Its Python: ring, packet, lane | 48 | 36 | 31 |
+| Seal, `send`, and the first gateway's wake-up | 71 | 118 | 43 |
+| That gateway's two `splice` calls | 56 | 52 | 67 |
+| The link beyond its 10 ms, and the second gateway's wake-up | 234 | 157 | 139 |
+| That gateway's two `splice` calls | 77 | 52 | 68 |
+| The receiving router's wake-up | 39 | 33 | 0 |
+| `recv` and open | 53 | 36 | 52 |
+| Into the ring, and out at the rank | 38 | 32 | 28 |
+| Sum | 688 | 592 | 448 |
+
+Bare TCP took 200 to 330 beyond the 10 ms in the same sitting. That is the lab's own share: the delay line wakes twice for each frame.
+A wake-up can overlap the `send` that causes it, so those two stand in one row. The last column has one warm-up, not two.
+
+I had put the cost down to wake-ups. With every process polling and no warm-ups, a message was no faster (10,723 at the tenth
+percentile, against 10,600). With a link of 0.2 ms, where the same code runs all the time, the two routers' four stages took 58 in place
+of 272 (8 cores, polling). So the bottleneck is cold caches: the code runs once in 10 ms, on a host that does other work in between. What is left when
+all is warm is mostly three TCP sends and three receives where bare TCP has one of each. In the lab a send also runs the switch and the
+receiver's stack.
+
+## What was tried
+
+| Way | Median one way, beyond 10 ms | Kept |
+|---|---|---|
+| Before | 805 | |
+| Acknowledge 3 ms later, out of the reply's way | 832 | Yes: it is what lets warm-ups share one acknowledgement |
+| One empty packet about 1.3 ms ahead of the expected message | 638 | |
+| The same, 0.8 ms ahead | 767 | No: it is often late |
+| **Two, 1 ms apart** | 565 | Yes |
+| Four | 627 | No |
+| One, and routers that poll | 628 | No: a core for each of up to eight processes |
+| One, and routers and gateways that poll | 571 | No |
+| An empty packet every 1 ms; every 0.2 ms (8 cores, where it was 985 without) | 535; 529 | No: 32,000 packets a second for one job of 8 nodes |
+
+Two warm-ups beat one because TCP acknowledges every second small segment inside the read. After one, the real packet paid for that at
+each hop: the gateways' first `splice` took 23 to 26 in place of 12.
+
+A rank also rings its router through a connected socket now. The path that it looked up before leads through `/proc`.
+
+Warm-ups at first followed any rhythm up to 200 ms. With a rank on each of 8 cores, halo steps of 40 ms then took 58.1 and 59.7 ms against 55.0 and 56.4,
+since the empty packets took cores from ranks that were computing. They now go only where the pauses are at most a round trip.
+
+Reaching 0.2 ms needs a process taken out of the path. A rank that sealed and sent its own messages would hold keys and bypass the
+proxies, and without gateways a compute node has no route to another site.
+
+The first trials showed no difference between any of these ways. The lab gives its processes a `/tmp` of their own, so none had
+read its settings. That did measure the noise: 10% from run to run.
