@@ -59,9 +59,8 @@ def limits(bench, sites):
     machine, nodes = measure_machine(bench, sites), len(bench.places)
     ranks, local = bench.ranks, bench.ranks // nodes
     small_us = machine["allreduce_8"] if nodes > 1 else min(machine["all_slots"], machine["one_answer"])
-    result = dict.fromkeys(["allreduce:8", "allreduce:1024", "barrier"], small_us)
-    if nodes == 1:
-        result["allreduce:1024"] = machine["allreduce_1k"]
+    result = dict.fromkeys(["allreduce:8", "barrier"], small_us)
+    result["allreduce:1024"] = machine["allreduce_1k"]
     result["pingpong:8"] = machine["one_way" if nodes > 1 else "line"]
     if sites > 1:
         return result | {"halo:1024": machine["grid_halo_1k"]}

@@ -191,8 +191,18 @@ static void try_at_random(int size) {
     assert(collective != BROADCAST || tally.site_bytes == call.count * (sites - 1));
 }
 
+/* Under the sanitizer: labels that lie about their blocks lead outside neither bundle. */
+static void select_from_damaged_bundles(void) {
+    size_t room = 1 + rand() % 100, selected_room = sizeof(struct label) + rand() % 100;
+    char *bundles = malloc(3 * room), *selected = malloc(selected_room);
+    for (size_t at = 0; at < 3 * room; at++) bundles[at] = rand() % 8 ? 0 : rand() % 4 ? rand() % 60 : rand();
+    assert(bundle_select((struct bundle_reader){bundles, 3, room}, 0, selected, selected_room) <= selected_room);
+    free(bundles), free(selected);
+}
+
 int main(int argc, char **argv) {
     for (int trial = 0; argc > 1 && trial < atoi(argv[1]); trial++) try_at_random(2 + rand() % (trial % 50 ? 40 : 200));
+    for (int trial = 0; argc > 1 && trial < 100 * atoi(argv[1]); trial++) select_from_damaged_bundles();
     if (argc > 1) return 0;
     for (int rank = 0; rank < MOST; rank++) node[rank] = rank / 64 * 64;
     run(MOST, (struct call){ALLREDUCE, .extent = 8, .count = 1});

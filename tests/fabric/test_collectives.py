@@ -37,6 +37,23 @@ def test_small_calls_on_eight_nodes_send_few_messages_between_them(plans):
     assert list(map(int, counts)) == [8 * 7, 8 * 7, 512 * 7, 7, 7]  # allreduce, alltoall, alltoallv, gatherv, scatterv
 
 
+def test_a_full_pool_keeps_the_block_that_was_freed_last(tmp_path):
+    (source := tmp_path / "main.c").write_text("""#include "fabric/pool.c"
+        #include <stdlib.h>
+        void die(const char *cause) { abort(); }
+        int main(void) {
+            char *old[8];
+            for (int i = 0; i < 8; i++) old[i] = pool_alloc(4 << 20);
+            for (int i = 0; i < 8; i++) pool_free(old[i], 4 << 20);
+            char *scratch = pool_alloc(1 << 20);
+            scratch[100] = 7;
+            pool_free(scratch, 1 << 20);
+            return kept_large_bytes > KEPT_LARGE_BYTES || ((char *)pool_alloc(1 << 20))[100] != 7;
+        }""")
+    subprocess.run(["cc", "-D_GNU_SOURCE", f"-I{NATIVE}", "-o", tmp_path / "pool", source], check=True)
+    assert subprocess.run([tmp_path / "pool"]).returncode == 0
+
+
 async def lines_on_one_node(path, spec):
     async with Mesh(path, spec, [("a", list(range(spec.ranks)))]) as mesh:
         await mesh.finish()

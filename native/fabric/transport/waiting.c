@@ -89,8 +89,6 @@ static int64_t spin_ns(void) {
 
 static void idle(void) {
     if (!thread.blocking_calls) count_waiting(false);
-    /* This long a wait is for another site, and a router or gateway that wakes on this core must not wait for it. */
-    if (thread.idle_since_ns && thread.counted_until_ns - thread.idle_since_ns > node->spin_ns) SYS(sched_yield);
     if (++thread.empty_polls % POLLS_PER_LOOK) return;
     count_thread();
     int64_t now = count_waiting(thread.idle_since_ns);
