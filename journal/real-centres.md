@@ -7,6 +7,7 @@ Most mismatches with centres' manuals had been mended by reading. Running the sa
 | The daemons in a real batch job, under `ulimit -v` 2 GB | Only etcd had been tried. The store could start no more threads, at 72 MB of stack and arena each, and submissions failed. | Under a limit: stacks of 1 MB, and two arenas. |
 | The same | By default Slurm hands the submitter's limits to the job, and so the login node's to the ranks. | `--propagate=NONE` |
 | The tutorial, on default Slurm | Its test made five edits by hand. `init` and `doctor` read the limits only on a login node, and the tutorial runs both elsewhere. | The agent reports the comparison, and the test makes only the edits that `doctor` prints. |
+| A faster network that the login node is not on | Proxies took only a network on which the agent answers, so ranks stayed on the slow one. | A proxy listens on both. Nodes try the faster first, once for each incarnation, and the ranks' own sockets follow. Run only with made-up speeds on loopback addresses. |
 | Polling | A fixed 30 s, where TACC asks for minutes. | It slows to 3 minutes while nothing changes. Proxies announce starts and warnings themselves, so only a pilot that dies at birth is noticed later. |
 
 By hand, with Slurm's accounting daemon: under a QOS limit of one node the pilot was asked for again narrower, and under one on the

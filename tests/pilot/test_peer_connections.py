@@ -53,6 +53,22 @@ async def test_only_the_same_epoch_and_purpose_gets_through(network):
     assert [isinstance(outcome, OSError) for outcome in outcomes] == [False, True, True]
 
 
+async def test_a_node_that_does_not_answer_on_the_faster_network_is_called_on_the_other(network):
+    called, planned, heard = PeerConnections(network), launch(2), asyncio.Event()
+    for node in planned.nodes:
+        node.fast_address = f"unix:fast-{node.node}"
+
+    async def accept(node, link):
+        link.close()
+        heard.set()
+
+    called.open(planned, 1).listen("files", accept)
+    with await network.listen("unix:1", called.answer):
+        link = await PeerConnections(network).open(planned, 0).dial(1, "files")
+        await heard.wait()
+        link.close()
+
+
 async def test_a_damaged_greeting_is_refused(network, monkeypatch):
     monkeypatch.setattr(peer_connections, "EARLY_LIMIT_S", 0.01)
     draw, key = random.Random(1), bytes(32)

@@ -1,11 +1,13 @@
 import json
+import resource
 import tempfile
 
 from tests.support.lab import site, trace, wait_until
 from towline.client import Client
 from towline.doctor import examine
+from towline.doctor.host import check_host
 from towline.protocol.deployment import StoreConfig
-from towline.protocol.providers import CommandConfig, SlurmConfig
+from towline.protocol.providers import CommandConfig, LocalConfig, SlurmConfig
 
 
 def verdicts(findings):
@@ -38,6 +40,16 @@ def test_it_finds_storage_in_memory_and_a_missing_queue_before_any_daemon_runs(d
     assert found["here", "disk of store-here-0"][0] == found["", "leader"][0] == "fail"
     assert found["here", "queue"] == ("fail", "squeue is not on the agent's PATH")
     assert found["here", "settings"][0] == "warn"
+
+
+def test_it_warns_of_scratch_space_and_of_a_login_nodes_limits(describe, monkeypatch, tmp_path):
+    monkeypatch.setattr("towline.doctor.host.IN_MEMORY", ())
+    limits = {resource.RLIMIT_CPU: (1800, 1800)}
+    monkeypatch.setattr(resource, "getrlimit", lambda kind: limits.get(kind, (resource.RLIM_INFINITY,) * 2))
+    (scratch := tmp_path / "scratch1").mkdir()
+    home = describe(LocalConfig(), stores=[StoreConfig(address="unix:store", path=str(scratch))])
+    warnings = [f"{each.text} {each.remedy}" for each in check_host(home, ["here"]) if each.verdict == "warn"]
+    assert any("ulimit -t" in text for text in warnings) and any("purge" in text for text in warnings)
 
 
 def test_it_shows_why_the_test_pilot_was_refused(describe, start_daemons, monkeypatch):

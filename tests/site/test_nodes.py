@@ -1,12 +1,15 @@
 """What a proxy finds out about its node, and what the queue's commands are run with."""
 
 import socket
+import sys
 
 import pytest
 
+from towline.client import Client, Job
 from towline.host.resources import memory_limit_bytes
 from towline.net import interfaces
-from towline.protocol.providers import SlurmConfig
+from towline.protocol.deployment import AgentConfig
+from towline.protocol.providers import LocalConfig, SlurmConfig
 from towline.site.providers import slurm
 
 
@@ -50,3 +53,39 @@ def test_only_hardware_has_a_speed(tmp_path, monkeypatch):
 @pytest.mark.parametrize("options", [["--clusters=big"], ["-M", "big"], ["--exclusive", "--clusters", "big"]])
 def test_the_cluster_that_sbatch_is_given_reaches_every_command(options):
     assert slurm.environment(SlurmConfig(options=options))["SLURM_CLUSTERS"] == "big"
+
+
+FASTER_NETWORK = """
+from towline.net import interfaces
+interfaces._speeds = lambda: {"127.0.0.1": 1000, "127.0.0.2": 100_000}
+interfaces._answers = lambda host, source: False
+"""
+TALK = """
+import os, socket, stat
+from mpi4py import MPI
+def hosts():
+    for fd in map(int, os.listdir("/proc/self/fd")):
+        if os.path.exists(f"/proc/self/fd/{fd}") and stat.S_ISSOCK(os.fstat(fd).st_mode):
+            with socket.socket(fileno=os.dup(fd)) as sock:
+                if sock.family == socket.AF_INET:
+                    yield from (sock.getsockname()[0], sock.getpeername()[0])
+while not MPI.COMM_WORLD.allreduce(len(found := set(hosts())), MPI.MIN):
+    pass
+print("127.0.0.2" in found)
+"""
+
+
+def test_ranks_use_a_faster_network_that_the_sites_hosts_are_not_on(describe, start_daemons, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(FASTER_NETWORK)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        agent = AgentConfig(address=f"127.0.0.1:{free.getsockname()[1]}", path="agent")
+    home = describe(LocalConfig(), agents=[agent], slots_per_node=1, node_limit=2)
+    start_daemons(home)
+    monkeypatch.undo()
+    (inputs := tmp_path / "in").mkdir()
+    with Client(home.path) as client:
+        (status,) = client.wait(
+            client.submit(Job(command=[sys.executable, "-c", TALK], ranks=2, input=str(inputs))), 60
+        )
+        assert b"".join(client.logs(status.id)) == b"True\nTrue\n"

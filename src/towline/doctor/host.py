@@ -1,18 +1,22 @@
 """Checks of the settings, and of the daemons' disks and queue where those are on this host."""
 
 import asyncio
+import math
 import os
+import resource
 import shutil
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from towline.coordinator.control.etcd.process import etcd_version
 from towline.doctor.finding import Finding
 from towline.host.home import Home
 from towline.host.resources import IN_MEMORY, file_system
 from towline.host.services import Service, services
 from towline.net.sockets import is_local
+from towline.protocol.base import Refusal
 from towline.protocol.deployment import SiteConfig
 from towline.protocol.providers import Ec2Config, PbsConfig, SlurmConfig
 from towline.site.providers import open_provider
@@ -21,20 +25,28 @@ from towline.site.providers.slurm import SlurmProvider
 
 _TEST_WRITE_BYTES = 16 << 20
 _LITTLE_SPACE_BYTES = 10 << 30
+_LEAST_LIMITS = [
+    (resource.RLIMIT_AS, 2 << 30, "-v", "a daemon has less than the 2 GB of address space that it needs"),
+    (resource.RLIMIT_NPROC, 512, "-u", "a busy store may be unable to start its threads"),
+    (resource.RLIMIT_CPU, math.inf, "-t", "the daemons will be killed and started again from time to time"),
+]
 
 
 def check_host(home: Home, sites: Sequence[str]) -> Iterator[Finding]:
     for name in sites:
         yield from _check_settings(name, home.deployment.sites[name])
-    for service in services(home.deployment):
-        if service.site not in sites or not is_here(home, service):
-            continue
+    here = [service for service in services(home.deployment) if service.site in sites and is_here(home, service)]
+    if here:
+        yield from _check_process_limits(here[0].site)
+    for service in here:
         site = home.deployment.sites[service.site]
         if service.kind == "store":
             yield _check_disk(service.site, service.name, home.resolve(site.stores[service.index].path))
         elif service.kind == "coordinator":
             path = home.deployment.coordinators[service.index].path
             yield _check_disk(service.site, service.name, home.resolve(path))
+            if len(home.deployment.coordinators) > 1:
+                yield _check_etcd(service.site)
         elif service.kind == "agent":
             yield (queue := asyncio.run(_check_queue(home, service.site)))
             if queue.verdict == "ok" and isinstance(provider := open_provider(home, service.site), SlurmProvider):
@@ -51,6 +63,25 @@ def _check_settings(name: str, site: SiteConfig) -> Iterator[Finding]:
     if isinstance(site.provider, SlurmConfig | PbsConfig) and not site.wall_limit_s:
         text = "pilots will get the queue's default time, which is often short"
         yield Finding(name, "settings", "warn", text, "set wall_limit_s to the longest that the queue allows")
+
+
+def _check_process_limits(site: str) -> Iterator[Finding]:
+    """The daemons inherit the limits of the shell that starts them, which is taken to be like this one."""
+    for kind, least, option, effect in _LEAST_LIMITS:
+        if (limit := resource.getrlimit(kind)[0]) != resource.RLIM_INFINITY and limit < least:
+            remedy = "raise that limit before `towline up`, or run the daemons as a batch job (docs/deployment.md)"
+            yield Finding(site, "this host", "warn", f"under its `ulimit {option}`, {effect}", remedy)
+
+
+def _check_etcd(site: str) -> Finding:
+    try:
+        version = etcd_version()
+    except Refusal as refusal:
+        return Finding(site, "etcd", "fail", str(refusal), "put etcd 3.4 or later on the daemons' PATH")
+    text = f"version {version[0]}.{version[1]}"
+    if version < (3, 4):
+        return Finding(site, "etcd", "fail", f"{text} is too old", "put etcd 3.4 or later on the daemons' PATH")
+    return Finding(site, "etcd", "ok", text)
 
 
 def _check_disk(site: str, daemon: str, path: Path) -> Finding:

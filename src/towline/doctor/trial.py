@@ -101,6 +101,8 @@ def _judge_success(client: Client, site: str, status: JobStatus, kernel: str) ->
 def _judge_node(site: str, node: NodeInfo) -> Iterator[Finding]:
     host = node.endpoint.address.rpartition(":")[0]
     text = f"a pilot's node has {node.cores} cores and {node.memory_bytes / 1e9:.1f} GB, and talks from {host}"
+    if node.fast_address:
+        text += f" (to other nodes from {node.fast_address.rpartition(':')[0]}, where they answer)"
     if node.cores < node.slots and not node.endpoint.address.startswith("unix:"):
         yield Finding(site, "node", "warn", f"{text}, so {node.slots} ranks would share cores", "lower slots_per_node")
     elif node.memory_bytes < _LITTLE_MEMORY_BYTES * node.slots:

@@ -1,6 +1,7 @@
 """Chooses the address at which a node takes calls: the one on its fastest network that the site's hosts can reach.
 
 The route to a login node often leads over a management network, while the nodes also share a much faster one.
+If the site's hosts are not on the faster network, a node takes calls at both, and other nodes try the faster one first.
 """
 
 import contextlib
@@ -29,6 +30,13 @@ def fastest_address(hosts: Sequence[str]) -> str:
         if all(_answers(host, address) for host in hosts):
             return address
     return routed
+
+
+def address_faster_than(host: str) -> str | None:
+    """This node's address on its fastest network, if that is faster than the network of its address `host`."""
+    speeds = _speeds()
+    fastest = max(speeds, key=speeds.__getitem__, default=None)
+    return fastest if fastest and speeds[fastest] > speeds.get(host, 0) else None
 
 
 def _speeds() -> dict[str, int]:

@@ -23,6 +23,7 @@ class Assignment(Record):
     node: int  # index within the pilot
     endpoint: Endpoint  # its proxy
     ranks: list[int]
+    fast_address: str | None = None  # as in NodeInfo
 
 
 class Launch(Message):

@@ -31,6 +31,7 @@ class NodeInfo(Record):
     cpu_flags: list[str] = []
     level: int = FIRST_LEVEL  # of the proxy's release
     cores: int = 0  # whole ones that the proxy may use
+    fast_address: str | None = None  # a second place where the proxy listens, on a network that only nodes share
     works_in_memory: bool = False  # its `node_path` is RAM
 
 

@@ -22,8 +22,9 @@ def assignments(tables: Tables, shares: Sequence[Share]) -> list[Assignment]:
         pilot = tables.pilots.get(share.pilot)
         if pilot is None or pilot.released or share.node >= len(pilot.news.nodes):
             return []
-        endpoint = pilot.news.nodes[share.node].endpoint
-        nodes.append(Assignment(pilot=share.pilot, node=share.node, endpoint=endpoint, ranks=share.ranks))
+        info = pilot.news.nodes[share.node]
+        nodes.append(Assignment(pilot=share.pilot, node=share.node, endpoint=info.endpoint, ranks=share.ranks))
+        nodes[-1].fast_address = info.fast_address
     return nodes
 
 

@@ -48,15 +48,7 @@ class PairDialler:
         self._keys = {node: secrets.token_bytes(_KEY_BYTES) for node in near}  # that they call with
         self._offers: dict[int, asyncio.Task[tuple[bytes, str]]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
-        own = context.launch.nodes[context.node].endpoint.address
-        if own.startswith(sockets.UNIX):
-            address = f"{sockets.UNIX}{context.run_dir}/pairs.sock"
-        else:
-            address = sockets.join_address(sockets.split_address(own)[0], 0)
-        self._listener = sockets.bind(address, context.run_dir)
-        sockets.favour_bursts(self._listener)  # which its sockets inherit
-        self._address = sockets.bound_address(self._listener, address)
-        self._spawn(self._listen())
+        self._listeners: dict[str, socket.socket] = {}  # by the address that was asked for
         context.peers.listen(_PURPOSE, self._make_offer)
         for node in near if len(near) <= _MOST_EARLY_NODES else ():
             if node > context.node:  # the one that usually calls
@@ -99,13 +91,25 @@ class PairDialler:
     async def _make_offer(self, node: int, link: Link) -> None:
         with link.sock, contextlib.suppress(OSError):
             if node in self._near:
-                await link.send_once(_OFFER.pack(self._keys[node], self._address.encode()))
+                await link.send_once(_OFFER.pack(self._keys[node], self._address_beside(link).encode()))
 
-    async def _listen(self) -> None:
+    def _address_beside(self, link: Link) -> str:
+        """Listens on the network over which the other node has called, since that is the fastest that joins the two."""
+        if link.sock.family == socket.AF_UNIX:
+            address = f"{sockets.UNIX}{self._context.run_dir}/pairs.sock"
+        else:
+            address = sockets.join_address(link.sock.getsockname()[0], 0)
+        if address not in self._listeners:
+            listener = self._listeners[address] = sockets.bind(address, self._context.run_dir)
+            sockets.favour_bursts(listener)  # which its sockets inherit
+            self._spawn(self._listen(listener))
+        return sockets.bound_address(self._listeners[address], address)
+
+    async def _listen(self, listener: socket.socket) -> None:
         room = asyncio.Semaphore(_MOST_UNPROVEN)
         while True:
             try:
-                sock, _ = await asyncio.get_running_loop().sock_accept(self._listener)
+                sock, _ = await asyncio.get_running_loop().sock_accept(listener)
             except OSError:  # out of descriptors, or the caller has gone
                 await asyncio.sleep(_ACCEPT_RETRY_S)
                 continue
@@ -131,4 +135,5 @@ class PairDialler:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
-        self._listener.close()
+        for listener in self._listeners.values():
+            listener.close()

@@ -7,13 +7,14 @@ good as unused. A greeting that names an incarnation which is not here is never 
 import asyncio
 import dataclasses
 import hashlib
+import logging
 from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 
 from towline.host.tasks import Wakeup
 from towline.net.link import Link
-from towline.net.network import Network
+from towline.net.network import DIAL_LIMIT_S, Network
 from towline.net.sockets import closed_on_error
 from towline.protocol.base import Endpoint, Incarnation, JobId
 from towline.protocol.gang import PREFETCH_PURPOSE, Greeting
@@ -23,6 +24,9 @@ Accept = Callable[[int, Link], Awaitable[None]]
 
 GREETING_BYTES = 160  # padded to this
 EARLY_LIMIT_S = 30.0  # how long a caller may be ahead of this node's Launch
+_FAST_NETWORK_LIMIT_S = 3.0  # well within the time that callers allow for a dial
+
+log = logging.getLogger(__name__)
 
 
 def _rekeyed(link: Link) -> Link:
@@ -47,15 +51,28 @@ class Line:
     def __init__(self, network: Network, launch: Launch, node: int, changes: Wakeup) -> None:
         self._network, self._launch, self._node, self._changes = network, launch, node, changes
         self._accepts: dict[str, Accept] = {}
+        self._off_fast_network: set[int] = set()  # the nodes that did not answer at their `fast_address`
 
     async def dial(self, node: int, purpose: str, via: int | None = None) -> Link:
-        return await self._dial(self._launch.nodes[node].endpoint, node, purpose, via)
+        """Two nodes of one site that both have a faster network try it first."""
+        own, other = self._launch.nodes[self._node], self._launch.nodes[node]
+        may_share = own.endpoint.site == other.endpoint.site and own.fast_address and node not in self._off_fast_network
+        if may_share and other.fast_address:
+            try:
+                fast = Endpoint(other.endpoint.site, other.fast_address)
+                return await self._dial(fast, node, purpose, via, _FAST_NETWORK_LIMIT_S)
+            except OSError as error:
+                log.warning("node %d does not answer on the faster network: %s", node, error)
+                self._off_fast_network.add(node)
+        return await self._dial(other.endpoint, node, purpose, via)
 
     async def dial_next_node(self, next_nodes: Sequence[Endpoint]) -> Link:
         return await self._dial(next_nodes[self._node], self._node, PREFETCH_PURPOSE, None)
 
-    async def _dial(self, endpoint: Endpoint, node: int, purpose: str, via: int | None) -> Link:
-        link = await self._network.dial(endpoint, via, role="proxy")
+    async def _dial(
+        self, endpoint: Endpoint, node: int, purpose: str, via: int | None, timeout_s: float = DIAL_LIMIT_S
+    ) -> Link:
+        link = await self._network.dial(endpoint, via, role="proxy", timeout_s=timeout_s)
         with closed_on_error(link.sock):
             greeting = Greeting(incarnation=self._launch.incarnation, caller=self._node, called=node, purpose=purpose)
             greeting.early = self._launch.early

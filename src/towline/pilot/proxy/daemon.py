@@ -18,9 +18,9 @@ from towline.host.daemon import exit_now, raise_file_limit
 from towline.host.home import Home
 from towline.host.log import log_to_stderr
 from towline.host.resources import IN_MEMORY, core_count, file_system, memory_limit_bytes
-from towline.net.interfaces import fastest_address
+from towline.net.interfaces import address_faster_than, fastest_address
 from towline.net.network import Network
-from towline.net.sockets import UNIX, join_address
+from towline.net.sockets import UNIX, join_address, split_address
 from towline.pilot.directories import MEMORY_PATH, HeldDirectory
 from towline.pilot.node.peer_connections import PeerConnections
 from towline.pilot.node.prefetch import RestorePrefetch
@@ -98,6 +98,9 @@ async def serve(args: argparse.Namespace) -> None:
         flags = cpu_flags() + [UNMASKED] * (not can_mask_cpuid())
         info = NodeInfo(endpoint=endpoint, slots=slots, memory_bytes=memory_bytes, cpu_flags=flags, level=LEVEL)
         info.cores, info.works_in_memory = core_count(), file_system(held[1].path) in IN_MEMORY
+        is_chosen_here = not (args.listen or address.startswith(UNIX))
+        if is_chosen_here and (faster := address_faster_than(split_address(address)[0])):
+            info.fast_address = stack.enter_context(await network.listen(join_address(faster, 0), proxy.answer)).address
         await proxy.run(info)
 
 

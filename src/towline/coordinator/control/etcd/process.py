@@ -51,7 +51,7 @@ def find_etcd() -> str:
 
 
 @functools.cache
-def _version() -> tuple[int, ...]:
+def etcd_version() -> tuple[int, ...]:
     said = subprocess.run([find_etcd(), "--version"], capture_output=True, text=True, env={})
     if not (found := re.search(r"Version: (\d+)\.(\d+)", said.stdout)):
         raise Refusal(f"etcd does not run on this host: {said.stderr.strip()[:300]}")
@@ -89,7 +89,8 @@ def _peer_options(peering: Peering | None) -> dict[str, object]:
         "peer-crl-file": peering.revoked,
         "peer-client-cert-auth": "true",
         "peer-cert-allowed-hostname": _ONLY_IN_COORDINATOR_CERTIFICATES,
-        f"{'experimental-' * (_version() < (3, 6))}peer-skip-client-san-verification": "true",  # for callers behind NAT
+        # For callers behind NAT.
+        f"{'experimental-' * (etcd_version() < (3, 6))}peer-skip-client-san-verification": "true",
         "heartbeat-interval": 100,
         "election-timeout": 700,
         "pre-vote": "true",
