@@ -69,7 +69,7 @@ bool pending_begin(struct pending *pending, handle comm, handle *request);
 const struct block *pending_blocks(struct pending *pending, const struct buffer *buffer, int rank);
 /* Returns an MPI error code: when the call has ended, or if it has a request, when it has begun. */
 int pending_carry_out(struct pending *pending);
-/* Does all that needs no waiting in a call that has a request. True once that is complete: `pending` may then be freed. */
+/* Advances a non-blocking call without waiting. True once its request is complete: `pending` may then be gone. */
 bool advance_request(struct pending *pending);
 
 #endif

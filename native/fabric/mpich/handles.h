@@ -6,7 +6,7 @@
 #define LIBRARY_FILE "libmpi.so.12"
 #define STARTED_WITHOUT_PROVIDER \
     "the program uses an MPI library other than MPICH: rebuild it with MPICH's compiler wrappers"
-/* Whoever sets one of these wants the library's own collectives. */
+/* A user who sets such a variable wants the library's own collectives. */
 #define ALGORITHM_VARIABLES "MPIR_CVAR_*_@(ALGORITHM|JSON_FILE|SHORT_MSG_SIZE)=*"
 /* For the calls of MPI 4 whose names end in _c. */
 #define IF_WIDE_COUNTS(...) __VA_ARGS__

@@ -1,5 +1,5 @@
-/* Sorts the transport's completions into Open MPI's two queues. Some of its waits poll only one, so each advances both.
- */
+/* Sorts the transport's completions into Open MPI's two queues. Some of Open MPI's waits poll only one queue, so
+ * reading either queue advances both. */
 #include "fabric/transport/messages.h"
 #include "openmpi.h"
 

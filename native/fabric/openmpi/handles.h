@@ -5,11 +5,11 @@
 #define LIBRARY_NAME "Open MPI"
 #define LIBRARY_FILE "libmpi.so.40"
 #define STARTED_WITHOUT_PROVIDER "this Open MPI has started without Towline's provider. Submit the job with --open-mpi"
-/* Whoever sets one of these wants the library's own collectives. */
+/* A user who sets such a variable wants the library's own collectives. */
 #define ALGORITHM_VARIABLES "OMPI_MCA_coll_tuned_*=*"
 #define IF_WIDE_COUNTS(...)
-/* Version 5's Fortran library writes into the request of an MPI_Igatherv or the like, as if it were one of its own. So
- * those four calls stay with Open MPI. They only move data, so their results are the same. */
+/* Version 5's Fortran library writes into the request of an MPI_Igatherv or the like, as if Open MPI had made that
+ * request. So those four calls stay with Open MPI. They only move data, so their results are the same. */
 enum { TAKES_VARIED_REQUESTS = false };
 /* offsets.c says why the calls that may use persistent sends are marked. */
 extern __thread int persistent_senders;
@@ -21,7 +21,8 @@ extern __thread int persistent_senders;
         result_; \
     })
 
-/* A handle is an object's address. The program may have its own copy of a predefined one, which the library then uses. */
+/* A handle is an object's address. The program may hold its own copy of a predefined object, which the library then
+ * uses too, so the program is searched first. */
 typedef long handle;
 #define PREDEFINED(name) \
     ({ \
@@ -41,7 +42,7 @@ typedef long handle;
 #define MPI_STATUS_IGNORE NULL
 enum { MPI_ERR_TRUNCATE = 15 };
 
-/* Their handles in Fortran. */
+/* The common types' handles in Fortran. */
 enum { DOUBLE_INDEX = 46, DOUBLE_PRECISION_INDEX = 17, REAL8_INDEX = 15 };
 enum { FLOAT_INDEX = 45, REAL_INDEX = 13, REAL4_INDEX = 14, INT_INDEX = 39, INTEGER_INDEX = 7 };
 

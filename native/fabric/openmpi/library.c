@@ -78,7 +78,7 @@ int type_index(handle type) { return LIBRARY(MPI_Type_c2f, type); }
 
 int op_index(handle op) { return LIBRARY(MPI_Op_c2f, op); }
 
-/* An index that is a predefined type's never becomes another's, nor the other way round. */
+/* The answer can be cached by index: a predefined type keeps its index, and derived types reuse only each other's. */
 int builtin_size(handle type) {
     enum { UNKNOWN = 0, NOT_BUILTIN = -1 };
     static _Atomic int sizes[TYPE_INDICES];
@@ -93,7 +93,7 @@ int builtin_size(handle type) {
     return MAX(sizes[index], 0);
 }
 
-/* It knows only runs of a predefined type. Any other costs a copy. */
+/* Recognises only runs of a predefined type. Data of any other type is packed, which costs a copy. */
 bool is_in_order(handle type, long bytes) {
     int combiner = combiner_of(type), count;
     if (combiner != MPI_COMBINER_DUP && combiner != MPI_COMBINER_CONTIGUOUS) return builtin_size(type);

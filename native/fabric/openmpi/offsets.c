@@ -1,5 +1,5 @@
-/* Over libfabric, a persistent send of Open MPI 4.1 ignores where a datatype without holes begins. One that is a slab of
- * an array then sends the array's first bytes, and nothing reports it. Its all-to-all calls use such sends too.
+/* Over libfabric, a persistent send of Open MPI 4.1 ignores where a datatype without holes begins. A type that is a
+ * slab of an array then sends the array's first bytes, with no error. Open MPI's all-to-all calls use such sends too.
  *
  * So during those calls, data that is in one piece is described to Open MPI as plain bytes at their real address. It is
  * not done elsewhere, since a description that converts to external32 needs the types. */

@@ -1,5 +1,5 @@
-/* The calls that need a launcher's services, which Towline gives only to MPICH. Left to Open MPI, some would fail on their
- * root alone, and the other ranks would wait for ever. Here each caller gets the error at once. */
+/* The calls that need a launcher's services, which Towline gives only to MPICH. Left to Open MPI, some would fail on
+ * their root alone, and the other ranks would wait for ever. Here each caller gets the error at once. */
 #include "fabric/mpi/library.h"
 #include "openmpi.h"
 

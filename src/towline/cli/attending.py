@@ -49,7 +49,7 @@ class Attendant:
 
     @contextlib.contextmanager
     def taking_signals(self) -> Iterator[None]:
-        """One that is ignored, as under nohup, stays so."""
+        """A signal that is already ignored, as under nohup, stays ignored."""
         numbers = [number for number in _STOPPING + _PASSED_ON if signal.getsignal(number) != signal.SIG_IGN]
         earlier = {number: signal.signal(number, self._on_signal) for number in numbers}
         try:
@@ -140,7 +140,7 @@ class Attendant:
             self._jobs = jobs
 
     def _explain_waits(self) -> None:
-        """Once for each wait. Members of an array that begin to wait within a minute of one another get one line."""
+        """Explains each wait once. Members of an array that begin to wait within a minute get one line together."""
         waits = {job.id: job for job in self._jobs if job.reason and job.state not in ENDED}
         self._waits = {id: wait for id, wait in self._waits.items() if id in waits and waits[id].state == wait[0]}
         for job in waits.values():
@@ -168,7 +168,7 @@ class Attendant:
             )
 
     def _rescue_files(self) -> None:
-        """Into a new folder, so that nothing of the user's is overwritten."""
+        """Saves the files in a new folder, so that nothing of the user's is overwritten."""
         for job in (job for job in self._jobs if job.lead):
             try:
                 folder = Path(tempfile.mkdtemp(prefix=f"rescued-{job.id}-", dir=self._inputs[job.id]))
@@ -178,6 +178,6 @@ class Attendant:
                 note(f"the files of job {job.id} could not all be rescued: {error}")
 
     def _require_daemons(self) -> None:
-        """Nobody else would start an embedded deployment again. Any other may only be restarting."""
+        """Nobody else restarts an embedded deployment. Any other kind of deployment may just be restarting."""
         if not supervisor.running_pid(self._client.home):
             raise Refusal("the deployment on this machine has been stopped")

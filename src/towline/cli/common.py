@@ -34,7 +34,7 @@ def note_delay() -> None:
 
 
 def site_names(_: click.Context, __: click.Parameter, start: str) -> list[str]:
-    """For a shell's completion."""
+    """Lists the site names for a shell's completion."""
     try:
         return [name for name in Home(default_home()).deployment.sites if name.startswith(start)]
     except (OSError, Refusal):
@@ -42,7 +42,7 @@ def site_names(_: click.Context, __: click.Parameter, start: str) -> list[str]:
 
 
 def harmless(text: str) -> str:
-    """With spaces for the control characters, which could drive the terminal. Reasons quote what jobs have printed."""
+    """Replaces control characters with spaces: a reason may quote a job's output, which could drive the terminal."""
     return re.sub(r"[\x00-\x09\x0b-\x1f\x7f-\x9f]", " ", _ESCAPE_SEQUENCE.sub("", text))
 
 
@@ -107,7 +107,7 @@ def show_live(events: Iterable[Line | Restart], *, stdout: bool, stderr_to: str 
 
 
 def _write_all(fd: int, data: bytes) -> None:
-    """Past Python's buffers, whose lock a thread that waits for a slow reader would hold against the exit."""
+    """Writes past Python's buffers. A thread blocked on a slow reader would hold their lock, and stop the exit."""
     rest = memoryview(data)
     while rest:
         try:

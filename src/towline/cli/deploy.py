@@ -17,7 +17,7 @@ from towline.host import supervisor
 from towline.host.home import Home
 from towline.protocol.identity import Identity
 
-_LAST_FIRST_PORT = 65000  # a site uses those that follow too
+_LAST_FIRST_PORT = 65000  # a site also uses the next few ports
 _site = click.argument("site", shell_complete=site_names)
 _directory = click.argument("directory", type=click.Path(file_okay=False, path_type=Path), metavar="DIR")
 

@@ -99,7 +99,7 @@ def _job_file(words: Sequence[str], ranks: int | None) -> dict[str, Any]:
 @click.option("--memory-per-rank")
 @click.argument("command", nargs=-1, type=click.UNPROCESSED)
 def _one_program() -> None:
-    """Only parses the words of one of a job's executables."""
+    """Never run. click uses it to parse the options and the command of one of a job's executables."""
 
 
 def _commands(words: Sequence[str], ranks: int | None) -> list[Command]:

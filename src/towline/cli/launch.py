@@ -128,7 +128,7 @@ def _slots(job: Job) -> int:
 
 
 def _destinations(members: Sequence[Member], output: str | None) -> list[Path]:
-    """Checked before the run, so that a mistake does not show only at its end."""
+    """The output directory is checked before the run, so that a mistake does not show only at its end."""
     if output is None:
         paths = [member.directory for member in members]
         if len(set(paths)) < len(paths):

@@ -71,7 +71,7 @@ def main() -> None:
     except UnicodeEncodeError as error:
         sys.exit(f"towline: {error.object!r} is not valid UTF-8")
     except OSError as error:
-        if isinstance(error, ConnectionError) and error.errno is None:  # one of ours, in words
+        if isinstance(error, ConnectionError) and error.errno is None:  # raised by Towline, with a message
             sys.exit(f"towline: {error}\ntowline: `towline doctor` checks each step of the way")
         where = f"{os.fsdecode(error.filename)}: " if error.filename else ""
         sys.exit(f"towline: {where}{error.strerror or error}")

@@ -16,7 +16,7 @@ _USUAL_START_S, _WAIT_LIMIT_S = 10.0, 900.0
 
 
 def services_here(home: Home, sites: Sequence[str]) -> list[Service]:
-    """Those whose credential is in `home`, and whose address is one of this host's."""
+    """The daemons whose credential is in `home`, and whose address belongs to this host."""
     home.check_sites(sites)
     held = [each for each in services(home.deployment) if home.credential(each.identity).exists()]
     wanted = [service for service in held if not sites or service.site in sites]
@@ -29,7 +29,7 @@ def services_here(home: Home, sites: Sequence[str]) -> list[Service]:
 
 
 def start_services(home: Home, chosen: Sequence[Service], on_delay: Callable[[Service], object]) -> None:
-    """Returns once each listens, except agents, which may be standing by.
+    """Returns once each daemon listens, except agents, which may be standing by.
 
     If one exits, all are stopped. One that is only slow, as after a power loss, is never stopped.
     """

@@ -41,7 +41,7 @@ def _export(home: Home, identities: Iterable[Identity], directory: Path) -> None
 
 
 def holders_named(home: Home, name: str) -> list[Identity]:
-    """Those called `name` whose credential this home has: a person's name, or that of the file without `.pem`."""
+    """The identities in this home that match `name`, a person's name or a credential's file name without `.pem`."""
     everyone = [*daemon_identities(home.deployment), *home.people()]
     held = [each for each in everyone if home.credential(each).exists()]
     exact = [each for each in held if str(each) == name]

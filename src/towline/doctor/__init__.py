@@ -17,7 +17,7 @@ __all__ = ["Finding", "examine"]
 
 
 def examine(home: Home, sites: Sequence[str] = (), pilot_wait_s: float = 600.0) -> Generator[Finding, None, None]:
-    """With no sites, all of them. A test pilot is requested at each, unless `pilot_wait_s` is zero."""
+    """Checks every site if `sites` is empty. A test pilot is requested at each, unless `pilot_wait_s` is zero."""
     home.check_sites(sites)
     known = home.deployment.sites
     sites, identity = list(dict.fromkeys(sites or known)), _identity(home)

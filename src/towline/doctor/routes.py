@@ -36,7 +36,7 @@ async def check_routes(home: Home, identity: Identity, sites: Sequence[str]) -> 
     if identity.is_person and gateways and not any(door and door.verdict == "ok" for door in doors.values()):
         remedy = "mend the route to any one gateway; its `public` or `entry` port must be open to this host"
         return [*findings, Finding("", "entry", "fail", "no gateway answers, so nothing else can be reached", remedy)]
-    # Gateways relay to an agent for nobody; the coordinator tells whether it has joined.
+    # Gateways never relay to an agent, so the coordinator is asked whether the agent has joined.
     behind = [service for service in wanted if service.kind in ("coordinator", "store")]
     findings += filter(None, await asyncio.gather(*(_knock(network, service) for service in behind)))
     with contextlib.closing(LeaderConnection(network, _ANSWER_WITHIN_S)) as leader:
@@ -56,7 +56,7 @@ async def check_routes(home: Home, identity: Identity, sites: Sequence[str]) -> 
 
 
 async def _knock(network: Network, service: Service) -> Finding | None:
-    """None for a gateway that is not meant to be reached from here."""
+    """Tries to reach the daemon. Returns None for a gateway that is not meant to be reached from here."""
     home, remedy = network.home, f"run `towline up` at {service.site}, and read its logs/{service.name}.log"
     try:
         async with asyncio.timeout(_ANSWER_WITHIN_S):

@@ -29,11 +29,11 @@ done
 echo "this node has none of $PYTHONS" >&2; exit 1
 """
 _RUN_WITHIN_S = 120.0
-_LITTLE_MEMORY_BYTES = 500_000_000  # a rank
+_LITTLE_MEMORY_BYTES = 500_000_000  # for each rank
 
 
 def run_trials(home: Home, sites: Sequence[str], wait_s: float) -> Iterator[Finding]:
-    """All sites at once, since each may have a long queue."""
+    """Tries all sites at the same time, since each may have a long queue."""
     with Client(home.path) as client:
         old_problems = {status.name: status.problem for status in client.sites()}
         # An old problem may have been mended, but the agent tries again within `patience_s`.
@@ -78,7 +78,8 @@ def _submit(client: Client, site: str) -> str:
         Path(directory, "trial").chmod(0o755)
         job = Job(command=["./trial"], ranks=ranks, name="doctor", input=directory, sites=[site])
         job.checkpoint_every, job.software = "1s", "site"
-        job.env = {"PYTHONS": ":".join([*own, sys.executable, "python3"])}  # not in the script, so that none travels
+        # If the script named these interpreters, they would be sent with the job.
+        job.env = {"PYTHONS": ":".join([*own, sys.executable, "python3"])}
         return client.submit(job)[0]
 
 

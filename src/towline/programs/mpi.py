@@ -15,7 +15,7 @@ from towline.protocol.base import Refusal
 from towline.protocol.jobs import Mpi
 from towline.protocol.software import OPEN_MPI_COMPONENTS
 
-# Those that a rank may load. The rest are for launchers, or for other networks.
+# The components of Open MPI that a rank may load. The rest are for launchers, or for other networks.
 _COMPONENT = re.compile(
     r"mca_(pml_cm|mtl_ofi|btl_(self|ofi)|bml_r2|osc_(pt2pt|rdma|sm)|coll_(basic|inter|libnbc|self|tuned)|topo_basic"
     r"|io_\w+|fs_ufs|fbtl_posix|fcoll_\w+|sharedfp_lockedfile|allocator_\w+|rcache_grdma|shmem_mmap|part_persist"
@@ -29,7 +29,7 @@ _REMEDY = (
 
 
 class Evidence(enum.IntEnum):
-    """Why a binary counts. The strongest decides."""
+    """Why a binary counts in choosing the job's MPI. The binary with the strongest evidence decides."""
 
     AMONG_INPUTS = 1
     PYTHON = 2
@@ -83,7 +83,7 @@ def _holds(path: str, pattern: bytes) -> bool:
 
 
 def open_mpi_parts(binary: Binary) -> list[Part]:
-    """What its Open MPI loads and reads as it starts. Raises Refusal if that cannot use the fabric."""
+    """The files that the binary's Open MPI needs to start. Raises Refusal if that Open MPI cannot use the fabric."""
     library = Path(_library_of(binary)).resolve()
     found = _open_mpi_parts(library)
     if f"{OPEN_MPI_COMPONENTS}/mca_mtl_ofi.so" not in found[0].links and not _holds(str(library), b"mca_mtl_ofi_comp"):

@@ -8,7 +8,7 @@ from towline.protocol.software import BUNDLE_PATH, COPIES, OPEN_MPI_COMPONENTS
 _FOR_MPICH = NATIVE_DIR / "libtowline-fabric.so"
 
 _PARAMETERS = {
-    "mca_base_param_files": "none",  # Debian's turn off what is needed here
+    "mca_base_param_files": "none",  # Debian's parameter files turn off what is needed here
     "mca_base_component_path": f"{BUNDLE_PATH}/{COPIES}{OPEN_MPI_COMPONENTS}",
     "pml": "cm",
     "mtl": "ofi",
@@ -16,10 +16,10 @@ _PARAMETERS = {
     "mtl_ofi_provider_include": "towline",
     "btl_ofi_provider_include": "towline",
     "btl_ofi_mode": "0",  # only one-sided calls
-    "osc_rdma_acc_use_amo": "0",  # it would ask the provider for the unsigned minimum of signed numbers
+    "osc_rdma_acc_use_amo": "0",  # Open MPI would ask the provider for the unsigned minimum of signed numbers
     "coll": "basic,inter,libnbc,self,tuned",  # the others' order of additions follows the placement
-    "op": "^avx",  # it would be chosen by the first node's processor
-    "memory": "^patcher",  # it rewrites the C library's code
+    "op": "^avx",  # that component would be chosen by the first node's processor
+    "memory": "^patcher",  # that component rewrites the C library's code
     "mpi_leave_pinned": "0",
     "topo": "basic",
     "sharedfp": "lockedfile",
@@ -46,7 +46,7 @@ _LAUNCHER = {"FLUX_JOB_ID": "1", "PMIX_NAMESPACE": "towline"}
 
 
 def adapted(setup: RankSetup, mpi: Mpi) -> RankSetup:
-    """Turns the fabric's setup for MPICH into the one for `mpi`. Another part's stays as it is."""
+    """Turns the fabric's setup for MPICH into the one for `mpi`. The setups of other parts are returned unchanged."""
     if mpi == "mpich" or _FOR_MPICH not in setup.preload:
         return setup
     if mpi == "intel":

@@ -1,4 +1,4 @@
-"""What every provider does. Pilots go by name alone, so that a new agent finds those of the last."""
+"""What every provider does. Pilots are found by name alone, so that a new agent finds its predecessor's."""
 
 import hashlib
 import re
@@ -31,7 +31,7 @@ class Provider(Protocol):
         """All of this deployment's pilots at the site. Those that have ended may be left out."""
 
     async def cancel(self, pilot: PilotId) -> None:
-        """Whether it is queued, running, ended or unknown."""
+        """Cancels the pilot, whether it is queued, running, ended or unknown."""
 
 
 @dataclass(frozen=True)
@@ -55,11 +55,11 @@ class Site:
         return self.name_prefix + pilot
 
     def pilot_named(self, queue_name: str) -> PilotId | None:
-        """None for a job that is not ours."""
+        """Returns None for a job in the queue that is not one of this deployment's pilots."""
         pilot = queue_name.removeprefix(self.name_prefix)
         return pilot if pilot != queue_name and _PLAIN_ID.fullmatch(pilot) else None
 
     def proxy_arguments(self, pilot: PilotId, home: str | None = None) -> list[str]:
-        """For Python. The node's index goes last."""
+        """The arguments with which Python starts a proxy. The caller appends the node's index."""
         home = home or str(self.home.path)
         return ["-m", "towline.pilot", "--home", home, "--site", self.name, "--pilot", pilot, "--node"]

@@ -56,7 +56,7 @@ class Ec2Provider:
     def _launch(self, request: PilotRequest) -> None:
         config, name, shortages = self._config, self._site.queue_name(request.id), []
         for kind, subnet in itertools.product(config.instance_types, config.subnets or [""]):
-            token = hashlib.sha256(f"{name} {kind} {subnet}".encode()).hexdigest()  # a repeat starts no second one
+            token = hashlib.sha256(f"{name} {kind} {subnet}".encode()).hexdigest()  # makes a repeat harmless
             try:
                 place = {"SubnetId": subnet} if subnet else {}
                 self._client.run_instances(

@@ -21,12 +21,12 @@ _STEP_S = 5.0
 
 
 def token_for(credential: Path, name: str) -> str:
-    """Any agent of the site can work it out, and it says nothing of the credential."""
+    """Any agent of the site can compute this token, and the token reveals nothing of the credential."""
     return hmac.new(credential.read_bytes(), name.encode(), "sha256").hexdigest()
 
 
 def give(sock: socket.socket, credential: Path, token: str) -> None:
-    """Blocks, and raises OSError unless the worker has taken it."""
+    """Blocks. Raises OSError unless the worker has taken the credential."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(credential)
     sock.settimeout(_STEP_S)

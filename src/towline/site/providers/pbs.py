@@ -40,7 +40,7 @@ class PbsProvider:
     def __init__(self, site: Site, config: PbsConfig) -> None:
         self._site, self._config, self._files = site, config, shell.PilotFiles(site)
         self._env = os.environ | {"QSCACHE_BYPASS": "true"} | config.env  # a cached qstat denies new jobs
-        self._submitted: dict[PilotId, int] = {}  # the nodes of each, until it has ended
+        self._submitted: dict[PilotId, int] = {}  # each pilot's node count, until the pilot has ended
         self._foreign: set[str] = set()  # the account's other jobs, which need not be asked about again
 
     async def submit(self, request: PilotRequest) -> None:
@@ -130,7 +130,7 @@ class PbsProvider:
 
 
 def _check_but_for_gone_jobs(done: shell.Finished) -> None:
-    """A job may end between two commands."""
+    """Ignores complaints about unknown jobs, since a job may end between two commands."""
     lines = done.stderr.strip().splitlines()
     if not lines or not all(any(words in line for words in _JOB_HAS_GONE) for line in lines):
         done.check()

@@ -20,7 +20,7 @@ from towline.site.providers.base import QueueError, QueueRefusal, Site
 
 MAX_OUTPUT_BYTES = 64 << 20
 _KEEP_LOGS_S = 7 * 86400
-# After one of these a request may have been accepted, so it is no refusal.
+# After an error with these words the request may still have been accepted, so it does not count as refused.
 _IN_DOUBT = re.compile(r"timed? ?out|connect|to contact|communicat|socket|temporarily|zero bytes|end of file", re.I)
 
 
@@ -87,7 +87,7 @@ def proxy_line(site: Site, settings: ScriptSettings, pilot: PilotId, node_word: 
 
 
 def node_script(site: Site, settings: ScriptSettings, pilot: PilotId) -> str:
-    """To be run on each node, with the node's index as its argument."""
+    """A script to run on each node, with the node's index as its argument."""
     line = proxy_line(site, settings, pilot, '"$towline_node"')
     return f"#!/bin/bash -l\ntowline_node=$1; shift\n{setup_lines(settings)}\nexec {line}\n"
 
@@ -140,7 +140,7 @@ class PilotFiles:
         return self.log(pilot).exists()
 
     def last_words(self, pilot: PilotId) -> str:
-        """The end of its output, which says why a pilot died at birth."""
+        """The end of the pilot's output, which says why a pilot died at birth."""
         try:
             with self.log(pilot).open("rb") as file:
                 file.seek(max(0, os.fstat(file.fileno()).st_size - 400))

@@ -36,13 +36,13 @@ _HOPELESS = re.compile(
 )
 _SHORTEST_WALL_S = 600
 _NEW_REASON_WITHIN_S = 150.0  # Slurm looks at a pending job again every minute or two
-# A user's own defaults for these commands could hide pilots, make many of one, or wait for ever.
+# A user's own defaults for these commands could hide pilots, submit a pilot as an array, or wait for ever.
 _PERSONAL = ("SQUEUE_", "SCANCEL_", "SINFO_", "SCONTROL_", "SRUN_", "SBATCH_WAIT", "SBATCH_ARRAY", "SBATCH_CLUSTERS")
 _OF_THE_CLUSTER = ("SLURM_CONF", "SLURM_CLUSTERS", "SLURM_JWT")
 
 
 def environment(config: SlurmConfig) -> dict[str, str]:
-    """For the queue's commands. A daemon that runs inside a job must not hand that job's shape to its pilots."""
+    """The environment of the queue's commands. A daemon inside a job must not pass that job's size to its pilots."""
     is_in_a_job = "SLURM_JOB_ID" in os.environ
     env = {
         name: value
@@ -69,7 +69,7 @@ class SlurmProvider:
     def __init__(self, site: Site, config: SlurmConfig) -> None:
         self._site, self._config, self._files = site, config, shell.PilotFiles(site)
         self._env = environment(config)
-        self._longest_s = math.inf  # as Slurm has shown
+        self._longest_s = math.inf  # the longest wall time that Slurm has been seen to allow
         self._shortened_at_s: dict[PilotId, float] = {}
 
     async def check_limits(self) -> LimitsCheck:
@@ -111,7 +111,7 @@ class SlurmProvider:
     def _script(self, request: PilotRequest) -> str:
         proxy = shell.proxy_line(self._site, self._config, request.id, '"$SLURM_NODEID"')
         each_node = f"--nodes={request.nodes} --ntasks={request.nodes} --ntasks-per-node=1"
-        cores = f"--cpus-per-task={self._site.config.slots_per_node} --cpu-bind=none --mem=0"  # all of the job's
+        cores = f"--cpus-per-task={self._site.config.slots_per_node} --cpu-bind=none --mem=0"  # 0: all the memory
         srun = f"srun {each_node} {cores} --mpi=none --export=ALL /bin/bash -c {shlex.quote(f'exec {proxy}')}"
         start = f"""export TOWLINE_MEMORY_MB=${{SLURM_MEM_PER_NODE:-$((SLURM_MEM_PER_CPU * SLURM_CPUS_ON_NODE))}}
 unset SLURM_CLUSTERS SLURM_MEM_PER_CPU SLURM_MEM_PER_NODE
@@ -149,12 +149,12 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
             self._longest_s = min(self._longest_s, asked_s / 2)
         elif "PerJob" in reason and listed.nodes > 1:
             listed.most_nodes = listed.nodes // 2
-        if "maintenance" in reason:  # it passes, so it sets no lasting limit
+        if "maintenance" in reason:  # a maintenance passes, so it sets no lasting limit
             change = f"TimeMin={math.ceil(min(asked_s, 6 * _SHORTEST_WALL_S) / 60)}"
         elif asked_s > self._longest_s and not listed.most_nodes:
             change = f"TimeLimit={max(1, int(self._longest_s // 60))}"
         self._shortened_at_s[listed.id] = now_s()
-        # Some centres allow no edits. The next request is then the shorter one.
+        # Some centres allow no edits. The pilot is then refused, and the next request is shorter.
         is_mended = change and not (await shell.run(["scontrol", "update", f"JobId={job}", change], self._env)).status
         if not is_mended and "maintenance" not in reason:
             listed.state, listed.end = "ended", "refused"

@@ -24,7 +24,7 @@ class Limits:
 
 
 async def read_limits(env: Mapping[str, str], partition: str | None) -> Limits:
-    """Of the first partition named, or else of the default one."""
+    """The limits of the first partition in the list `partition`, or else of the default partition."""
 
     async def ask(*command: str) -> str:
         return (await shell.run(list(command), env)).check()

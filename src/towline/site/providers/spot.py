@@ -21,7 +21,7 @@ _opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))  # the me
 
 
 def has_notice(metadata_url: str) -> bool:
-    """The path answers 404 until there is one."""
+    """The metadata service answers 404 until there is a notice."""
     token_request = urllib.request.Request(
         f"{metadata_url}/latest/api/token", method="PUT", headers={"X-aws-ec2-metadata-token-ttl-seconds": "60"}
     )
