@@ -25,7 +25,7 @@ _Number = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 
 
 class Hold(msgspec.Struct, frozen=True):
-    """Whose data is being written. It is safe from collection while the coordinator lists the hold."""
+    """Whose data is being written. That data is safe from collection while the coordinator lists the hold."""
 
     name: Annotated[str, msgspec.Meta(max_length=1024)]  # a job's id or, with epoch 0, an upload's name
     epoch: _Number = 0
@@ -46,15 +46,15 @@ class Keep(Record):
 
     roots: list[Stored]
     holds: list[Hold]
-    lasting: list[Digest] = []  # those of the roots that are whole at the site, and stay until a job is removed
+    lasting: list[Digest] = []  # the roots that are whole at the site, and stay until a job is removed
 
 
 class Collected(Record):
     freed_bytes: int = 0
     incomplete: list[Digest] = []  # roots that should be whole at the site, and are not
-    doubtful: list[Digest] = []  # those with a part that is out of reach there
-    whole: list[Digest] = []  # those that were looked at, and are whole there
-    missed: list[Digest] = []  # those with a manifest that no site has; what they may have named was kept
+    doubtful: list[Digest] = []  # roots with a part that is out of reach there
+    whole: list[Digest] = []  # roots that were looked at, and are whole there
+    missed: list[Digest] = []  # roots with a manifest that no site has; what they may have named was kept
     obstacle: str | None = None  # why nothing was deleted
     partial: bool = False  # some server took no part
 
@@ -83,7 +83,7 @@ class Usage(Record):
 
 
 class Claim(Message):
-    """-> dict[Digest, int]: the sizes of those that the server has, which then stay as if just written."""
+    """-> dict[Digest, int]: the sizes of the chunks that the server has, which then stay as if just written."""
 
     digests: Digests
     hold: Hold | None = None
@@ -102,7 +102,7 @@ class Put(Message):
 
 
 class Get(Message):
-    """-> None, followed by those of the chunks that the server has, as far as one message takes them."""
+    """-> None, followed by the chunks that the server has; without `in_parts`, as many as fit one message."""
 
     digests: Digests
     urgency: Urgency | None = None  # None: it neither waits for other transfers nor holds them up
@@ -163,7 +163,7 @@ class Pull(Message):
 
 
 class Offer(Message):
-    """Between sites. -> None, at once. The receiver fetches from the caller those that its site lacks."""
+    """Between sites. -> None, at once. The receiver fetches from the caller the chunks that its site lacks."""
 
     sizes: Annotated[dict[_Digest, _Size], msgspec.Meta(max_length=MAX_DIGESTS)]
     hold: Hold
@@ -186,12 +186,12 @@ class Reserve(Message):
 
 
 class Mark(Message):
-    """Between a site's servers. -> list[Digest]: those that the server has, and this collection will keep."""
+    """Between a site's servers. -> list[Digest]: the chunks that the server has, and this collection will keep."""
 
     ticket: str
     digests: Digests
     lasting: bool = False  # they need no further marks until the next whole sweep
-    with_doubts: bool = False  # the answer also lists those that it cannot read, each after a "?"
+    with_doubts: bool = False  # the answer also lists the chunks that it cannot read, each after a "?"
     missed_roots: Digests = []  # roots that must be kept, with a manifest that no site has
 
 
@@ -240,7 +240,7 @@ class MarkRoots(Message):
 
 
 class Marked(Record):
-    servers: list[int]  # those that took every mark, and so may sweep
+    servers: list[int]  # the servers that took every mark, and so may sweep
     incomplete: list[Digest]
     unread: list[Digest]  # roots with a manifest that no site has
     doubtful: list[Digest] = []

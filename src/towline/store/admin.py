@@ -31,7 +31,7 @@ _SHOWN_LAG_S = 2.0  # a server is then called slow even if its site has no bette
 
 
 async def _ask_all(servers: Iterable[Server], request: Callable[[Server], Message], reply: Any) -> dict[Server, Any]:
-    """The answers of those in reach. One refusal is enough: the others may have lost their memory of terms."""
+    """Returns the answers of the servers in reach. One refusal is raised, since the rest may have forgotten a term."""
     answers: dict[Server, Any] = {}
     errors: list[StoreError] = []
 
@@ -56,7 +56,7 @@ class _LastSweep:
 
     tickets: dict[Server, str]
     lasting: set[Digest]  # the roots whose chunks a sweep of the recent ones would never free
-    whole: set[Digest]  # those of them that need no further marks
+    whole: set[Digest]  # the lasting roots that need no further marks
 
     def is_followed_by(self, tickets: dict[Server, str]) -> bool:
         claimed = {server: ticket.partition("/")[2] for server, ticket in tickets.items()}
@@ -65,7 +65,7 @@ class _LastSweep:
 
 class StoreAdmin:
     def __init__(self, network: Network, term: int, revision: Callable[[], int]) -> None:
-        """One for each term. `revision` counts the writes that the control store has committed, in all terms."""
+        """Make one for each term. `revision` counts the control store's commits, in all terms."""
         self._fleet = Fleet(network)
         self._term, self._token = term, secrets.token_hex(8)
         self._revision, self._first_revision = revision, revision()

@@ -39,7 +39,7 @@ class NearestReader:
             return await self._fleet.patiently(lambda: self._get(chunk))
 
     async def _get_joined(self, chunk: Digest) -> Data | None:
-        """From the one server of this site that should have it, together with other reads. It only saves time."""
+        """Asks the server of this site that should have the chunk, in one request with other reads. None on a miss."""
         server = self._fleet.ranked(self._fleet.network.identity.site, chunk)[0]
         joiner = self._joiners.setdefault(server, Joiner(server, self._get_several, self._fleet.background))
         with contextlib.suppress(StoreError):
@@ -69,7 +69,7 @@ class NearestReader:
 
 
 class StoreClient:
-    """One for each process. It keeps connections to the servers."""
+    """Make one for each process, since it keeps connections to the servers."""
 
     def __init__(self, network: Network) -> None:
         self._fleet = Fleet(network)
@@ -98,7 +98,7 @@ class StoreClient:
         return NearestReader(self._fleet, sites, self._reading, urgency)
 
     async def at_own_site(self, chunks: Sequence[Digest]) -> list[Digest]:
-        """Those that the caller's site holds by now. If it has no store there is nothing to wait for, so all."""
+        """The chunks that the caller's site holds by now; all of them if the site has no store to wait for."""
         if (site := self._fleet.network.identity.site) not in self._fleet.search_order():
             return list(chunks)
         return list((await self._fleet.locate(chunks, self._fleet.responsive(site)))[0])

@@ -1,4 +1,4 @@
-"""Reads chunks straight from the site's shared file system. It only saves time: on any trouble, a server is asked."""
+"""Reads chunks straight from the site's shared file system. On any trouble, a server is asked instead."""
 
 import asyncio
 import contextlib
@@ -23,7 +23,7 @@ _Found = dict[Digest, tuple[Path, str, int]]  # a server's directory, and a blob
 
 @dataclass
 class _LookUp:
-    """For chunks that one manifest lists together. It is made when the first of them is wanted."""
+    """Asks where the chunks of one manifest lie. The question is sent when the first of them is wanted."""
 
     digests: Sequence[Digest]
     task: asyncio.Task[_Found] | None = None

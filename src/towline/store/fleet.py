@@ -145,7 +145,7 @@ class Fleet:
         return server.lag_s > _SLOW_LAG_S and any(server.lag_s > _SLOW_FACTOR * each.lag_s for each in others)
 
     def coordinating_server(self, site: str) -> Server:
-        """The one that hands out turns for the whole site. It needs no disk for that."""
+        """The server that hands out turns for the whole site. A slow disk does not matter for that."""
         return min(self.servers(site), key=Server.is_suspect)
 
     async def shared_directory(self, server: Server) -> Path | None:
@@ -190,7 +190,7 @@ class Fleet:
 
         It makes no cycle of references, which would keep `place`'s chunks out of the pool until a garbage collection.
         """
-        if len(failed) == len(self.servers(site)) and not patient:  # those that were only quiet get their full time
+        if len(failed) == len(self.servers(site)) and not patient:  # servers that were only quiet get more time
             failed, patient = {server: error for server, error in failed.items() if not isinstance(error, Quiet)}, True
         if len(failed) == len(self.servers(site)):
             raise worst(list(failed.values()))
@@ -212,7 +212,7 @@ class Fleet:
     async def get(self, digest: Digest, sites: Sequence[str], urgency: Urgency | None = None) -> Data:
         """A chunk in a pack is wherever its node's directory was, and probably with the last one of its kind."""
         errors: list[StoreError] = []
-        rounds: list[tuple[list[Server], bool]] = []  # those that are asked together, and whether patiently
+        rounds: list[tuple[list[Server], bool]] = []  # the servers that are asked together, and whether patiently
         ranked = {site: self.ranked(site, digest) for site in sites}
         is_only_one = sum(map(len, ranked.values())) == 1
         for site, servers in ranked.items():
@@ -251,7 +251,7 @@ class Fleet:
         raise not_found(digest, errors)
 
     async def get_many(self, digests: Sequence[Digest], site: str) -> tuple[Chunks, list[StoreError]]:
-        """Those that one site has, in few requests. If there is no failure, it has none of the others."""
+        """Reads the chunks that one site has, in few requests. If no error is returned, the site lacks the rest."""
         located, errors = await self.locate(digests, self.responsive(site))
         errors += [StoreError(f"{server} is out of reach") for server in self.servers(site) if server.is_silent()]
         held: dict[Server, dict[Digest, int]] = defaultdict(dict)

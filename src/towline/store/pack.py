@@ -130,7 +130,7 @@ def _open(path: Path, flags: int, *, direct: bool) -> int:
 
 
 def read_range(path: Path, offset: int, size_bytes: int, flags: int = 0, *, cached: bool = True) -> Data:
-    """Blocks. It gives less if the file is shorter."""
+    """Blocks. Returns fewer bytes if the file is shorter."""
     direct = size_bytes >= LEAST_POOLED_BYTES and not offset % mmap.PAGESIZE
     fd = _open(path, os.O_RDONLY | flags, direct=direct)
     try:

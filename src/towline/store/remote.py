@@ -30,7 +30,7 @@ DOUBT_S = 0.5  # without any answer, after which a server is probed
 _ANSWER_S, _DIAL_ROUND_TRIPS = 1.0, 16  # what the second probe gets
 _STEP_S = 0.05
 _PROBE_EVERY_S = 1.0
-_UNHINDERED = Bulk(Urgency.RESCUE, is_paced=False)  # also for small requests. These are kept open
+_UNHINDERED = Bulk(Urgency.RESCUE, is_paced=False)  # such connections are kept open, for small requests too
 _DIALLED_WHILE_BORROWING = 4
 
 T = TypeVar("T")
@@ -138,7 +138,7 @@ class Server:
         return self._pools[bulk]
 
     def connections_for(self, urgency: Urgency) -> Connections:
-        """Those for a large copy."""
+        """The connections for a large copy of this urgency."""
         return self._pool(Bulk(urgency, self._spanning.may_share_link(self.site)))
 
     def _connections_of(self, request: Message) -> Connections:

@@ -195,7 +195,7 @@ class Wire:
         await self._in_thread(lambda: self._send(str(error), (), error.code))
 
     async def while_working(self, work: asyncio.Future[T]) -> T:
-        """Keeps the caller waiting until `work` is done. It is cancelled as soon as the caller has gone."""
+        """Keeps the caller waiting until `work` is done. The work is cancelled as soon as the caller has gone."""
         try:
             if not (await asyncio.wait([work], timeout=_UNWATCHED_S))[0]:
                 while not await self._wait_watching(work):

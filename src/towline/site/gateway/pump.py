@@ -62,7 +62,7 @@ class Pump:
         os.eventfd_write(self._doorbell, 1)
 
     def _run_or_exit(self) -> None:
-        """A gateway whose pump has died would accept pairs and move nothing. One that has exited is restarted."""
+        """A gateway whose pump has died would accept pairs and move nothing. A gateway that exits is restarted."""
         try:
             self._run()
         except BaseException:
@@ -84,7 +84,7 @@ class Pump:
                 self._retry_held()
 
     def _retry_held(self) -> None:
-        """The one that has been held longest goes first, and goes on for as long as it may."""
+        """The end that has been held longest goes first, and writes for as long as its flow allows."""
         self._retry_at_s = now_s() + _RETRY_S / 2
         for end in list(self._held):
             try:
@@ -113,7 +113,7 @@ class Pump:
             self._watch(end)
 
     def _pass_on(self, end: _End) -> bool:
-        """False if its flow may write nothing now."""
+        """Moves what has arrived at this end. Returns False if the end's flow may write nothing now."""
         if not (most_bytes := min(end.flow.outflow.allowance(end.flow), _PIPE_BYTES) if end.flow else _PIPE_BYTES):
             return False
         if not (piped_bytes := os.splice(end.fd, self._inlet, most_bytes, flags=_FLAGS)):

@@ -100,7 +100,7 @@ class Blobs(Protocol):
     def pack_files(self) -> PackFiles: ...
 
     def write(self, digest: Digest, data: Data) -> tuple[str, str]:
-        """Returns the blob's name and stamp. It is durable after `settle`."""
+        """Returns the blob's name and stamp. The blob is durable after `settle`."""
 
     def settle(self, names: Iterable[str]) -> None: ...
 

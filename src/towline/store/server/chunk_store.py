@@ -107,13 +107,13 @@ class ChunkStore:
                 await self.table.restamp(restamped)
 
     def note_copied(self, findings: Sequence[Finding]) -> None:
-        """A copy has read these, so a check that is under way need not."""
+        """These chunks were hashed for a copy to another site, so a check that is under way need not read them."""
         self._verifier.note_hashed([finding.row.digest for finding in findings if finding.hashed_at])
 
     async def read(
         self, digests: Sequence[Digest], *, cached: bool = True, unchecked: bool = False
     ) -> dict[Digest, Data]:
-        """Those that are here and whole, up to MAX_CHUNK_BYTES in all. Ask `doubt` about the others."""
+        """Returns the chunks that are here and whole, up to MAX_CHUNK_BYTES in all. Ask `doubt` about the others."""
         room_bytes = MAX_CHUNK_BYTES
 
         def look(row: Row) -> Finding | None:
@@ -130,7 +130,7 @@ class ChunkStore:
         return {finding.row.digest: finding.data for finding in findings if finding.data is not None}
 
     async def sizes(self, digests: Sequence[Digest], hashed_within_s: float = math.inf) -> dict[Digest, int]:
-        """Of those chunks that are here and look whole. Ask `doubt` about the others.
+        """Returns the sizes of the chunks that are here and look whole. Ask `doubt` about the others.
 
         With `hashed_within_s`, it reads and hashes each that it has not hashed for that long.
         """
@@ -170,7 +170,7 @@ class ChunkStore:
         return {digest: sizes[digest] for digest in await self.table.hold(list(sizes), hold)}
 
     async def read_back(self, rows: Sequence[Row]) -> list[Row]:
-        """Those of these new copies that are whole on the disk."""
+        """Reads new copies from the disk, and returns the rows of the whole ones."""
 
         def is_whole(row: Row) -> bool:
             return not row.blob or self.inspector.read(row, cached=False).is_whole
@@ -184,7 +184,7 @@ class ChunkStore:
         await uninterrupted(self.write_files(chunks, lambda rows: self.insert(rows, hold)))
 
     async def write_files(self, chunks: dict[Digest, Data], index: Callable[[list[Row]], Awaitable[None]]) -> None:
-        """One for each large chunk. `index` is then given the rows of all."""
+        """Writes a file for each large chunk, and then calls `index` with the rows of all the chunks."""
         inline, began_s = self.blobs.inline_below_bytes, now_s()
         rows = [Row(digest, len(data), None, None, data) for digest, data in chunks.items() if len(data) < inline]
         large = [digest for digest, data in chunks.items() if len(data) >= inline]
@@ -211,7 +211,7 @@ class ChunkStore:
     async def insert(
         self, rows: list[Row], hold: Hold | None, *, proven: bool = True, also: Change[None] | None = None
     ) -> None:
-        """Leaves in `rows` those that it has not dealt with. `proven`: their hashes have just been checked."""
+        """Indexes new copies. After an error, `rows` holds only the unindexed. `proven`: they have just been hashed."""
         unreadable = self._unreadable
         for _ in range(_INSERT_ATTEMPTS):
             self.collector.touch(offered := [row.digest for row in rows], hold)

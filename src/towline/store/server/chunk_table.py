@@ -1,4 +1,4 @@
-"""The index's rows of chunks, and the order in which they and their files change. It judges no copy.
+"""The index's rows of chunks, and the order in which they and their files change.
 
 A file is synced before its row is committed, and deleted only after its row has gone. Between the decision to delete a
 chunk and the deletion it is `dying`, and reads as absent.
@@ -41,7 +41,7 @@ class ChunkTable:
         self._threads = ThreadPoolExecutor(_DISK_THREADS, "disk")
         self.unreadable: dict[Digest, Finding] = {}
         self.dying: Counter[Digest] = Counter()
-        self.thinned_packs: set[str] = set()  # those that may have room to free
+        self.thinned_packs: set[str] = set()  # packs that may have room to free
         self._changing: Counter[Digest] = Counter()  # their files are being written or deleted
         self._watchers: list[set[Digest]] = []
 
@@ -92,7 +92,7 @@ class ChunkTable:
         return list(itertools.starmap(Row, await self.off_loop(self._select, "digest, size, blob, stamp", digests)))
 
     async def indexed(self, digests: Sequence[Digest]) -> list[Digest]:
-        """Those that were here and readable when last looked at. It asks nothing of the disk or the bucket."""
+        """The chunks that were here and readable when last looked at. Only the index is asked."""
         found = (row[0] for row in await self.off_loop(self._select, "digest", digests))
         return [digest for digest in found if digest not in self.dying and digest not in self.unreadable]
 
@@ -101,7 +101,7 @@ class ChunkTable:
         return [row[0] for row in await self.off_loop(self.index.query, sql, (digest, count))]
 
     async def hold(self, digests: Sequence[Digest], hold: Hold) -> list[Digest]:
-        """Returns those that still have rows."""
+        """Puts the chunks under the hold, and returns the ones that still have rows."""
 
         def hold_present(db: sqlite3.Connection) -> list[Digest]:
             db.executemany(_HOLD, [(*astuple(hold), digest) for digest in digests])
@@ -110,7 +110,7 @@ class ChunkTable:
         return await self.index.change(hold_present)
 
     async def add(self, rows: Sequence[Row], hold: Hold | None, also: Change[None] | None) -> list[Row]:
-        """Returns those whose chunks have rows already."""
+        """Inserts rows, and returns the ones whose chunks were in the index already."""
 
         def insert(db: sqlite3.Connection) -> list[Row]:
             self._unsettled += [row.blob for row in rows if row.blob]
@@ -129,7 +129,7 @@ class ChunkTable:
         )
 
     async def replace(self, rows: Sequence[Row], old: dict[Digest, Row]) -> list[Row]:
-        """Switches to new copies, and deletes the old. Returns those whose old copy has gone meanwhile."""
+        """Switches to new copies, and deletes the old. Returns the rows whose old copy has gone meanwhile."""
 
         def replace(db: sqlite3.Connection) -> list[Row]:
             self._unsettled += [row.blob for row in rows if row.blob]
@@ -148,7 +148,7 @@ class ChunkTable:
         return [row for row in rows if row.digest not in replaced]
 
     async def delete_blobs(self, rows: Sequence[Row]) -> None:
-        """One that cannot be deleted now is found again by `reconcile`."""
+        """A file that cannot be deleted now is found again by `reconcile`."""
 
         async def delete(row: Row) -> None:
             with contextlib.suppress(StoreError):

@@ -92,7 +92,7 @@ class Puller:
                 source.connections_for(urgency).open(self._fetcher.most_streams(site))
 
     async def take_offer(self, source: Server, offer: Offer) -> None:
-        """Returns once the fetches are in line. One that fails, or finds no place, is dropped: it only saves time."""
+        """Returns once the fetches are queued. A fetch that fails is dropped, since the pull will repeat it."""
         hold, asked_at_s = offer.hold, now_s()
         for other in [other for other in self._offered if other.name == hold.name and hold.epoch]:
             if (other.epoch, other.cut) < (hold.epoch, hold.cut):

@@ -172,7 +172,7 @@ class Index:
 
     @property
     def lag_s(self) -> float:
-        """How long a commit takes. One that was slow does not count, unless it is still going on."""
+        """How long a commit takes. A single slow commit does not count, unless it is still going on."""
         return max(sorted(self._commits_s)[1], now_s() - self._committing_since_s)
 
     def measure_lag(self) -> None:

@@ -77,7 +77,7 @@ class Inspector:
         return self.read(row, cached=False)
 
     def check(self, row: Row, stamps: dict[str, str], *, must_read: bool) -> Finding:
-        """Otherwise a blob is read only if it has been rewritten. `stamps` keeps those of packs, for the next rows."""
+        """Without `must_read`, a blob is read only if it has been rewritten. `stamps` caches the files' stamps."""
         stamp = None
         if row.blob and row.owns_blob:
             with contextlib.suppress(OSError):

@@ -38,7 +38,7 @@ def _prepare(db: sqlite3.Connection) -> None:
 
 
 class MirrorFile:
-    """It is opened at the first request, since most servers never get one."""
+    """The file is opened at the first request, since most servers never get one."""
 
     def __init__(self, index: Index) -> None:
         self._index, self._path = index, index.path.parent / "mirror.sqlite"

@@ -124,7 +124,7 @@ class Roots:
         return not gaps and len(await self._sizes_here(list(digests), now_s() - TRUSTED_S)) == len(digests)
 
     async def _read_here(self, digests: Sequence[Digest], elsewhere: Sequence[str]) -> Get:
-        """Reads these from the site's servers, in few requests. What they lack is looked for `elsewhere`."""
+        """Reads manifests from the site's servers, in few requests. What the site lacks is looked for `elsewhere`."""
         found, errors = await self._fleet.get_many(digests, self._site)
         asked = set(digests)
 
@@ -148,7 +148,7 @@ class Roots:
         blind: list[StoreError] = []
 
         async def mark_all(digests: Iterable[Digest], is_lasting: bool, missed: Sequence[Digest] = ()) -> set[Digest]:
-            """Returns those that are at the site. Adds to `doubts` those that a server cannot read."""
+            """Returns the chunks that are at the site, and adds the unreadable ones to `doubts`."""
             present: set[Digest] = set()
 
             async def mark_at(server: Server) -> None:

@@ -39,7 +39,7 @@ def _as_os_error() -> Iterator[None]:
 
 
 class _PackObject:
-    """It is gathered in memory, and written by one request."""
+    """A pack that is gathered in memory, and written by one request."""
 
     def __init__(self, put: Callable[[bytes], object]) -> None:
         self._put = put
@@ -117,7 +117,7 @@ class S3Blobs:
         return answer["ContentLength"], answer["ETag"]
 
     def read_part(self, name: str, offset: int, size_bytes: int) -> bytes:
-        """It gives less if the object is shorter."""
+        """Returns fewer bytes if the object is shorter."""
         try:  # no range is empty, and even an empty chunk is gone with its pack
             return self._get(name, Range=f"bytes={offset}-{offset + max(size_bytes - 1, 0)}")[:size_bytes]
         except OSError as error:

@@ -42,7 +42,7 @@ def _small_chunks(db: sqlite3.Connection) -> Iterator[bytes]:
 
 
 async def salvage(index: Index) -> None:
-    """Does nothing unless a damaged index lies beside this one. It is done again until it has met no failed read."""
+    """Copies from a damaged index beside this one, if any. Each start repeats that until no read has failed."""
     damaged = index.path.with_suffix(".damaged")
     try:
         if index.facts.get("salvaged") or not damaged.exists():

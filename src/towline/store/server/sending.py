@@ -25,7 +25,7 @@ class Sending:
     bytes_s: float | None
     chunks: Sequence[Data] = ()
     parts: Sequence[Callable[[], Sequence[Data]]] = ()
-    findings: list[Finding] = field(default_factory=list)  # of those calls
+    findings: list[Finding] = field(default_factory=list)  # what reading the parts has shown
 
 
 class Sender:
@@ -73,7 +73,7 @@ class Sender:
         return Sending(await self._await_turn(peer, sum(sizes.values()), request.urgency), (), parts, findings)
 
     async def finish(self, sending: Sending) -> None:
-        """After its parts have been sent, and before the caller hears that those were all."""
+        """Acts on any damage that reading the parts has shown. Call it before the final reply is sent."""
         self._store.note_copied(sending.findings)
         await self._store.act_on(sending.findings)
         if not any(finding.is_whole for finding in sending.findings):

@@ -1,4 +1,4 @@
-"""Hashes the chunks that a site is asked to confirm, but leaves to a copy those that it is about to read anyway.
+"""Hashes the chunks that a site is asked to confirm, except any that a copy to another site is about to read.
 
 A cut's two sites are asked at the same moment. If the first went ahead by itself, its disk would be read twice.
 """
@@ -42,7 +42,7 @@ class Verifier:
                     self._finished.notify()
 
     async def run(self, digests: list[Digest], verify: Callable[[Sequence[Digest]], Awaitable[None]]) -> list[Digest]:
-        """Returns those that a copy has hashed, and that `verify` has therefore not been given."""
+        """Calls `verify` on the chunks, and returns the ones that it skipped because a copy has hashed them."""
         work = _Work(dict.fromkeys(digests), [])
 
         async def read() -> None:
