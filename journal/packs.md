@@ -39,9 +39,7 @@ Huge pages are within the noise: the first row's worst run had a crowded host. T
   server that had such a chunk, and then all the others at once.
 - **A read could race a compaction,** find the old file gone, and call the chunk lost. A row is now read again before its absence is believed.
 
-## The copy is still expensive
+## What a copy cost then
 
 On a busy machine, in core-seconds a GB for the sender and the receiver: TCP 0.40 and 0.31, Python 0.40 each, AES-GCM 0.25 and 0.21, BLAKE3 0.24 and
-0.21, waking threads 0.13 and 0.17, the disk 0.06 and 0.14. No line of Python has more than a tenth of its share. The rest would have to come from the
-prototype's shape: a thread for each stream that reads, seals and sends many chunks with no event loop between them, and packs at the receiver
-too. Neither was built, so a second site still makes a file for each chunk.
+0.21, waking threads 0.13 and 0.17, the disk 0.06 and 0.14. No line of Python has more than a tenth of its share. [copies-in-packs.md](copies-in-packs.md) has what was done about that.
