@@ -10,7 +10,7 @@ from tests.simulation.disks import Archive, Disk
 from tests.simulation.fencing import Fencing
 from tests.simulation.kernel import MAX_DRIFT, Host
 from tests.simulation.links import Network, Place, pause
-from towline.protocol.base import Digest, Refusal
+from towline.protocol.base import Digest
 from towline.protocol.deployment import StoreConfig
 from towline.protocol.identity import Identity
 from towline.protocol.store import HandOver, MakeDurable, MarkRoots, OpenPacks, Put, Request, Sweep, SweepRecent
@@ -88,12 +88,7 @@ class StoreServer:
             self.host.start(self._serve)
 
     async def _serve(self) -> None:
-        try:
-            await keep_serving(Network(self._world, self.host, self._identity), self._config)
-        except Refusal:  # it exits if it cannot open its storage at its start, and is started again
-            if not self.disk.fails_index:
-                raise
-            self._world.kernel.nature.after(0.0, self.stop, 1.0)
+        await keep_serving(Network(self._world, self.host, self._identity), self._config)
 
 
 class Stores:

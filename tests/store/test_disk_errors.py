@@ -92,6 +92,19 @@ async def test_an_index_that_cannot_be_read_for_a_while_is_kept(tmp_path, reads)
         assert not list(stores.path("a", 0).glob("*.damaged"))
 
 
+async def test_a_server_that_starts_while_its_index_cannot_be_read_waits_for_it(tmp_path, reads):
+    async with Stores(tmp_path / "home", "a", servers=1) as stores:
+        _, chunks = await write(stores.client("a"), "a")
+        stores.kill("a", 0)
+        reads.fail_reads(stores.path("a", 0) / "index.sqlite")
+        starting = asyncio.create_task(stores.start("a", 0))
+        while "nothing is deleted" not in stores.log("a", 0) and not starting.done():
+            await asyncio.sleep(0.05)
+        reads.fail_reads(None)
+        await starting
+        await assert_readable(stores.client("a"), chunks)
+
+
 async def opened(path, **options):
     store = ChunkStore(path, DiskBlobs(path / "chunks"), None, **options)
     try:

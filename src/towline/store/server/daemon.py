@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import logging
 
 from towline.host.disk import sync_directory
@@ -19,6 +20,7 @@ from towline.store.server.requests import Requests
 from towline.store.server.salvage import salvage
 from towline.store.server.scrub import scrub
 
+_PASSING_ERRORS = (errno.EIO, errno.ESTALE, errno.ETIMEDOUT)
 _WATCH_EVERY_S = 1.0
 _FIRST_CHECK_S = 2.0  # a server that needs longer to check its disk serves meanwhile
 
@@ -98,7 +100,8 @@ async def keep_serving(network: Network, config: StoreConfig) -> None:
     try:
         await _serve_store(network, config, suspect=False)
     except OSError as error:
-        raise Refusal(f"{network.identity} cannot open its storage: {error}") from None
+        if error.errno not in _PASSING_ERRORS:  # such as a wrong path, which only a person can mend
+            raise Refusal(f"{network.identity} cannot open its storage: {error}") from None
     while True:
         log.error("the index was removed or cannot be read; examining what is on the disk")
         try:

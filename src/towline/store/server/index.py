@@ -8,6 +8,7 @@ has been examined. It is replaced only on proof of damage, and what can still be
 """
 
 import asyncio
+import errno
 import functools
 import logging
 import math
@@ -148,7 +149,8 @@ def _open_examined(path: Path, suspect: bool) -> sqlite3.Connection:
         set_aside_if_damaged(path, prepare)
         return open_prepared(path, prepare)
     except (sqlite3.Error, UnicodeError) as error:
-        raise OSError(f"cannot open {path}: {error}") from None
+        text = f"cannot open {path}: {error}"
+        raise (OSError(errno.EIO, text) if _may_be_damage(error) else OSError(text)) from None
 
 
 class Index:
