@@ -17,6 +17,7 @@ static struct {
         int program, host;
     } pair[MAX_RESTORED];
 } table;
+_Static_assert(offsetof(typeof(table), pair[1]) == 16, "pilot/image/pids.py reads and writes pairs of ints");
 
 static long open_table(int flags) {
     char path[64] = RUN_DIR "/pids-", *end = path + strlen(path);

@@ -63,6 +63,12 @@ def _mapping_for(region: Region) -> Mapping:
     return Mapping(region.start, region.size_bytes, protection, flags, advice, lock=lock, sealed=b"sl" in vm_flags)
 
 
+@lru_cache(maxsize=1 << 15)
+def _mapping_of_file(region: Region, source: Place) -> Mapping:
+    """For a private mapping of a file. The result is cached: do not change it."""
+    return msgspec.structs.replace(_mapping_for(region), source=source, offset=region.offset)
+
+
 class MappedFiles:
     """Finds the file behind a mapping, once for all the processes of a cut."""
 
@@ -105,9 +111,14 @@ class AddressSpace:
             for region in memory.regions:
                 if region.path.startswith(_FROM_KERNEL) and region.start != vdso:
                     continue
+                is_excluded = region.end <= excluded_ends[bisect.bisect(excluded_starts, region.start) - 1]
+                # Most regions are the code and constants of libraries, and the ranks stand still meanwhile.
+                if region.is_unchanged_file and not is_excluded and (source := self._place(region)):
+                    self.mappings.append(_mapping_of_file(region, source))
+                    continue
                 mapping = msgspec.structs.replace(_mapping_for(region))
                 self.mappings.append(mapping)
-                if region.end <= excluded_ends[bisect.bisect(excluded_starts, region.start) - 1]:
+                if is_excluded:
                     mapping.flags |= _MAP_NORESERVE
                     mapping.lock, mapping.sealed = None, False  # Towline's library maps over the region again
                 elif runs := self._choose_pages(region, mapping):
@@ -116,6 +127,11 @@ class AddressSpace:
     @property
     def size_bytes(self) -> int:
         return sum(run.length for run in self.runs)
+
+    def _place(self, region: Region) -> Place | None:
+        if (source := self._files.place(region)) and not source.root:
+            self.outside_files[region.path] = self._files.status[region.path]
+        return source
 
     def _choose_pages(self, region: Region, mapping: Mapping) -> list[Run]:
         everything = [(region.start, mapping.size_bytes)]
@@ -126,9 +142,7 @@ class AddressSpace:
         is_shared = region.permissions.endswith(b"s")
         mapping.opened_for_writing = is_shared and b"mw" in region.flags
         if is_shared or (region.inode and region.path != b"/dev/zero"):
-            mapping.source, mapping.offset = self._files.place(region), region.offset
-            if mapping.source and not mapping.source.root:
-                self.outside_files[region.path] = self._files.status[region.path]
+            mapping.source, mapping.offset = self._place(region), region.offset
             if is_shared and (not mapping.source or mapping.source.root):
                 mapping.flags ^= mmap.MAP_PRIVATE | mmap.MAP_SHARED
             if not mapping.source:

@@ -6,6 +6,7 @@ import mmap
 import os
 import re
 import struct
+from functools import lru_cache
 from typing import BinaryIO
 
 import numpy as np
@@ -19,7 +20,7 @@ Run = tuple[int, int]  # address and length
 Stretch = tuple[int, int]  # start and end
 
 _STEP_BYTES = 256 << 20
-_LARGE_BYTES = 16 << 20
+_SMALL_BYTES, _LARGE_BYTES = 4 << 20, 16 << 20
 _NEGLIGIBLE_PART = 100
 # By the top byte of a page's entry. An own page is in memory or swapped out, and is neither a file's nor a guard.
 _IS_OWN_PAGE = bytes(top >= 0x40 and not top & 0x24 for top in range(256))
@@ -40,7 +41,7 @@ def is_nearly_full(pagemap: int, region: Region) -> bool:
     """
     if b"gu" in region.flags or region.size_bytes - region.own_bytes > region.size_bytes // _NEGLIGIBLE_PART:
         return False
-    return not _IS_GUARD_PAGE[os.pread(pagemap, 8, region.start // PAGE_BYTES * 8)[7]]
+    return not _IS_GUARD_PAGE[_read_tops(pagemap, region.start, PAGE_BYTES)[0]]
 
 
 def open_pagemap(pid: int) -> BinaryIO:
@@ -61,15 +62,30 @@ class MemoryMap:
 
 
 def own_and_guard_pages(remote: RemoteProcess, pagemap: int, region: Region) -> tuple[list[Run], list[Run]]:
+    if region.size_bytes <= _SMALL_BYTES:
+        return _runs_in_small(region.start, _read_tops(pagemap, region.start, region.size_bytes))
     own: list[Run] = []
     guards: list[Run] = []
     for start, end in _stretches_in_use(remote, pagemap, region):
         for at in range(start, end, _STEP_BYTES):
-            tops = os.pread(pagemap, min(end - at, _STEP_BYTES) // PAGE_BYTES * 8, at // PAGE_BYTES * 8)[7::8]
-            own += _marked_runs(at, tops.translate(_IS_OWN_PAGE))
-            if 1 in (marks := tops.translate(_IS_GUARD_PAGE)):
-                guards += _marked_runs(at, marks)
+            more_own, more_guards = _runs_in(at, _read_tops(pagemap, at, min(end - at, _STEP_BYTES)))
+            own += more_own
+            guards += more_guards
     return own, guards
+
+
+def _read_tops(pagemap: int, address: int, length: int) -> bytes:
+    """The top byte of each page's entry."""
+    return os.pread(pagemap, length // PAGE_BYTES * 8, address // PAGE_BYTES * 8)[7::8]
+
+
+def _runs_in(address: int, tops: bytes) -> tuple[list[Run], list[Run]]:
+    """The runs of own pages, and of guard pages."""
+    own, guards = (_marked_runs(address, tops.translate(marks)) for marks in (_IS_OWN_PAGE, _IS_GUARD_PAGE))
+    return own, guards
+
+
+_runs_in_small = lru_cache(maxsize=1 << 12)(_runs_in)  # nearly all small regions are as they were at the last cut
 
 
 def _marked_runs(address: int, marks: bytes) -> list[Run]:

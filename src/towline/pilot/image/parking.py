@@ -63,13 +63,28 @@ async def park_all(run_dir: Path, rank_parent_pid: int, accounted_for: Callable[
                 for pid in running:
                     with contextlib.suppress(ProcessLookupError):
                         os.kill(pid, layout.PARK_SIGNAL)
-                await asyncio.sleep(retry_s)
+                await _accept_until_parked(listener, parked, running, retry_s)
                 retry_s = min(retry_s * 1.3, _LAST_RETRY_S)
         except BaseException:
             parked.release()
             raise
         finally:
             path.unlink(missing_ok=True)
+
+
+async def _accept_until_parked(listener: socket.socket, parked: Parked, running: list[int], limit_s: float) -> None:
+    """Returns as soon as all of `running` are parked. If there are none, it waits for the whole time."""
+    loop, is_calling = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(listener.fileno(), is_calling.set)
+    try:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(limit_s):
+                while not running or any(pid not in parked.remotes for pid in running):
+                    await is_calling.wait()
+                    is_calling.clear()
+                    _accept_all(listener, parked)
+    finally:
+        loop.remove_reader(listener.fileno())
 
 
 def _accept_all(listener: socket.socket, parked: Parked) -> None:

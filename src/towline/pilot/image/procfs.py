@@ -25,6 +25,7 @@ class Region(NamedTuple):
     path: bytes
     own_bytes: int  # in pages that no file holds
     flags: bytes  # two letters each, between spaces; `pk` is added for a protection key
+    is_unchanged_file: bool  # a private mapping of a file, with no pages or guards of its own, and of no device
 
     @property
     def size_bytes(self) -> int:
@@ -94,7 +95,9 @@ def _region(heading: bytes, own_kb: int, flags: bytes) -> Region:
     span, permissions, offset, device, inode, *path = heading.split(None, 5)
     start, end = span.split(b"-")
     place = (int(start, 16), int(end, 16), permissions, int(offset, 16))
-    return Region(*place, device, int(inode), b"".join(path), own_kb << 10, flags)
+    is_special = own_kb or {b"gu", b"io", b"pf"}.intersection(flags.split())
+    is_unchanged_file = bool(int(inode)) and permissions.endswith(b"p") and not is_special
+    return Region(*place, device, int(inode), b"".join(path), own_kb << 10, flags, is_unchanged_file)
 
 
 def vdso_parts(pid: int) -> list[Region]:
