@@ -3,7 +3,7 @@
 .venv/bin/python -m benchmarks.restore_age [--cuts 1000] [--ranks 4] [--megabytes 64]
 
 Between two cuts each rank changes a few scattered pages, prints a line, appends to a log and patches a large file.
-After the last restore it checks all of its memory.
+The first and the last checkpoint are restored in turn. After the last restore the ranks check all of their memory.
 """
 
 import argparse
@@ -21,7 +21,7 @@ from towline.protocol.orders import Exited, Started
 RESTORES = 15
 
 
-async def measure(directory, args, cuts):
+async def measure(directory, args):
     inputs, log = build_dirty(directory / "inputs"), directory / "steps"
     async with Rig(directory, timing=Timing()) as rig:
         words = ("./dirty", str(args.megabytes), str(log), "ageing")
@@ -29,20 +29,20 @@ async def measure(directory, args, cuts):
         run = rig.launch(spec, nodes := await rig.add_nodes("a"))
         while not log.exists():
             await asyncio.sleep(0.05)
-        for _ in range(cuts):
-            stored = await run.cut()
-        restores_s = []
-        for _ in range(RESTORES):
+        stored = {number: await run.cut() for number in range(1, args.cuts + 1)}
+        restores_s = {1: [], args.cuts: []}
+        for number in list(restores_s) * RESTORES:
             await run.stop()
-            start_s, run = time.perf_counter(), rig.launch(spec, nodes, resume=stored)
+            start_s, run = time.perf_counter(), rig.launch(spec, nodes, resume=stored[number])
             await run.report(Started)
-            restores_s.append(time.perf_counter() - start_s)
+            restores_s[number].append(time.perf_counter() - start_s)
         log.with_suffix(".stop").touch()
         if failure := (await run.report(Exited)).failure:
             raise SystemExit(f"the program failed, so this run does not count: {failure}")
-    median_s = statistics.median(restores_s)
-    print(f"after {cuts} checkpoints: {median_s:.3f} s ({min(restores_s):.3f} to {max(restores_s):.3f})")
-    return median_s
+    for number, each in restores_s.items():
+        print(f"after {number} checkpoints: {statistics.median(each):.3f} s ({min(each):.3f} to {max(each):.3f})")
+    young_s, old_s = map(statistics.median, restores_s.values())
+    print(f"{old_s / young_s:.2f} times as long")
 
 
 def main():
@@ -50,11 +50,8 @@ def main():
     parser.add_argument("--cuts", type=int, default=1000)
     parser.add_argument("--ranks", type=int, default=4)
     parser.add_argument("--megabytes", type=int, default=64, help="of each rank")
-    args, medians_s = parser.parse_args(), []
-    for cuts in (1, args.cuts):
-        with tempfile.TemporaryDirectory() as directory:
-            medians_s.append(asyncio.run(measure(Path(directory), args, cuts)))
-    print(f"{medians_s[1] / medians_s[0]:.2f} times as long")
+    with tempfile.TemporaryDirectory() as directory:
+        asyncio.run(measure(Path(directory), parser.parse_args()))
 
 
 if __name__ == "__main__":
