@@ -48,6 +48,8 @@ stretch instead cured it. A cut now also asserts that its addresses rise.
 
 ## Reading the frozen buffer
 
+[cost-of-a-cut.md](cost-of-a-cut.md) takes this and the pause further, on a quiet machine.
+
 `alternatives/read-or-map-the-buffer.c` times the copy into the chunk with the fingerprint. On a machine at twice its cores' load:
 
 | Way | core-s/GB |
