@@ -17,7 +17,7 @@ from towline.protocol.versions import decode_versioned
 from towline.store.api import MAX_CHUNK_BYTES, Reader, Writer
 
 VERSION = 4
-_OLDEST_VERSION = 3  # the same, but holds no records of parcels and no counts of calls
+_OLDEST_READABLE = 3  # the same, but holds no records of parcels and no counts of calls
 
 
 class Receiver(Record):
@@ -68,7 +68,7 @@ async def read(saved: Sequence[Digest], reader: Reader, ranks: Sequence[int]) ->
     receivers: dict[int, Receiver] = {}
     for payload in await asyncio.gather(*map(reader.get_manifest, saved)):
         manifest = decode_versioned(
-            "the record of messages in flight", payload, _Manifest, VERSION, oldest=_OLDEST_VERSION, error=ValueError
+            "the record of messages in flight", payload, _Manifest, VERSION, oldest=_OLDEST_READABLE, error=ValueError
         )
         receivers |= {each.rank: each for each in manifest.receivers}
     homes = set(ranks)

@@ -10,7 +10,7 @@ from towline.protocol.versions import decode_versioned
 
 # Version 5 only adds fields, each with a default that says what version 4 meant.
 IMAGE_VERSION = 5
-_OLDEST_VERSION = 4
+_OLDEST_READABLE = 4
 
 
 class CannotRestore(Refusal):
@@ -200,5 +200,5 @@ _Stored = TypeVar("_Stored", RankImage, NodeImages)
 
 def decode(payload: bytes, kind: type[_Stored]) -> _Stored:
     return decode_versioned(
-        "a process image", payload, kind, IMAGE_VERSION, oldest=_OLDEST_VERSION, error=CannotRestore
+        "a process image", payload, kind, IMAGE_VERSION, oldest=_OLDEST_READABLE, error=CannotRestore
     )
