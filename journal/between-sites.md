@@ -58,3 +58,30 @@ proxies, and without gateways a compute node has no route to another site.
 
 The first trials showed no difference between any of these ways. The lab gives its processes a `/tmp` of their own, so none had
 read its settings. That did measure the noise: 10% from run to run.
+
+## Many ranks, and three sites
+
+A collective waits for the slowest of its paths, six of them on three sites, and so pays the tail of these figures. On 3 x 8 ranks an allreduce took
+1.05 to 1.17 times its limit under each of these ways, and 1.26 when ranks slept in place of polling. The host withheld the virtual cores for 18 and 32 s in those two sittings, and for under 1 s on two sites.
+
+| Way, 2 x 12 ranks; the limit is 10,200 | 8 B one way | Allreduce | Halo of 1 KB | Kept |
+|---|---|---|---|---|
+| As it is | 10,608 | 10,592 | 10,970 | |
+| A rank that has polled for 0.3 ms yields its core every few microseconds | 10,644 | 10,650 | 10,916 | No; nor did it gain on 8 full cores |
+| The same, with `pause` between polls | 10,516 | 10,525 | 10,978 | No: the same as without on full nodes |
+| The same, with one plane | 10,525 | 10,581 | 10,720 | No: bandwidth needs four, and a stream cannot change its plane |
+
+## Halo steps on full nodes
+
+With 24 ranks and the whole lab on 24 cores, a step of 40 ms took 55.7 ms where the floor is 50. A trace of the scheduler (8 ranks on 8 cores, 57.0 ms) showed
+where that goes. In each step the routers ran for 14 core-ms, the gateways for 7 and the delay line for 9, and ranks stood still for over 0.5 ms nine times, half of them behind
+the gateways and the delay line. On a real cluster those are on other machines. `--full-nodes` therefore gives each node just its ranks' cores,
+which its proxy and router must share, and gives the rest of the lab the others.
+
+| 2 x 12 ranks, 130 KB halos, ms; one run each | Mean | p99 |
+|---|---|---|
+| Free cores | 51.6 | 63.1 |
+| Full nodes (two runs) | 52.1; 52.2 | 69.6; 70.7 |
+| **The router asks for turns of 0.1 ms** | 51.5 | 60.0 |
+| Ranks poll in place of sleeping | 52.2 | 72.2 |
+| One plane; two | 51.3; 51.8 | 63.8; 65.6 |

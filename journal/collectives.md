@@ -105,7 +105,7 @@ lacked (see [fabric-paths.md](fabric-paths.md)): its sockets stayed paced.
 | Allreduce of 1 KB on 2 x 14; on 4 x 6 (medians of three) | 30; 43 | 21; 44 |
 | Halo of 1 KB on 2 x 14; on 4 x 6 | 51; 54 | 47; 56 |
 
-I had hoped that BBR explained why a small halo takes 1.5 to 2 times its limit. It does not, and stock is no nearer. The cause is not known.
+I had hoped that BBR explained why a small halo takes 1.5 to 2 times its limit. It does not: [the limit was wrong](#two-limits-that-were-wrong).
 
 ## Between sites
 
@@ -113,8 +113,8 @@ A rank that slept in a small call woke late, and then woke others down the tree.
 been passing the routers more than 64 KB an exchange: an allreduce over 20 ms went from 13,070 to 10,520, where the limit is 10,150.
 
 A message still pays 0.45 to 0.5 ms more than the wire. With routers that never sleep it paid 0.33 (on 4 ranks), which is not worth a core
-each on a full node. With gateways that never sleep as well it paid 1.3, probably because their threads share an interpreter lock. The
-rest is two more TCP hops and four processes that have been idle for 10 ms. Reaching 0.2 ms would mean taking a process out of the path.
+each on a full node. With gateways that never sleep as well it paid 1.3, probably because their threads share an interpreter lock. [between-sites.md](between-sites.md)
+has the ledger, and what was done about it.
 
 ## Calls that do not block
 
@@ -123,11 +123,69 @@ Waiting inside its attribute's delete function ran under MPICH's lock. Holding a
 the last reference; MPICH then probed for leftover messages, ran the task again from within itself, and freed everything twice.
 `MPI_Comm_free` now waits for the calls.
 
-## Not done
+## The `v` forms
 
-The sweep of all collectives has the same worst case in each run: the allreduce of 64 KB on one node, and the alltoall of 16 KB between
-nodes. Each is the first in the sweep to use its rings or pairs, after 20 ms of warm-up, and in a shorter list the first took 0.8 times
-stock. So they may be cold rather than slow. That was not checked.
+Only the two ends know a block's size, and programs commonly give a receiver more room than is sent, so they cannot agree on which blocks
+are small. I first thought that this needed plans that branch on what arrives. It does not: the sender decides alone, bundles always pass
+between the same ranks, and a block that is taken out of a bundle is delivered as if its sender had sent it directly.
 
-`MPI_Gatherv`, `MPI_Scatterv` and `MPI_Alltoallv` are not bundled by node. Only the two ends know a block's size, and programs commonly
-give a receiver more room than is sent, so they could not agree on which blocks are small. It would need plans that branch on what arrives.
+On 4 x 6, small alltoallv, gatherv and scatterv went from stock's time to 0.3 or 0.4 of it. A sparse alltoallv would pay for empty bundles, 70
+messages a rank on 8 nodes of 64. All hear from all in a bundled call, so one bit tells them that no rank gained, and the next 100 go directly.
+
+## Communicators that only reduce or gather
+
+| Option | Verdict |
+|---|---|
+| Every so many calls, the root tells all | Ranks that run ahead would then wait for it, which can deadlock a sloppy program |
+| Agree in the background after a move | A rank that has agreed to a call number must still wait there for the verdict |
+| **At a cut, the proxies take the highest count of such calls** | Chosen. No rank has begun a later call, so all take the new placement there |
+
+I had rejected the last for needing a table without a bound. Eleven counters that communicators share by a hash are enough, since a collision
+only delays the change. They count calls in a row that teach nothing, so a busy communicator that also makes allreduces delays no other.
+A new communicator that makes only a few such calls still uses the job's first placement.
+
+## From 0.72 of stock to 0.55
+
+The worst case of the sweep, an alltoall of 16 KB at 2.9 times stock, was cold and not slow: it was the first to use 216 pairs, whose sockets
+were still being dialled. Warm, it took 1.0. The sweep now has every pair talk first.
+
+| Each change alone, 4 x 6 | Off | On |
+|---|---|---|
+| One message for each pair of nodes: alltoall of 8 B; 256 B; 1 KB | 148; 144; 146 | 36; 61; 111 |
+| Other ranks of the root's node send for it: scatter of 16 KB; 160 KB | 495; 1,345 | 158; 698 |
+| Bundle blocks of 16 KB: alltoall; gather; scatterv | 1,020; 203; 409 | 614; 120; 167 |
+| Slices that line up between levels, on halves: allreduce; reduce of 64 KB (two sittings) | 320; 279 | 225; 179 |
+
+Larger bundles at first made an alltoallv of 16 KB take 1,411. The pool kept up to 32 MB of free blocks and never gave one back, so after
+the calls of 4 MB every other size was mapped and unmapped in each call. It now gives back the other sizes first.
+
+No clear gain, and taken out: sending a small broadcast through other ranks of the root's node (100 and 81 against 61 and 58, in a noisy
+run); halving a large vector between two nodes in place of swapping it (1,980 against 2,061); prefetching a ring's next lines for writing.
+
+| Broadcast of 1 MB, 2 x 14; the limit is 938 | |
+|---|---|
+| As it is (two runs) | 1,186; 1,370 |
+| Lent from 32 KB; nothing lent | 1,321; 1,194 |
+| Groups of 14; of 4 | 1,407; 1,397 |
+| Slices of 8, 32 and 128 KB | 1,413; 1,276; 1,442 |
+
+Its bottleneck is memory: 28 ranks each copy 1 MB, which alone takes 830 of the limit's 938, and the limit reads one shared copy. A ring copies twice,
+and `process_vm_readv` pins each page.
+
+## Two limits that were wrong
+
+A halo of 1 KB between nodes seemed to take 1.5 to 2 times its limit, and stock was no nearer. The limit was computed from three pairs that
+swap 8 bytes while all else is idle. In a halo every rank is in the kernel at once, on the same emulated switch. Bare C that makes the very same
+exchange takes 44.5 on 4 x 6 and 39.4 on 2 x 14, where 29 and 32 had been computed, and Towline took 51.8 and 45.8 in that run.
+
+A sum of 1 KB had been held against the limit for 8 bytes. Measured in bare C on one node it is 2.9 to 3.2, not 1.1. Towline took 6.6 to 7.5 there. Fan-ins of 3, 5
+and 6 took 8.5 to 9.6, 8 without a swap 6.3, and slices of 256 bytes 13.4.
+
+## A put that does not wait
+
+A put and a flush between nodes take a round trip, and stock took half of that. Stock's faster device, OFI over TCP, does not wait: with the
+target asleep for a second, its flush returned in 0.2 ms. Its other device, UCX, waited for 0.9 s, as Towline does.
+
+`alternatives/put-without-waiting.patch` reports a small put as done once it is written, and holds back all that goes to other ranks until the
+answer comes. It took 12.7 (11.7 to 17.4) against stock's 12.9, on 2 x 2. No message can then overtake the put, but a file can: a rank that
+flushes and then creates a file could have its target read the old value, and only when the two are on different nodes. So it is left out.

@@ -25,19 +25,19 @@
 
 /* A process's id is its rank, or for one that MPI_Comm_spawn started, a number as in protocol/spawned.py. */
 enum { FIRST_SPAWNED_ID = 1 << 30, SPAWNED_PER_RANK = 1 << 13 };
-/* The rank that is this process, or that it descends from. They are always on one node. */
+/* A rank's own number, or for a spawned process the rank that it descends from. Both are always on one node. */
 static inline int rank_of(int id) { return id < FIRST_SPAWNED_ID ? id : (id - FIRST_SPAWNED_ID) / SPAWNED_PER_RANK; }
 int own_id(void);
 /* In a `before` or `after` step, each MPI program is a world of one, as it is when started without mpiexec. */
 bool is_alone(void);
 void complain(const char *cause);
 _Noreturn void die(const char *cause);
-int64_t now_ns(void); /* goes on from a cut */
+int64_t now_ns(void); /* after a restore, it continues from its value at the cut */
 
 /* The pool and the transport are used only between these two, which do not nest. No cut falls between them. */
 void fabric_enter(void);
 void fabric_leave(void);
-/* From now on they also exclude other threads. Call it before a second thread can use MPI. */
+/* Makes fabric_enter also exclude other threads. Call this before a second thread can use MPI. */
 void fabric_expect_threads(void);
 
 /* pool.c. Not malloc, whose lock a parked thread may hold. `size` must be the same in both calls. */

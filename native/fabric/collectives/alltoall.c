@@ -3,7 +3,7 @@
 
 /* Small blocks */
 
-/* Each rank gives its blocks to the members of its node that are their receivers' counterparts. Returns what this one
+/* Each rank gives its blocks to the members of its node that are their receivers' counterparts. Returns what this rank
  * then has: a row from each member, with a block for each rank whose counterpart it is. */
 static struct spot sort_within_node(struct planner *p, const int *counterpart, const int *load) {
     size_t each = p->call->count, row_bytes = load[p->me] * each;
@@ -60,7 +60,7 @@ static void plan_alltoall_by_nodes(struct planner *p) {
 /* Tiny blocks. Each node sends one message to each other node, through the rank that is its relay for that one. */
 
 struct other_node {
-    int first, ranks, relay; /* the last is on this rank's node */
+    int first, ranks, relay; /* `relay` is the rank of this node that talks to that node */
     size_t row_bytes; /* a block for each of its ranks, or from each */
     struct spot table; /* at the relay: a row for each rank of this node */
     struct spot own_row;

@@ -1,14 +1,15 @@
 /* Alltoallv, gatherv and scatterv, in which only the two ends of a block know its size.
  *
- * A sender alone decides whether a block is small. If so, the block travels in two labelled bundles: to a relay, and
- * from there to its receiver. Bundles always pass between the same ranks, even when they are empty. A block that comes
- * out of one counts as a message straight from its sender, so the receiver waits for it in the same way in both cases.
+ * The sender alone decides whether a block is small. A small block travels in a bundle to a relay, and in a second
+ * bundle from there to its receiver. Bundles always pass between the same ranks, even when they are empty. A block that
+ * is taken out of a bundle counts as a message straight from its sender. So the receiver waits for small and large
+ * blocks in the same way.
  */
 #include "planner.h"
 #include <string.h>
 
 enum { NO_RELAY = -1 };
-/* The two ends could not count their messages alike. A block has the ordinal 0. */
+/* Ordinals are fixed, since a receiver cannot know which blocks come as messages of their own. Those have 0. */
 enum { TO_RELAY_ORDINAL = 1, FROM_RELAY_ORDINAL };
 
 /* What is in a bundle */

@@ -64,7 +64,8 @@ static struct cached_plan *new_plan(struct communicator *c, const struct call *c
 
 struct cached_plan *plan_acquire(struct communicator *c, const struct call *call) {
     if (c->agreed_generation != c->generation) lay_out(c, c->agreed_generation);
-    if (is_varied(call->collective)) return new_plan(c, call); /* comparing would take as long */
+    if (is_varied(call->collective))
+        return new_plan(c, call); /* comparing the blocks with a cached plan's would take as long as planning */
     uint64_t hash = ((call->count * 31 + call->extent) * 31 + call->root) * 8 + call->collective;
     struct cached_plan **entry = &c->plans[(hash * 0x9e3779b97f4a7c15 >> 32) % CACHED_PLANS];
     if (!*entry || !is_same_call(&(*entry)->call, call, c->layout.ranks)) {

@@ -121,7 +121,7 @@ void plan_allgather(struct planner *p) {
 
 /* Gather and scatter. Small blocks of another node travel in one message, between its first rank and the root. */
 
-/* The rank with which the root trades this one's block. */
+/* The rank with which the root exchanges the block of `rank`. */
 static int bundler_of(const struct planner *p, int rank) {
     return bundles_blocks(p) && p->node[rank] != p->node[p->call->root] ? p->node[rank] : rank;
 }
@@ -174,7 +174,7 @@ void plan_gather(struct planner *p) {
     }
 }
 
-/* By bundler: the rank of the root's node that sends it its bundle. */
+/* By bundler: the rank of the root's node that sends that bundler's message. The root passes it the bytes first. */
 static int *scatterers(struct planner *p, const size_t *sizes) {
     int root = p->call->root, *senders = counterparts(p, p->node, root);
     EACH (to) {

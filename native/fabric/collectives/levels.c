@@ -58,7 +58,8 @@ int leader_of(const struct planner *p, int level, int rank) {
     return has_root(p, level, rank) ? p->call->root : p->levels[level].group[rank];
 }
 
-/* Slices the vector among the owners of a group's subgroups, so that each gets a part of what it had. */
+/* Slices the vector among the owners of a group's subgroups, so that each owner keeps a part of the range that it had.
+ */
 static void slice(struct planner *p, int level, int group, int *owners) {
     const struct range *had = p->levels[level - 1].owns;
     long count = p->call->count, units = (count + SLICE_UNIT - 1) / SLICE_UNIT;
@@ -73,7 +74,7 @@ static void slice(struct planner *p, int level, int group, int *owners) {
     }
     long slices = MIN(MIN(found, units), (long)bytes_of(p, count) / p->tuning->slice_bytes);
     if (slices > below) slices -= slices % below; /* so that a slice has one source in each subgroup */
-    /* Where all get the result, the subgroups take turns. */
+    /* In an allreduce the slices go to the subgroups in turn, which spreads the traffic over the nodes. */
     long turns = p->call->collective == ALLREDUCE ? found / slices : 1;
     for (long i = 0; i < slices; i++)
         p->levels[level].owns[owners[i * found / slices + i % turns]] =

@@ -44,7 +44,7 @@ struct call {
     long count; /* of the elements in one rank's block */
     /* By rank, where blocks differ: both if it `is_varied`, and `receives` for an ALLGATHER. Otherwise null. */
     const struct block *sends, *receives;
-    bool avoids_bundles; /* an ALLTOALLV, after one in which they paid for no rank */
+    bool avoids_bundles; /* set for an ALLTOALLV when bundles have lately saved no rank a message */
 };
 
 enum base { INPUT, OUTPUT, SCRATCH, BASES };
@@ -63,7 +63,7 @@ struct label {
     uint32_t bytes;
 };
 
-/* Bundles that lie at equal distances. */
+/* `count` bundles in memory, each `room` bytes after the last. */
 struct bundles {
     int count;
     size_t room;
@@ -78,7 +78,7 @@ struct step {
     struct spot from, to;
     size_t bytes;
     long from_mode_at,
-        to_mode_at; /* a SEND carries the first beside its bytes, and a RECEIVE stores it in the second */
+        to_mode_at; /* a SEND carries the mode at `from_mode_at`, and a RECEIVE stores it at `to_mode_at` */
     struct bundles bundles; /* at `from` */
 };
 
@@ -87,15 +87,15 @@ struct plan {
     int count, room;
     size_t scratch_bytes;
     bool is_large; /* no message can come before its room is free, so all receives may be posted at the start */
-    bool spares_receiver; /* many send to one, so they lend it nothing: it copies faster out of a ring */
-    bool has_bundles, bundles_pay; /* the second: they save this rank some messages between nodes */
+    bool spares_receiver; /* senders lend nothing, since one receiver of many blocks copies faster out of rings */
+    bool has_bundles, bundles_pay; /* bundles pay if they save this rank some messages between nodes */
 };
 
-/* Both use the pool. */
+/* These two use the pool, so call them inside fabric_enter. */
 struct plan plan_for(const struct layout *layout, const struct call *call);
 void plan_free(struct plan *plan);
 
-/* bundles.c. None of these goes outside the room that it is given, whatever a bundle holds. */
+/* bundles.c. A damaged bundle cannot make these read or write outside the room that they are given. */
 struct bundle_reader {
     const char *bundle;
     int count;

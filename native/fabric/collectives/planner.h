@@ -28,11 +28,11 @@ struct planner {
     int ranks, me;
     const int *node, *site;
     bool spans_nodes, spans_sites;
-    long fullest_node; /* its ranks */
+    long fullest_node; /* the most ranks that any node has */
     long bundled_bytes; /* the largest block that travels in a bundle */
     struct level levels[MAX_LEVELS];
     int top;
-    struct spot output; /* in a reduce, only the root has one of its own */
+    struct spot output; /* in a reduce, only the root has an output buffer, and the others use scratch memory */
     struct temporary *temporaries;
     int *members; /* room for `members_of` */
 };
@@ -55,7 +55,7 @@ static inline bool bundles_blocks(const struct planner *p) {
 }
 
 /* plan.c */
-/* Zeros, which last until the plan is made. */
+/* Allocates zeroed memory, which is freed when the plan is complete. */
 void *temporary(struct planner *p, size_t count, size_t each);
 struct spot scratch(struct planner *p, size_t bytes);
 /* What these three return is valid until the next step is added. */
@@ -76,8 +76,8 @@ int leader_of(const struct planner *p, int level, int rank);
 /* What `from` sends to `to` on the way up to a level. On the way down, the same range goes back. */
 struct range passes(const struct planner *p, int level, int from, int to);
 /* A send on a socket keeps its sender in the kernel for most of the way. So where a rank talks to several nodes of its
- * site, other ranks of its node each take one of them. Returns the rank through which `from` talks to `to`, where it
- * talks to one rank in each `group`. */
+ * site, other ranks of its node each take one of them. Returns the rank through which `from` talks to `to`, given that
+ * `from` talks to one rank of each `group`. */
 int relay_for(struct planner *p, const int *group, int from, int to);
 /* The leaders below a level swap whole blocks. `sizes` and `spots` are by leader. */
 void swap_blocks(struct planner *p, int level, const size_t *sizes, const struct spot *spots);

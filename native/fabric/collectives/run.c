@@ -134,7 +134,7 @@ static bool all_have_ended(struct run *run) {
     return all;
 }
 
-/* A small message is simply looked for. A large one that came before its receive would be copied twice. */
+/* Only a large receive is posted, since a large message that came before its receive would be copied twice. */
 static void post_if_large(struct run *run, int at) {
     const struct step *step = &run->plan->plan.steps[at];
     if (step->verb != RECEIVE || step->bytes <= SMALL_PARCEL_BYTES || run->receipts[at].state != NOT_POSTED) return;
@@ -188,7 +188,7 @@ void run_begin(struct run *run) {
     c->unfinished_calls++;
 }
 
-/* All ranks do this at the same point in their calls. */
+/* Applies what an ended call has learnt. All ranks do this at the same point in their sequence of calls. */
 static void learn_from(struct communicator *c, const struct recent_call *ended) {
     c->agreed_generation = MAX(c->agreed_generation, ended->heard);
     if (ended->bundles_were_useless) c->unbundled_calls = c->layout.tuning->unbundled_calls;

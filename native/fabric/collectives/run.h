@@ -10,19 +10,19 @@
 #include "fabric/transport/transport.h"
 #include "plan.h"
 
-/* Calls that do not block may overlap. What one has heard counts from this many calls later, and that call waits for
- * it. */
+/* Calls that do not block may overlap. What such a call learns takes effect this many calls later, and the later call
+ * waits for the earlier one to end. */
 enum { MOST_OVERLAPPING = 8, CACHED_PLANS = 64 };
 
 struct communicator {
     struct layout layout;
     int *peers; /* by rank */
-    uint32_t context; /* the same on all its ranks, and unlike that of any other communicator which two of them share */
-    bool modes_differ; /* a blocking call has shown that its ranks' floating-point modes do */
+    uint32_t context; /* the same on all ranks, and unique among the communicators that two ranks share */
+    bool modes_differ; /* a blocking call has shown that the ranks' floating-point modes differ */
     int generation; /* of the placement that `layout` shows */
     int agreed_generation;
     uint32_t calls_begun, calls_planned, unfinished_calls;
-    uint64_t silent_calls; /* in a row, in which not all ranks hear from one */
+    uint64_t silent_calls; /* how many calls in a row have passed no news from one rank to all */
     int64_t unbundled_calls; /* how many more alltoallv calls will go without bundles */
     struct recent_call {
         bool is_running, bundles_were_useless;
@@ -44,8 +44,8 @@ struct run {
     long type, op; /* the library's handles */
     bool blocks;
 
-    bool too_long, too_short; /* some message was, for this rank's own arguments */
-    int awaited; /* on other nodes: the one peer that it waits for, NO_PEER or ANY_PEER */
+    bool too_long, too_short; /* some message did not fit this rank's own arguments */
+    int awaited; /* the only peer on another node that the call waits for, or NO_PEER or ANY_PEER */
 
     uint32_t number;
     struct cached_plan *plan;

@@ -9,8 +9,8 @@
 struct wildcard_hooks wildcard_hooks;
 __thread uint64_t last_peeked_tag;
 
-/* It never says "try again". MPICH injects only answers to what the program asked for, and while it tries one again it
- * handles no other request, so two ranks that flood each other would both stop. */
+/* A send never fails with "try again". MPICH injects only answers to what the program asked for, and while it retries
+ * an answer it handles no other request, so two ranks that flood each other would both stop. */
 static ssize_t send_message(uint64_t flags, const void *buffer, size_t size, fi_addr_t to, uint64_t tag, uint64_t data,
                             void *context) {
     fabric_enter();

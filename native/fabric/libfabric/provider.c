@@ -1,4 +1,4 @@
-/* What the provider says of itself, and its objects. There is one of each. */
+/* The provider's description of itself, and its libfabric objects. There is one object of each kind. */
 #include "provider.h"
 #include <stdlib.h>
 #include <string.h>
@@ -80,7 +80,7 @@ static int open_queue(struct fid_domain *domain, struct fi_cq_attr *attributes, 
     return 0;
 }
 
-/* Its user counts from 0, also when it starts MPI a second time through sessions. */
+/* The MPI library counts from 0, also when the program starts MPI a second time through sessions. */
 static int open_counter(struct fid_domain *domain, struct fi_cntr_attr *attributes, struct fid_cntr **out,
                         void *context) {
     fabric_enter();

@@ -50,7 +50,7 @@ static void join_node(void) {
 static void open_doorbell(void) {
     struct sockaddr_un address = run_path("bell.", self_id, -1);
     doorbell = shim_hide_fd(SYS(socket, AF_UNIX, SOCK_DGRAM));
-    /* What it has sent to others counts against this until they read it. */
+    /* Datagrams sent to other processes count against this buffer until they are read. */
     SYS(setsockopt, doorbell, SOL_SOCKET, SO_SNDBUF, &(int){DOORBELL_BUFFER_BYTES}, sizeof(int));
     if (SYS(bind, doorbell, &address, sizeof address)) die("cannot make a socket in the run directory");
 }
@@ -102,8 +102,9 @@ void transport_close(void) {
 
 bool transport_was_opened(void) { return node; }
 
-/* The fence pairs with the sleeper's, so that it sees our record or we see its flag. It stalls for a cache line's round
- * trip, so ranks with cores of their own, which rarely sleep, go without and watch their rings a little longer. */
+/* The fence pairs with the sleeper's, so that the sleeper sees our record or we see its flag. A fence stalls for a
+ * cache line's round trip, so ranks with cores of their own, which rarely sleep, skip the fence and watch their rings a
+ * little longer before a sleep. */
 static bool claim_wake_up(_Atomic uint64_t *sleeps, bool fence) {
     if (fence) atomic_thread_fence(memory_order_seq_cst);
     atomic_signal_fence(memory_order_seq_cst);
@@ -116,7 +117,7 @@ void ring_doorbell(_Atomic uint64_t *sleeps, bool fence, const char *name, int n
     SYS(sendto, doorbell, "", 0, MSG_DONTWAIT, &address, sizeof address);
 }
 
-/* Through a socket that stays connected, since looking up a path is slow once the caches are cold. */
+/* Rings the router through a socket that stays connected, since looking up a path is slow once the caches are cold. */
 void wake_router(void) {
     if (!claim_wake_up(&node->router_sleeps[own->plane], true)) return;
     if (router_bell >= 0 && SYS(sendto, router_bell, "", 0, MSG_DONTWAIT, NULL, 0) != -ENOTCONN) return;

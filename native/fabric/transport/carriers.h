@@ -16,8 +16,8 @@ struct carrier {
     void (*reset)(void);
     /* Never waits. Returns how much of the two pieces it took. */
     size_t (*write)(int peer, const struct iovec pieces[2]);
-    /* Passes what has arrived to `stream_read`. True if there was anything. Where looking costs a system call, it
-     * may look only for `awaited_peer`, which can also be ANY_PEER or NO_PEER. */
+    /* Passes what has arrived to `stream_read`. True if there was anything. Where looking costs a system call, the
+     * carrier may look only for `awaited_peer`, which can also be ANY_PEER or NO_PEER. */
     bool (*read)(int awaited_peer);
     /* Before a sleep: adds the descriptors that must end it to `watched`. False if something has arrived already. */
     bool (*may_sleep)(struct pollfd *watched, int *count);
@@ -38,7 +38,7 @@ struct parcel_ring {
 extern struct route {
     const struct carrier *carrier; /* that writes to this peer */
     struct mailbox *mailbox; /* null for a peer on another node */
-    uint64_t consumed; /* of its ring, when last read: the line is busy, so read it rarely */
+    uint64_t consumed; /* a copy of the peer's ring counter, whose cache line is too busy to read often */
     int socket; /* 0 if there is none, and -1 if it has broken */
     bool reads_socket, may_have_spill;
     struct parcel_ring parcels_in, parcels_out;
@@ -49,13 +49,13 @@ extern int self_id, ranks_on_node;
 void route_reset(int peer);
 size_t carrier_write(int peer, const struct iovec pieces[2]);
 bool carriers_read(int awaited_peer);
-/* Cuts may happen meanwhile. */
+/* A cut may be taken during the sleep. */
 void carriers_sleep(int64_t ns);
 /* Wakes the process whose datagram socket is called `name` and `number`, if its flag says that it sleeps. */
 void ring_doorbell(_Atomic uint64_t *sleeps, bool fence, const char *name, int number);
 void wake_router(void);
 
-/* Tells the proxy something that it would also find out by itself, unless it is too busy to listen. */
+/* Tells the proxy early what it would also find out by itself. The hint is dropped if the proxy is busy. */
 void hint_to_proxy(const char *word);
 
 /* waiting.c */
@@ -63,7 +63,7 @@ void note_routed_bytes(size_t bytes);
 
 /* rings.c */
 size_t record_span(size_t length);
-/* `room` is what its ring or file holds from the record's start on. */
+/* `room` is how many bytes the ring or file has from the record's start on. */
 void record_read(const struct record *record, size_t room);
 
 /* sockets.c */

@@ -13,7 +13,7 @@
 #include <rdma/fi_errno.h>
 #include <string.h>
 
-/* Of a frame, and of the op that it belongs to. A job of level 0 knows only those up to STAMP. */
+/* The kind of a frame, and of the op that the frame belongs to. A job of level 0 knows only those up to STAMP. */
 enum kind {
     EAGER,
     UNTAGGED,
@@ -49,7 +49,7 @@ struct queue {
     struct op *head, **tail;
 };
 
-struct cursor { /* the frame that is passing */
+struct cursor { /* the frame that is being read or written */
     struct frame frame;
     size_t done;
     struct op *op;
@@ -61,13 +61,13 @@ extern struct peer {
     struct cursor out, in;
     bool writing, busy, owes_now;
     int next_busy;
-    int64_t credit, bulk_credit; /* ours, for sending */
+    int64_t credit, bulk_credit; /* how much this process may still send to the peer */
     int64_t window, owed, bulk_owed;
-    int64_t unmatched, small_offers; /* of its messages here */
-    int64_t fewest_unmatched, held_ns; /* while it has small offers */
+    int64_t unmatched, small_offers; /* counts of the peer's messages that wait here */
+    int64_t fewest_unmatched, held_ns; /* kept while the peer has small offers waiting */
     struct queue unconfirmed_writes; /* ours, oldest first */
     uint64_t writes_owed; /* of its writes, carried out and not yet confirmed */
-    struct files_stamp stamp; /* the last that it was sent */
+    struct files_stamp stamp; /* the last stamp sent to the peer */
 } * peers;
 extern struct limits limits;
 
@@ -107,7 +107,7 @@ bool messages_are_held_up(void);
 void messages_relieve(void);
 
 /* parcels.c */
-/* Copies a lent parcel into its buffer. False if its sender must send it. */
+/* Copies a lent parcel out of its sender's memory. False if the sender must send the bytes instead. */
 bool parcel_borrow(struct op *offer);
 void parcel_ends(struct op *op);
 
@@ -120,7 +120,7 @@ void writes_confirmed(int peer, uint64_t count);
 
 /* tickets.c */
 uint64_t ticket_for(struct op *op);
-/* Null if there is none. */
+/* The op that holds a ticket, or null. */
 struct op *ticket_holder(uint64_t ticket);
 void ticket_end(uint64_t ticket);
 

@@ -16,7 +16,7 @@ struct limits {
     int64_t growth_bytes; /* by which all of a rank's windows together may grow */
     int64_t bulk_bytes; /* asked-for data in flight from one peer */
     int64_t small_bytes; /* programs count on messages up to this size being buffered */
-    int64_t stuck_ns; /* when a sender of those has been held back for so long, a rank makes room... */
+    int64_t stuck_ns; /* when a sender of small messages has been held back this long, a rank makes room... */
     int64_t relief_bytes; /* ...for this much more than the last time */
     int64_t busy_patience; /* a rank that is receiving other messages waits so many times as long */
 };
@@ -45,19 +45,20 @@ struct record {
     char bytes[];
 };
 
-/* The node's ranks take turns at the rings from FROM_NODE on. Two that share one pass its counter's line between them.
+/* The node's senders are spread over the rings from FROM_NODE on, since two senders on one ring contend for its
+ * counter.
  */
 enum { TO_ROUTER, FROM_ROUTER, FROM_NODE = FROM_ROUTER + MAX_PLANES, NODE_RINGS = 8, RINGS = FROM_NODE + NODE_RINGS };
 enum phase { BEFORE_MPI, IN_MPI, AFTER_MPI, ENDED /* only a spawned process, and the proxy writes it */ };
 
 struct mailbox {
-    OWN_LINE _Atomic uint64_t sleeps; /* whoever clears it rings the rank's doorbell */
+    OWN_LINE _Atomic uint64_t sleeps; /* whoever clears this flag must ring the rank's doorbell */
     _Atomic uint64_t notices; /* counts sockets sent to the doorbell, and spills written */
     _Atomic uint64_t router_wants_room[MAX_PLANES];
     OWN_LINE uint64_t phase;
     uint64_t exchanges, waited_ns;
-    uint64_t plane; /* the one that reads TO_ROUTER */
-    int64_t pid; /* the kernel's, in a job of level 1 or more. This and the next lie in what was padding */
+    uint64_t plane; /* the router plane that reads this rank's TO_ROUTER ring */
+    int64_t pid; /* the kernel's process id. This field and the next are padding in a job of level 0 */
     uint64_t highest_calls[CALL_COUNTERS]; /* see `generation_for_call`. At a restore, the highest of all ranks' */
     struct ring {
         OWN_LINE _Atomic uint64_t reserved;

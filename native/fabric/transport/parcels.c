@@ -1,11 +1,12 @@
 /* Parcels, and the file `fabric.parcels`: a small ring for each ordered pair of this node's ranks.
  *
- * A small parcel takes that ring if there is room, and needs no op, no credit and no locked instruction. Any other is a
- * message in the pair's stream. Its tag is unique, so it does not matter which of two arrives first. At a cut the proxy
- * saves what is in these rings with the streams' bytes.
+ * A small parcel takes that ring if there is room, and needs no op, no credit and no locked instruction. Any other
+ * parcel is a message in the pair's stream. Tags are unique, so the order in which parcels arrive does not matter. At a
+ * cut the proxy saves what is in these rings with the streams' bytes.
  *
- * A large parcel within a node is lent: its OFFER has its address, and the receiver copies it from there in one go.
- * Where the kernel refuses that, it is asked for as usual. Mirrored in pilot/fabric/parcel_rings.py. */
+ * A large parcel within a node is lent: the OFFER carries the buffer's address, and the receiver copies from there in
+ * one go. Where the kernel refuses that, the receiver asks for the bytes as usual. Mirrored in
+ * pilot/fabric/parcel_rings.py. */
 #include "messages.h"
 #include <errno.h>
 #include <sys/prctl.h>
@@ -121,7 +122,8 @@ void parcel_record_read(const struct record *record, size_t room) {
     whole_parcel_arrives(record->peer, header->tag, header->note, header + 1, record->length - sizeof *header);
 }
 
-/* Reads up to the parcel that is `wanted`, which may be null. The others join those that came in the stream. */
+/* Reads up to the parcel that is `wanted`, which may be null. Other parcels are matched like those that came in the
+ * stream. */
 static bool read_ring(struct parcel_ring *ring, const struct parcel *wanted) {
     bool any = false;
     for (struct record *record;
@@ -157,7 +159,7 @@ void parcel_prefetch(int peer, size_t size) {
     size_t span = record_span(sizeof(struct parcel_header) + size);
     __builtin_prefetch(record);
     if (span == LINE_BYTES || record->stamp != (ring->position ^ node->salt))
-        return; /* or its writer would lose the lines */
+        return; /* fetching lines that are still being written would slow the writer */
     for (size_t at = LINE_BYTES; at < span; at += LINE_BYTES) __builtin_prefetch((char *)record + at);
 }
 

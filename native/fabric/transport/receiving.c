@@ -95,7 +95,7 @@ static int64_t buffer_offers(struct queue *queue, int64_t bytes) {
     return bytes;
 }
 
-/* Each relief is larger than the last, and only memory ends them. */
+/* Makes room for senders that are stuck. Each relief is larger than the last, and only memory limits them. */
 static void relieve(void) {
     static int64_t bytes;
     bytes += limits.relief_bytes;
@@ -130,7 +130,7 @@ void messages_relieve(void) {
 
 /* Frames */
 
-/* Returns the op that takes the frame's bytes. If it has none, the op may have been freed already. */
+/* Returns the op that takes the frame's bytes. If the frame has none, the op may have been freed already. */
 static struct op *message_begins(int index, const struct frame *frame) {
     uint64_t flags = (frame->has_data ? FI_REMOTE_CQ_DATA : 0) | (frame->is_parcel ? IS_PARCEL : 0) |
                      (frame->kind == UNTAGGED ? 0 : FI_TAGGED);
@@ -172,7 +172,7 @@ void whole_parcel_arrives(int index, uint64_t tag, uint64_t note, const void *by
     complete_if_whole(message);
 }
 
-/* Whether that peer can have sent it. `op` holds its ticket. */
+/* Whether the peer can have sent this frame. `op` is the holder of the frame's ticket. */
 static bool is_sound(int index, const struct frame *frame, const struct op *op) {
     /* An op that is still being written cannot have been answered. */
     bool is_answer = op && op->peer == index && !(peers[index].writing && peers[index].out.op == op);

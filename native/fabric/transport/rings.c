@@ -39,8 +39,8 @@ static size_t ring_write(struct mailbox *box, int index, uint64_t *consumed, int
     return length;
 }
 
-/* The proxy looks at these counts now and then, and at once when a pair may be worth a socket. The lower rank's
- * connects. */
+/* The proxy reads these counts now and then, and at once after a hint that a pair may be worth a socket. The lower
+ * rank's proxy is the one that connects. */
 static void count_routed(int id, size_t length) {
     uint64_t records = ++own->peers[rank_of(id)].routed_records;
     const struct placement *now = placement_of(newest_generation());

@@ -100,7 +100,7 @@ static void end_frame(int index) {
     struct peer *peer = &peers[index];
     struct op *op = peer->out.op;
     if (peer->out.frame.kind == SOCKET_FOLLOWS) socket_take(index, peer->out.frame.data);
-    if (!op || op->kind == OFFER || op->kind == READ) return; /* its ticket holds it */
+    if (!op || op->kind == OFFER || op->kind == READ) return; /* the ticket keeps the op until the answer comes */
     op->moved += peer->out.frame.length;
     if (op->moved < op->size) return push(&peer->sends, op); /* at the back: smaller messages pass */
     queued_copies -= op->owns_buffer;
@@ -111,7 +111,7 @@ static void end_frame(int index) {
         op_complete(op);
 }
 
-/* Writes what it can. True if anything moved. */
+/* Writes as much as the peer's carrier takes. True if anything moved. */
 static bool write_to(int index) {
     struct peer *peer = &peers[index];
     struct cursor *out = &peer->out;

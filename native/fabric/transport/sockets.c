@@ -10,7 +10,7 @@ static int polled_peers[MAX_SOCKETS], polled_count, adopted_count;
 
 static void sockets_reset(void) { polled_count = adopted_count = 0; }
 
-/* Bytes in the kernel are lost with their socket, so the incarnation cannot go on. The proxy ends it. */
+/* Bytes in the kernel are lost with their socket, so the incarnation cannot go on. The proxy ends the incarnation. */
 static void socket_failed(int peer) {
     if (routes[peer].socket < 0) return;
     tell_proxy(" lost ", peer);
@@ -19,7 +19,7 @@ static void socket_failed(int peer) {
     routes[peer].socket = -1;
 }
 
-/* Both the socket and the mark must have come, in either order. Each comes once. */
+/* Reading starts once the socket and the SOCKET_FOLLOWS mark have both come, in either order. */
 static void start_reading(int peer) {
     if (routes[peer].socket <= 0 || !routes[peer].reads_socket) return;
     routes[peer].may_have_spill = true;

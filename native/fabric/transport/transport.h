@@ -33,14 +33,14 @@ bool is_remote(int peer);
 int peer_of(int id);
 int id_of(int peer);
 
-/* sending.c, receiving.c. They copy the op. A send without FI_COMPLETION also has its bytes copied. */
+/* sending.c, receiving.c. These two copy the op. A send without FI_COMPLETION also has its bytes copied. */
 void message_send(const struct op *send);
 void message_receive(const struct op *receive);
 /* Completes a receive with FI_ECANCELED. False if it has been matched, and so completes as usual. */
 bool message_cancel(void *context);
 /* Keeps a receive from being matched, so that a later message_cancel is sure to succeed. False if it is too late. */
 bool message_withdraw(void *context);
-/* How many sends and writes that their callers take for done have not left yet. */
+/* How many sends and writes were copied and reported as done, but have not left yet. */
 size_t messages_copied(void);
 struct op *completion_peek(void);
 void completion_drop(void);
@@ -72,15 +72,15 @@ struct parcel {
     uint64_t tag;
     char *buffer;
     size_t size;
-    struct receipt *receipt; /* zeros at first. It must stay in place until the parcel has ended */
+    struct receipt *receipt; /* zeros at first. The receipt must stay in place until the parcel has ended */
 };
 
-/* With `may_lend`, a large one within a node waits where it is until its receiver copies it from there. */
+/* With `may_lend`, a large parcel within a node is lent: the receiver copies it straight from the sender's buffer. */
 void parcel_send(const struct parcel *parcel, uint64_t note, bool may_lend);
 /* Posts a receive, which is optional. Whoever awaits a parcel must call `parcel_look` until it has ended. */
 void parcel_receive(const struct parcel *parcel);
 void parcel_look(const struct parcel *parcel);
-/* For one that did not come in the peer's stream. */
+/* Delivers a parcel that came in a small ring or a bundle, and not in the peer's stream. */
 void whole_parcel_arrives(int peer, uint64_t tag, uint64_t note, const void *bytes, size_t size);
 /* Call it for all awaited peers before looking for any, so that the cache misses overlap. */
 void parcel_prefetch(int peer, size_t size);
@@ -92,7 +92,8 @@ void progress(void);
  * False if the MPI library should have a turn. */
 bool progress_for(int peer);
 void note_send(void);
-/* `crossings`: how often a message crossed between two processes for it. 0 for a send, and 2 for a request's answer. */
+/* `crossings`: how often a message passed between two processes for the completed op. 0 for a send, and 2 for a
+ * request's answer. */
 void note_completion(int crossings);
 /* Put these around an MPI call that blocks, since only there may `progress` sleep. They nest, and need no fabric_enter.
  */

@@ -79,8 +79,8 @@ void blocking_call_ends(void) {
 /* MPICH yields after every poll of some waits, which adds a system call to each message's latency. */
 EXPORT int sched_yield(void) { return thread.blocking_calls && threads == 1 ? 0 : SYS(sched_yield); }
 
-/* Across sites a rank sleeps early, to leave its core to the routers. But waking takes longer than they need for a
- * small message. */
+/* Across sites a rank sleeps early, to leave its core to the routers. While its messages are small it polls for longer,
+ * since the routers then need little time and waking up is slow. */
 static int64_t spin_ns(void) {
     const struct placement *now = placement_of(newest_generation());
     bool is_light = now && node->own_cores && routed_bytes < now->tuning.light_bytes;

@@ -26,7 +26,7 @@ _SPIN_ON_OWN_CORE_S, _SPIN_ON_SHARED_CORE_S = 0.1, 0.002
 _SPIN_ACROSS_SITES_S = 0.0003  # a longer wait is for the link, and the router needs the core meanwhile
 _REPORTED_PAIRS_PER_RANK = 8
 _MOST_EARLY_LANES = 32  # dialled before a message needs them. A dial between sites takes several round trips
-_PARCELS_SHARE = 8  # their rings may take one part in so many of the free memory
+_PARCELS_SHARE = 8  # the rings for small collectives may take this fraction (1/8) of the free memory
 _ADDRESSES, _ADDRESS_BYTES = "addresses", 256  # by rank, for native/fabric/host_name.c
 
 
@@ -223,7 +223,7 @@ class Fabric:
         (self._context.run_dir / f"bell.{spawned_id}").unlink(missing_ok=True)
 
     def rank_exited(self, rank: int) -> str | None:
-        """Call when a rank has exited, or reads as exited after a restore. A text: it left MPI unfinished."""
+        """Call when a rank has exited, or reads as exited after a restore. Says why, if MPI was left unfinished."""
         self._read_reports()
         if self.aborted.done() and not self.aborted.cancelled() and self.aborted.result()[0] == rank:
             return f"called MPI_Abort with code {self.aborted.result()[1]}"

@@ -14,13 +14,13 @@ from towline.pilot.fabric.router.packets import NUMBER, records_in
 from towline.pilot.fabric.router.wire import Wire
 from towline.protocol.spawned import root_rank_of
 
-# An acknowledgement costs each gateway as much as 64 KB do, so those of a burst wait for each other. One to another
-# site always waits, or it would be in the way of the ranks' reply.
+# An acknowledgement costs each gateway as much as 64 KB do, so a burst gets a single, delayed one.
+# Those for another site are always delayed, so that they do not hold up the ranks' reply.
 _BURST_BYTES, _ACKNOWLEDGE_AFTER_S = 192 << 10, 0.003
 
 
 class Deliveries:
-    """Takes all that it is given. What a ring has no room for waits here, bounded by the receiver's credits."""
+    """Writes records into the ranks' rings. What does not fit waits here, bounded by the receivers' credits."""
 
     def __init__(self, file: NodeFile, node_of: Sequence[int], plane: int) -> None:
         self._plane = plane

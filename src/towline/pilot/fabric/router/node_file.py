@@ -37,7 +37,7 @@ _fence_lock = threading.Lock()
 
 
 def memory_fence() -> None:
-    """Orders an earlier store before a later load, which x86 otherwise does not. Taking a lock is one."""
+    """Orders an earlier store before a later load, which x86 otherwise does not. Taking a lock does that."""
     with _fence_lock:
         pass
 
@@ -72,7 +72,7 @@ def pack_record(peer: int, data: bytes | memoryview, kind: int = 0) -> bytes:
 
 
 class Ring:
-    """Python is either its only writer or its only reader."""
+    """A ring of records. The Python side is either the ring's only writer or its only reader."""
 
     def __init__(self, data: memoryview, consumed: memoryview, salt: int) -> None:
         """`consumed` begins with the word that counts the bytes read."""
@@ -143,7 +143,7 @@ class Mailbox:
 
     @property
     def plane(self) -> int:
-        """The one that takes what this rank sends."""
+        """The router plane that takes what this rank sends."""
         return self._words[_PLANE]
 
     @plane.setter

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 from towline.pilot.fabric.router.packets import NUMBER
 
-# A lane's TCP window lives in a gateway, out of sight. This guess at it also opens with use, and closes when idle.
+# A lane's TCP window lives in a gateway, out of sight. Our estimate likewise grows with use, and resets when idle.
 _COLD_WINDOW_BYTES, _WARM_WINDOW_BYTES, _COOLS_AFTER_S = 128 << 10, 3 << 20, 0.2
 _LEAST_DELAY_S, _TIE_BYTES = 0.001, 12 << 20
 _OVERDUE_FACTOR, _OVERDUE_MARGIN_S = 2.0, 0.010
@@ -70,7 +70,7 @@ class Sender:
     def send(self, body: bytearray, now_s: float, *, warms_up: bool = False) -> None:
         """`body` begins with room for its NUMBER, and is the sender's from now on.
 
-        If it only `warms_up` a lane, the next packet follows it there.
+        With `warms_up`, the next packet takes the same lane as this one.
         """
         NUMBER.pack_into(body, 0, self.sent)
         if not self.pending:

@@ -45,7 +45,7 @@ class Outbound(Loop[control.ToOutbound]):
         tick_at_s = 0.0
         events: list[tuple[int, int]] = []
         while True:
-            self._collect()  # before the events, since a rank waits for this and for none of those
+            self._collect()  # first, since ranks wait for their records to leave and not for the events
             self._handle(events)
             if self._settling is not None:
                 self._collect()  # the ranks may have written between the last look and their parking
@@ -67,7 +67,7 @@ class Outbound(Loop[control.ToOutbound]):
             self._file.set_router_sleeps(self._plane, False)
 
     def _idle_s(self) -> float:
-        """How long it may wait for events. Negative: for ever."""
+        """How long the router may wait for events. Negative: for ever."""
         if (warm_up_at_s := self._warm_ups.next_at_s) is not None:
             return min(max(0.0, warm_up_at_s - monotonic()), _TICK_S)
         return _TICK_S if self._busy else -1

@@ -1,8 +1,8 @@
 """When to send an empty packet to another site, just ahead of a real one. No sockets and no clock.
 
-A message between sites passes two routers and two gateways. After 10 ms of idling their caches are cold, and it takes
-them over twice as long. Programs send in a rhythm, so the recent gaps between bursts tell when the next one will come.
-A steady rhythm costs two small packets for each real burst, and an uneven one four. See journal/between-sites.md.
+A message between sites passes two routers and two gateways. After 10 ms of idling their caches are cold, and they take
+twice as long. Programs send in a rhythm, so the recent gaps between bursts tell when the next one will come. A steady
+rhythm costs two small packets for each real burst, and an uneven one four. See journal/between-sites.md.
 """
 
 from collections import defaultdict, deque
