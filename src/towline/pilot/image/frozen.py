@@ -147,9 +147,11 @@ class FrozenImages:
         image = captured.image
         image.copies = [copies[path] for path in captured.outside_files]
         image.unnamed = [await put_file(writer, file) if file else None for file in captured.files.unnamed]
-        chunks = {use.chunk for p in captured.processes if p.state.memory for use in p.state.memory.chunks}
-        chunks.update(*filter(None, image.unnamed), *(copy.chunks or () for copy in image.copies))
-        return await writer.put_manifest(msgspec.msgpack.encode(image), chunks=sorted(chunks))
+        # In the order in which a restore reads them, since a copy brings them in this order.
+        chunks = [chunk for copy in image.copies for chunk in copy.chunks or ()]
+        chunks += [chunk for file in image.unnamed for chunk in file or ()]
+        chunks += [use.chunk for p in captured.processes if p.state.memory for use in p.state.memory.chunks]
+        return await writer.put_manifest(msgspec.msgpack.encode(image), chunks=chunks)
 
     def discard(self) -> None:
         for captured in self._ranks:
