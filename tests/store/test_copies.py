@@ -8,6 +8,8 @@ from tests.store.steps import CUT, SIZES, assert_readable, failure, keeping, wri
 from tests.support.stores import Stores
 from towline.protocol.jobs import Stored
 from towline.store.api import MAX_CHUNK_BYTES
+from towline.store.manifest import Manifest
+from towline.store.server.roots import _side_by_side
 
 
 async def test_a_durable_copy_outlives_the_first_site(stores):
@@ -32,6 +34,12 @@ async def test_a_chunk_crosses_between_sites_once(stores):
     root, _ = await write(stores.client("a"), "a", sizes=SIZES[2:], copy_to=["b"])
     sizes = await asyncio.gather(*(admin.make_durable(root, "b", ["a"]) for _ in range(3)))
     assert (await admin.usage("a")).sent_bytes == sum(SIZES) + sizes[0]
+
+
+def test_a_copy_brings_each_ranks_chunks_in_order_and_all_ranks_together():
+    manifests = {"a": Manifest(b"", ["a0", "a1", "a2", "a3"], []), "b": Manifest(b"", ["b0", "b1"], [])}
+    digests = ["root", "b0", "b1", "a0", "a1", "a2", "a3"]
+    assert _side_by_side(digests, manifests) == ["root", "b0", "a0", "a1", "b1", "a2", "a3"]
 
 
 async def test_hints_alone_complete_a_copy(stores):

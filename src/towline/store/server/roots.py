@@ -66,6 +66,13 @@ def _reach(root: Digest, manifests: Manifests) -> tuple[dict[Digest, None], list
     return digests, gaps
 
 
+def _side_by_side(digests: Iterable[Digest], manifests: Manifests) -> list[Digest]:
+    """Orders chunks so that all manifests advance together, since a restore fills all of a node's ranks at once."""
+    lists = (each.chunks for each in manifests.values() if isinstance(each, Manifest))
+    shares = {chunk: index / len(chunks) for chunks in lists for index, chunk in enumerate(chunks)}
+    return sorted(digests, key=lambda digest: shares.get(digest, 0.0))
+
+
 class Roots:
     def __init__(self, fleet: Fleet, site: str) -> None:
         self._fleet, self._site = fleet, site
@@ -114,10 +121,10 @@ class Roots:
             await self._bring_here(level, request, asked_at_s - TRUSTED_S)
             return await self._read_here(level, sites)
 
-        digests, gaps = _reach(root, await _walk([root], bring))
+        digests, gaps = _reach(root, manifests := await _walk([root], bring))
         if gaps:
             raise gaps[0]
-        return await self._confirm(list(digests), request, asked_at_s)
+        return await self._confirm(_side_by_side(digests, manifests), request, asked_at_s)
 
     async def is_whole(self, root: Digest) -> bool:
         digests, gaps = _reach(root, await _walk([root], lambda level: self._read_here(level, [])))
