@@ -1,5 +1,5 @@
-/* A static or Go program makes its own system calls, so nothing maps its paths. Those that it is given in its arguments
- * and environment are replaced by real ones beforehand. pilot/files/guard.py stops it if it uses any other. */
+/* A static or Go program makes its own system calls, so this library cannot map its paths. pilot/files/tracer.py does.
+ * For nodes that forbid tracing, the paths in its arguments and environment are replaced by real ones beforehand. */
 #include "mapping.h"
 #include <elf.h>
 #include <unistd.h>

@@ -62,7 +62,7 @@ static int is_towlines(const char *library) {
     return !strncmp(rest, "native/", 7) || (!strncmp(rest, "lib", 3) && rest[3] >= '0' && rest[3] <= '9');
 }
 
-/* The loader takes a library that it has under a name, before it searches any run path. They stay open for life. */
+/* Opens the named libraries for life. The loader searches no run path for a name that it has already loaded. */
 static void open_first(const char *name, const char *end) {
     for (; name < end; name += strlen(name) + 1)
         if (!NEXT(dlopen)(name, RTLD_LAZY))

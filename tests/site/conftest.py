@@ -34,8 +34,9 @@ def start_daemons():
     with contextlib.ExitStack() as stack:
 
         def start(home):
-            daemons = {service.kind: service.start(home) for service in services(home.deployment)}
-            for daemon in daemons.values():
+            daemons = {}
+            for service in services(home.deployment):
+                daemons[service.kind] = daemon = service.start(home)
                 stack.callback(daemon.wait)
                 stack.callback(daemon.kill)
             return daemons

@@ -32,7 +32,7 @@ from towline.protocol.software import (
 
 Files = dict[str, Path | bytes]  # by name in the bundle; a path may be a directory
 
-# Libraries read these by habit, under names that cannot be found in their code.
+# Libraries often read these files, and their code does not show the names.
 _SYSTEM_SETTINGS = (
     *("/etc/ld.so.cache", "/etc/papersize", "/etc/magic"),
     *(f"/etc/{directory}mime.types" for directory in ("", "httpd/", "httpd/conf/", "apache/", "apache2/")),
@@ -119,7 +119,7 @@ class Bundle:
             raise Refusal(f"{path} holds too many files to bring: name the directories in it that the job needs")
 
     def add_binary(self, binary: Binary, evidence: Evidence) -> None:
-        """What it runs on."""
+        """Adds the libraries, loader and installation that the binary needs."""
         self.mpi.note(binary, evidence)
         is_program = evidence is Evidence.RUN or (evidence is Evidence.NAMED and binary.uses_mpi)
         if evidence is Evidence.AMONG_INPUTS and not self.scope.elsewhere:
@@ -133,7 +133,7 @@ class Bundle:
                 self._add_installation(library, is_program=False)
 
     def add_mpi(self) -> Mpi:
-        """Once all binaries have been added."""
+        """Chooses the job's MPI and adds its files. Call it after all binaries have been added."""
         if named := self.scope.open_mpi and find_library(OPEN_MPI_LIBRARY, NO_BINARY, self.library_path):
             binary = follow_needs(named, self.library_path)
             binary.libraries[OPEN_MPI_LIBRARY] = named
@@ -168,7 +168,7 @@ class Bundle:
             self._add_named(self._installations.mentions_in(binary.path), binary)
 
     def add_named_in(self, text: str) -> None:
-        """For a script or a command line."""
+        """Adds the files and locales that a script or a command line names."""
         self._locales.update(glibc.LOCALE_NAME.findall(text))
         if self.scope.elsewhere:
             self._add_named(mentions.in_text(text, self._env), None)
@@ -182,13 +182,16 @@ class Bundle:
             self._add_all(self._installations.of_sites_command(str(path)))
 
     def add_sites_modules(self, paths: Iterable[str]) -> None:
-        """A site's Python lists these directories, which lie outside its installation."""
+        """Has the survey list those directories of a site's Python that lie outside its installation."""
         for path in filter(os.path.isdir, paths if self.scope.elsewhere else ()):
             if {"bin", "lib", "lib64"}.isdisjoint((*Path(path).parts, *os.listdir(path))):
                 self.add(self._installations.to_survey(path))
 
     def add_data(self, paths: Iterable[str]) -> None:
-        """Files and directories that need not exist. What is too large fails a job that uses it, with the remedy."""
+        """Adds those of the paths that exist.
+
+        A directory that is too large stays behind, and fails a job that uses it.
+        """
         self._add_all(filter(None, map(self._installations.data, paths)))
 
     def has_locale(self) -> bool:
@@ -198,7 +201,7 @@ class Bundle:
         )
 
     def add_fonts(self) -> bool:
-        """Returns whether the job has a library that looks for them."""
+        """Adds this machine's fonts if a library of the job uses fonts. Returns whether one does."""
         if draws_text := self.scope.elsewhere and any(map(self._installations.draws_text, self._parts)):
             self.add_data(_FONTS)
         return draws_text
@@ -285,7 +288,7 @@ def _merge(parts: Iterable[Part]) -> Software:
 
 
 def identify(files: Files) -> str:
-    """The same for a submission and its repeat, whatever has changed in the directories that were surveyed."""
+    """A hash of the bundle that a repeated submission keeps, even if surveyed directories have changed."""
     digest = blake3()
     for name, source in sorted(files.items()):
         content = source if isinstance(source, bytes) else b"%d %d" % _size_and_time(source)
@@ -299,7 +302,7 @@ def _size_and_time(path: Path) -> tuple[int, int]:
 
 
 def survey_for(contents: Iterable[Contents], inputs: Iterable[Path]) -> Files:
-    """One for all members of an array."""
+    """Makes a single survey for all members of an array."""
     parts = {part for each in contents if each.scope.elsewhere for part in each.parts}
     if not parts:
         return {}

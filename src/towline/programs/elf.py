@@ -75,7 +75,10 @@ def is_static(path: Path | str) -> bool:
 
 
 def follow_needs(first: Loaded, library_path: LibraryPath) -> Binary:
-    """In the loader's order. `ldd` would not do: it shows only the first name of a library that has two."""
+    """Finds a file's libraries in the loader's order.
+
+    `ldd` would show only the first name of a library that has two.
+    """
     binary, waiting = Binary(first), deque([first])
     while waiting:
         user = waiting.popleft()

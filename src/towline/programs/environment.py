@@ -65,7 +65,7 @@ def looks_secret(name: str, value: str) -> bool:
 
 
 def holds_secret(text: str) -> bool:
-    """For a file of settings, or a shell's."""
+    """Whether the text of a settings file or a shell's start-up file seems to hold a secret."""
     return any(looks_secret(*pair) for pair in _ASSIGNMENT.findall(text)) or bool(_SECRET_VALUE.search(text))
 
 

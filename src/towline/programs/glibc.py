@@ -26,7 +26,7 @@ _CATEGORIES = (
 
 @functools.cache
 def glibc_files(loader: str, libc: Path) -> dict[str, Path]:
-    """By name. glibc loads libgcc_s by itself, to end a thread."""
+    """The loader and its libraries, by name. libgcc_s is among them, since glibc loads it to end a thread."""
     beside = [path for path in sorted(libc.parent.iterdir()) if path.is_file()]
     files = {path.name: path for path in beside if GLIBC.fullmatch(path.name) or path.name == "libgcc_s.so.1"}
     return files | {os.path.basename(loader): Path(loader)}
@@ -40,7 +40,7 @@ def iconv_directory(libc: Path) -> str | None:
 
 @functools.cache
 def iconv_cache(directory: str) -> bytes | None:
-    """It names the modules' directory, in place of which it gets a path of the same length that leads to the copies.
+    """A copy of iconv's cache, in which a path of the same length to the job's modules replaces their directory.
 
     GCONV_PATH would turn the cache off, and each command would then parse the list of modules.
     """
@@ -77,7 +77,7 @@ def locale_variables(env: Mapping[str, str]) -> dict[str, str]:
 
 @functools.cache
 def locale_files(name: str, directories: tuple[Path, ...]) -> dict[str, Path | bytes]:
-    """By their paths below a directory on LOCPATH. A locale that is not installed has none, and acts as C."""
+    """A locale's files, by their paths below a directory on LOCPATH. A locale that is not installed has none."""
     normal = re.sub(r"(?<=\.)[^@]+", lambda charset: re.sub(r"\W|_", "", charset[0]).lower(), name)
     if not re.fullmatch(r"\w[\w.@-]*", name):
         return {}

@@ -64,7 +64,10 @@ class Installations:
         return self.file(path) if os.access(path, os.R_OK) else None
 
     def _around(self, binary: Loaded, *, is_program: bool) -> list[Part]:
-        """The rest of its installation. A library, or a command that a script only names, takes less of it along."""
+        """The rest of the binary's installation.
+
+        Less goes with a library, or with a command that a script only names.
+        """
         real = os.path.realpath(binary.path)
         searched = [os.path.dirname(real), *filter(os.path.isabs, Loaded(binary.path, binary.linkage).search_path(()))]
         found = list(map(self._plugins_in, searched))
@@ -94,7 +97,7 @@ class Installations:
         return part if part and part.libraries else None
 
     def _needs_of(self, part: Part, library_path: LibraryPath) -> dict[str, Loaded]:
-        """What its libraries need, by name. One whose needs are not met would not load here either."""
+        """The libraries that the part's libraries need, by name. A need that is not met on this machine is left out."""
         needs: dict[str, Loaded] = {}
         for path in part.libraries:
             try:
@@ -142,7 +145,7 @@ class Installations:
         return self.file(path)
 
     def of_sites_command(self, path: str) -> list[Part]:
-        """Where a compiler or an interpreter that does not travel may look, so that what a site lacks there shows."""
+        """The directories to survey for a compiler or an interpreter that does not travel, and may look there."""
         real = os.path.realpath(path)
         prefix, name = os.path.dirname(os.path.dirname(real)), re.sub(r"script$|-?[\d.]+$", "", os.path.basename(path))
         below = ("include", *(f"{top}/{glob.escape(name)}*" for top in ("lib", "local/lib", "libexec", "share")))

@@ -46,7 +46,7 @@ class Machine:
         return found
 
     def _find_text_commands(self, library_path: LibraryPath) -> list[tuple[Path, Binary]]:
-        """What these print depends on the locale, and a program may run them by `system` without naming them."""
+        """The commands whose output depends on the locale. A program may run them by `system` without naming them."""
         found = []
         for path in (Path(name).absolute() for name in map(self.which, _TEXT_COMMANDS) if name):
             with contextlib.suppress(Refusal, OSError):
@@ -70,7 +70,7 @@ class Machine:
 
 
 def _perl_path(perl: Path) -> list[str]:
-    """Where it looks for modules."""
+    """The directories in which this Perl looks for modules."""
     command = [str(perl), "-e", r'print join "\0", @INC']
     printed = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, check=False).stdout
     return list(filter(os.path.isabs, os.fsdecode(printed).split("\0")))

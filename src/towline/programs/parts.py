@@ -52,7 +52,7 @@ def is_within(path: str, directory: str) -> bool:
 
 
 def is_common(directory: str) -> bool:
-    """Whether it is no one installation's: a home, a system directory, or one that holds these."""
+    """Whether the directory is shared by many programs: a home, a system directory, or a parent of either."""
     home = os.path.realpath(os.path.expanduser("~"))
     personal = (f"{home}/{name}" for name in ("share", "etc", ".local/share", ".config", ".cache"))
     return directory in _COMMON or directory.count("/") < 2 or any(is_within(each, directory) for each in personal)
@@ -77,7 +77,7 @@ def follow(path: str, links: dict[str, str]) -> str:
 
 
 def way_to(path: str) -> Part:
-    """Only the links."""
+    """A part that holds only the links on the way to the path."""
     part = Part(path)
     part.path = follow(path, part.links)
     return part
@@ -90,7 +90,7 @@ def to_survey(path: str) -> Part:
 
 
 def one_file(path: str) -> Part:
-    """If there is none, the job will find none there either."""
+    """A part that holds one file. If the path has no file, the job finds none there either."""
     part = way_to(path)
     if os.path.isfile(part.path):
         _add_file(part, part.path, os.stat(part.path))
@@ -100,7 +100,7 @@ def one_file(path: str) -> Part:
 
 
 def directory(path: str, most_bytes: float, wanted: Callable[[str], bool] | None = None) -> Part | None:
-    """None if it is too large. With `wanted`, only those of its entries go whose paths that accepts."""
+    """A part that holds a directory, or None if it is too large. `wanted` chooses among the entries' paths."""
     part = way_to(path)
     walk = _Walk(part, most_bytes)
     try:
@@ -132,7 +132,7 @@ class _Walk:
         self._count = 0
 
     def add(self, path: str) -> None:
-        """For where a link leads. What may not go is simply not brought."""
+        """Adds the target of a link, unless it is something that must stay behind."""
         if path in self._seen or self._stays(path) or any(is_within(path, top) for top in self._tops):
             return
         self._seen.add(path)

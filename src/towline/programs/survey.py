@@ -59,7 +59,7 @@ class _Surveyor:
         self._subdirectories: dict[str, list[str]] = {}
 
     def visit(self, directory: str) -> list[str]:
-        """Lists it, once. Returns the directories in it."""
+        """Lists the directory, unless that has been done. Returns its subdirectories."""
         if directory not in self._subdirectories:
             self._subdirectories[directory] = []
             try:
@@ -79,7 +79,7 @@ class _Surveyor:
         return self._subdirectories[directory]
 
     def add_archived_locales(self) -> None:
-        """A job's programs look for each as a directory, and not in the archive."""
+        """Lists each archived locale as a directory, which is how a job's programs look for it."""
         self.visit(glibc.LOCALE_DIR)
         if listing := self.listings.get(name_hash(glibc.LOCALE_DIR)):
             names = glibc.archived_locales()
@@ -89,7 +89,7 @@ class _Surveyor:
     def spread(self, starts: Iterable[str], known: set[str], most: int, *, is_wanted: bool = False) -> None:
         """Breadth first, so that the nearest come first. Adds the directories that it meets to `known`.
 
-        Unless all below the starts `is_wanted`, it leaves out what jobs seldom look at.
+        Without `is_wanted`, it leaves out directories that jobs seldom use, such as manuals.
         """
         waiting, end_s, most_names = deque(dict.fromkeys(starts)), now_s() + MOST_S, self.names + MOST_NAMES
         for _ in range(most):
@@ -111,7 +111,7 @@ def _links(entries: Iterable[os.DirEntry[str]]) -> Iterator[bytes]:
 
 
 def _identities(folders: Sequence[os.DirEntry[str]]) -> list[int]:
-    """Each takes a trip to a file server, which is too much for a directory of homes."""
+    """Each identity takes a trip to a file server, so none is recorded for a large directory such as /home."""
     with contextlib.suppress(OSError):
         if len(folders) <= _MOST_IDENTITIES:
             return [identity_of(entry.stat(follow_symlinks=False)) for entry in folders]

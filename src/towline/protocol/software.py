@@ -24,7 +24,7 @@ SOFTWARE_FILE = "software.json"
 SURVEY_FILE = "survey.msgpack"
 COPIES = "root"
 OPEN_MPI_COMPONENTS = "/towline-open-mpi"  # as if the submitter had had such a directory
-LISTINGS = "/towline-listings"  # the same, for directories whose names a node shows without having their files
+LISTINGS = "/towline-listings"  # below it, a node shows the names of directories whose files it lacks
 ICONV_LINK = "gc"  # in the run directory. Its path must be no longer than that of any system's modules
 NAME_HASH_BYTES = 8
 UNKNOWN_IDENTITY = 1
@@ -104,7 +104,7 @@ def name_hash(name: str) -> bytes:
 
 
 def link_hash(path: str) -> bytes:
-    """Of a link's name and text."""
+    """The hash of a symbolic link's name and text."""
     return name_hash(f"{os.path.basename(path)}/{os.readlink(path)}")
 
 
@@ -113,7 +113,7 @@ def kind_of(entry: os.DirEntry[str]) -> int:
 
 
 def identity_of(status: os.stat_result) -> int:
-    """A node that finds the same for a directory is on the submitter's file system. Roots share their inode numbers."""
+    """Tells whether a node has the submitter's very directory. The time is in it, since roots share inode numbers."""
     return int.from_bytes(name_hash(f"{status.st_ino} {status.st_mtime_ns}")) | 2
 
 

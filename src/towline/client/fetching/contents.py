@@ -19,7 +19,7 @@ _CHUNKS_KEPT = 4
 
 
 class Contents:
-    """A whole chunk is checked by its name. Only for a part of one is the store asked."""
+    """Compares files with stored versions. A whole chunk is checked by its hash, and a part is read from the store."""
 
     def __init__(self, readers: Sequence[Reader]) -> None:
         self._readers = readers
@@ -38,7 +38,7 @@ class Contents:
         return False
 
     async def _matches(self, fd: int, start: int, end: int, extents: list[Extent | None]) -> bool:
-        """None stands for a hole."""
+        """Whether each byte of the range is that of one of the extents. None stands for a hole."""
         if not any(extents):
             return await asyncio.to_thread(_is_zeros, fd, start, end)
         data = await asyncio.to_thread(os.pread, fd, end - start, start)
@@ -94,7 +94,7 @@ def _is_zeros(fd: int, start: int, end: int) -> bool:
 
 
 def settle_appends(record: Record) -> None:
-    """While their drafts are still there."""
+    """Notes how much of each interrupted append was written. Call it before the drafts are removed."""
     for appending in record.being_appended:
         with contextlib.suppress(OSError, ValueError):  # a file has gone, or is empty
             done_bytes = _appended_bytes(appending)
@@ -103,7 +103,7 @@ def settle_appends(record: Record) -> None:
 
 
 def _appended_bytes(appending: Appending) -> int:
-    """Others may have appended lines of their own, before the job's or after."""
+    """How many of the job's bytes the file has. Others may have appended lines before or after the job's."""
     if not os.path.lexists(appending.draft):  # it has become the file
         return appending.end - appending.start
     with _mapped(appending.draft) as draft, _mapped(appending.real) as file:
@@ -114,7 +114,7 @@ def _appended_bytes(appending: Appending) -> int:
         common = lines[: bisect_left(range(len(found)), True, key=lambda at: not lines.startswith(found[: at + 1]))]
         if size + len(common) == len(file):
             return len(common)
-        whole_pages = len(common) - (size + len(common)) % mmap.PAGESIZE  # a write that is killed ends on one
+        whole_pages = len(common) - (size + len(common)) % mmap.PAGESIZE  # a killed write ends on a page
         return max(common.rfind(b"\n") + 1, whole_pages)
 
 

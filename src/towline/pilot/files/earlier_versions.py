@@ -96,14 +96,14 @@ class EarlierVersions:
 
 
 def _is_wiped_out(file_id: int, found: File, view: View) -> bool:
-    """One that was moved to another name is not."""
+    """Whether over a tenth of what the restart found is gone. Renaming a file does not wipe it out."""
     inode = view.get(file_id)
     left_bytes = _bytes_where(inode, _is_inherited) if inode and not inode.is_nameless else 0
     return left_bytes < (1 - _HARMLESS_SHARE) * sum(extent.length for extent in found.extents)
 
 
 def _is_being_overwritten(file_id: int, found: File, view: View) -> bool:
-    """However little is lost so far. If the file then grows, the program is appending, and only changed its header."""
+    """Whether any old bytes are gone from a file that has not grown. A file that grows only had its header changed."""
     if not (inode := view.get(file_id)) or inode.is_nameless or inode.size > found.size_bytes:
         return False
     return _bytes_where(inode, _is_inherited) < sum(extent.length for extent in found.extents)

@@ -96,7 +96,7 @@ def _unless_fd_marked(index: int, action: int) -> list[_Step]:
 
 
 def _unless_made_at(sites: Sequence[CallSite] | None) -> list[_Step]:
-    """With None, at any address above 4 GiB. glibc lies there, and most static and Go programs do not."""
+    """Allows a call from one of the `sites`. With None, from any address above 4 GiB, where shared libraries lie."""
     tests: list[_Step] = []
     if sites is not None:
         keys = [offset << _NUMBER_BITS | number for number, offset in sites]
@@ -119,7 +119,7 @@ def _by_number(cases: dict[int, list[_Step]]) -> list[_Step]:
 
 
 def _program(calls: set[Call], action: int, passing: Sequence[CallSite] | None) -> bytes:
-    """It looks at the number first, so that the kernel can remember that all other calls are allowed."""
+    """The filter tests the call's number first, so that the kernel can remember which calls are always allowed."""
     unless_marked = [
         *(_argument(5), (_IF_EQUAL, 0, 3, MARK & 0xFFFFFFFF), _argument(5, 1), (_IF_EQUAL, 0, 1, MARK >> 32)),
         *(_end(_ALLOW), _end(action)),
@@ -135,7 +135,7 @@ def _program(calls: set[Call], action: int, passing: Sequence[CallSite] | None) 
     }
     cases: dict[int, list[_Step]] = {call: [*first.get(call, []), *unless_marked] for call in sorted(calls)}
     cases |= {number: _unless_fd_marked(0, _ERROR | errno.ENOSYS) for number in _OPTIONAL_TRANSFERS}
-    if Call.MMAP in calls:  # the loader's pass, since it could not bear EINTR: its libraries, and its cache
+    if Call.MMAP in calls:  # the loader cannot bear EINTR, so its mappings of libraries and its cache pass
         harmless = [_argument(3), (_IF_ANY_BIT, 0, 1, mmap.MAP_ANONYMOUS | mmap.MAP_DENYWRITE), _end(_ALLOW)]
         if os.path.exists(_LOADER_CACHE):
             harmless += [_argument(1), (_IF_EQUAL, 0, 1, os.path.getsize(_LOADER_CACHE)), _end(_ALLOW)]
@@ -149,7 +149,7 @@ def _program(calls: set[Call], action: int, passing: Sequence[CallSite] | None) 
             other_flags = (_IF_EQUAL, 0, len(low := _unless_made_at(None)), os.O_RDONLY | os.O_CLOEXEC)
             cases |= {Call.OPEN: unless_marked, Call.OPENAT: [_argument(2), other_flags, *low, *unless_marked]}
         cases |= dict.fromkeys(CHANGES_DIRECTORY, unless_marked)
-    elif passing is not None:  # an open that only reads goes on to the last cases
+    elif passing is not None:  # an open that only reads falls through to `last_cases`
         for call in (Call.OPEN, Call.OPENAT):
             if_writing = [_argument(PATH_CALLS[call][1] + 1), (_IF_ANY_BIT, 0, len(unless_marked), WRITING)]
             cases[call] = [*if_writing, *unless_marked, (_LOAD, 0, 0, _NUMBER_AT)]

@@ -60,7 +60,7 @@ class Markers:
         return self._rule.may_belong(path) if self._context.launch.spec.restart_files else self._rule.is_marker(path)
 
     def has_seen_marker(self) -> bool:
-        """Of any rank, in this incarnation."""
+        """Whether any rank has finished a share of a restart set in this incarnation."""
         return bool(self._everywhere)
 
     async def whole_set(self) -> None:
@@ -104,7 +104,10 @@ class Markers:
             os.close(fd)
 
     async def _await_last_writer(self, file_id: int, rank: int) -> None:
-        """It may exit without closing the file. One that does close it must get in first, so that it is held."""
+        """The last writer may exit without closing the marker.
+
+        If it does close it, that call counts it, and is held.
+        """
         looks = 0
         while file_id in self._shares.changed and looks < 2:
             await asyncio.sleep(_LOOK_AGAIN_S)
@@ -164,7 +167,7 @@ class Markers:
         self._shares.forget(file_id)
 
     def cut_status(self) -> str:
-        """With this node's ranks parked."""
+        """This node's shares, and any obstacle to a cut. Call it while the node's ranks are parked."""
         self._replica.drain()
         return msgspec.json.encode(_CutStatus(dict(self._shares.finished), self._shares.obstacle())).decode()
 

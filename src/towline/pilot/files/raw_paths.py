@@ -91,7 +91,10 @@ class RawPaths:
         return bytes(mounts.real_path(shown) or shown)
 
     async def check(self, detour: Detour) -> None:
-        """For a call that cannot be led elsewhere. Raises Unmapped unless it gets as good an answer as it is."""
+        """For a call whose path cannot be replaced.
+
+        Raises Unmapped unless the file that it reaches is like the right one.
+        """
         if self._outside.is_inside(detour.wanted):
             raise Unmapped(self._replica.mounts.shown_path(detour.wanted))
         if not MACHINES_PATH.fullmatch(os.fsdecode(detour.reached)) and not await asyncio.to_thread(_is_alike, detour):

@@ -52,7 +52,7 @@ class Shares:
         self._empty_markers: set[int] = set()
 
     def on_change(self, change: Change) -> None:
-        """Before the model takes the change."""
+        """Call it before the change is applied to the model."""
         if isinstance(change, Renamed) and (
             replaced := self._model.inodes[change.new_parent].children.get(change.new_name)
         ):

@@ -55,7 +55,10 @@ class Tracer:
         self._paths, self._on_error = paths, on_error
 
     async def follow(self, thread: int) -> None:
-        """For a thread that is about to execute such a program. A node may forbid it, and the guard is then alone."""
+        """Traces a thread that is about to execute a static or Go program.
+
+        If the node forbids that, only the guard acts.
+        """
         loop, attached = asyncio.get_running_loop(), concurrent.futures.Future[None]()
         family = _Family(self._paths, loop, self._on_error)
         threading.Thread(target=family.follow, args=(thread, attached), name="tracer", daemon=True).start()
@@ -133,7 +136,10 @@ class _Family:
         self._after_call[thread] = lambda after: _set_arguments(after, arguments)
 
     def _map_page(self, thread: int, registers: _Registers, before: _Registers) -> None:
-        """Takes the place of the call, which is then made again. A Go program's stack has no room for a path."""
+        """Has the thread map a page for paths, and then repeat its call.
+
+        A Go program's stack has no room for a path.
+        """
 
         def repeat_call(after: _Registers) -> None:
             page = after.rax
@@ -148,7 +154,10 @@ class _Family:
         registers.number, self._after_call[thread] = _MMAP, repeat_call
 
     def _ask(self, thread: int, address: int, number: int, arguments: Sequence[int]) -> Detour | None:
-        """Its parent cannot reap a process that is killed meanwhile before this thread has, so that ends the wait."""
+        """Asks the event loop.
+
+        The wait ends if the process is killed, since its parent cannot reap it before we have.
+        """
         question, registers = self._paths.detour(thread, address, number, arguments), _Registers()
         answer = asyncio.run_coroutine_threadsafe(question, self._loop)
         while not concurrent.futures.wait([answer], _LOOK_AGAIN_S).done:

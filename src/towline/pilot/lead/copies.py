@@ -29,7 +29,7 @@ class Originals:
         self._last_chunk: tuple[str, Data] = "", b""  # neighbouring small files share one
 
     async def copied_to(self, path: Path) -> list[tuple[int, int]]:
-        """The ranges of the file that are whole copies of one which holds the text."""
+        """The ranges of the file that are whole copies of another file which holds the text."""
         ranges = []
         with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
             async for original in self._candidates(path, len(data)):
@@ -47,7 +47,7 @@ class Originals:
             was_read = times_ns and (inode is None or min(times_ns) <= inode.ctime_ns)
             if was_read and isinstance(entry, File) and entry.size_bytes <= most_bytes:
                 original = await self._read(entry)
-                if entry.path != own_path or b"\n" in original.strip():  # or it is a status, read and written again
+                if entry.path != own_path or b"\n" in original.strip():  # a lone line is a status file
                     yield original
         for entry in (await read_tree(self._reader, spec.bundle)).entries if spec.bundle else ():
             is_data = entry.path.startswith(COPIES.encode()) and not _SOFTWARE.search(entry.path)

@@ -60,7 +60,7 @@ async def _search_files(text: str, pattern: str, nodes: Gang) -> str | None:
 
 
 async def _input_files(reader: Reader, tree: str, directory: bytes) -> dict[bytes, File]:
-    """By the absolute paths that the job knows them by."""
+    """The job's input files, by the absolute paths under which it sees them."""
     entries = (await read_tree(reader, tree)).entries
     files = {entry.path: entry for entry in entries if isinstance(entry, File)}
     files |= {entry.path: files[entry.target] for entry in entries if isinstance(entry, HardLink)}
@@ -87,7 +87,7 @@ async def _begins_with(path: Path, sent: File, reader: Reader) -> bool:
 
 
 def _holds(path: Path, skipped: list[tuple[int, int]], text: str) -> bool:
-    """Outside the ranges that are `skipped`."""
+    """Whether the file holds the text as whole words, outside the ranges that are `skipped`."""
     size_bytes, start = path.stat().st_size, 0
     with path.open("rb") as file:
         for end, next_start in (*sorted(skipped), (size_bytes, size_bytes)):

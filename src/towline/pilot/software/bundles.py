@@ -28,7 +28,7 @@ _CHUNKS_KEPT, _KEPT_FOR_S = 32, 5.0
 
 
 async def unpack_bundle(bundle: Digest, reader: Reader, cache_dir: Path) -> Path:
-    """Writes all that a process may use without asking."""
+    """Writes every file of the bundle that a process may open without asking the proxy first."""
     path = cache_dir.resolve() / f"bundle-{bundle[:16]}"
     (path / _DRAFTS).mkdir(parents=True, exist_ok=True)
     if not (path / _TREE_FILE).exists():
@@ -79,7 +79,7 @@ def _contents(bundle: Path) -> _Contents:
 
 
 class _Draft(contextlib.AbstractContextManager[int]):
-    """A file that gets its name once it is whole. It never replaces one, which a process may have mapped."""
+    """A file that gets its name once it is whole. It never replaces an existing file, which may be mapped."""
 
     def __init__(self, bundle: Path, name: str) -> None:
         self._target = f"{bundle}/{name}"
@@ -99,7 +99,7 @@ class _Draft(contextlib.AbstractContextManager[int]):
 
 
 class BundleFiles:
-    """Names are those in the bundle."""
+    """Fetches a bundle's files to this node. Its methods take paths from the top of the bundle."""
 
     def __init__(self, path: Path, reader: Reader) -> None:
         self.path, self._reader = path, reader
@@ -121,7 +121,7 @@ class BundleFiles:
         await for_each(names, self.bring, _AT_ONCE)
 
     async def bring(self, name: str) -> None:
-        """A directory comes empty."""
+        """Fetches one entry. A directory is made without its contents."""
         if name in self._here:
             return
         entry = self.entries[name]
@@ -142,7 +142,7 @@ class BundleFiles:
             self._here.add(name)
 
     def make_names(self, directory: str, kinds: Mapping[bytes, int]) -> None:
-        """Empty files, directories and links, by their kinds."""
+        """Fills a directory with empty files, directories and links, so that a listing shows these names."""
         self.make_directory(directory)
         for name, kind in kinds.items():
             path = os.path.join(os.fsencode(self.path / directory), os.path.basename(name))
@@ -182,7 +182,7 @@ class BundleFiles:
             os.utime(fd, ns=(file.mtime_ns, file.mtime_ns))
 
     async def _shared_chunk(self, chunk: Digest) -> Data:
-        """Neighbouring files are soon asked for too."""
+        """Keeps the chunk for a while, since the other small files in it are often needed next."""
         if not (task := self._chunks.get(chunk)):
             task = self._chunks[chunk] = self._tasks.start(self._reader.get(chunk))
             asyncio.get_running_loop().call_later(_KEPT_FOR_S, self._forget, chunk)

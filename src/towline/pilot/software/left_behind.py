@@ -118,7 +118,7 @@ class LeftBehind:
         return None
 
     def _nearest_listed(self, path: str) -> tuple[str, dict[bytes, int | None] | None]:
-        """The path, or the last directory on the way to it, that a listing would hold; and that listing."""
+        """The longest start of the path whose parent directory was surveyed, and that parent's names."""
         while (names := self._listing(os.path.dirname(path))) is None and path != "/":
             path = os.path.dirname(path)
         return path, names
@@ -152,10 +152,10 @@ class LeftBehind:
         return any(os.path.isdir(f"{prefix}/bin") and os.path.isdir(f"{prefix}/lib") for prefix in prefixes)
 
     def judge_missing(self, path: str, was: Was) -> str | None:
-        """For a path that the site lacks. Returns one to use in its place, or raises."""
+        """For a path that the site lacks. Returns a substitute, or None if it is truly absent, or raises."""
         if was is Was.NOTHING:
             return None
-        if SECRET_PATH.search(path) and not path.endswith("/.env"):  # libraries try for keys by habit
+        if SECRET_PATH.search(path) and not path.endswith("/.env"):  # libraries often probe for keys
             raise PermissionError(errno.EACCES, os.strerror(errno.EACCES))
         if (command := _COMMAND.fullmatch(path)) and (sites := shutil.which(command[1])):
             return sites
@@ -164,7 +164,7 @@ class LeftBehind:
     def check_listing(self, path: str, sites: str | None) -> dict[bytes, int]:
         """The job is about to list a directory that it did not bring, or else the site's in its place.
 
-        Raises if that may lack some of the submitter's names. If these are known, it returns them instead, as `kinds`.
+        Raises if the listing may lack some of the submitter's names, unless the survey has them: it then returns them.
         """
         if not self.is_surveyed or is_of_the_machine(path):
             return {}

@@ -28,7 +28,7 @@ class Library:
     loaded: Loaded
     found: Found
     file: str  # what to give the loader, on any node
-    is_beside_its_user: bool = False  # so the loader finds it by that one's $ORIGIN
+    is_beside_its_user: bool = False  # so the loader finds it by its user's $ORIGIN
 
 
 @dataclass
@@ -37,7 +37,7 @@ class Search:
 
     view: View
     software: Software
-    uses_mpich: bool  # whose libraries then come before all others
+    uses_mpich: bool  # if so, Towline's MPICH comes before all other libraries
     library_path: list[str]
     cwd: str
     own: bool
@@ -57,7 +57,7 @@ class Search:
         return any(not filecmp.cmp(path, library.found.real, shallow=False) for path in sites)
 
     async def add_needs(self, users: Sequence[Loaded]) -> None:
-        """Breadth first, as the loader goes."""
+        """Finds the libraries that these files need, breadth first as the loader does."""
         seen = set(self.libraries)
         while users:
             wanted = {name: user for user in reversed(users) for name in user.linkage.needed if name not in seen}
@@ -69,7 +69,7 @@ class Search:
             users = [library.loaded for library in level.values()]
 
     async def find(self, name: str, user: Loaded) -> Library | None:
-        """None if the loader is best left to itself. Raises NotBrought."""
+        """Finds one library for `user`. Returns None to leave the search to the loader. Raises NotBrought."""
         if "/" in name:
             path = os.path.join(self.cwd, name.replace("$ORIGIN", os.path.dirname(user.path)))
             return await self._try(name, (await self.view.find(path, own=self.own)).shown, user)

@@ -40,7 +40,7 @@ class Start:
 
 @dataclass(frozen=True)
 class Caller:
-    """What a process has that bears on the loader."""
+    """The settings of a process that decide where the loader looks."""
 
     cwd: str
     library_path: str
@@ -48,7 +48,7 @@ class Caller:
 
     @property
     def own_library_path(self) -> list[str]:
-        """Without Towline's directories."""
+        """The entries of LD_LIBRARY_PATH, without Towline's own directories."""
         return [each for each in _entries(self.library_path) if not each.startswith(_TOWLINES)]
 
 
@@ -57,7 +57,7 @@ def _entries(text: str, separators: str = "[:;]") -> list[str]:
 
 
 def _needed_first(libraries: Sequence[Library], search: Search) -> list[Library]:
-    """In an order in which each comes after those that it needs, also through others."""
+    """Sorts the libraries so that each follows every library that it needs, directly or not."""
     ordered, seen = [], set[str]()
 
     def visit(name: str) -> None:
@@ -73,7 +73,7 @@ def _needed_first(libraries: Sequence[Library], search: Search) -> list[Library]
 
 
 def _those_that_mislead(users: dict[Loaded, str], search: Search) -> list[str]:
-    """For a program with more run paths than an answer can name. Of `users`, those whose paths matter on this node."""
+    """The files whose run paths would lead to a wrong library on this node. An answer has no room for all `users`."""
     hidden = [library for library in search.libraries.values() if search.is_hidden_by_rpath(library)]
     misleading = {user for user in users if user.linkage.rpath and search.replaced.intersection(user.linkage.needed)}
     misleading.update(user for library in hidden for user in library.loaded.users() if user.linkage.has_fixed_rpath)
@@ -109,7 +109,7 @@ class Starter:
         return start
 
     async def _start(self, found: Found, file: str, name: str, argv0: str, caller: Caller, depth: int = 0) -> Start:
-        """`file` leads the kernel to it."""
+        """`file` is a path by which the kernel can open the program that was `found`."""
         view = self._view
         if chosen := self._software.wrappers.get(found.shown):
             found, argv0 = await view.find(chosen), chosen
@@ -139,7 +139,7 @@ class Starter:
         return start
 
     async def _start_binary(self, program: Loaded, found: Found, start: Start, caller: Caller) -> Start:
-        """`start` is how the kernel would start it."""
+        """`start` says how the kernel would start the program if Towline changed nothing."""
         view, is_own = self._view, found.where != "site"
         preloads = _entries(caller.preload, "[: ]")
         added = [each for each in preloads if not each.startswith(_TOWLINES)]
@@ -200,9 +200,9 @@ class Starter:
         return [*(["--inhibit-rpath", ":".join(fixed)] if fixed else []), "--library-path", ":".join(path)]
 
     def _directories_of(self, libraries: Sequence[Library]) -> dict[str, str]:
-        """The submitter's name of each, by the loader's. A library loaded from there can find the data beside it.
+        """Maps each library's directory on this node to the submitter's. A library loaded from there finds its data.
 
-        The system's are left out. Other processes fetch libraries into them, which must not hide a plug-in's own.
+        System directories are left out, since libraries that other processes fetch there could hide a plug-in's own.
         """
         directories = {
             os.path.dirname(each.file): os.path.dirname(each.loaded.path)
@@ -245,7 +245,7 @@ class Starter:
         return [library.file, *(each.name for each in _needed_first(hidden, search))]
 
     async def _already_loaded(self, path: str, needed_by: Loaded) -> Loaded:
-        """Its run paths count for what it opens."""
+        """Reads a file that the process has loaded, because its run paths apply to the libraries that it opens."""
         if path.startswith(f"{RUN_PATH}/libraries"):
             path = os.path.realpath(self._run_dir / path.removeprefix(f"{RUN_PATH}/"))
         found, links = self._view.peek(path)

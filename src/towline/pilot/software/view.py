@@ -52,7 +52,7 @@ class Use(enum.IntFlag):
 
 @dataclass(frozen=True)
 class Found:
-    """There may be no file: the call that uses `real` then fails as it should."""
+    """Where a path leads. If no file is there, the call that uses `real` fails as it should."""
 
     where: Literal["job", "bundle", "site"]
     shown: str  # the submitter's path, with no links
@@ -105,7 +105,10 @@ class View:
         return self._job.real_path(os.fsencode(self.shown(path))) is not None
 
     def peek(self, path: str, use: Use = Use.FOLLOW, *, own: bool = True) -> tuple[Found, list[str]]:
-        """Fetches and judges nothing. Also returns the links on the way. `own`: a program of the job's asks."""
+        """Resolves a path without fetching or judging it, and returns the links on the way.
+
+        `own`: not a site's program.
+        """
         path = self.shown(path)
         place, names, links = "", path.split("/"), list[str]()
         while True:
@@ -165,7 +168,7 @@ class View:
         return COPIES + found.shown in self._files.entries if found.where == "bundle" else os.path.exists(found.real)
 
     def was(self, path: str, *, own: bool) -> Was:
-        """What the submitter had at a path that did not come."""
+        """What the submitter had at a path that did not go with the job."""
         is_sites_libc = not (own and self._has_own_system)
         if not self._is_visible(path, own=True) or (is_sites_libc and LIBC_DATA.fullmatch(path)):
             return Was.NOTHING
@@ -265,12 +268,12 @@ class View:
         return found
 
     def _only_names(self, path: str, kinds: Mapping[bytes, int], sites: str | None) -> Found:
-        """A directory to list, as csh lists those on PATH. A path through it leads where it would without LISTINGS."""
+        """Makes a directory that only shows names, as csh needs for PATH. A path through it leads to the true file."""
         here = {os.fsencode(entry.name): kind_of(entry) for entry in list(os.scandir(sites))} if sites else {}
         self._files.make_names(COPIES + LISTINGS + path, {**here, **kinds})
         return Found("bundle", LISTINGS + path, self._copies + LISTINGS + path)
 
     def _stand_in(self, path: str, directory: str) -> Found:
-        """For a directory that the site lacks, which a process may enter or pass through."""
+        """Makes an empty stand-in for a directory that the site lacks, so that a process can enter it."""
         self._files.make_directory(COPIES + directory)
         return Found("bundle", path, self._copies + path)
