@@ -169,7 +169,7 @@ run); halving a large vector between two nodes in place of swapping it (1,980 ag
 | Groups of 14; of 4 | 1,407; 1,397 |
 | Slices of 8, 32 and 128 KB | 1,413; 1,276; 1,442 |
 
-Its bottleneck is memory: 28 ranks each copy 1 MB, which alone takes 830 of the limit's 938, and the limit reads one shared copy. A ring copies twice,
+Its bottleneck is memory: 28 ranks each copy 1 MB, which alone takes about 830 of the limit's 938, and the limit reads one shared copy. A ring copies twice,
 and `process_vm_readv` pins each page.
 
 ## Two limits that were wrong
