@@ -167,14 +167,20 @@ def copy(args):
     with in_the_lab(2, 1, (args.ranks or 8) // 2, link_bytes_s=500e6) as bench, Client(bench.lab.home) as client:
         bench.fills_nodes = args.full_nodes
         for _ in range(args.repeats):
-            quiet_ms = bench.towline("halo", 150, 40, 130_000, 256)["p99_ms"]
+            quiet = bench.towline("halo", 150, 40, 130_000, 256)
             process = bench.start_towline("halo", 400, 40, 130_000, 256, options=("--checkpoint-every", "6s"))
             result, during = result_of(process), []
             durable = [line.at for line in client.story("last") if line.kind == "checkpointed"]
             for at in durable:  # each direction's 1 GB needs the link for the last 2 s at least
                 during += _steps_between(result, at - 1.9, at)
-            figures = {"p99_ratio": _p99(during) / quiet_ms, "p99_copying_ms": _p99(during), "p99_without_ms": quiet_ms}
-            yield "halo during a copy", "towline", figures | {"mean_copying_ms": statistics.mean(during)}
+            figures = {
+                "p99_ratio": _p99(during) / quiet["p99_ms"],
+                "p99_copying_ms": _p99(during),
+                "p99_without_ms": quiet["p99_ms"],
+                "mean_copying_ms": statistics.mean(during),
+                "mean_without_ms": quiet["step_ms"],
+            }
+            yield "halo during a copy", "towline", figures
 
 
 def start(args):
