@@ -76,3 +76,13 @@ lost none of 3,281 acknowledged writes (real processes; `churn_with_absences` in
 A cold start erases both claims, and the pair was recorded again only once both replicas missed the third. One that has just booted gives a silent
 third the whole of `patience_s`, so for 90 s after each restart a second stop needed all three (2 runs of 2). The founder of a pair now records the
 pair with the seed, and promoting the partner keeps it. The claim is true from the start, since no term begins with one voter.
+
+## A joiner that outlasted its quorum
+
+The test of a flipped bit in a running member timed out once on a busy machine. The damaged leader stopped and was admitted again as a learner,
+just as the third replica was killed. The quorum was gone, so the learner could never catch up. It went on trying for its full 120 s, and the cold start,
+which needs every replica to be waiting, could not begin. Nothing was lost, but there was no leader for two minutes.
+
+A joiner now gives up once no replica has led etcd for 5 s. That is safe at any time, since a member that stops never votes again. A shorter limit on
+catching up was the other choice, but a large store needs those 120 s. The new test freezes a joiner's etcd and kills the third replica: it timed out
+after 90 s before the change, and passes since.

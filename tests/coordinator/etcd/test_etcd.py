@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import itertools
 import os
 import random
@@ -170,6 +171,25 @@ async def test_a_replica_with_a_flipped_bit_never_founds_the_cluster(cluster, vi
     await cluster.settled()
     assert await cluster.insist("load") == {"output": "true hash"}
     assert "do not match their checksum" in (cluster.home.path / f"replica-{victim}.log").read_text()
+
+
+async def test_a_joiner_whose_quorum_is_lost_takes_part_in_the_cold_start(cluster):
+    def joining_etcd():
+        with contextlib.suppress(psutil.Error):
+            return [each for each in cluster.family(joiner) if "--initial-cluster-state=existing" in each.cmdline()]
+
+    await cluster.insist("commit", changes={"key": "kept"})
+    joiner, other = {0, 1, 2} - {await cluster.settled()}
+    await cluster.kill(joiner)
+    await cluster.start(joiner)
+    async with asyncio.timeout(90):
+        while not (found := joining_etcd()):
+            await asyncio.sleep(0.005)
+    found[0].suspend()
+    await cluster.kill(other)
+    await cluster.start(other)
+    await cluster.settled()
+    assert await cluster.insist("load") == {"key": "kept"}
 
 
 async def test_a_running_member_with_a_flipped_bit_passes_it_to_nobody(cluster):

@@ -38,6 +38,7 @@ from towline.protocol.base import Refusal
 
 _START_LIMIT_S = 20.0
 _FIRST_VOTE_LIMIT_S = 5.0
+_LEADERLESS_JOIN_S = 5.0
 _STUCK_S = 30.0
 _COMPLAIN_EVERY_S = 10.0
 _CHECK_EVERY_S = 3600.0
@@ -162,12 +163,14 @@ class Member:
                 log.debug("not admitted: %s", refusal)
                 return None
             starting = asyncio.ensure_future(self._start(stack, members, None))
+            leaderless = asyncio.ensure_future(self._until_leaderless())
             try:
-                either: list[asyncio.Future[Any]] = [starting, channel.closed]
-                await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+                first_of: list[asyncio.Future[Any]] = [starting, leaderless, channel.closed]
+                done, _ = await asyncio.wait(first_of, return_when=asyncio.FIRST_COMPLETED)
             finally:
                 starting.cancel()
-            if not channel.is_open:
+                leaderless.cancel()
+            if done != {starting} or not channel.is_open:
                 await asyncio.gather(starting, return_exceptions=True)
                 raise EtcdError("the leader went away")
             etcd = starting.result()
@@ -178,6 +181,14 @@ class Member:
                 raise EtcdError(str(refusal)) from None
         await etcd.retry(etcd.barrier, _FIRST_VOTE_LIMIT_S)
         return etcd
+
+    async def _until_leaderless(self) -> None:
+        """A learner cannot catch up once the quorum is lost, and the cold start that follows needs it to be waiting."""
+        led_at_s = now_s()
+        while now_s() - led_at_s < _LEADERLESS_JOIN_S:
+            await asyncio.sleep(POLL_EVERY_S)
+            if any(peer.status and peer.status.leads_etcd for peer in self.peers):
+                led_at_s = now_s()
 
     async def _found(self, stack: contextlib.AsyncExitStack, salvage: Salvage, present: set[int]) -> Etcd:
         log.info("starting the cluster cold", extra={"term": salvage.position.term, "records": len(salvage.records)})
