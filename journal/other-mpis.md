@@ -54,14 +54,15 @@ intercommunicators, found these in code that we had called done:
 
 | Fault | Cause | Now |
 |---|---|---|
-| **Wrong data, silently,** from `MPI_Send_init` and `MPI_Alltoallw` under 4.1 | Over any libfabric network it ignores the true lower bound of a type without holes. The suite showed it as a crash on `MPI_BOTTOM`; a subarray's row gave the array's first row. | `offsets.c` redescribes such data as bytes. |
+| **Wrong data, silently,** from `MPI_Send_init` and `MPI_Alltoallw` under 4.1 | Over any libfabric network it ignores the true lower bound of a type without holes. The suite showed it as a crash on `MPI_BOTTOM`; a subarray's row gave the array's first row. | `offsets.c` redescribes such data as bytes. It first did so only inside those calls, and missed `osc pt2pt`, whose long puts and gets were wrong too. |
 | `MPI_Intercomm_create` failed under 5 | It has PMIx pack the group, and libpmix packs nothing before it is started. Every coupled model makes this call. | `packing.c` |
 | `MPI_Fetch_and_op` with a minimum or a logical operation ended the job under 5 | It asks for atomics that it never said it needed. Adding them would have been wrong, as it passes signed numbers as unsigned. | It is told to use compare-and-swap. |
 | Spawn under 4 and connect under both hung, with `MPI_ERRORS_RETURN` | Only the root got PMIx's error. | Refused in the call itself, on every rank. |
 | `MPI_Cancel` of a send crashed under 4 | It reads fields that only receives set. | `cancel.c` leaves sends alone. |
 | mpi4py called `MPI_Comm_create_from_group` under 4 | It tests for the symbol, and found our wrapper. | Only MPICH's library has that wrapper. |
 
-The crash of 4.1 that the docs list remains. It is inside a component, where no call can be wrapped.
+On the final code all 39 pass under both versions, but for one test of a refused call under 5 and one crash.
+That crash of 4.1, which the docs list, remains. It is inside a component, where no call can be wrapped.
 
 ## Step time, and one run at 1.79
 

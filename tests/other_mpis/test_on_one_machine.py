@@ -97,10 +97,11 @@ def test_an_abort_fails_the_job_with_its_code(towline, name):
     assert "rank 1 called MPI_Abort with status 7" in stderr and "MPI_ABORT was invoked on rank 1" in stderr
 
 
-@pytest.mark.parametrize("name", ["openmpi4", "openmpi5"])
-def test_persistent_sends_and_alltoallw_send_the_right_slab(towline, name):
+@pytest.mark.parametrize(("name", "priority"), [("openmpi4", 101), ("openmpi4", 0), ("openmpi5", 101)])
+def test_persistent_sends_alltoallw_and_windows_send_the_right_slab(towline, name, priority):
+    """At priority 0, version 4 takes its other component for windows."""
     MPIS[name].build("slabs.c", towline.cwd)
-    assert_same(towline, MPIS[name], "./model")
+    assert_same(towline, MPIS[name], "./model", options=["--env", f"OMPI_MCA_osc_rdma_priority={priority}"])
 
 
 def test_a_reduction_of_intels_mpi_f08(towline):

@@ -191,7 +191,7 @@ static int scatter(struct data in, struct data out, int root, handle comm, handl
 #define OR_LIBRARY(name, attempt) \
     ({ \
         int result = attempt; \
-        result == LEFT_TO_LIBRARY ? MAY_SEND_PERSISTENTLY(LIBRARY(MPI_##name, ARGS())) : result; \
+        result == LEFT_TO_LIBRARY ? LIBRARY(MPI_##name, ARGS()) : result; \
     })
 #define BLOCKING(name, attempt) REPLACES(name, WHILE_BLOCKING(OR_LIBRARY(name, attempt)))
 #define IMMEDIATE(name, attempt) REPLACES(name, OR_LIBRARY(name, attempt))

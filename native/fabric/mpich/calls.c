@@ -1,8 +1,6 @@
 /* The MPI calls that the fabric must know about only under MPICH. */
 #include "mpich.h"
 
-BLOCKS(Alltoallw)
-BLOCKS(Alltoallw_c)
 BLOCKS(Comm_create_from_group)
 BLOCKS(Comm_spawn)
 BLOCKS(Comm_spawn_multiple)

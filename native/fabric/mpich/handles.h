@@ -10,7 +10,6 @@
 #define ALGORITHM_VARIABLES "MPIR_CVAR_*_@(ALGORITHM|JSON_FILE|SHORT_MSG_SIZE)=*"
 /* For the calls of MPI 4 whose names end in _c. */
 #define IF_WIDE_COUNTS(...) __VA_ARGS__
-#define MAY_SEND_PERSISTENTLY(call) call
 enum { TAKES_VARIED_REQUESTS = true };
 
 typedef int handle;

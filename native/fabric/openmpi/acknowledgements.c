@@ -2,7 +2,6 @@
  * would wait for ever. A release that does acknowledge it does so before it next polls. If not, it is done here. */
 #include "fabric/transport/messages.h"
 #include "openmpi.h"
-#include <stdlib.h>
 
 /* Bits of version 4's tags. */
 #define SYNCHRONOUS (1ULL << 32)
@@ -38,7 +37,7 @@ static ssize_t send_described(struct fid_ep *ep, const struct fi_msg_tagged *mes
 }
 
 void watch_acknowledgements(struct fid_ep *endpoint) {
-    if (is_watching || atoi(getenv("TOWLINE_OPEN_MPI") ?: "") != 4) return;
+    if (is_watching || !is_version_4()) return;
     is_watching = true;
     plain = *endpoint->tagged;
     endpoint->tagged->sendmsg = send_described;

@@ -11,15 +11,6 @@
 /* Version 5's Fortran library writes into the request of an MPI_Igatherv or the like, as if Open MPI had made that
  * request. So those four calls stay with Open MPI. They only move data, so their results are the same. */
 enum { TAKES_VARIED_REQUESTS = false };
-/* offsets.c says why the calls that may use persistent sends are marked. */
-extern __thread int persistent_senders;
-#define MAY_SEND_PERSISTENTLY(call) \
-    ({ \
-        persistent_senders++; \
-        int result_ = call; \
-        persistent_senders--; \
-        result_; \
-    })
 
 /* A handle is an object's address. The program may hold its own copy of a predefined object, which the library then
  * uses too, so the program is searched first. */

@@ -1,4 +1,4 @@
-/* What mpi/library.h asks of each library, for Open MPI. It reads none of Open MPI's objects, whose layouts vary. */
+/* What mpi/library.h asks of each library, for Open MPI. */
 #include "fabric/mpi/collectives.h"
 #include "openmpi.h"
 #include <limits.h>

@@ -11,6 +11,11 @@
 struct fid_fabric *provider_fabric(void);
 int describe_provider(uint32_t version, uint64_t wanted, struct fi_info **out);
 
+/* objects.c */
+bool is_version_4(void);
+const char *class_name_of(const void *object);
+const void *first_field_of(const void *object);
+
 /* completions.c. Open MPI has one queue for messages, and one for accesses to windows. */
 extern struct fid_cq message_queue, access_queue;
 /* Reports an access. Call it between fabric_enter and fabric_leave. */
