@@ -19,8 +19,10 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import uvloop
+from blake3 import blake3
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from benchmarks.limits import run_without_avx512
+from benchmarks.limits import MIB, filled, run_without_avx512
 from tests.support.stores import Stores
 from towline.host.home import Home
 from towline.host.tasks import for_each
@@ -32,6 +34,7 @@ from towline.store.client import StoreClient
 from towline.store.pool import borrow, finish
 
 THREADS = 4  # of a node
+STREAMS = 3  # of each process in a bare copy
 
 
 def wait_until(at):
@@ -57,6 +60,47 @@ def direct_io(path, chunks, writing, start_at):
     os.fsync(fd)
     os.close(fd)
     return time.monotonic(), None
+
+
+def bare_copy(source, target, chunks, start_at):
+    """The limit of a copy: a thread at each end of each stream, with no requests, index or checks.
+
+    Returns when it ended, and the core-seconds of the senders and of the receivers.
+    """
+    cipher, nonce = AESGCM(os.urandom(32)), bytes(12)  # a throwaway key, so one nonce will do
+    reading, writing = os.open(source, os.O_DIRECT), os.open(target, os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+    os.ftruncate(writing, chunks * MAX_CHUNK_BYTES)
+
+    def run_end(sock, first, is_sender):
+        plain, frame = filled(MAX_CHUNK_BYTES), filled(2 * MIB)[: MIB + 16]
+        wait_until(start_at)
+        began_s = time.thread_time()
+        for offset in range(first * MAX_CHUNK_BYTES, chunks * MAX_CHUNK_BYTES, STREAMS * MAX_CHUNK_BYTES):
+            if is_sender:
+                os.preadv(reading, [plain], offset)
+                blake3(plain).digest()
+            for at in range(0, MAX_CHUNK_BYTES, MIB):
+                if is_sender:
+                    cipher.encrypt_into(nonce, plain[at : at + MIB], None, frame)
+                    sock.sendall(frame)
+                else:
+                    sock.recv_into(frame, 0, socket.MSG_WAITALL)
+                    cipher.decrypt_into(nonce, frame, None, plain[at : at + MIB])
+            if not is_sender:
+                blake3(plain).digest()
+                os.pwritev(writing, [plain], offset)
+        sock.close()
+        return time.thread_time() - began_s
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(2 * STREAMS) as threads:
+        pairs = [(socket.create_connection(listener.getsockname()), listener.accept()[0]) for _ in range(STREAMS)]
+        ends = [[threads.submit(run_end, pair[end], at, not end) for at, pair in enumerate(pairs)] for end in (0, 1)]
+        cpus_s = [sum(each.result() for each in side) for side in ends]
+    os.fsync(writing)
+    ended_at = time.monotonic()
+    os.close(reading)
+    os.close(writing)
+    return ended_at, cpus_s
 
 
 async def write_share(client, hold, chunks, copy_to=(), start_at=0.0, **options):
@@ -109,7 +153,7 @@ def cpu_s(stores, site):
     return sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
 
 
-async def measure(args, stores, pool):
+async def measure(args, stores, pool, first_site):
     chunks, loop, home = args.megabytes // 4, asyncio.get_running_loop(), stores.home.path
     gigabytes, admin = args.nodes * chunks * MAX_CHUNK_BYTES / 1e9, stores.admin()
 
@@ -138,10 +182,12 @@ async def measure(args, stores, pool):
     async def keep_nothing():
         return Keep(roots=[], holds=[])
 
-    files = [home / f"limit-{node}" for node in range(args.nodes)]
+    files, copies = ([top / f"limit-{node}" for node in range(args.nodes)] for top in (first_site, home))
     write_limit_s, *_ = await on_nodes([(direct_io, file, chunks, True) for file in files])
     read_limit_s, *_ = await on_nodes([(direct_io, file, chunks, False) for file in files])
-    for file in files:
+    bare_s, _, bare_cpus_s = await on_nodes([(bare_copy, *pair, chunks) for pair in zip(files, copies, strict=True)])
+    bare_cpu = [sum(side) / gigabytes for side in zip(*bare_cpus_s, strict=True)]
+    for file in (*files, *copies):
         file.unlink()
     cut_s, (cut_cpu, _), shares = await on_nodes(
         [(as_node, home, write_share, Hold("1", 1, 1), chunks, ())] * args.nodes
@@ -157,9 +203,11 @@ async def measure(args, stores, pool):
         ("read", read_s, read_limit_s, read_cpu),
     ):
         print(f"{what} {took_s:.2f} s, {took_s / limit_s:.2f} x direct I/O ({limit_s:.2f} s), {cpu:.3f} core-s")
-    floors_s = read_limit_s + write_limit_s, read_limit_s + 2 * write_limit_s  # both sites share one disk
-    print(f"the disk alone needs {floors_s[0]:.2f} s to copy later, and {floors_s[1]:.2f} s to cut and copy")
-    for what, took_s, (near, far) in (("copied later", later_s, later_cpu), ("cut and copy", copy_s, copy_cpu)):
+    for what, took_s, (near, far) in (
+        ("bare copy", bare_s, bare_cpu),
+        ("copied later", later_s, later_cpu),
+        ("cut and copy", copy_s, copy_cpu),
+    ):
         print(
             f"{what} {took_s:.2f} s, {8 * gigabytes / took_s:.1f} Gbit/s, {near:.2f} core-s to send, {far:.2f} to take"
         )
@@ -182,7 +230,7 @@ async def run(args, pool):
                 f"{args.nodes} nodes of {args.megabytes} MiB; core-seconds are those of a site's servers, for each GB"
             )
             for _ in range(args.rounds):
-                await measure(args, stores, pool)
+                await measure(args, stores, pool, Path(first))
 
 
 def main():
