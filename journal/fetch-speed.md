@@ -18,3 +18,9 @@ A time that no change moves is a rate limit, and should have sent us to the set-
 With the benchmark mended, the client's writes through the page cache do matter. Direct writes reach 58 to 72% of the limit, which is still
 under 80%. The limit itself varied from 3.0 to 4.0 s between runs. They were left out: users fetch onto NFS, Lustre and tmpfs, where direct
 writes are refused or slow, so they would need a probe and a second path, for a command that is off the critical path.
+
+## What the cores do
+
+A later run on such a machine took 5.0 s, against 1.7 for the link. The client used 9.1 core-seconds in the kernel and 2.2 in Python, the stores and
+gateways 11.9, and the emulated links 3.6. That is over 3 s of all eight cores, and the command takes 0.5 s to start. So one small machine that plays every
+part cannot show 80%, whatever the client does.

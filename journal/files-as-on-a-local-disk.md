@@ -46,6 +46,13 @@ A writer refused to serve bytes that a third node had since changed, so the mapp
 Names that follow such a write in a batch now wait for the content. A first version looped for ever when a library was renamed while
 being rewritten: the name waited for content that only a later change could make current. A name waits for one round.
 
+Newer bytes have a price: a flag that is polled through a mapping could show before the file that it tells of. A test with three nodes found that at once.
+
+| Option | Verdict |
+|---|---|
+| A writer waits for its earlier changes before each write to a file that is mapped anywhere | Exact, but a file that was mapped once would take a round trip for every write. Not built. |
+| **The reader's file calls and messages wait until the writer's changes up to the fetch are applied** | No cost to writers. Two reads through mappings, with no call between them, can still be out of order. |
+
 ## What the loader reads
 
 Bringing every ELF file to every node would have copied each executable a job builds to all nodes, and inputs cannot be recognised

@@ -15,12 +15,26 @@ is now freed there and then, and the model and other nodes hear only of the dire
 while that cut is being stored.
 
 Over 60,000 rounds on tmpfs this gains nothing measurable: 2.4 times native against 2.55 before, since the rank's own calls set the pace. What
-it removes is the proxy's backlog of removed files, which grew with the length of the run. The run of 1.5 million rounds was not repeated.
+it removes is the proxy's backlog of removed files, which grew with the length of the run.
 
 On ext4 without a journal it is 3.6 to 4.7 times native. The guess was the proxy's Python; `perf` put a fifth of all time in the kernel's
 `recently_deleted`, which skips inodes freed in the last seconds. A native loop reuses one inode, and ours frees hundreds at a time. Waking the
 proxy after 4 KiB of log in place of 32 made no difference above the noise, and was dropped. Freeing in the rank itself would need a lease,
 and closing that descriptor would drop the process's own `fcntl` locks.
+
+### On two nodes
+
+Making and removing 10,000 files took 4.5 and 4.1 times native, as the other node's proxy applied each change by itself. These are from an idle
+machine of 8 cores, on tmpfs; `file-calls.md` has the steps.
+
+| Step | 10,000 files: making; removing | 80,000 |
+|---|---|---|
+| Cheaper paths in the rank | 3.3; 3.1 | |
+| Runs of names in one directory, and a fast first write | 2.8; 2.5 | 3.2; 3.1 |
+| Less work in the model | | 2.9; 2.8 |
+
+Removing 37,000 files from ext4 still took 3.3 times native. The sweep that frees removed files began while the job was still removing, and held the
+lock on names on both nodes. It now waits for the burst to end, unless 100,000 files or 256 MiB are waiting.
 
 ## Memory
 
@@ -40,3 +54,8 @@ A log's lines shared each cut's chunk with a restart file, so 102 cuts pinned 10
 
 Chunks from before a restart are repacked only in the final cut, from the store. Until then any node may still fetch from them, and a
 checkpoint that no longer named them would let them be collected. Chunks of the inputs are never repacked: members share them.
+
+That 1.0 MB was from a store in memory and one incarnation. In a lab, with packs, 100 checkpoints and three moves, the output kept 3.6 MB. A restore
+took the bytes in use of each chunk for its size, so after a second move a chunk with one line of a log passed for full. A checkpoint now records the
+sizes of partly used chunks, and the output keeps 1.04 MB. About 0.5 MB of the 3.6 was the benchmark's fault: its baseline was another
+submission's. Reading each doubtful chunk back in the final cut needs no record, but would read most of an output of middling files.

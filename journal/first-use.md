@@ -27,5 +27,8 @@ Three changes, read off one trace before and one after, took it to 1.68 s. The p
 begin at 20 ms (0.1 s). Daemons and pilots end with `os._exit` once everything is closed (0.15 s). What is left is almost all imports. A process that
 stays behind and forks would remove those, but `run` promises to leave nothing.
 
+On an idle machine of 8 cores it later took 1.03 to 1.05 s. Starting the daemons before the job is examined, and ending the supervisor with `os._exit`,
+made that 0.96 to 0.98.
+
 The first job after `down` took 26 s, because the agent remembered a pilot and waited for its silence to be explained. The local provider looks at the
 processes themselves, so a pilot that it does not find is now ended at once.

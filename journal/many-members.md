@@ -29,3 +29,18 @@ Packing different members' files into one chunk was not tried. Each member would
 What is left is mostly the client: about 1 ms a member to resolve its program, spread over dozens of functions, and 0.5 ms to list
 and store its folder. Members whose folders are alike could share one resolution. But what a script needs depends on which files
 exist beside it, and I found no cheap test of "alike" that is sure.
+
+## From 11.5 s to under 10
+
+A timeline on an idle machine of 8 cores showed that "mostly the client" was only half true: 5.0 s to examine the members, 0.7 to list them, 1.4 to
+upload, and 4.7 waiting for the second site.
+
+| Step | Time |
+|---|---|
+| At the start | 12.4 s |
+| Read the environment once, and resolve each path once: examining takes 3.6 s | 10.6 s |
+| Read four batches of manifests at a time (beside an idle lab) | 11.3 s: no gain by itself |
+| And begin the second copy during the upload: the wait takes 2.4 s | 8.1 and 8.9 s |
+
+The guess from a sampling profile was SQLite, since threads queued for the index. A trace of the stores' requests showed round trips instead: forty
+small pulls, each of 0.1 to 0.3 s.
