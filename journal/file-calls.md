@@ -56,6 +56,9 @@ proxy gave, for 1,000 own and 1,000 foreign files on tmpfs: placing 18 ms (about
 | Fewer calls in the model; unconfirmed writes are sorted by file only when needed; 16 staging directories | 86 to 92 |
 | Back to 4 staging directories | 77 |
 
+On ext4 with a journal that last step took 134 ms against `e28670a`'s 145, each the median of eleven jobs. On ext4 without one, medians of three jobs
+later gave 152 to 173 against 141 to 154.
+
 Sixteen directories were a wrong guess: making them costs more than waiting for their locks. `rename` in the place of `link` and `unlink` took 9 µs
 against 11 on tmpfs, but 40 against 30 on ext4 (busy), and `inotify` would report a move. It was left out.
 
