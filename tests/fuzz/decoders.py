@@ -381,7 +381,12 @@ def elf_programs():
 @decoder
 def locale_archive():
     example = struct.pack("<8xI4xI3I", 20, 1, 0, 32, 36) + b"de\0\0" + bytes(4 + 8 * 13)
-    return Decoder(lambda data: glibc._from_archive(data, "de"), Refusal, [example])
+
+    def read(data):
+        FILE.with_name("locale-archive").write_bytes(data)
+        return glibc.locale_files.__wrapped__("de", (FILE.parent,))
+
+    return Decoder(read, Refusal, [example])
 
 
 @decoder
