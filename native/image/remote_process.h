@@ -8,7 +8,7 @@
 #include <sys/socket.h>
 
 /* Mirrored in remote_process.py. A number from 0 up is a system call. */
-enum { OP_FILL = -9, OP_SHOW_FD, OP_COPY, OP_FORK, OP_MOVE_CHANNEL, OP_TAKE_FD, OP_CALL, OP_RECEIVE, OP_SEND };
+enum { OP_SHOW_FD = -8, OP_COPY, OP_FORK, OP_MOVE_CHANNEL, OP_TAKE_FD, OP_CALL, OP_RECEIVE, OP_SEND };
 struct op {
     long number, arg[6], wants_reply;
 };
@@ -50,12 +50,6 @@ static inline long copy_out(long fd, long address, long length, long offset) {
     return 0;
 }
 
-static inline long fill(long fd, long address, long length, long offset) {
-    for (long at = 0, n; at < length; at += n)
-        if ((n = SYS(pread64, fd, address + at, length - at, offset + at)) <= 0) return n ?: -EIO;
-    return 0;
-}
-
 /* Returns when the proxy hangs up. A reply is the first error since the last reply, or else the latest result. */
 static inline void serve(long channel) {
     struct op op;
@@ -76,7 +70,6 @@ static inline void serve(long channel) {
             if (result >= 0 && a[0] >= 0) result = move_fd(result, a[0], a[1]);
             break;
         case OP_MOVE_CHANNEL: channel = move_fd(channel, a[0], 0); break;
-        case OP_FILL: result = fill(a[0], a[1], a[2], a[3]); break;
         case OP_COPY: result = copy_out(a[0], a[1], a[2], a[3]); break;
         case OP_FORK: /* the child goes on with descriptor a[0] as its channel */
             if ((result = SYS(clone, a[1])) != 0)

@@ -11,7 +11,7 @@ import numpy.typing as npt
 
 from towline.pilot.image import codec
 from towline.pilot.image.buffers import Buffer
-from towline.pilot.image.layout import PAGE_BYTES
+from towline.pilot.image.layout import PAGE_BYTES, SCRATCH_START
 from towline.pilot.image.packing import unpack
 from towline.pilot.image.page_table import RUN, counting_up, run_starts
 from towline.pilot.image.records import CannotRestore, Memory, Pages, ProcessState
@@ -20,7 +20,8 @@ from towline.protocol.base import Digest
 from towline.store.api import Data
 
 WINDOWS_FD = 0  # in the process, which has no descriptors of its own yet
-_WINDOWS, _WINDOW_PAGES = 32, 1024
+_WINDOWS = 32
+_WINDOW_PAGES = 1024  # one preadv can scatter them to at most this many places
 _WINDOW_BYTES = _WINDOW_PAGES * PAGE_BYTES
 
 
@@ -86,9 +87,11 @@ class _Encoded:
         self._prints[part] = codec.decode(self._key, chunk, self._slots[part], window)
         starts = run_starts(np.diff(addresses) == PAGE_BYTES)
         lengths = np.diff(starts, append=len(addresses)) * PAGE_BYTES
+        vectors = np.column_stack((addresses[starts], lengths)).tobytes()  # an array of struct iovec
         with self._remote.session():
-            self._remote.post_many(Call.FILL, WINDOWS_FD, addresses[starts], lengths, offset + starts * PAGE_BYTES)
-            self._remote.check()
+            at = self._remote.write(SCRATCH_START, vectors)
+            if self._remote.call(Call.PREADV, WINDOWS_FD, at, len(starts), offset) != len(addresses) * PAGE_BYTES:
+                raise CannotRestore("a process could not be given all of its pages")
 
     def check(self) -> None:
         if codec.checksum(self.addresses().view(np.uint64), self._prints.take(self._order)) != self._checksum:

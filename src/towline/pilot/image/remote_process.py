@@ -9,9 +9,6 @@ import threading
 from collections.abc import Iterator
 from enum import IntEnum
 
-import numpy as np
-import numpy.typing as npt
-
 from towline.store.api import Data
 
 _OP = struct.Struct("8q")
@@ -21,7 +18,6 @@ _RESULT = struct.Struct("q")
 class Call(IntEnum):
     """x86-64 system calls, and below zero the remote process's own operations."""
 
-    FILL = -9  # only in a restorer, since a parked process may have the first release's C
     SHOW_FD = -8
     COPY = -7
     FORK = -6
@@ -58,6 +54,7 @@ class Call(IntEnum):
     TIMER_DELETE = 226
     EXIT_GROUP = 231
     EPOLL_CTL = 233
+    PREADV = 295
     MLOCK2 = 325
     MSEAL = 462
 
@@ -103,13 +100,6 @@ class RemoteProcess:
 
     def post(self, call: Call, *arguments: int, wants_reply: bool = False) -> None:
         self._posted += _OP.pack(call, *arguments, *(0,) * (6 - len(arguments)), wants_reply)
-
-    def post_many(self, call: Call, *columns: npt.ArrayLike) -> None:
-        """One call for each row. Memory that has been changed here and there can have a run for every page."""
-        operations = np.zeros((max(map(np.size, columns)), _OP.size // 8), np.int64)
-        for index, column in enumerate((int(call), *columns)):
-            operations[:, index] = column
-        self._posted += operations.tobytes()
 
     def flush(self) -> None:
         posted, self._posted = self._posted, bytearray()
