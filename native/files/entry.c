@@ -10,7 +10,6 @@
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
-#include <sys/single_threaded.h>
 #include <unistd.h>
 
 /* A function's code is the number of the system call with the same arguments. These codes are for the others. */
@@ -237,6 +236,9 @@ static long perform_cancellable(struct call *call) {
     return result;
 }
 
+extern char __libc_single_threaded __attribute__((weak)); /* since glibc 2.32 */
+static inline int may_have_threads(void) { return !&__libc_single_threaded || !__libc_single_threaded; }
+
 __attribute__((always_inline)) static inline long make_mapped_call(struct call *call) {
     long number = call->number;
     int changes_descriptors = number == SYS_close || number == SYS_close_range || number == SYS_dup2 ||
@@ -246,7 +248,7 @@ __attribute__((always_inline)) static inline long make_mapped_call(struct call *
     if (result == PASS && number == SYS_execve)
         return shim_execute((char *)call->arg[0], (char *)call->arg[3], (char **)call->arg[1], (char **)call->arg[2]);
     if (result == PASS) {
-        call->result = result = call->cancels && !__libc_single_threaded ? perform_cancellable(call) : perform(call);
+        call->result = result = call->cancels && may_have_threads() ? perform_cancellable(call) : perform(call);
         int may_be_outside = number == SYS_openat && !call->is_in_mount && !(call->arg[2] & (O_PATH | O_DIRECTORY));
         if (may_be_outside && result >= 0) run(call, on_opened);
     }

@@ -3,6 +3,10 @@
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
 
+#ifndef SECCOMP_FILTER_FLAG_NEW_LISTENER /* since Linux 5.0 */
+#define SECCOMP_FILTER_FLAG_NEW_LISTENER (1UL << 3)
+#endif
+
 enum { GUARDED = 800 }; /* the filters' error for a system call that Linux does not have */
 
 static long report_unwatched(struct call *call) {

@@ -53,8 +53,13 @@ long host_ns(clockid_t clock) {
         if (cut_deferred && !no_cut_depth) SYS(tgkill, SYS(getpid), SYS(gettid), SIG_PARK); \
         result; \
     })
+#if __GLIBC_PREREQ(2, 31)
+typedef void *timezone_argument;
+#else
+typedef struct timezone *timezone_argument;
+#endif
 EXPORT int clock_gettime(clockid_t clock, struct timespec *now) { return THEN_PARK(NEXT(clock_gettime)(clock, now)); }
-EXPORT int gettimeofday(struct timeval *now, void *zone) { return THEN_PARK(NEXT(gettimeofday)(now, zone)); }
+EXPORT int gettimeofday(struct timeval *now, timezone_argument zone) { return THEN_PARK(NEXT(gettimeofday)(now, zone)); }
 EXPORT time_t time(time_t *now) { return THEN_PARK(NEXT(time)(now)); }
 
 EXPORT int sysinfo(struct sysinfo *info) {

@@ -65,6 +65,10 @@ struct xsave_layout {
     unsigned offset[XSAVE_PARTS], size[XSAVE_PARTS];
 };
 
+/* This library defines them, and glibc declares them only since 2.30. */
+pid_t gettid(void);
+int tgkill(pid_t pid, pid_t tid, int signal);
+
 /* shim.c */
 extern TLS volatile int no_cut_depth, cut_deferred;
 extern volatile int restores;

@@ -2,6 +2,9 @@
 #ifndef TOWLINE_SYSCALL_H
 #define TOWLINE_SYSCALL_H
 #include <sys/syscall.h>
+#ifndef SYS_epoll_pwait2 /* since Linux 5.11 */
+#define SYS_epoll_pwait2 441
+#endif
 
 /* Lets a call past the filters of pilot/files/filters.py: in its unused sixth argument, or if it has six, in the upper
  * half of a descriptor, which the kernel ignores. */
