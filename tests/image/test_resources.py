@@ -1,17 +1,20 @@
 """What a process may hold at a cut comes back whole; anything else is refused with its cause."""
 
 import os
+import resource
 import socket
 import subprocess
 import sys
 import textwrap
 
+import msgspec
 import pytest
 
 from tests.image.node import build
 from towline.pilot.contracts import CannotCut
 from towline.pilot.image import address_space, capture, parking, refusals, sockets
 from towline.pilot.image.records import CannotRestore
+from towline.protocol.settings import SETTINGS_FILE, SETTINGS_VERSION, ProcessSettings
 
 PREAMBLE = "import ctypes, fcntl, mmap, os, select, signal, socket, subprocess, sys, tempfile, threading, time\n"
 PAUSE = (
@@ -563,3 +566,14 @@ async def test_the_bundle_can_be_loaded_and_run_from_after_a_move(job):
     await job.move()
     job.go_on()
     assert await job.output() == "ready\n42\nsecond\n"
+
+
+async def test_a_restore_is_refused_where_the_submitters_open_files_would_be_fewer(job, monkeypatch):
+    settings = ProcessSettings(SETTINGS_VERSION, {}, 0o22, {resource.RLIMIT_NOFILE: 3000})
+    (job.bundle_source / SETTINGS_FILE).write_bytes(msgspec.msgpack.encode(settings))
+    await start_python(job, "pass", "pass")
+    checkpoint = await job.cut()
+    real = resource.getrlimit
+    monkeypatch.setattr(resource, "getrlimit", lambda n: (2000, 2000) if n == resource.RLIMIT_NOFILE else real(n))
+    with pytest.raises(OSError, match="submit it after `ulimit -n 2000`"):
+        await job.restore(checkpoint)

@@ -12,7 +12,7 @@ from typing import TypeVar, TypeVarTuple
 
 from towline.host.tasks import together
 from towline.pilot.contracts import CannotCut, Frozen, NodeContext, RankSetup, Stdio
-from towline.pilot.image import baseline, clocks, layout, pages, procfs
+from towline.pilot.image import baseline, clocks, layout, limits, pages, procfs
 from towline.pilot.image.address_space import MappedFiles
 from towline.pilot.image.buffers import Buffer, Buffers
 from towline.pilot.image.capture import (
@@ -138,6 +138,7 @@ class Processes:
         self._adopt(rank, _Rank(pid, ending, _identities(stdio), flags))
 
     async def load(self, saved: Sequence[Digest], stdio: Mapping[int, Stdio]) -> None:
+        limits.check_node_allows(self._settings.soft_limits if self._settings else {})
         images = await read_images(self._context.reader, saved, stdio.keys())
         glibcs = (copy for image in images.values() for copy in image.copies if _MAY_BE_GLIBC.search(copy.path))
         await self._software.restore(_names_in_bundle(images.values()), await together(map(self._copies.find, glibcs)))
