@@ -8,7 +8,7 @@ SHARED := -fPIC -shared -Wl,-z,now
 include $(wildcard */rules.mk)
 
 all: $(TARGETS)
-$(TARGETS): shim.h | $(OUT)
+$(TARGETS): shim.h layout.h | $(OUT)
 $(OUT):
 	mkdir -p $@
 clean:

@@ -5,6 +5,7 @@
  * not parked, and returns the call's result or one of the verdicts below. Locks are released after each attempt. */
 #ifndef TOWLINE_CALL_H
 #define TOWLINE_CALL_H
+#include "layout.h"
 #include "file_table.h"
 #include "image/syscall.h"
 #include "shim.h"
@@ -56,6 +57,7 @@ struct request {
     uint64_t id;
     int64_t from, to, detail;
 };
+SIZE_IN_PYTHON(sizeof(struct request) + sizeof(int64_t /* the thread */), 48, towline.pilot.files.requests._REQUEST);
 
 struct call {
     long number, arg[6];

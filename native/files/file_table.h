@@ -6,6 +6,7 @@
  * Locks nest as names, file, log. */
 #ifndef TOWLINE_FILE_TABLE_H
 #define TOWLINE_FILE_TABLE_H
+#include "layout.h"
 #include <linux/filter.h>
 #include <stdatomic.h>
 #include <stddef.h>
@@ -94,10 +95,12 @@ struct file_table {
     _Atomic uint8_t link_names[LINK_NAMES]; /* by hash; set before one of the job's symbolic links gets that name */
     _Atomic uint64_t path_facts[PATH_FACTS];
 };
-_Static_assert(sizeof(struct entry) == 128 && sizeof(struct attributes) == 64, "as in pilot/files/file_table.py");
+SIZE_IN_PYTHON(sizeof(struct entry), 128, towline.pilot.files.file_table.Entry);
+SIZE_IN_PYTHON(sizeof(struct attributes), 64, towline.pilot.files.file_table.Attributes);
 _Static_assert(offsetof(struct file_table, entries) == 12288 + 8 * MAX_NODES + LOG_BYTES, "as in the first release");
 _Static_assert(offsetof(struct file_table, changeable) - offsetof(struct file_table, widenings) == 48 &&
-               offsetof(struct file_table, path_facts) - offsetof(struct file_table, widenings) == 4096 + LINK_NAMES,
+                   offsetof(struct file_table, path_facts) - offsetof(struct file_table, widenings) ==
+                       4096 + LINK_NAMES,
                "as in _Trailer of pilot/files/file_table.py");
 
 enum {
@@ -115,10 +118,12 @@ struct record { /* followed by a name, and then by another, a link's target, the
     int64_t a, b, time_ns;
     uint64_t slot;
 };
+SIZE_IN_PYTHON(sizeof(struct record), 48, towline.pilot.files.file_table._RECORD);
 #define UNCHANGED INT64_MIN /* a time or a mode that TOUCHED leaves as it is */
 struct new_times {
     int64_t atime_ns, mtime_ns;
 };
+SIZE_IN_PYTHON(sizeof(struct new_times), 16, towline.pilot.files.own_changes._NEW_TIMES);
 
 int file_table_try_lock(struct lock *lock, int thread, int check_owner);
 struct entry *file_table_find(struct file_table *file_table, uint64_t device, uint64_t inode);

@@ -1,4 +1,5 @@
 /* For pilot/files/staging.py, in the proxy: makes many small files in one call, without Python's lock. */
+#include "layout.h"
 #include "file_table.h"
 #include "image/syscall.h"
 #include <errno.h>
@@ -10,6 +11,7 @@ struct staged {
     int64_t btime_ns, mtime_ns, on_disk_ns;
     uint64_t device, inode;
 };
+SIZE_IN_PYTHON(sizeof(struct staged), 72, towline.pilot.files.staging._STAGED);
 
 static char *name_of(const struct staged *file, char *room) { return *put_number(room, file->number, 16) = 0, room; }
 

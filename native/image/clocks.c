@@ -1,6 +1,7 @@
 /* Clocks. Those that count from a boot go on from where they stood at the cut. The proxy gives all processes of a rank
  * the same offsets, also those that start after the move (pilot/image/clocks.py). cpu_time.c has those of processor
  * time. */
+#include "layout.h"
 #include "internal.h"
 #include <elf.h>
 #include <sys/auxv.h>
@@ -17,7 +18,7 @@ static struct {
     long offsets_ns[CLOCKS]; /* the program's clock minus this host's */
     long vdso_part_bytes[MAX_VDSO_PARTS]; /* the mappings of this kernel's vDSO, with the code last; then zeros */
 } rank_clocks;
-_Static_assert(sizeof rank_clocks == 14 * 8, "pilot/image/clocks.py has the same layout");
+SIZE_IN_PYTHON(sizeof rank_clocks, 112, towline.pilot.image.clocks._FILE);
 
 long vdso_length;
 int rank_has_moved;
@@ -59,7 +60,9 @@ typedef void *timezone_argument;
 typedef struct timezone *timezone_argument;
 #endif
 EXPORT int clock_gettime(clockid_t clock, struct timespec *now) { return THEN_PARK(NEXT(clock_gettime)(clock, now)); }
-EXPORT int gettimeofday(struct timeval *now, timezone_argument zone) { return THEN_PARK(NEXT(gettimeofday)(now, zone)); }
+EXPORT int gettimeofday(struct timeval *now, timezone_argument zone) {
+    return THEN_PARK(NEXT(gettimeofday)(now, zone));
+}
 EXPORT time_t time(time_t *now) { return THEN_PARK(NEXT(time)(now)); }
 
 EXPORT int sysinfo(struct sysinfo *info) {

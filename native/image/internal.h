@@ -1,6 +1,7 @@
 /* What the files of libtowline-image.so share among themselves. */
 #ifndef TOWLINE_IMAGE_INTERNAL_H
 #define TOWLINE_IMAGE_INTERNAL_H
+#include "layout.h"
 #include "shim.h"
 #include "syscall.h"
 #include <dlfcn.h>
@@ -51,12 +52,14 @@ extern struct report {
         long length;
     } excluded[MAX_EXCLUDED];
 } report;
-_Static_assert(offsetof(struct report, excluded) == 32 + 8 * 8 + 8192, "REPORT in pilot/image/layout.py is the same");
+SIZE_IN_PYTHON(offsetof(struct report, excluded), 8288, towline.pilot.image.layout.REPORT);
+SIZE_IN_PYTHON(sizeof((struct report *)0)->excluded[0], 16, towline.pilot.image.layout.RANGE);
 
 /* What the proxy tells a restored process. Mirrored in layout.py. */
 struct handover {
     long vdso[VDSO_CALLS], restorer, restorer_length;
 };
+SIZE_IN_PYTHON(sizeof(struct handover), 64, towline.pilot.image.layout.HANDOVER);
 
 struct thread; /* in continuation.h */
 

@@ -1,4 +1,5 @@
 /* Pages into chunks, and back. */
+#include "layout.h"
 #include "pages.h"
 #include <errno.h>
 #include <unistd.h>
@@ -15,7 +16,7 @@ struct page {
     uint32_t source; /* its number in the file that it is read from */
     uint32_t keeps_zeros; /* it hides a page of a file, so it is stored even if it is zero */
 };
-_Static_assert(sizeof(struct page) == 56, "PAGE in pilot/image/codec.py is the same");
+SIZE_IN_PYTHON(sizeof(struct page), 56, towline.pilot.image.codec.PAGE);
 
 struct open_chunk {
     uint8_t *data;

@@ -3,6 +3,7 @@
  * release map it, so it must not change: new shared state goes into new files. */
 #ifndef TOWLINE_FABRIC_NODE_H
 #define TOWLINE_FABRIC_NODE_H
+#include "layout.h"
 #include <stdatomic.h>
 #include <stddef.h>
 #include <stdint.h>
@@ -77,7 +78,9 @@ AT_WORD(node, limits, 10);
 AT_WORD(node, router_sleeps, 32);
 AT_WORD(node, spawned_changes, 36);
 AT_WORD(node, mailbox_of, 48);
-AT_WORD(record, bytes, 2);
+SIZE_IN_PYTHON(offsetof(struct record, bytes), 16, towline.pilot.fabric.router.node_file._RECORD);
+SIZE_IN_PYTHON(offsetof(struct node, limits) + sizeof(struct limits), 144,
+               towline.pilot.fabric.router.node_file._HEADER);
 AT_WORD(mailbox, router_wants_room, 2);
 AT_WORD(mailbox, phase, 16);
 AT_WORD(mailbox, plane, 19);
