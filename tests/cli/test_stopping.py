@@ -15,7 +15,7 @@ from tests.support.lab import wait_until
 from towline.host.home import Home
 from towline.host.supervisor import running_pid
 from towline.protocol.providers import PilotRequest
-from towline.site.saved_state import KnownPilot, Memory, save_memory
+from towline.site.saved_state import KnownPilot, SavedState, write_saved_state
 
 FIVE_FILES = "for i in 1 2 3 4 5; do echo $i > out.$PMI_RANK.$i; done; echo started"
 
@@ -136,6 +136,6 @@ def test_a_job_whose_input_does_not_fit_the_nodes_disk_fails_with_the_cause(towl
 def test_down_says_that_a_queues_pilots_may_still_hold_nodes(towline):
     towline("init", "--site", "kestrel=slurm@127.0.0.1")
     home = Home(towline.home)
-    memory = Memory(pilots=[KnownPilot(request=PilotRequest(id="p", nodes=2))])
-    save_memory(home.resolve(home.deployment.sites["kestrel"].agents[0].path) / "agent.json", memory)
+    memory = SavedState(pilots=[KnownPilot(request=PilotRequest(id="p", nodes=2))])
+    write_saved_state(home.resolve(home.deployment.sites["kestrel"].agents[0].path) / "agent.json", memory)
     assert "1 pilot may still be in the queue at kestrel" in towline("down").stderr

@@ -5,7 +5,7 @@ import pytest
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
 from towline.protocol import api
-from towline.site.saved_state import Memory
+from towline.site.saved_state import SavedState
 
 
 def break_each_incarnation(scene, how):
@@ -55,7 +55,7 @@ def test_workers_that_die_while_their_agent_loses_its_disk_cost_one_lease():
             node.host.freeze(10_000)  # so the queue goes on listing them
             node.programs.crash()
     scene.wait(1)
-    agent.start(Memory())
+    agent.start(SavedState())
     died_s, other = scene.kernel.now_s, scene.submit(ranks=1, steps=5)
     scene.until(lambda: scene.status(job).state == "paused", limit_s=TIMING.lease_s)
     assert "has not been heard from" in scene.status(job).reason

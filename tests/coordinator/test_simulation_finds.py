@@ -13,7 +13,7 @@ from towline.coordinator.state import epochs
 from towline.coordinator.state.tables import read_meta
 from towline.pilot.lead.cutter import Cutter
 from towline.protocol.orders import Broken
-from towline.site.saved_state import Memory
+from towline.site.saved_state import SavedState
 from towline.store.api import StoreError, digest_of
 from towline.store.server.blobs import DiskBlobs
 from towline.store.server.chunk_store import ChunkStore
@@ -157,7 +157,7 @@ def test_no_epoch_is_used_twice_after_a_wipe_though_the_clock_is_set_back(restar
     scene.kill_pilots()
     for agent in scene.agents["a"]:
         agent.host.crash()
-    scene.agents["a"][0].start(Memory())
+    scene.agents["a"][0].start(SavedState())
     replica.host.wall_offset_s -= 3600 + (scene.kernel.now_s - restarted_s if restarts else 0)
     replica.start()
     scene.until(lambda: job in scene.checker.jobs and scene.record(job).epoch == first)

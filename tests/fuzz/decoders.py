@@ -158,11 +158,11 @@ def revocation_list():
 @decoder
 def agent_memory():
     def read(data):
-        found = saved_state.decode_memory(data, "file")
+        found = saved_state.decode_saved_state(data, "file")
         return [Pilot.recall(known, found.cpus, 0.0).news(0.0) for known in found.pilots]
 
     (rig := Rig()).run_pilot("p", nodes=2)
-    return Decoder(read, Refusal, [saved_state.encode_memory(rig.disk)])
+    return Decoder(read, Refusal, [saved_state.encode_saved_state(rig.disk)])
 
 
 @decoder

@@ -14,7 +14,7 @@ from tests.simulation.links import Network, pause
 from towline.protocol.identity import Identity
 from towline.protocol.providers import LocalConfig
 from towline.site.acting import ActingAgent
-from towline.site.saved_state import Memory, encode_memory, load_memory
+from towline.site.saved_state import SavedState, encode_saved_state, load_saved_state
 
 if TYPE_CHECKING:
     from tests.simulation.world import World
@@ -41,10 +41,10 @@ class Agent:
         self.host = Host(world.kernel, f"agent-{site}-{index}", site)
         self.host.timer_grain_s = TIMER_GRAIN_S
         self.failing_until_s, self.failing_with = 0.0, errno.ENOSPC
-        self.saved = [Memory()]  # every version that its disk has held
+        self.saved = [SavedState()]  # every version that its disk has held
 
-    def start(self, memory: Memory, *, damaged: bool = False) -> None:
-        data = encode_memory(memory)
+    def start(self, memory: SavedState, *, damaged: bool = False) -> None:
+        data = encode_saved_state(memory)
         data = flip_a_bit(data, self._world.kernel.random) if damaged else data
         self.host.start(lambda: self._act(data))
 
@@ -52,9 +52,9 @@ class Agent:
         kernel = self._world.kernel
         if self.failing_with == errno.EIO:  # it exits and is started again until it can read its file
             await pause(self.host, max(0.0, self.failing_until_s - kernel.now_s))
-        memory = load_memory(cast(Path, _File(saved)))
+        memory = load_saved_state(cast(Path, _File(saved)))
 
-        async def save(memory: Memory) -> None:
+        async def save(memory: SavedState) -> None:
             if kernel.now_s < self.failing_until_s:
                 await pause(self.host, 0.01)
                 raise OSError(self.failing_with, os.strerror(self.failing_with))

@@ -15,7 +15,7 @@ from tests.simulation.replicas import ControlStore
 from tests.simulation.stores import StoreServer
 from tests.simulation.users import Admin
 from towline.protocol.api import Drain, Steer
-from towline.site.saved_state import Memory
+from towline.site.saved_state import SavedState
 
 if TYPE_CHECKING:
     from tests.simulation.world import World
@@ -158,7 +158,7 @@ class Faults:
 
     def _restart_agent(self, agent: Agent, damaged: bool) -> None:
         if not any(other.host.up for other in self._world.agents[agent.host.site]):
-            memory = self._draw.choice([agent.saved[-1], agent.saved[-1], self._draw.choice(agent.saved), Memory()])
+            memory = self._draw.choice([agent.saved[-1], agent.saved[-1], self._draw.choice(agent.saved), SavedState()])
             agent.start(memory, damaged=damaged)
 
     def _freeze_agent(self, site: str, for_s: float) -> None:

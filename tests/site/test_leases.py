@@ -11,7 +11,7 @@ from towline.protocol.pilot import NodeLease, NodeReports
 from towline.protocol.providers import Listed
 from towline.protocol.site import SiteOrders
 from towline.site import events as ev
-from towline.site.saved_state import Memory
+from towline.site.saved_state import SavedState
 
 A, B = ("p", 0), ("p", 1)
 
@@ -150,7 +150,7 @@ def test_the_queues_word_is_no_proof(rig):
 
 
 def test_a_restarted_agent_assumes_a_full_lease(rig):
-    rig.disk = Memory()
+    rig.disk = SavedState()
     rig.start()
     rig.connect()
     stop(rig)
@@ -277,7 +277,7 @@ def test_gone_is_true_through_random_faults(seed):
             del held[node]
             rig.lose(node, died=True)
         elif draw < 0.76:
-            rig.disk, connected = luck.choice([rig.disk, Memory()]), False
+            rig.disk, connected = luck.choice([rig.disk, SavedState()]), False
             rig.start()
         elif not connected:
             rig.connect()

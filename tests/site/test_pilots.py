@@ -6,7 +6,7 @@ from towline.protocol.pilot import RELEASED, Release, Warned
 from towline.protocol.providers import Listed
 from towline.protocol.site import ReleasePilot, RequestPilot
 from towline.site import events as ev
-from towline.site.saved_state import Memory
+from towline.site.saved_state import SavedState
 
 
 def request(id="p", nodes=1, wall_s=None):
@@ -219,7 +219,7 @@ def test_an_agent_with_an_empty_disk_learns_its_pilots_before_it_speaks():
     rig = Rig()
     rig.run_pilot("running", nodes=2)
     rig.order(request("queued"))
-    rig.disk = Memory()
+    rig.disk = SavedState()
     rig.start()
     rig.join(("running", 0))
     assert not rig.state.ready

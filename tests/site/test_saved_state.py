@@ -6,7 +6,14 @@ import pytest
 from tests.support.agent_rig import RUN, Rig
 from towline.protocol.base import Refusal
 from towline.site.pilot import Pilot
-from towline.site.saved_state import Memory, decode_memory, encode_memory, load_memory, merge_memories, save_memory
+from towline.site.saved_state import (
+    SavedState,
+    decode_saved_state,
+    encode_saved_state,
+    load_saved_state,
+    merge_saved_states,
+    write_saved_state,
+)
 
 
 @pytest.fixture
@@ -18,21 +25,21 @@ def memory():
 
 
 def test_memory_comes_back_as_it_was_saved(memory, tmp_path):
-    assert load_memory(tmp_path / "agent" / "file") == Memory()
-    save_memory(tmp_path / "agent" / "file", memory)
-    assert load_memory(tmp_path / "agent" / "file") == memory
+    assert load_saved_state(tmp_path / "agent" / "file") == SavedState()
+    write_saved_state(tmp_path / "agent" / "file", memory)
+    assert load_saved_state(tmp_path / "agent" / "file") == memory
 
 
 def test_an_unknown_version_is_refused():
     with pytest.raises(Refusal, match="version 99"):
-        decode_memory(b'{"version": 99, "pilots": "reshaped"}', "file")
+        decode_saved_state(b'{"version": 99, "pilots": "reshaped"}', "file")
 
 
 def test_no_flipped_bit_is_believed(memory, tmp_path):
-    whole = encode_memory(memory)
+    whole = encode_saved_state(memory)
     for at in range(len(whole)):
         (tmp_path / "file").write_bytes(whole[:at] + bytes([whole[at] ^ 1 << at % 8]) + whole[at + 1 :])
-        assert load_memory(tmp_path / "file") == Memory()
+        assert load_saved_state(tmp_path / "file") == SavedState()
 
 
 def test_damage_to_the_first_releases_file_is_refused_or_harmless(memory):
@@ -41,7 +48,7 @@ def test_damage_to_the_first_releases_file_is_refused_or_harmless(memory):
         data = bytearray(whole[: luck.choice([len(whole), len(whole), luck.randrange(1, len(whole))])])
         data[luck.randrange(len(data))] = luck.choice([luck.randrange(256), *b"019-"])
         try:
-            found = decode_memory(bytes(data), "file")
+            found = decode_saved_state(bytes(data), "file")
         except Refusal:
             refused += 1
         else:
@@ -51,5 +58,5 @@ def test_damage_to_the_first_releases_file_is_refused_or_harmless(memory):
 
 
 def test_a_standby_never_lowers_what_it_has_seen(memory):
-    merged = merge_memories(Memory(highest_term=9, highest_epochs={"1": 4, "2": 1}), memory)
+    merged = merge_saved_states(SavedState(highest_term=9, highest_epochs={"1": 4, "2": 1}), memory)
     assert (merged.highest_term, merged.highest_epochs, merged.pilots) == (9, {"1": 4, "2": 1}, memory.pilots)

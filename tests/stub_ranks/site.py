@@ -13,7 +13,7 @@ from towline.protocol.base import PilotId
 from towline.protocol.identity import Identity
 from towline.protocol.providers import Listed, PilotRequest
 from towline.site.acting import ActingAgent
-from towline.site.saved_state import Memory, load_memory, save_memory
+from towline.site.saved_state import SavedState, load_saved_state, write_saved_state
 from towline.store.client import StoreClient
 
 LOOK_S = 0.05
@@ -58,13 +58,13 @@ async def serve(home: Home, site: str, index: int) -> None:
     network = Network(home, Identity("agent", str(index), site))
     queue, file = StubQueue(home, site), home.resolve(config.agents[index].path) / "agent.json"
 
-    async def save(memory: Memory) -> None:
-        await asyncio.to_thread(save_memory, file, memory)
+    async def save(memory: SavedState) -> None:
+        await asyncio.to_thread(write_saved_state, file, memory)
 
     async def always() -> bool:
         return True
 
-    agent = ActingAgent(network, queue, config.provider, load_memory(file), save, always)
+    agent = ActingAgent(network, queue, config.provider, load_saved_state(file), save, always)
     with await network.listen(config.agents[index].address, agent.serve_proxy):
         while not agent.failure.done():
             await queue.step()

@@ -10,7 +10,7 @@ from towline.protocol.pilot import Join, NodeOrders, RenewNodeLease
 from towline.protocol.providers import Listed
 from towline.protocol.site import NodeInfo, RequestPilot, SiteLease, SiteOrders
 from towline.site import events as ev
-from towline.site.saved_state import Memory
+from towline.site.saved_state import SavedState
 from towline.site.state import AgentState
 
 TIMING = Timing(lease_s=20, patience_s=90)
@@ -42,7 +42,7 @@ class Rig:
         self.leased, self.renews, self.unbroken_only = [], True, False
         self.nodes_of = {}  # by incarnation
         self.pilots, self.reports, self.problem, self.hung_up = {}, [], None, None
-        self.disk, self.accepted = Memory(), []
+        self.disk, self.accepted = SavedState(), []
         self.numbers = itertools.count()
         self.start()
         self.connect()

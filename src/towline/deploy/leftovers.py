@@ -9,7 +9,7 @@ from towline.net import sockets
 from towline.protocol.base import Refusal
 from towline.protocol.providers import LocalConfig
 from towline.site.providers import open_provider
-from towline.site.saved_state import load_memory
+from towline.site.saved_state import load_saved_state
 
 
 def settle_pilots(home: Home) -> dict[str, list[str]]:
@@ -29,7 +29,7 @@ def settle_pilots(home: Home) -> dict[str, list[str]]:
             asyncio.run(_cancel_all(home, service.site))
             continue
         with contextlib.suppress(OSError, Refusal):
-            memory = load_memory(home.resolve(site.agents[int(service.identity.name)].path) / "agent.json")
+            memory = load_saved_state(home.resolve(site.agents[int(service.identity.name)].path) / "agent.json")
             if memory.pilots:
                 left[service.site] = [pilot.request.id for pilot in memory.pilots]
     return left

@@ -119,7 +119,7 @@ class SiteOrders(Message):
 class Watch(Message):
     """From one of a site's agents to another. -> AgentView"""
 
-    seen: str = ""  # the `stamp` of the memory that the caller has
+    seen: str = ""  # the `stamp` of the saved state that the caller has
 
 
 class AgentView(Record):

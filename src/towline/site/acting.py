@@ -22,7 +22,7 @@ from towline.site import events as ev
 from towline.site.providers.base import Provider, QueueError, QueueRefusal
 from towline.site.providers.local import LocalProvider
 from towline.site.providers.slurm import SlurmProvider
-from towline.site.saved_state import Memory
+from towline.site.saved_state import SavedState
 from towline.site.state import AgentState
 
 log = logging.getLogger(__name__)
@@ -37,8 +37,8 @@ class ActingAgent:
         network: Network,
         provider: Provider,
         settings: ProviderSettings,
-        memory: Memory,
-        save: Callable[[Memory], Awaitable[None]],
+        memory: SavedState,
+        save: Callable[[SavedState], Awaitable[None]],
         may_greet: Callable[[], Awaitable[bool]],
     ) -> None:
         site, deployment = network.identity.site, network.deployment
@@ -256,7 +256,7 @@ class ActingAgent:
         finally:
             self._cancelling.discard(pilot)
 
-    async def _write(self, memory: Memory) -> None:
+    async def _write(self, memory: SavedState) -> None:
         try:
             await self._save(memory)
         except OSError as error:

@@ -1,8 +1,8 @@
 """The site agent's daemon, and the choice of which of a site's agents acts.
 
 An agent acts when no other does and none before it in the list is up. Each watches the others, and copies the acting
-one's memory. No promise rests on this choice: the coordinator leases to one connection per site, and an agent assumes
-that another held a full lease whenever it joins.
+one's saved state. No promise rests on this choice: the coordinator leases to one connection per site, and an agent
+assumes that another held a full lease whenever it joins.
 """
 
 import asyncio
@@ -22,7 +22,14 @@ from towline.protocol.pilot import Join
 from towline.protocol.site import AgentView, Watch
 from towline.site.acting import ActingAgent
 from towline.site.providers import open_provider
-from towline.site.saved_state import Memory, decode_memory, encode_memory, load_memory, merge_memories, save_memory
+from towline.site.saved_state import (
+    SavedState,
+    decode_saved_state,
+    encode_saved_state,
+    load_saved_state,
+    merge_saved_states,
+    write_saved_state,
+)
 
 log = logging.getLogger("towline.site.agent")
 
@@ -35,7 +42,7 @@ class Agent:
         self._site, self._index, self._agents, self._settings = site, index, config.agents, config.provider
         self._network = Network(home, Identity("agent", str(index), site))
         self._file = home.resolve(config.agents[index].path) / "agent.json"
-        self._memory, self._stamp = load_memory(self._file), secrets.token_hex(8)
+        self._saved_state, self._stamp = load_saved_state(self._file), secrets.token_hex(8)
         self._writing = asyncio.Lock()
         self._acting: ActingAgent | None = None
         self._peers: dict[int, Channel] = {}
@@ -87,12 +94,16 @@ class Agent:
             self._stand_by()
 
     def _take_over(self, views: dict[int, AgentView]) -> None:
-        self._memory.takeovers = 1 + max([self._memory.takeovers, *(view.takeovers for view in views.values())])
+        self._saved_state.takeovers = 1 + max(
+            [self._saved_state.takeovers, *(view.takeovers for view in views.values())]
+        )
         self._just_took_over = True
         log.info("acting for the site")
         provider = open_provider(self._network.home, self._site)
         self._awake_at_s = now_s()  # a provider's imports are no pause
-        self._acting = ActingAgent(self._network, provider, self._settings, self._memory, self._save, self._still_acts)
+        self._acting = ActingAgent(
+            self._network, provider, self._settings, self._saved_state, self._save, self._still_acts
+        )
 
     def _stand_by(self) -> None:
         if self._acting:
@@ -113,13 +124,13 @@ class Agent:
         answers = await asyncio.gather(*map(self._ask, others))
         views = {index: view for index, view in zip(others, answers, strict=True) if view}
         for index, view in views.items():
-            if view.acting and self._acting and (view.takeovers, -index) > (self._memory.takeovers, -self._index):
+            if view.acting and self._acting and (view.takeovers, -index) > (self._saved_state.takeovers, -self._index):
                 log.warning("agent %d has taken over; standing by", index)
                 self._stand_by()
             if view.acting and not self._acting and view.memory:
                 with contextlib.suppress(OSError):  # the copy in memory serves nearly as well
-                    theirs = decode_memory(view.memory, f"the memory of agent {index}")
-                    await self._save(merge_memories(self._memory, theirs), view.stamp)
+                    theirs = decode_saved_state(view.memory, f"the saved state of agent {index}")
+                    await self._save(merge_saved_states(self._saved_state, theirs), view.stamp)
         return views
 
     async def _ask(self, index: int) -> AgentView | None:
@@ -133,10 +144,10 @@ class Agent:
         except (OSError, Refusal):
             return None
 
-    async def _save(self, memory: Memory, stamp: str = "") -> None:
-        self._memory, self._stamp = memory, stamp or secrets.token_hex(8)
+    async def _save(self, saved: SavedState, stamp: str = "") -> None:
+        self._saved_state, self._stamp = saved, stamp or secrets.token_hex(8)
         async with self._writing:
-            await asyncio.to_thread(save_memory, self._file, memory)
+            await asyncio.to_thread(write_saved_state, self._file, saved)
 
     async def _serve(self, link: Link) -> None:
         if link.peer.site != self._site or link.peer.role not in ("proxy", "agent"):
@@ -149,9 +160,9 @@ class Agent:
             await Channel(link, Join, _refuse).wait_closed()
 
     def _show(self, _: Channel, watch: Watch) -> AgentView:
-        memory = encode_memory(self._memory) if self._acting and watch.seen != self._stamp else None
+        saved = encode_saved_state(self._saved_state) if self._acting and watch.seen != self._stamp else None
         return AgentView(
-            acting=self._acting is not None, takeovers=self._memory.takeovers, stamp=self._stamp, memory=memory
+            acting=self._acting is not None, takeovers=self._saved_state.takeovers, stamp=self._stamp, memory=saved
         )
 
 

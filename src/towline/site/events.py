@@ -9,7 +9,7 @@ from towline.protocol.base import Endpoint, PilotId, Refusal
 from towline.protocol.pilot import Join, NodeLease, NodeOrders, NodeReports, Release, RenewNodeLease, Warned
 from towline.protocol.providers import Listed, PilotRequest
 from towline.protocol.site import SiteHello, SiteLease, SiteNews, SiteOrders
-from towline.site.saved_state import Memory
+from towline.site.saved_state import SavedState
 
 NodeKey = tuple[PilotId, int]
 ProxyMessage = Join | RenewNodeLease | NodeReports | Warned
@@ -171,7 +171,7 @@ class Cancel:
 class Save:
     """Write and sync; the next agent on this disk starts from it. -> SaveResult"""
 
-    memory: Memory
+    memory: SavedState
 
 
 Instruction = Greet | Renew | Tell | HangUp | Answer | Send | TieLifeline | Submit | Poll | Cancel | Save

@@ -12,8 +12,8 @@ from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.providers import PilotRequest
 from towline.protocol.versions import check_version
 
-MEMORY_VERSION = 2
-MAX_MEMORY_BYTES = 32 << 20
+SAVED_STATE_VERSION = 2
+MAX_SAVED_STATE_BYTES = 32 << 20
 MAX_JOBS_REMEMBERED = 20_000
 _CHECKSUM_KEY = b',"checksum":'
 _DAMAGED = "damaged"
@@ -26,7 +26,7 @@ class KnownNode(Record):
     endpoint: Endpoint
     slots: int
     memory_bytes: int
-    cpu: int  # index in `Memory.cpus`
+    cpu: int  # index in `SavedState.cpus`
     level: int = FIRST_LEVEL
 
 
@@ -35,8 +35,8 @@ class KnownPilot(Record):
     nodes: list[KnownNode] = []  # empty until it runs
 
 
-class Memory(Record):
-    version: int = MEMORY_VERSION
+class SavedState(Record):
+    version: int = SAVED_STATE_VERSION
     takeovers: int = msgspec.field(default=0, name="reign")  # how often an agent of this site has begun to act
     highest_term: int = 0
     highest_promise: int = 0
@@ -45,9 +45,9 @@ class Memory(Record):
     cpus: list[list[str]] = []  # the distinct sets of flags
 
 
-def encode_memory(memory: Memory) -> bytes:
+def encode_saved_state(saved: SavedState) -> bytes:
     """The last field is a checksum of the others. A wrong term or epoch here would halt the coordinator."""
-    fields = msgspec.json.encode(memory).removesuffix(b"}")
+    fields = msgspec.json.encode(saved).removesuffix(b"}")
     return fields + _checksum_field(fields)
 
 
@@ -55,45 +55,45 @@ def _checksum_field(fields: bytes) -> bytes:
     return b'%s"%s"}' % (_CHECKSUM_KEY, blake3(fields).hexdigest(8).encode())
 
 
-def decode_memory(data: bytes, source: str) -> Memory:
-    if len(data) > MAX_MEMORY_BYTES:
-        raise Refusal(f"{source} is too large to be an agent's memory", _DAMAGED)
+def decode_saved_state(data: bytes, source: str) -> SavedState:
+    if len(data) > MAX_SAVED_STATE_BYTES:
+        raise Refusal(f"{source} is too large to be an agent's saved state", _DAMAGED)
     fields, has_checksum, _ = data.rpartition(_CHECKSUM_KEY)
     if has_checksum and data != fields + _checksum_field(fields):
         raise Refusal(f"{source} is damaged (its checksum is wrong)", _DAMAGED)
     try:
         names = msgspec.json.decode(data, type=dict[str, msgspec.Raw]).keys()
-        check_version(source, msgspec.json.decode(data, type=Versioned).version, MEMORY_VERSION)
-        if not has_checksum and names - set(Memory.__struct_encode_fields__):  # the first release wrote none
+        check_version(source, msgspec.json.decode(data, type=Versioned).version, SAVED_STATE_VERSION)
+        if not has_checksum and names - set(SavedState.__struct_encode_fields__):  # the first release wrote none
             raise Refusal(f"{source} is damaged (its checksum is missing)", _DAMAGED)
-        memory = msgspec.json.decode(data, type=Memory)
+        saved = msgspec.json.decode(data, type=SavedState)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise Refusal(f"{source} is damaged ({error})", _DAMAGED) from None
-    if any(not 0 <= node.cpu < len(memory.cpus) for pilot in memory.pilots for node in pilot.nodes):
+    if any(not 0 <= node.cpu < len(saved.cpus) for pilot in saved.pilots for node in pilot.nodes):
         raise Refusal(f"{source} is damaged (a node names an unknown CPU)", _DAMAGED)
-    return memory
+    return saved
 
 
-def load_memory(path: Path) -> Memory:
+def load_saved_state(path: Path) -> SavedState:
     """A damaged file counts as a lost one. One that cannot be read raises OSError."""
     try:
         with path.open("rb") as file:
-            return decode_memory(file.read(MAX_MEMORY_BYTES + 1), str(path))
+            return decode_saved_state(file.read(MAX_SAVED_STATE_BYTES + 1), str(path))
     except FileNotFoundError:
-        return Memory()
+        return SavedState()
     except Refusal as refusal:
         if refusal.code != _DAMAGED:
             raise
         log.error("%s; the agent will learn its state again", refusal)
-        return Memory()
+        return SavedState()
 
 
-def save_memory(path: Path, memory: Memory) -> None:
+def write_saved_state(path: Path, saved: SavedState) -> None:
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    replace_file(path, encode_memory(memory))
+    replace_file(path, encode_saved_state(saved))
 
 
-def merge_memories(own: Memory, acting: Memory) -> Memory:
+def merge_saved_states(own: SavedState, acting: SavedState) -> SavedState:
     """The acting agent knows the pilots best, but it may have started from an older disk."""
     epochs = {job: max(epoch, own.highest_epochs.get(job, 0)) for job, epoch in acting.highest_epochs.items()}
     epochs = dict(list((own.highest_epochs | epochs).items())[-MAX_JOBS_REMEMBERED:])

@@ -17,7 +17,7 @@ from towline.site.leases import Leases
 from towline.site.pilot import Pilot
 from towline.site.pilots import Pilots
 from towline.site.requests import Requests
-from towline.site.saved_state import Memory
+from towline.site.saved_state import SavedState
 
 _BATCH_S = 0.005  # news goes out at once after a lull, and at most this often in a rush
 _MAX_RENEWAL_GAP_S = 1.0  # renewals are also how a dead leader is noticed
@@ -25,7 +25,7 @@ _MAX_RENEWAL_GAP_S = 1.0  # renewals are also how a dead leader is noticed
 
 class AgentState:
     def __init__(
-        self, site: str, timing: Timing, poll_s: float, memory: Memory, now_s: float, has_standby: bool = False
+        self, site: str, timing: Timing, poll_s: float, memory: SavedState, now_s: float, has_standby: bool = False
     ) -> None:
         self.ready = False  # to greet a coordinator: it has found out what runs here, or has waited long enough
         self.highest_term, self._takeovers = memory.highest_term, memory.takeovers
@@ -62,10 +62,10 @@ class AgentState:
             return min(self._review_at_s, self._told_at_s + _BATCH_S)
         return self._review_at_s
 
-    def memory(self) -> Memory:
+    def memory(self) -> SavedState:
         cpus: dict[tuple[str, ...], int] = {}
         pilots = [pilot.known(cpus) for pilot in self.pilots.live.values() if pilot.request.nodes]
-        return Memory(
+        return SavedState(
             takeovers=self._takeovers,
             highest_term=self.highest_term,
             highest_promise=self._highest_promise,
