@@ -8,6 +8,7 @@ The stores are told no bandwidth. The urgent job and the periodic ones each writ
 import argparse
 import asyncio
 import itertools
+import os
 import statistics
 import subprocess
 import sys
@@ -77,7 +78,7 @@ def main():
         command = [
             *lab.prefix("a"),
             "env",
-            f"PYTHONPATH={Path.cwd()}",
+            f"PYTHONPATH={os.pathsep.join(filter(None, sys.path))}",
             sys.executable,
             "-m",
             __spec__.name,
