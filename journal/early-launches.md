@@ -86,6 +86,19 @@ Early launches fill the ranks once the cut has a root. `prefetch.py` covers the 
 
 It won all six pairs, by 0.01 to 0.9 s, so it stays.
 
+## A fast link
+
+At 10 Gbit/s, four ranks of 256 MB stand still for 2.4 to 2.7 s, where the target is 1.3 to 1.4. In one such move the write ended at 1.3 s, the cut counted at 2.4
+and the ranks ran at 2.7. It took 18.6 core-s: 7.7 in the two stores, 4.0 in the gateways, 3.3 in the proxies, 2.5 in the lab's delay line and 1.1 in the ranks.
+On eight cores the same move takes 4.3 to 4.8 s. No single stage was found to blame.
+
+| Change | Effect |
+|---|---|
+| A restore that waits for a chunk looks for it again directly | The target store's CPU fell from 5.1 to 5.6 core-s to 4.6. No clear gain in time. |
+| Chunks are copied in the order in which the ranks are filled, side by side | From the count to running: 1.43 to 0.19 s, in one pair with six ranks of 384 MB at 300 MB/s |
+
+Not tried: starting the restorers before the cut has a root.
+
 ## The lease
 
 A launch used to wait one more round trip for a lease that names it. The agent now extends the lease that it holds to a launch that was

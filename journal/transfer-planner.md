@@ -122,6 +122,38 @@ A seed fixes the luck of each request, and not which member meets it. So runs di
 the mean. An earlier pair of seed 5 gave about 88 s, against about 80 s for `e28670a`, both corrected by hand for a badly timed
 baseline. An earlier run of seed 6 gave 57.1 s.
 
+## The last member
+
+The ensemble ends with its unluckiest member. With preemptions, the simulator's mean member lost about 36 s and its last about 50. Real runs
+are too few and too noisy to compare policies, so each idea was tried on 120 to 160 simulated seeds of the lab's trace.
+
+| Idea | Mean seconds lost | Verdict |
+|---|---|---|
+| A laggard trades places when it is one move behind, instead of four | 50.3 to 46.1 | Kept |
+| And a job need stay only a tenth of a pilot's life before it trades, instead of a quarter | 44.2 | Kept |
+| Copy every periodic cut at once | 1.4 less | No: 16 GB between sites, where the aim is 7 |
+| More cuts | 0.8 less | No: within the noise |
+| Ignore the link's cost when choosing a home | 0.5 to 0.9 less | No: within the noise |
+| The leader gives its successor pilot to a laggard | 0 to 2 more | No |
+
+A lead of one move everywhere raised the full-scale ensemble's bytes from 712 to 735 TB. So the lead is 3% of the run, and from one to four moves.
+Real runs then lost 0.54, 0.53 and 0.49 of what `e28670a` did. That is three pairs, and does not separate this change from the others of the day.
+
+Without preemptions, the last member makes three moves, and stands still for 14.5 s where the link needs 13.5. Two moves each would take an exact
+rotation: the pilots offer about 777 s, and the members need 770. The excess comes when two copies cross in opposite directions, probably because each one's
+acknowledgements queue behind the other's data. In a ring of three sites, a copy alone took 4.72 s:
+
+| Copies that overlap | Seconds |
+|---|---|
+| As built | 5.1 to 5.9 |
+| With BBR | 5.0 to 5.9 |
+| Paced to 0.9 of the link | 5.3 to 5.5 |
+| Paced to 0.985 of it | 4.8 to 5.4, but 4.96 alone |
+| Five fetches at a time | 5.1 to 5.4 |
+| One at a time | 5.6 to 7.9 |
+
+None was kept. Copying the inputs to the second site during their upload did help the start: the call to submit fell from 1.2 to 1.3 s to 0.5 to 1.1.
+
 ## Open
 
 - `login_node` averages 72 h over five seeds, where the two that it was tuned on gave 65 to 69, and the prototype 67.

@@ -26,3 +26,19 @@ I expected the makespan to follow the mean member. It follows the partition inst
 wait for the site, or start from its last checkpoint. With rare copies that was the very start, so it waited for 150 s, rightly. What is left to try:
 copy more often while links are idle, as they were here for most of the run, and do not stop a job under notice earlier than its cut needs when it has
 nowhere to go.
+
+## Why the rate of a cut stopped growing
+
+On those machines, cuts from 1, 2, 4 and 8 nodes counted at 72, 96, 125 and 118 MB/s. The write to the site's own four servers ran at 0.43 GB/s
+from four nodes and from eight. A lab in which every network card is slowed to 30 MB/s showed the same shape, and three causes:
+
+1. A byte passed the hosts' cards about 3.5 times, since a copy took any gateway of each site. 430 / 3.5 is 123 MB/s. A store now prefers the gateway on its own host.
+2. A checkpoint that a user asked for was written first and copied afterwards. It is now copied while it is written, as a move's is.
+3. Large receive buffers let the nodes send past the window of a `Put`, so eight nodes overran two hosts: 11 to 14 MB/s, where the cards allow 60.
+
+| Nodes, with four hosts | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| Before, MB/s | 16 to 18 | 24 to 26 | 26 to 33 | 27 to 29 |
+| After, at `c6c06aa` | 27 | 43 to 50 | 67 to 78 | 44 to 98 |
+
+That the separate machines had the same causes is inferred from the first sum. They were not run again.
