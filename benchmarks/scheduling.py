@@ -32,6 +32,11 @@ OTHERS = ["no-migration", "chained"]
 CLOSE = 0.85  # a random trace on which one run of Towline is further ahead than this is not run again
 
 
+def checked(outcome):
+    assert outcome.policy != "towline" or not outcome.first_needless_wait, outcome.first_needless_wait
+    return outcome
+
+
 def measure(trace, seed, policy="towline", **told):
     """`told` changes what the policy is told of every batch site."""
     sites = {
@@ -39,7 +44,7 @@ def measure(trace, seed, policy="towline", **told):
         for name, config in site_configs(trace).items()
     }
     began_s = time.process_time()
-    outcome = simulate(trace, seed, policy, sites=sites)
+    outcome = checked(simulate(trace, seed, policy, timeline=True, sites=sites))
     waits_s = defaultdict(list)
     for job in outcome.members:
         if job.first_start_s is not None:
@@ -50,12 +55,24 @@ def measure(trace, seed, policy="towline", **told):
         "limit_s": limit and limit.limit_s,
         "attainable_s": limit and limit.attainable_s,
         "wrong": len(outcome.ended_wrongly),
+        "excess_node_s": sum(_excess_node_s(site, outcome.timeline) for site in trace.sites),
         "cpu_s": time.process_time() - began_s,
         "waits_s": waits_s,
         "shut_out_s": {user: _longest_shut_out_s(outcome.members, user) for user in waits_s},
         "lost_at_limits_s": max(sum(each.redone_s + each.on_pilots_s for each in own) for own in at_limits),
         "decisions_s": sorted(outcome.decision_times_s),
     }
+
+
+def _excess_node_s(site, timeline):
+    """Of the pilots that ran beyond the site's node limit."""
+    own = [pilot for pilot in timeline.pilots if pilot.site == site.name]
+    changes = [each for p in own for each in ((p.start_s, p.nodes), (p.end_s or timeline.now_s, -p.nodes))]
+    nodes = excess_node_s = since_s = 0
+    for at_s, more in sorted(changes):
+        excess_node_s += max(nodes - site.node_limit, 0) * (at_s - since_s)
+        nodes, since_s = nodes + more, at_s
+    return excess_node_s
 
 
 def _longest_shut_out_s(members, user):
@@ -91,6 +108,8 @@ def show(label, runs):
         + (f"; {wrong} MEMBERS ENDED WRONGLY" if wrong else ""),
         flush=True,
     )
+    if mean("excess_node_s"):
+        print(f"  {mean('excess_node_s') / HOUR_S:.1f} node-hours beyond the node limits")
     if runs[0]["limit_s"]:
         print(f"  limit {mean('limit_s') / HOUR_S:.2f} h, attainable {mean('attainable_s') / HOUR_S:.2f} h")
     for key, whose in (
@@ -171,9 +190,23 @@ def ensemble_variants():
         for site in sites:
             site.granted_node_limit = 2 * site.node_limit
 
-    changes = (lost_storage, no_limit_enforced, fewer_nodes, more_nodes, riskier, slow_links, long_tails, few_requests)
+    def short_memory(trace, *sites):
+        for site in sites:
+            site.memory_per_node_bytes = 24e9
+
+    def much_output(trace, *sites):
+        for member in trace.members:
+            member.output_bytes = 100e9
+
+    def few_hosts(trace, *sites):
+        for site in sites:
+            site.store_hosts, site.gateway_hosts = 8, 2
+
+    changes = [lost_storage, no_limit_enforced, fewer_nodes, more_nodes, riskier, slow_links, long_tails, few_requests]
+    changes += [short_memory, much_output, few_hosts]
     cases = {change.__name__.replace("_", " "): (variant(change), {}) for change in changes}
     cases["no limit enforced, overlap allowed"] = (variant(no_limit_enforced), {"overlap_nodes": 96})
+    cases["no limit enforced, overlap forbidden"] = (variant(no_limit_enforced), {"overlap_nodes": 0})
     cases["no first guesses"] = (base, {"queue_wait_s": None, "preemptions_per_pilot_hour": None})
     return cases
 
@@ -212,7 +245,7 @@ def hardware(pool, args):
 
 def _makespan_s(number, seed, policy):
     """None if a member ended wrongly, as it does without migration when no site can hold it."""
-    outcome = simulate(random_trace(number), seed, policy)
+    outcome = checked(simulate(random_trace(number), seed, policy))
     return None if outcome.ended_wrongly else outcome.summary.makespan_s
 
 

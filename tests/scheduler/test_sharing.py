@@ -163,7 +163,7 @@ def around_a_reservation(run_s, requested_s, submit_s=2000):
         member("large", 8, 1000, user="bob", submit_s=1000),
         member("small", 4, run_s, requested_s=requested_s, submit_s=submit_s),
     ]
-    punctual = Costs(exchange_s=0)  # so that the first job ends when its estimate says
+    punctual = Costs(exchange_s=0, pause_s=0)  # so that the first job ends when its estimate says
     jobs = by_id(simulate(trace([site("pool", 2, wait_s=(10, 10))], members), costs=punctual))
     assert jobs["large"].first_start_s < 10_100
     return jobs["small"]
@@ -180,7 +180,7 @@ def test_a_job_that_would_outstay_it_borrows_the_slots_and_loses_no_work():
 
 
 def test_a_job_does_not_start_just_to_be_moved_out():
-    small = around_a_reservation(20_000, 20_000, submit_s=10_014)
+    small = around_a_reservation(20_000, 20_000, submit_s=10_008)
     assert small.first_start_s > 11_000 and not small.interruptions
 
 

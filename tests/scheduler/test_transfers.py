@@ -161,7 +161,7 @@ def test_a_new_leader_copies_the_cut_that_the_last_one_kept():
     assert bench.scheduler.progress_s("1") == 5000
 
 
-@pytest.mark.parametrize(("most_s", "expected_s"), [(None, 0.1 * 20 * HOUR_S), (1200, 1200)])
+@pytest.mark.parametrize(("most_s", "expected_s"), [(None, 20 * HOUR_S / 8), (1200, 1200)])
 def test_no_more_work_stays_at_one_site_than_the_user_allows(most_s, expected_s, monkeypatch):
     class Limited(simulator.POLICIES["towline"]):
         def tell(self, now_s, event):

@@ -8,7 +8,7 @@ import pytest
 from tests.support.traces import HOUR_S, member, random_trace, site, trace
 from towline.protocol.timeline import Timeline
 from towline.protocol.transfers import Urgency
-from towline.scheduler import Scheduler
+from towline.scheduler import Scheduler, instructions
 from towline.sim import simulate as simulator
 from towline.sim.limit import limit_of
 from towline.sim.model.costs import Costs
@@ -113,7 +113,7 @@ def test_a_rival_splits_an_ensemble_by_the_sites_room(policy):
     outcome = simulate(trace(sites, [member(index, 4, HOUR_S) for index in range(18)]), policy=policy, timeline=True)
     homes = {pilot.id: pilot.site for pilot in outcome.timeline.pilots}
     assert sum(homes[next(iter(job.spans[0].pilots))] == "slow" for job in outcome.members) == (
-        12 if "two" in policy else 11
+        11 if policy == "no-migration" else 12
     )
 
 
@@ -183,3 +183,31 @@ def test_the_timeline_says_why_a_member_failed():
     members = [member(1, 8, 100), member(2, 8, 100, fails_after_run_s=50), member(3, 8000, 100, unplaceable=True)]
     fine, failed, refused = simulate(trace([site("a", 4)], members), timeline=True).timeline.jobs
     assert (fine.reason, failed.reason) == (None, "the program failed") and "can never fit" in refused.reason
+
+
+def test_the_next_nodes_restore_a_cut_while_it_is_copied():
+    sites = [site(name, 1, wall_s=HOUR_S, wait_s=(1, 1), uplink_bytes_s=1e8, node_bytes_s=2e8) for name in "ab"]
+    (job,) = simulate(trace(sites, [member(1, 4, 1.5 * HOUR_S, state_bytes_per_rank=2.5e9)])).members
+    assert len(job.interruptions) == 1 and job.lost_s["restores"] < 0.1 * 1e10 / 2e8
+
+
+@pytest.mark.parametrize("idle", ["link", "slots"])
+def test_a_policy_that_leaves_a_job_waiting_beside_something_idle_is_caught(idle, monkeypatch):
+    class Lazy(Scheduler):
+        def decide(self, now_s):
+            ignored = {"link": instructions.CopyCut, "slots": instructions.PlaceJob | instructions.PrepareJob}[idle]
+            return [order for order in super().decide(now_s) if now_s < 2000 or not isinstance(order, ignored)]
+
+    monkeypatch.setitem(simulator.POLICIES, "towline", Lazy)
+    pool = site("pool", 1, uplink_bytes_s=1e8, preemption={"bursts": [{"at_s": 2000, "pilots": 1}]})
+    members = [member(1, 4, 10 * HOUR_S, state_bytes_per_rank=1e9)]
+    with pytest.raises(AssertionError, match=f"1 waited for idle {idle}"):
+        simulate(trace([pool, site("b", 1, slots=1)], members, horizon_s=HOUR_S))
+
+
+def test_a_rival_with_one_copy_plans_no_time_for_copies():
+    sites = [site(name, 8, wall_s=4 * HOUR_S, wait_s=(600, 900), uplink_bytes_s=1e7) for name in "ab"]
+    members = [member(index, 4, 11 * HOUR_S, state_bytes_per_rank=1e10) for index in range(15)]
+    outcome = simulate(trace(sites, members), policy="no-migration")
+    assert sum(len(job.interruptions) for job in outcome.members) < 2.5 * len(members)
+    assert outcome.summary.makespan_s < 11.6 * HOUR_S

@@ -113,6 +113,8 @@ class Demand:
         home = self._slowest_parts_first(job, home)
         for site, site_ranks in home.items():
             need = self.needs[site]
+            if self._state.uncounted_since_s < math.inf and not job.gang and job.cuts.held:
+                need.least_life_s = min(need.least_life_s, uncounted.least_life_s(job, site))
             if (shape, site) not in self._measured and not job.gang and not job.cuts.held:
                 self._measured.add((shape, site))
                 need.least_life_s = min(need.least_life_s, costs.least_life_s(job, site, self._state.timing))

@@ -17,8 +17,10 @@ from towline.scheduler.state import State
 
 CLAIMS_PER_PASS = 10  # the coordinator answers nobody during a pass
 RESERVATIONS = 3
+MOST_TRADES = 4.0
+POOR_SLOTS = 0.25  # the gain for which a wide job takes lent slots back, although it fits without them
 MOVES_FOR_A_FETCH = 8  # a member that is so far behind may trade for slots at a site that lacks its checkpoint
-MOVES_PER_TRADE = 4  # for each so many that it is behind, its partner may leave beside one more other job
+MOVES_PER_TRADE = 2  # for each so many that it is behind, its partner may leave beside one more other job
 MOVES_AT_ONCE = 1  # by choice, from one site: a second would only queue for the same link
 MOVES_AT_ONCE_BY_RIGHT = 3  # for fair share and priority
 
@@ -37,6 +39,12 @@ def spans_from_s(state: State, job: Job) -> float:
     waits_s = [site.waits.typical_s for site in job.per_node if site.queued]
     patience_s = min(2 * min(waits_s, default=math.inf), state.timing.patience_s)
     return job.wait.since_s + patience_s + 4 * costs.usual_move_s(job)
+
+
+def _moves_behind(job: Job, now_s: float) -> float:
+    """How far it is behind most of its ensemble, in the cost of a move."""
+    behind_s = job.left_s(now_s) - job.user.behind_s
+    return behind_s / costs.usual_move_s(job) if 0 < behind_s < math.inf else 0.0
 
 
 class Placement:
@@ -60,6 +68,7 @@ class Placement:
         seekers = [job for user in users for job in user.seekers]
         state.has_backlog = not all(job.gang or job.cuts.stored or aiming.is_fresh(state, job) for job in seekers)
         self._wanted_back = aiming.slots_wanted_back(state, seekers)
+        self._free_idle_claims(seekers)
         reserved = [job for user in users for job in user.seekers if job.wait.reserved_s is not None]
         heads = [queue.queue_of(user, state.now_s)[0] for user in users] if reserved else []
         for job in sorted(reserved, key=lambda job: (-job.slots, job.order)):
@@ -67,7 +76,11 @@ class Placement:
                 job.wait.reserved_s = None
             elif any(head.slots >= job.slots and sharing.goes_before(state, head, job) for head in heads):
                 continue  # a reservation holds only against smaller jobs
-            elif self._is_ready(job) and not self._take_free(job) and self._needs_others_slots(job):
+            elif (
+                self._is_ready(job)
+                and (self._has_poor_slots(job) or not self._take_free(job))
+                and self._needs_others_slots(job)
+            ):
                 self._displace(job, reservations.borrowers(state, job), "it was in slots reserved for job", math.inf)
         self._reserved = {job: None for job in reserved if job.wait.reserved_s is not None and not job.claim}
 
@@ -87,6 +100,30 @@ class Placement:
         self.span_leftovers(passed_over)
         self._trade_while_queueing()
         return True
+
+    def _has_poor_slots(self, job: Job) -> bool:
+        """Whether a job that has to span would do much better in the slots that it has lent than in the free ones.
+
+        On many risky pilots it never runs for long enough to move by choice, and wastes all of them meanwhile.
+        """
+        state = self._state
+        if not must_span(job) or not (free := Room(state, job).across_sites()):
+            return False
+        room = Room(state, job)
+        for borrower in reservations.borrowers(state, job):
+            if not borrower.claim:
+                room.displace(borrower)
+        lent = room.across_sites()
+        return lent is not None and costs.gain(job, free, lent, state.now_s) > POOR_SLOTS
+
+    def _free_idle_claims(self, seekers: list[Job]) -> None:
+        """A job that runs on until a link is free must not keep slots from one that stands still."""
+        state, patience_s = self._state, self._state.timing.patience_s
+        ready = (job for job in (*seekers, *state.claiming) if not (job.gang or job.cuts.stored))
+        if any(state.now_s > job.wait.ready_s + patience_s for job in ready):
+            for job in [job for job in state.claiming if job.departure and job.departure.optional]:
+                if not job.cuts.writing and state.now_s > job.wait.since_s + patience_s:
+                    state.call_off_departure(job)
 
     def _serve(self, user: User, jobs: deque[Job], passed_over: list[Job]) -> bool:
         """Places the user's first job that can be placed."""
@@ -174,7 +211,7 @@ class Placement:
         """A member that is behind, and has to move anyway, takes the safer slots of one that is well ahead."""
         state, now_s = self._state, self._state.now_s
         ahead = turns.well_ahead(state, job) if self._may_displace(job) else []
-        behind_moves = (job.left_s(now_s) - job.user.behind_s) / costs.usual_move_s(job) if ahead else 0.0
+        behind_moves = _moves_behind(job, now_s) if ahead else 0.0
         if (holders := aiming.holders(job)) and behind_moves < MOVES_FOR_A_FETCH:
             ahead = [other for other in ahead if other.stay.site in holders]
         if not ahead:
@@ -185,7 +222,7 @@ class Placement:
             usual_worth = 1 / (1 + costs.site_overhead(job, home))  # slots will come there, for the other member
         else:
             return False
-        at_once = MOVES_AT_ONCE + max(behind_moves, 0.0) // MOVES_PER_TRADE
+        at_once = min(MOVES_AT_ONCE + behind_moves // MOVES_PER_TRADE, MOST_TRADES)
         least_worth = usual_worth * (1 + costs.usual_move_s(job) / max(job.left_s(now_s), 1.0))
         safer = (other for other in ahead if other.gang and costs.worth(job, other.gang, now_s) > least_worth)
         return self._displace(job, safer, "it had time in hand, and gave its safer slots to job", at_once)

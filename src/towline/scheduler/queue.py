@@ -10,7 +10,8 @@ from towline.scheduler import costs
 from towline.scheduler.jobs import Job, User
 from towline.scheduler.state import State
 
-BEHIND_QUANTILE = 0.75
+BEHIND_QUANTILE = 0.6  # where storage is idle. Trading places takes storage time, so elsewhere fewer count as behind.
+BUSY_QUANTILE = 0.4
 LUCK_TO_COME = 0.03  # of the run time that is left
 OVERDUE_PATIENCES = 160  # at least: four hours by default
 TURNS_PER_JOB = 300  # at most
@@ -21,6 +22,8 @@ def update_horizons(state: State) -> None:
     """Shares the slots max-min fairly, and notes how long each user's work would then take."""
     now_s = state.now_s
     all_work_slot_s = 0.0
+    busy_share = max(site.storage.busy_share for site in state.sites.values())
+    quantile = min(BEHIND_QUANTILE + BUSY_QUANTILE * busy_share, 0.9)
     all_slots = unshared = float(sum(site.slot_limit for site in state.sites.values() if site.open))
     demands = {user: sum(job.slots for job in user.jobs) for user in state.users.values()}
     weight = sum(user.weight for user in demands)
@@ -31,7 +34,7 @@ def update_horizons(state: State) -> None:
         user.is_ensemble = not is_lone and len({job.spec.time_s for job in user.jobs}) == 1
         known = [(left_s, job.slots) for job in user.jobs if (left_s := job.likely_left_s(now_s)) < math.inf]
         lefts_s = sorted(left_s for left_s, _ in known) or [0.0]
-        user.behind_s = lefts_s[int(BEHIND_QUANTILE * len(lefts_s))]
+        user.behind_s = lefts_s[int(quantile * len(lefts_s))]
         # One member that is far behind must not make the rest careless: their own bad luck is still to come.
         user.longest_s = max(user.behind_s, (1 - LUCK_TO_COME) * lefts_s[-1])
         work_slot_s = sum(left_s * slots for left_s, slots in known)

@@ -7,7 +7,7 @@ from towline.scheduler.jobs import Job
 from towline.scheduler.sites import Site
 
 WORST_CHOSEN_SLOWDOWN = 1.6  # a job that one site could hold does not span at a higher cost than this
-WORST_FORCED_SLOWDOWN = 1.2  # times that of the best sites, for a job that has to span
+WORST_FORCED_SLOWDOWN = 1.6  # times that of the best sites, for a job that has to span
 LINK_BUDGET = 0.6  # of a link, for the messages of jobs that could do without it
 REGRET = 1.25  # a job that is this much slower than it would have agreed to be gives its slots up
 
@@ -71,17 +71,21 @@ def _fits_only_short_sites(job: Job) -> bool:
 
 
 def splits(ranks: int, room: dict[Site, int]) -> list[dict[Site, int]]:
-    """Ways to share ranks among sites: from each site outwards, by round trip and by room."""
+    """Ways to share ranks among sites: from each site outwards, by round trip, by room and by bandwidth."""
     room = {site: free for site, free in room.items() if free > 0}
     if sum(room.values()) < ranks:
         return []
     found: dict[frozenset[tuple[Site, int]], dict[Site, int]] = {}
     for first in room:
-        for by_room in (False, True):
+        for by_room, by_bandwidth in ((False, False), (True, False), (False, True)):
             split = {first: min(room[first], ranks)}
             while missing := ranks - sum(split.values()):
                 nearness = {
-                    site: (-min(free, missing) if by_room else 0, max(site.links[each].rtt_s for each in split))
+                    site: (
+                        -min(free, missing) if by_room else 0,
+                        -min(each.links[site].bytes_s for each in split) if by_bandwidth else 0.0,
+                        max(site.links[each].rtt_s for each in split),
+                    )
                     for site, free in room.items()
                     if site not in split
                 }

@@ -10,6 +10,7 @@ from towline.scheduler.spanning import limits
 from towline.scheduler.state import State
 
 TAIL = 0.3  # of the time that all the work would take
+ROUNDS_IN_HAND = 2.0  # of its site's storage: about the most work that is unsaved there
 WIDER = 8  # a job gives no turn to one that is smaller by more than this factor
 LIFE_BEFORE_TRADE = 0.1
 LEAD_SHARE = 0.03  # a member trades places only with one that is behind it by this share of their run time,
@@ -63,7 +64,18 @@ def _least_stay_s(job: Job) -> float:
 
 def _ahead(state: State, jobs: Iterable[Job], most_left_s: float) -> Iterator[Job]:
     found = [(left_s, job.order, job) for job in jobs if (left_s := job.likely_left_s(state.now_s)) < most_left_s]
-    return (job for _, _, job in sorted(found) if can_move(state, job))
+    return (
+        job
+        for left_s, _, job in sorted(found)
+        if can_move(state, job) and left_s + _worst_loss_s(job, left_s) < most_left_s
+    )
+
+
+def _worst_loss_s(job: Job, left_s: float) -> float:
+    """Where pilots are lost and storage is slow, a member must keep some of its lead for the work that it will redo."""
+    assert job.gang
+    exposed = left_s * sum(pilot.site.surprises.per_s for pilot in job.gang.pilots)
+    return ROUNDS_IN_HAND * job.gang.main_site.storage.round_s * -math.expm1(-exposed)
 
 
 def _can_overlap(job: Job, other: Job) -> bool:

@@ -11,16 +11,23 @@ from towline.scheduler.jobs import Gang, Job
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 
-LONGER = 1.15  # a run that is so many times as long will replace another
-CAUTION = 2.0  # an even bet would be a half, but an ensemble ends with its unluckiest member
+LONGER = 1.15  # a new run must promise this many times the work that it gives up
+FRESH = 0.9  # of a pilot's life
 
 
 def is_worth_rerunning(state: State, job: Job, gang: Gang | None) -> bool:
     """On this gang, or with None on the best that could come."""
     if gang is None:
         return any(is_worth_asking(state, job, site) for site in job.per_node)
+    if gang.deadline_s - state.now_s < least_life_s(job, gang.main_site):
+        return False
     losses_per_s = sum(pilot.site.losses.per_s for pilot in gang.pilots)
     return _pays(state, job, _run_s(losses_per_s, gang.deadline_s - state.now_s), gang.main_site)
+
+
+def least_life_s(job: Job, site: Site) -> float:
+    """Giving up a cut is a bet that the outage will outlast the new run. On an aged pilot it would be made twice."""
+    return FRESH * site.life_s if job.cuts.held and site.life_s < math.inf else 0.0
 
 
 def is_worth_asking(state: State, job: Job, site: Site) -> bool:
@@ -32,8 +39,7 @@ def _pays(state: State, job: Job, run_s: float, site: Site) -> bool:
     best_s = max(_usual_run_s(job, each) for each in job.per_node if each.open or each is site)
     if site.on_demand and LONGER * run_s < min(best_s, lasted_s):
         return False  # a longer run elsewhere will replace this one, so it is not paid for
-    # If the outage ends before the new run has caught up, the difference is lost.
-    return not held_s or CAUTION * held_s**2 < (run_s - held_s) * lasted_s
+    return not held_s or (LONGER * held_s < run_s and held_s < lasted_s)
 
 
 def _usual_run_s(job: Job, site: Site) -> float:

@@ -21,18 +21,18 @@ from towline.scheduler.sites import Pilot, Site
 from towline.scheduler.state import State
 
 FILLS = 0.8  # of a site
-QUICK = 1
-WAITS_AHEAD = 1.5
+WAITS_AHEAD = 1.5  # typical ones, before its deadline, for a chain to queue a successor. 1 and 2 are slower.
 FREE_BYTES_S = 1e15
 
 
 class _OneSite(Scheduler):
     """A job stays at one site, and is never moved by choice.
 
-    An ensemble is split over the sites in proportion to their room. Any other job stays where it first runs.
+    An ensemble is split over the sites by their room. Any other job stays where it first runs.
     """
 
     most_copies = 1
+    fills_quick_sites_first = False  # each kind has the split that serves it best
 
     def __init__(
         self, sites: dict[str, SiteConfig], links: list[LinkConfig], timing: Timing, pilot_prefix: str
@@ -76,7 +76,7 @@ class _OneSite(Scheduler):
                 continue
             taken = Counter(next(iter(job.per_node)) for job in user.jobs if job.spec.sites)
             for job in free:
-                if self.most_copies == 1 and QUICK:
+                if self.fills_quick_sites_first:
                     site = min(gangs, key=lambda site: (taken[site] >= gangs[site], site.config.queue_wait_s or 0.0))
                 else:
                     site = min(gangs, key=lambda site: (taken[site] + 0.5) / gangs[site])
@@ -114,12 +114,14 @@ class NoMigration(_OneSite):
 
     placement_type = _StayingPlacement
     provisioning_type = _Hoarding
+    fills_quick_sites_first = True
 
 
 class DurableNoMigration(NoMigration):
     """The same with Towline's promise, a checkpoint at two sites. It tells the price of that from the scheduler's."""
 
     most_copies = 2
+    fills_quick_sites_first = False  # they lose pilots often, and their links would not keep up
 
 
 class _OwnPilots(Placement):
@@ -176,7 +178,7 @@ class _Resubmitting(Provisioning):
                 self._queue_successor(job, job.gang)
 
     def _queue_successor(self, job: Job, gang: Gang) -> None:
-        """One typical wait before the deadline. A successor that starts early ages unused."""
+        """Not sooner, since a successor that starts early ages unused, and keeps others out."""
         state, site, owned = self._state, gang.main_site, self.owned[job]
         stays_s = gang.deadline_s - state.now_s
         is_due = stays_s < min(WAITS_AHEAD * (site.config.queue_wait_s or 0.0), job.left_s(state.now_s))

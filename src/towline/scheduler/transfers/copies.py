@@ -14,17 +14,18 @@ from towline.scheduler.sites import SHORT_S, Link, Site
 from towline.scheduler.state import State
 from towline.scheduler.transfers import routes
 
-UNCOPIED_SHARE = 0.1  # of a job's run time, at most, that may be saved at one site only
-LOSSES_PER_COPY = 0.3  # of its pilots. Work at one site is lost only if a pilot and the storage both are.
+UNCOPIED_SHARE = 0.125  # of a job's run time, at most, that may be saved at one site only
+LOSSES_PER_COPY = 0.32  # of its pilots. Work at one site is lost only if a pilot and the storage both are.
 USUAL_UNCOPIED_S = 3600.0  # for a job that gave no estimate
 LONGEST_UNCOPIED_S = 6 * 3600.0
-COPY_TIMES_PER_INTERVAL = 20  # at least, so that no job's periodic copies take much of a link
-ROUNDS_PER_INTERVAL = 8  # at least, of the time in which the site's storage could write all its jobs once
+COPY_TIMES_PER_INTERVAL = 10  # at least, so that no job's periodic copies take much of a link
+ROUNDS_PER_INTERVAL = 1  # at least, of the time in which the site's storage could write all its jobs once
 GRACE = 1.3  # times that interval, for a job whose wall limit will soon have it copied anyway
 COPIES_PER_TRIAL = 20
 TRIAL_BACKLOG = 3  # with so many copies waiting, it costs little to try whether the uplink can carry one more
 OVERDUE = 4  # times its expected length, after which a copy no longer holds others up
 RELAYS_QUEUED = 2
+TIGHT_QUOTA = 0.075  # with less than this share left, every cut is copied
 
 
 class Copies:
@@ -42,10 +43,12 @@ class Copies:
 
     def review(self) -> None:
         state = self._state
-        for cut in list(self._under_way):
+        for cut, job in list(self._under_way.items()):
             expected_s = cut.counts_at_s - cut.copy_began_s
             is_measured = all(link.bandwidth.bytes_s for link in cut.link_bytes)
-            if is_measured and state.now_s > cut.copy_began_s + OVERDUE * expected_s + state.timing.patience_s:
+            is_overdue = is_measured and state.now_s > cut.copy_began_s + OVERDUE * expected_s + state.timing.patience_s
+            is_held_up = cut is job.cuts.writing and cut.parked and state.now_s > cut.copy_began_s + state.tick_s
+            if is_overdue or (is_held_up and cut.sites[0].link_queue_s):  # a slow write leaves its link idle
                 self._unload(cut)
 
     def for_restarts(self) -> None:
@@ -177,7 +180,7 @@ class Copies:
         is_unknown = not any(link.bandwidth.least_bytes_s or link.stated_bytes_s for link in site.links.values())
         copy_s = costs.copy_s(job, site)
         # Under a quota, a copy lets the older checkpoint go.
-        if is_unknown or copy_s < SHORT_S or site.storage.is_tight(routes.QUOTA_KEPT_FREE / 2):
+        if is_unknown or copy_s < SHORT_S or site.storage.is_tight(TIGHT_QUOTA):
             return 0.0
         wanted_s = UNCOPIED_SHARE * job.spec.time_s if job.spec.time_s else USUAL_UNCOPIED_S
         assert job.gang
@@ -187,7 +190,10 @@ class Copies:
 
     def periodic(self) -> None:
         """The job with most work at one site only goes first, and takes its newest cut."""
-        for site, line in self._lines.items():
+        # Sites compete for each other's uplinks, so the one whose jobs are most often lost chooses first.
+        waiting = [site for site, line in self._lines.items() if line]
+        for site in sorted(waiting, key=lambda site: -site.unplanned_bytes_s / max(len(site.jobs), 1)):
+            line = self._lines[site]
             while line and site.reachable and not site.link_queue_s and self._copy_next(site, line):
                 pass
 
@@ -236,7 +242,8 @@ class Copies:
         for link, size_bytes in cut.link_bytes.items():
             if cut.is_periodic:
                 link.periodic_copies[cut] = size_bytes
-            elif len(cut.sites) == 1:  # a spanning job's parts arrive one by one, unreported, so nobody waits for them
+            elif cut.sites == [link.source]:
+                # Nothing reports when a spanning job's part has arrived, or a second hop begins. So no job waits for those.
                 link.urgent_bytes += size_bytes
                 cut.booked_bytes[link] = size_bytes
                 self._make_way(link)
@@ -258,8 +265,10 @@ class Copies:
 
     def go_on(self, job: Job, cut: Cut) -> None:
         """A cut that was being copied while it was written is stored now."""
-        if cut.parked and cut.link_bytes and cut.urgency != Urgency.RESTART:
+        if cut.parked and len(cut.copy_to) > 1 and cut.urgency != Urgency.RESTART:
             self._order(job, cut, cut.copy_to, Urgency.RESTART)
+        elif not cut.parked and not cut.is_periodic and len(cut.copy_to) > 1:  # its work is safe now, and nobody waits
+            self._order(job, cut, cut.copy_to, Urgency.PERIODIC)
         else:  # the link over which it was written, if any, is free again
             self.begin(job, cut, cut.copy_to, cut.urgency)
 
@@ -269,7 +278,7 @@ class Copies:
 
     def _put_back(self, job: Job, cut: Cut) -> None:
         """The cut is not being copied any more. It is kept unless there is a newer one."""
-        cuts = job.cuts
+        cuts, cut.partly_at = job.cuts, cut.copy_to[:2]
         self.end(cut)
         cuts.copying.remove(cut)
         if all(other.number < cut.number for other in cuts.stored):

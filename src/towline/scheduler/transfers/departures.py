@@ -19,6 +19,8 @@ LINK_USE = 0.9  # of an uplink, for planned departures, less the share that all 
 LEAST_LINK_USE = 0.4
 BACKLOG_USE = 0.6  # while other jobs wait for slots, and so lose nothing by a queue of copies
 RESTORES_AT_ONCE = 2  # with so many at a site, no job leaves it early
+SPREAD = 0.3  # of a pilot's life, over which departures with one deadline are spread,
+LEISURELY_USE = 0.25  # unless they would take less of the uplink than this
 STORAGE_USE = 0.6  # for the writes of planned departures
 EARLIEST = 0.6  # of a pilot's life before its end, for a job to leave it
 
@@ -126,4 +128,12 @@ def _spare_bytes_s(state: State) -> dict[Site, float]:
     planned_bytes_s = sum(site.storage.round_s * site.storage.bytes_s / site.life_s for site in sites)
     load = (planned_bytes_s + sum(site.unplanned_bytes_s for site in sites)) / sum(most_bytes_s.values())
     use = max(LINK_USE - load, BACKLOG_USE if state.has_backlog else LEAST_LINK_USE)
-    return {site: use * max(most - site.unplanned_bytes_s, most / 2) for site, most in most_bytes_s.items()}
+    spare_bytes_s = {}
+    for site, most in most_bytes_s.items():
+        own_use = use
+        if PASSES_PER_MOVE * costs.outflow_bytes_s(site) > site.storage.bytes_s:
+            # Departures that pile up here would starve the restores, so they begin earlier if the pilots live long.
+            spread_bytes_s = site.storage.round_s * site.storage.bytes_s / (SPREAD * site.life_s)
+            own_use = min(use, max(spread_bytes_s / most, LEISURELY_USE))
+        spare_bytes_s[site] = own_use * max(most - site.unplanned_bytes_s, most / 2)
+    return spare_bytes_s

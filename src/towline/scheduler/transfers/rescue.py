@@ -13,6 +13,7 @@ from towline.scheduler.state import State
 
 DELAY_WEIGHT = 10  # a second by which a whole ensemble ends later, against one that a member loses
 AMPLE_WRITES = 20  # times its own write: with less time than this before a deadline, a cut is a rescue
+AMPLE_ROUNDS = 2  # and times the writes of all the site's jobs, which may have the same deadline
 FOLLOWING_MARGIN = 2  # times the time that a rescue is believed to need behind copies
 LEAST_SHARE = 0.25  # of the storage, that it gets on average while copies come and go
 HOPELESS = 2  # times the time that is left, which a cut is believed to need
@@ -25,7 +26,10 @@ def is_warned(job: Job) -> bool:
 def urgency(state: State, job: Job) -> Urgency:
     """Of a departing job's cut. It cannot be raised later, so one that copies and restores could starve is a rescue."""
     assert job.departure and job.gang
-    is_near = job.gang.deadline_s - state.now_s < AMPLE_WRITES * _write_s(job, job.gang.main_site)
+    site = job.gang.main_site
+    is_near = (
+        job.gang.deadline_s - state.now_s < AMPLE_WRITES * _write_s(job, site) + AMPLE_ROUNDS * site.storage.round_s
+    )
     return Urgency.RESCUE if job.departure.is_last_chance or is_warned(job) or is_near else Urgency.MOVE
 
 
@@ -36,7 +40,9 @@ def can_follow_copies(state: State, job: Job) -> bool:
     storage = site.storage
     if len(job.gang.sites) > 1 or not job.can_store_here or not storage.bandwidth.is_settled:
         return False
-    copies_bytes_s = sum(link.bytes_s for link in (*site.links.values(), *site.links_in) if link.urgent_bytes)
+    copies_bytes_s = sum(
+        link.bytes_s for link in (*site.links.values(), *site.links_in) if link.is_busy(periodic=False)
+    )
     share = max(1 - copies_bytes_s / storage.bytes_s, LEAST_SHARE)
     takes_s = max((_rescues_s(state, site) + _write_s(job, site)) / share, costs.store_s(job, job.gang.sites))
     return FOLLOWING_MARGIN * takes_s < job.gang.deadline_s - state.now_s

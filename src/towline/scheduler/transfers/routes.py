@@ -5,6 +5,7 @@ from towline.scheduler.jobs import Job
 from towline.scheduler.sites import Link, Site
 from towline.scheduler.state import State
 
+URGENT_FREE = 0.06
 OVERWORKED = 0.6  # of a storage's time, for restarts and other sites' copies
 QUOTA_KEPT_FREE = 0.15  # from other sites' copies, for the cuts of a site's own jobs
 
@@ -56,13 +57,24 @@ def choose_targets(state: State, job: Job, sources: list[Site], periodic: bool) 
 
     A link is waited for only if the job has slots at its end. A mere guess at its next site yields to a free link.
     """
-    next_sites = () if periodic else aiming.next_sites(job)
+    partly_at = job.cuts.held.partly_at if job.cuts.held else []  # a paused periodic copy goes on where it was
+    next_sites = partly_at if periodic else aiming.next_sites(job)
+    is_bound = bool(partly_at if periodic else job.claim)
     here = job.gang.sites if job.gang else {}
 
     def preference(site: Site) -> tuple[float, ...]:
         storage = site.storage
-        fullness = 2 - storage.spare_bytes / storage.quota_bytes if storage.is_tight(QUOTA_KEPT_FREE) else 0.0
-        first = (site not in sources, fullness, bool(job.claim) and site not in next_sites, -here.get(site, 0))
+        fullness = (
+            2 - storage.spare_bytes / storage.quota_bytes
+            if storage.is_tight(QUOTA_KEPT_FREE if periodic else URGENT_FREE)
+            else 0.0
+        )
+        first = (
+            site not in sources,
+            fullness,
+            is_bound and site not in next_sites,
+            -here.get(site, 0),
+        )
         links = [source.links[site] for source in sources if source is not site]
         copy_s = max((link.copy_s(job.state_bytes) for link in links), default=0.0)
         if all(link.is_short(job.state_bytes) for link in links):

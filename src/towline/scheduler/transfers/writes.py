@@ -23,6 +23,7 @@ STUCK_AFTER = 5  # times the length of a move, after which a cut no longer holds
 QUOTA_FOR_MOVES = 0.05  # periodic cuts leave this much of a quota
 SLOW_START_ROUND_TRIPS = 8  # until a connection that has been idle carries a whole chunk in one
 LAG_ROUNDS = 4  # a member that is behind by this many rounds of its site's storage is cut e times as often
+EXPOSED_COPIES = 20  # times the length of a copy: so much unsaved work at a failed storage is saved urgently
 AIMING_S = 5.0  # a planned move waits at most so long for the placement pass that tells where its copy should go
 
 
@@ -124,11 +125,31 @@ class Writes:
             is_crowded = site.storage.is_tight(QUOTA_FOR_MOVES / (2 if job.cuts.held else 1))
             if is_crowded and job.can_store_here and len(site.jobs) > 1 and job.spec.checkpoint_every_s is None:
                 continue
-            if (targets := self._copies.targets_with_write(job)) is not None:
+            if self._is_exposed(job, site):
+                if not self._save_elsewhere(job, site):
+                    return
+                del jobs[job]
+            elif (targets := self._copies.targets_with_write(job)) is not None:
                 del jobs[job]
                 self._cut(job, targets, Urgency.PERIODIC, "periodic")
             elif not (site.storage.writable or routes.has_a_way_out(site, periodic=True)):
                 return
+
+    def _is_exposed(self, job: Job, site: Site) -> bool:
+        """Whether the site's storage has failed, and much of the job's work is now only in its ranks' memory."""
+        if site.storage.writable or not self._state.can_count(job):
+            return False
+        unsaved_s = job.done_s(self._state.now_s) - job.cuts.surely_stored_s
+        return unsaved_s > EXPOSED_COPIES * costs.copy_s(job, site)
+
+    def _save_elsewhere(self, job: Job, site: Site) -> bool:
+        """Cuts the job to another site, as urgently as a restart's copy. Returns False if the uplink is taken."""
+        assert job.gang
+        if any(link.is_busy(periodic=False) for link in site.links.values()):
+            return False
+        targets = routes.choose_targets(self._state, job, list(job.gang.sites), periodic=False)
+        self._cut(job, targets, Urgency.RESTART, "periodic")
+        return True
 
     def _is_worth_a_delay(self, job: Job, site: Site, still: int) -> bool:
         """Young's rule, where `still` jobs stand still for this storage. Any cut delays them a little."""
@@ -184,7 +205,8 @@ class Writes:
         follows = urgency == Urgency.RESCUE and rescue.can_follow_copies(state, job)
         cuts.writing, cuts.due_s = cut, math.inf
         self._copies.begin(job, cut, copy_to, urgency)
-        urgency = Urgency.RESTART if follows else urgency
+        if follows or (urgency == Urgency.MOVE and job.wait.displaced_why):  # another job waits for its slots
+            urgency = Urgency.RESTART
         state.set_pace(job)
         state.refile(job)
         names = [site.name for site in copy_to]

@@ -13,7 +13,7 @@ from towline.sim.model.quotas import Quotas
 from towline.sim.model.world import World
 
 Wait = tuple[str, Job]  # what for
-LOOKS = {"link": 2, "store": 2, "slots": 4}  # slots at its own site are worth a short wait: they spare a link
+LOOKS = {"link": 4, "store": 4, "slots": 10}  # slots at its own site are worth a short wait: they spare a link
 PASSES_PER_STAY = 4  # over storage: the write, both ends of the copy, and the restore
 
 
@@ -22,7 +22,7 @@ class Watch:
 
     def __init__(self, world: World, jobs: dict[str, Job], queues: Queues, quotas: Quotas) -> None:
         self._world, self._jobs, self._queues, self._quotas = world, jobs, queues, quotas
-        self._interval_s = world.timing.patience_s
+        self._interval_s = world.timing.patience_s / 3
         self._looks: dict[Wait, int] = {}
         self.needless_waits_s: dict[str, float] = {"link": 0.0, "store": 0.0, "slots": 0.0}  # summed over the jobs
         self.first = ""
@@ -42,6 +42,10 @@ class Watch:
         world = self._world
         busy = {pipe for flow in world.flows.active for pipe in flow.pipes}
         live = [job for job in self._jobs.values() if job.known and job.ended_s is None and not job.exited]
+        for cut in (cut for job in live for cut in job.copying):
+            if any(target not in cut.copy_to[:2] for target, _ in cut.flows.values()):
+                # A fault has sent this copy another way, and the policy is not told of that until it counts.
+                busy.update(world.inbound[site] for site in cut.copy_to[:2] if site not in cut.parts)
         for job in live:
             if run := job.run:
                 is_warned = not run.over and any(p.span and p.span.warned_s is not None for p in run.pilots)
