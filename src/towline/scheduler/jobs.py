@@ -77,13 +77,12 @@ class Cut:
     is_guessed: bool = False  # its progress, since an earlier leader asked for it
     request: int = 0
     number: int = 0  # once it is stored
-    stored_at_s: float = -math.inf
     urgency: Urgency = Urgency.PERIODIC
     was_alone: bool = False  # at the storage, when it began
     copy_to: list[Site] = field(default_factory=list)
     partly_at: list[Site] = field(default_factory=list)  # the targets of a copy that was paused
     link_bytes: dict[Link, float] = field(default_factory=dict)
-    booked_bytes: dict[Link, float] = field(default_factory=dict)  # its part of their `urgent_bytes`
+    booked_bytes: dict[Link, float] = field(default_factory=dict)  # its part of each link's `urgent_bytes`
     copy_began_s: float = 0.0
     counts_at_s: float = 0.0  # expected
     is_worth_waiting: bool = True  # for its turn on a link, once its job has slots again

@@ -17,10 +17,10 @@ from towline.scheduler.state import State
 
 CLAIMS_PER_PASS = 10  # the coordinator answers nobody during a pass
 RESERVATIONS = 3
+MOVES_FOR_A_FETCH = 8  # a member that is behind by so many moves may trade into a site that lacks its checkpoint
+# The further behind a member is, the more jobs may be leaving its partner's site when the two trade places.
+MOVES_PER_TRADE = 2  # one more job for each so many times the cost of a move
 MOST_TRADES = 4.0
-POOR_SLOTS = 0.25  # the gain for which a wide job takes lent slots back, although it fits without them
-MOVES_FOR_A_FETCH = 8  # a member that is so far behind may trade for slots at a site that lacks its checkpoint
-MOVES_PER_TRADE = 2  # for each so many that it is behind, its partner may leave beside one more other job
 MOVES_AT_ONCE = 1  # by choice, from one site: a second would only queue for the same link
 MOVES_AT_ONCE_BY_RIGHT = 3  # for fair share and priority
 
@@ -76,11 +76,7 @@ class Placement:
                 job.wait.reserved_s = None
             elif any(head.slots >= job.slots and sharing.goes_before(state, head, job) for head in heads):
                 continue  # a reservation holds only against smaller jobs
-            elif (
-                self._is_ready(job)
-                and (self._has_poor_slots(job) or not self._take_free(job))
-                and self._needs_others_slots(job)
-            ):
+            elif self._is_ready(job) and not self._take_free(job) and self._needs_others_slots(job):
                 self._displace(job, reservations.borrowers(state, job), "it was in slots reserved for job", math.inf)
         self._reserved = {job: None for job in reserved if job.wait.reserved_s is not None and not job.claim}
 
@@ -101,23 +97,8 @@ class Placement:
         self._trade_while_queueing()
         return True
 
-    def _has_poor_slots(self, job: Job) -> bool:
-        """Whether a job that has to span would do much better in the slots that it has lent than in the free ones.
-
-        On many risky pilots it never runs for long enough to move by choice, and wastes all of them meanwhile.
-        """
-        state = self._state
-        if not must_span(job) or not (free := Room(state, job).across_sites()):
-            return False
-        room = Room(state, job)
-        for borrower in reservations.borrowers(state, job):
-            if not borrower.claim:
-                room.displace(borrower)
-        lent = room.across_sites()
-        return lent is not None and costs.gain(job, free, lent, state.now_s) > POOR_SLOTS
-
     def _free_idle_claims(self, seekers: list[Job]) -> None:
-        """A job that runs on until a link is free must not keep slots from one that stands still."""
+        """Calls off moves by choice that still wait for a link, if their claims keep slots from a job that is ready."""
         state, patience_s = self._state, self._state.timing.patience_s
         ready = (job for job in (*seekers, *state.claiming) if not (job.gang or job.cuts.stored))
         if any(state.now_s > job.wait.ready_s + patience_s for job in ready):

@@ -10,8 +10,11 @@ from towline.scheduler import costs
 from towline.scheduler.jobs import Job, User
 from towline.scheduler.state import State
 
-BEHIND_QUANTILE = 0.6  # where storage is idle. Trading places takes storage time, so elsewhere fewer count as behind.
+# Members beyond this quantile of their ensemble count as behind, and may trade places. Trades take storage time, so the
+# quantile rises with the share of its time that the busiest storage is in use.
+BEHIND_QUANTILE = 0.6
 BUSY_QUANTILE = 0.4
+LATE_SHARE = 0.75  # of the time that all its user's work will take: a job that is likely to need as much goes first
 LUCK_TO_COME = 0.03  # of the run time that is left
 OVERDUE_PATIENCES = 160  # at least: four hours by default
 TURNS_PER_JOB = 300  # at most
@@ -53,7 +56,7 @@ def queue_of(user: User, now_s: float) -> list[Job]:
     def precedence(job: Job) -> tuple[int, bool, float, float, bool, float, int]:
         left_s = job.likely_left_s(now_s)
         long_s = left_s if 0.3 * user.horizon_s <= left_s < math.inf else 0.0
-        late_s = long_s if left_s >= 0.9 * user.horizon_s else 0.0
+        late_s = long_s if left_s >= (0.9 if user.is_ensemble else LATE_SHARE) * user.horizon_s else 0.0
         overdue_s = job.wait.since_s if now_s >= job.wait.overdue_at_s else math.inf
         is_narrow = job.slots <= widest_site
         return (-job.spec.priority, is_narrow, overdue_s, -late_s, not job.progress.base_s, -long_s, job.order)

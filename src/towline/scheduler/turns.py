@@ -10,7 +10,7 @@ from towline.scheduler.spanning import limits
 from towline.scheduler.state import State
 
 TAIL = 0.3  # of the time that all the work would take
-ROUNDS_IN_HAND = 2.0  # of its site's storage: about the most work that is unsaved there
+ROUNDS_IN_HAND = 2.0  # times what a site's storage needs to write all its jobs: the most work that is unsaved there
 WIDER = 8  # a job gives no turn to one that is smaller by more than this factor
 LIFE_BEFORE_TRADE = 0.1
 LEAD_SHARE = 0.03  # a member trades places only with one that is behind it by this share of their run time,

@@ -21,8 +21,8 @@ from towline.scheduler.sites import Pilot, Site
 from towline.scheduler.state import State
 
 FILLS = 0.8  # of a site
-WAITS_AHEAD = 1.5  # typical ones, before its deadline, for a chain to queue a successor. 1 and 2 are slower.
-FREE_BYTES_S = 1e15
+WAITS_AHEAD = 1.5  # a chain queues its successor so many typical waits before a deadline; 1 and 2 are slower
+FREE_BYTES_S = 1e15  # a link that takes no time
 
 
 class _OneSite(Scheduler):

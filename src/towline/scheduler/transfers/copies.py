@@ -18,7 +18,7 @@ UNCOPIED_SHARE = 0.125  # of a job's run time, at most, that may be saved at one
 LOSSES_PER_COPY = 0.32  # of its pilots. Work at one site is lost only if a pilot and the storage both are.
 USUAL_UNCOPIED_S = 3600.0  # for a job that gave no estimate
 LONGEST_UNCOPIED_S = 6 * 3600.0
-COPY_TIMES_PER_INTERVAL = 10  # at least, so that no job's periodic copies take much of a link
+COPY_TIMES_PER_INTERVAL = 20  # at least, so that no job's periodic copies take much of a link
 ROUNDS_PER_INTERVAL = 1  # at least, of the time in which the site's storage could write all its jobs once
 GRACE = 1.3  # times that interval, for a job whose wall limit will soon have it copied anyway
 COPIES_PER_TRIAL = 20
@@ -243,7 +243,7 @@ class Copies:
             if cut.is_periodic:
                 link.periodic_copies[cut] = size_bytes
             elif cut.sites == [link.source]:
-                # Nothing reports when a spanning job's part has arrived, or a second hop begins. So no job waits for those.
+                # No event says when a spanning job's part arrives, or a second hop begins, so neither is waited for.
                 link.urgent_bytes += size_bytes
                 cut.booked_bytes[link] = size_bytes
                 self._make_way(link)

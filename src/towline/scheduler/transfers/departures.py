@@ -17,10 +17,8 @@ from towline.scheduler.transfers.rates import PASSES_PER_MOVE
 
 LINK_USE = 0.9  # of an uplink, for planned departures, less the share that all moves take of all uplinks
 LEAST_LINK_USE = 0.4
-BACKLOG_USE = 0.6  # while other jobs wait for slots, and so lose nothing by a queue of copies
-RESTORES_AT_ONCE = 2  # with so many at a site, no job leaves it early
-SPREAD = 0.3  # of a pilot's life, over which departures with one deadline are spread,
-LEISURELY_USE = 0.25  # unless they would take less of the uplink than this
+BACKLOG_USE = 0.5  # the least use while jobs wait for slots, since a queue of copies then leaves no slot idle
+RESTORES_AT_ONCE = 2  # while so many jobs restore at a site, no job leaves that site early
 STORAGE_USE = 0.6  # for the writes of planned departures
 EARLIEST = 0.6  # of a pilot's life before its end, for a job to leave it
 
@@ -61,7 +59,7 @@ class Departures:
                 link_until_s[site] = min(link_until_s[site] - survives * size_bytes / spare_bytes_s[site], latest_s)
                 write_bytes_s = STORAGE_USE * site.storage.bytes_s if job.can_store_here else spare_bytes_s[site]
                 storage_until_s[site] = min(storage_until_s[site] - size_bytes / write_bytes_s, latest_s)
-                may_s = min(may_s, max(link_until_s[site], latest_s - EARLIEST * site.life_s))
+                may_s = min(may_s, max(link_until_s[site], deadlines_s[job] - EARLIEST * site.life_s))
                 must_s = min(must_s, max(storage_until_s[site], latest_s - site.life_s / 3))
                 if not job.can_store_here:
                     must_s = min(must_s, max(latest_s - size_bytes / write_bytes_s, latest_s - site.life_s / 3))
@@ -127,13 +125,11 @@ def _spare_bytes_s(state: State) -> dict[Site, float]:
     }
     planned_bytes_s = sum(site.storage.round_s * site.storage.bytes_s / site.life_s for site in sites)
     load = (planned_bytes_s + sum(site.unplanned_bytes_s for site in sites)) / sum(most_bytes_s.values())
-    use = max(LINK_USE - load, BACKLOG_USE if state.has_backlog else LEAST_LINK_USE)
+    least_use = BACKLOG_USE if state.has_backlog else LEAST_LINK_USE
     spare_bytes_s = {}
     for site, most in most_bytes_s.items():
-        own_use = use
-        if PASSES_PER_MOVE * costs.outflow_bytes_s(site) > site.storage.bytes_s:
-            # Departures that pile up here would starve the restores, so they begin earlier if the pilots live long.
-            spread_bytes_s = site.storage.round_s * site.storage.bytes_s / (SPREAD * site.life_s)
-            own_use = min(use, max(spread_bytes_s / most, LEISURELY_USE))
-        spare_bytes_s[site] = own_use * max(most - site.unplanned_bytes_s, most / 2)
+        # Where storage is the limit, departures that piled up would starve the restores, so they begin earlier.
+        is_storage_bound = PASSES_PER_MOVE * costs.outflow_bytes_s(site) > site.storage.bytes_s
+        use = least_use if is_storage_bound else max(LINK_USE - load, least_use)
+        spare_bytes_s[site] = use * max(most - site.unplanned_bytes_s, most / 2)
     return spare_bytes_s

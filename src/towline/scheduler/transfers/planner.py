@@ -83,7 +83,7 @@ class Transfers:
         rates.wrote(state, job, cut, event)
         self.writes.end(job)
         cuts.failures, cuts.last_cut_s, cuts.replaced = 0, cut.asked_s, None
-        cut.number, cut.sites, cut.stored_at_s, cuts.held = event.cut, sites or cut.sites, state.now_s, None
+        cut.number, cut.sites, cuts.held = event.cut, sites or cut.sites, None
         if cut.copy_to or state.copies < 2:
             cuts.copying.append(cut)
             self.copies.go_on(job, cut)

@@ -8,7 +8,6 @@ from towline.scheduler.jobs import Cut, Job
 from towline.scheduler.sites import GUESSED_BYTES_S, Site
 from towline.scheduler.state import State
 
-KEPT = 0
 INBOUND_MEMORY_S = 7200.0
 PASSES_PER_MOVE = 3  # of the storage: the write, the copy and the restore
 
@@ -42,10 +41,8 @@ def copied(state: State, job: Job, cut: Cut, holders: list[Site]) -> None:
     for site in source, target:
         _passed_storage(state, site, cut.copy_began_s, size_bytes)
     # A periodic copy gets only what is left over, and so does any beside the messages of a job that spans sites.
-    # One that ends with its write has shown only how fast the job's nodes write.
     is_shared = any(link.messages_bytes_s >= 1 for link in (*source.links.values(), *target.links_in))
-    kept_up = KEPT > 0 and 2 * (state.now_s - cut.stored_at_s) < state.now_s - cut.copy_began_s
-    is_full = not (cut.is_periodic or is_shared or kept_up)
+    is_full = not (cut.is_periodic or is_shared)
     if is_shared and not source.links[target].bandwidth.bytes_s:
         return
     source.links[target].bandwidth.note(cut.copy_began_s, state.now_s, size_bytes, is_full)

@@ -5,9 +5,9 @@ from towline.scheduler.jobs import Job
 from towline.scheduler.sites import Link, Site
 from towline.scheduler.state import State
 
-URGENT_FREE = 0.06
-OVERWORKED = 0.6  # of a storage's time, for restarts and other sites' copies
-QUOTA_KEPT_FREE = 0.15  # from other sites' copies, for the cuts of a site's own jobs
+OVERWORKED = 0.75  # copies avoid storage that spends more than this share of its time on restarts and copies
+QUOTA_KEPT_FREE = 0.15  # from other sites' periodic copies, for the cuts of a site's own jobs
+URGENT_FREE = 0.06  # and from the copies that stopped jobs wait for
 
 
 def route(job: Job, sources: list[Site], targets: list[Site]) -> dict[Link, float]:

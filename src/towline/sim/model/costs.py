@@ -16,10 +16,10 @@ class Costs:
     write_bytes_s: float = 3.2e9  # the most that one proxy stores, whatever its node's network could carry
     busy_write_bytes_s: float = 2e9  # while the ranks run on
     read_bytes_s: float = 5e9  # and restores, from its own site
-    far_read_bytes_s: float = 0.65e9  # and from another
-    copy_share: float = 0.97  # of the bytes that a copy takes from a link, those that are the checkpoint's
+    far_read_bytes_s: float = 0.9e9  # and from another
+    copy_share: float = 0.93  # of the bytes that a copy takes from a link, those that are the checkpoint's
     store_s: float = 0.2  # of any cut, besides its bytes
-    commit_s: float = 0.35  # of any copy, besides its bytes
+    commit_s: float = 0.4  # of any copy, besides its bytes
     stop_s: float = 0.2
     detect_s: float = 0.35  # until a killed pilot is reported. After a crash, its jobs wait out a lease as well.
     finish_s: float = 1.0  # committing the output
@@ -27,7 +27,7 @@ class Costs:
     crossing_share: float = 0.3  # of a spanning member's traffic
     exchange_s: float = 70e-6  # that each exchange of a step takes longer than under mpiexec, at one site
     priority_leak: float = 0.1  # of a pipe, that the least urgent transfer gets all the same
-    store_host_bytes_s: float = 0.7e9  # for a site that states its `store_hosts`
+    store_host_bytes_s: float = 1.25e9  # for a site that states its `store_hosts`
     gateway_host_bytes_s: float = 3e9  # and its `gateway_hosts`
     gateways: int = 4  # at a site that does not, for the effect of one's fault
 
