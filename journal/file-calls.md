@@ -40,8 +40,9 @@ Three calls stay slower than at `e28670a`, which did nothing to them that could 
 
 - `access` did not come through the library at all. It now pays for the filter and for the look at its path.
 - The first look at a path outside, on each node, costs a `readlink`, and at another site a question to the proxy.
-- A path from an open directory outside, as `find /usr` uses, needs that directory's path from `/proc`. A cache by the directory's inode would
-  still need `fstat`, and names there are seldom used twice. It was not built.
+- A path from an open directory outside, as `find /usr` uses, needs that directory's path from `/proc`. With a first try that was always wasted, that came to 9.4 µs.
+  Each thread now keeps the last such directory's path, checked by `fstat`: 2.4 µs, against 1.5 then. What is left is that `fstat`. Without it, a raw
+  `close` and a new descriptor of the same number would give a wrong path. Remembering whole names would flatter the benchmark, and do nothing for `find`.
 
 ## Small files on two nodes
 

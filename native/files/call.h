@@ -127,6 +127,7 @@ long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *), on
 long on_sync(struct call *), report_closed(struct call *);
 /* write_runs.c */
 void forget_descriptors(void), note_own_pid(void);
+uint64_t descriptor_generation(void); /* grows with each forget_descriptors, and so at a restore */
 int has_own_memory(void); /* false in a child of vfork */
 /* Under a lock, with signals blocked: the next write to `fd` may go on from `call->end`. `descriptors` is what
  * descriptor_changes gave before `fd` was seen to be that file. */

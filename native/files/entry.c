@@ -336,7 +336,7 @@ __attribute__((used)) IN_ONE_FRAME static long stat_from_libc(long a, long b, lo
     to_at_form(&call);
     const char *path = (char *)call.arg[1];
     int is_known = needs_no_mapping(&call);
-    call.is_unmapped = !is_known && *path != '/' && may_try_unmapped(path);
+    call.is_unmapped = !is_known && *path != '/' && may_try_unmapped(call.arg[0], path);
     int may_try = call.is_unmapped || (is_known && (call.is_in_mount || !may_lead_to_proc(path)));
     long result = may_try ? run_stat(&call) : NEEDS_MAPPING;
     if (result != NEEDS_MAPPING) return with_errno(result);

@@ -15,6 +15,7 @@ struct walk {
     char *rest, *rest_start; /* what is left of the path. It lies at the end of a buffer, so links can go before it */
     char *out;
     long room; /* of each of the three buffers */
+    const struct stat *start; /* of the directory where a relative path starts, if that could be had */
     const struct mount *mount; /* that holds `shown` */
     const struct mount *own_row; /* of `shown` itself */
     int differs; /* the kernel, given the path as it is, would have gone another way */
@@ -64,8 +65,11 @@ static long read_link_unless_known(struct walk *walk, const char *name, long nam
 
 static long find_start(struct walk *walk, int at) {
     char link[32] = "/proc/self/fd/";
-    long length;
-    if (at == AT_FDCWD) {
+    int may_keep = at != AT_FDCWD && walk->start && walk->room > OUTSIDE_DIRECTORY_BYTES;
+    long length = may_keep ? recall_outside_directory(at, walk->start, walk->out) : 0;
+    if (length) {
+        may_keep = 0;
+    } else if (at == AT_FDCWD) {
         length = SYS(getcwd, walk->out, walk->room);
         if (length > 0) length--;
     } else {
@@ -78,6 +82,8 @@ static long find_start(struct walk *walk, int at) {
     if (shown >= walk->room) return -ENAMETOOLONG;
     int was_mapped = shown != length || memcmp(walk->out, walk->shown, length);
     move_to(walk, shown == 1 ? 0 : shown);
+    if (may_keep && !walk->may_change && strncmp(walk->out, "/proc", 5))
+        keep_outside_directory(at, walk->start, walk->out, length);
     walk->differs = walk->mount ? !was_mapped : was_mapped;
     walk->may_ask |= was_mapped && !walk->mount;
     return 0;
@@ -189,10 +195,8 @@ static int map(struct walk *walk, int at, int is_relative, enum use use) {
 }
 
 /* The usual case: a relative path that starts in a mount, and neither climbs nor meets a link, needs no walk. */
-static int needs_no_walk(int at, const char *path, enum use use) {
-    struct stat status;
-    if (*path == '/' || !stays_in_mount(path, use, 0) || SYS(newfstatat, at, "", &status, AT_EMPTY_PATH)) return 0;
-    return entry_of(&status) && lies_in_mount(status.st_ino);
+static int needs_no_walk(const struct stat *start, const char *path, enum use use) {
+    return start && stays_in_mount(path, use, 0) && entry_of(start) && lies_in_mount(start->st_ino);
 }
 
 int map_path_for(int at, const char *path, enum use use, int reads, char *out, long room) {
@@ -211,7 +215,9 @@ int map_path_for(int at, const char *path, enum use use, int reads, char *out, l
     memcpy(walk.rest + 1, path, length + 1);
     shim_enter(); /* what the kernel reports holds only on this node */
     uint64_t key = key_of_unmapped(at, given, use, reads);
-    int result = needs_no_walk(at, path, use) ? IN_MOUNT : map(&walk, at, *path != '/', use);
+    struct stat start;
+    if (*path != '/' && !SYS(newfstatat, at, "", &start, AT_EMPTY_PATH)) walk.start = &start;
+    int result = needs_no_walk(walk.start, path, use) ? IN_MOUNT : map(&walk, at, *path != '/', use);
     if (result == RESOLVED && !walk.may_change && key == key_of_unmapped(at, given, use, reads)) remember(key);
     shim_leave();
     return result;

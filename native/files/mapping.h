@@ -28,7 +28,7 @@ const char *link_on_disk(const char *text, char room[PATH_MAX]);
 /* Whether it is known already that the kernel takes all of the call's paths to the right places. */
 int needs_no_mapping(struct call *call);
 /* Whether the kernel's result for the path stands if it lies in a mount. */
-int may_try_unmapped(const char *path);
+int may_try_unmapped(int at, const char *path);
 /* Maps the call's paths, if it has any, and makes it with `make`. */
 long with_mapped_paths(struct call *call, long (*make)(struct call *));
 /* Whether the program that is open as `fd` is static or written in Go, and the execve for such a program. */

@@ -154,13 +154,15 @@ __attribute__((noinline)) static long map_arguments(struct call *call, long (*ma
     return result;
 }
 
-int may_try_unmapped(const char *path) { return path && *path && !strstr(path, "..") && path[strlen(path) - 1] != '/'; }
+int may_try_unmapped(int at, const char *path) {
+    return path && *path && !strstr(path, "..") && path[strlen(path) - 1] != '/' && !was_outside_directory(at);
+}
 
 /* Gives `attempt` a relative path that the kernel may take to the same place as the walk would. An absolute one must
  * lie below a mount as it is written, and goes into `room`. */
 static int make_relative(struct call *attempt, struct path_argument argument, char room[USUAL_PATH_BYTES]) {
     const char *path = (char *)attempt->arg[argument.path];
-    if (!may_try_unmapped(path)) return 0;
+    if (!may_try_unmapped(start_of(attempt, argument), path)) return 0;
     if (*path != '/') return 1;
     long length = strlen(path);
     const struct mount *own_row, *mount = find_mount(path, length, &own_row);

@@ -60,6 +60,38 @@ int stays_in_mount_from_here(const char *path, enum use use) {
     return *path && *path != '/' && stays_in_mount(path, use, current_directory().depth);
 }
 
+static __thread __attribute__((tls_model("initial-exec"))) struct {
+    _Atomic int is_in_use; /* a signal handler that finds it so does without */
+    int fd;
+    uint64_t generation;
+    dev_t device;
+    ino_t inode;
+    long length;
+    char path[OUTSIDE_DIRECTORY_BYTES];
+} outside;
+
+void keep_outside_directory(int fd, const struct stat *status, const char *path, long length) {
+    if (length > OUTSIDE_DIRECTORY_BYTES || atomic_exchange(&outside.is_in_use, 1)) return;
+    outside.fd = fd;
+    outside.generation = descriptor_generation();
+    outside.device = status->st_dev;
+    outside.inode = status->st_ino;
+    outside.length = length;
+    memcpy(outside.path, path, length);
+    outside.is_in_use = 0;
+}
+
+int was_outside_directory(int fd) { return outside.fd == fd && outside.generation == descriptor_generation(); }
+
+long recall_outside_directory(int fd, const struct stat *status, char out[OUTSIDE_DIRECTORY_BYTES]) {
+    if (atomic_exchange(&outside.is_in_use, 1)) return 0;
+    int is_same = was_outside_directory(fd) && outside.device == status->st_dev && outside.inode == status->st_ino;
+    long length = is_same ? outside.length : 0;
+    memcpy(out, outside.path, length);
+    outside.is_in_use = 0;
+    return length;
+}
+
 uint64_t key_of_unmapped(int at, const char *path, enum use use, int reads) {
     uint64_t start = *path == '/' ? 1 : at == AT_FDCWD ? current_directory().hash : 0;
     /* The job's own programs are shown more of the submitter's files than a site's are. */

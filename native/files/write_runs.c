@@ -18,6 +18,8 @@ static long process; /* a child of vfork shares this memory but not the descript
 
 void forget_descriptors(void) { generation++; }
 
+uint64_t descriptor_generation(void) { return generation; }
+
 uint64_t descriptor_changes(void) { return generation; }
 
 void note_own_pid(void) {

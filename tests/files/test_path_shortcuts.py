@@ -6,6 +6,7 @@ input directory by the submitter's name, where the kernel would find the submitt
 
 import asyncio
 import os
+import shutil
 
 import pytest
 
@@ -93,3 +94,19 @@ async def test_a_pipe_behind_a_link_is_opened_only_once(job, tmp_path):
     reading = asyncio.create_task(a(READ, path="first"))
     await asyncio.to_thread(pipe.write_text, "once")
     assert await reading == "once"
+
+
+async def test_a_descriptor_that_led_outside_is_looked_at_anew_once_it_is_another_directory(job):
+    (job.inputs / "kept").write_text("four")
+    (a,) = await job.start(1)
+    shutil.rmtree(job.inputs)
+    way_in = os.path.relpath(job.inputs / "kept", "/usr/bin")
+    await a("os.dup2(os.open('/usr/bin', os.O_RDONLY), 77)")
+    for _ in range(2):
+        assert await a("os.stat('env', dir_fd=77).st_size") == os.stat("/usr/bin/env").st_size
+        assert await a(f"os.stat({way_in!r}, dir_fd=77).st_size") == 4
+    await a("os.dup2(os.open('/usr', os.O_RDONLY), 77)")
+    assert await a(f"os.stat({way_in.removeprefix('../')!r}, dir_fd=77).st_size") == 4
+    assert await a("os.stat('bin/env', dir_fd=77).st_size") == os.stat("/usr/bin/env").st_size
+    await a("os.dup2(os.open('.', os.O_RDONLY), 77)")
+    assert await a("os.stat('kept', dir_fd=77) == os.stat('kept')")
