@@ -53,7 +53,7 @@ def slots_wanted_back(state: State, seekers: list[Job]) -> Counter[Site]:
 
 
 def _has_room_for(job: Job, home: Site) -> bool:
-    """Under its node limit. However quick its queue, a site that other jobs have filled has no slots to come."""
+    """Whether the site's node limit leaves room for the job. A site that others have filled has no slots to come."""
     if job.gang or home.slot_limit - home.running_slots + home.free_slots >= job.slots:
         return True
     taken_slots = sum(pilot.slots - pilot.free_slots for pilot in home.running.values() if not pilot.retiring)

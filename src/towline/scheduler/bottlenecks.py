@@ -24,7 +24,7 @@ def review(state: State) -> None:
 
 
 def at(state: State, site: Site) -> list[str]:
-    """Each is a clause about the site."""
+    """What holds jobs back at the site, as clauses for a sentence about it."""
     found, storage = [], site.storage
     speed = f"its storage ({rate(storage.bytes_s)})"
     help_ = "faster storage or more store servers would help"

@@ -20,12 +20,12 @@ SPARE_LIFE = 0.02  # of a pilot's, at most, is kept in hand for a change of lead
 LONGEST_INTERVAL_S = 3600.0
 STORES_PER_INTERVAL = 2  # a job is not being stored for more of its time than one part in this
 SLACK_SHARE = 0.1  # the share of its time that a job with time in hand may lose to save slots or money
-BUDGETED_SLACK_SHARE = 0.01  # and one without, where paid slots will run out
-HURRIED_SLACK_SHARE = 0.001  # and where they will not
-LONGEST_REFILL_S = 600.0  # a slower site has spare requests in its queue
+BUDGETED_SLACK_SHARE = 0.01  # the same for a job with no time in hand, where paid slots will run out
+HURRIED_SLACK_SHARE = 0.001  # the same where paid slots have no budget
+LONGEST_REFILL_S = 600.0  # the longest wait for a lost pilot's replacement, since a slower site has spares queued
 UNWRITABLE_WORTH = 0.5
 WORST_LUCK = 4.0  # the unluckiest member of a large ensemble loses this many half-intervals more than the average
-SLACK_AT_RISK = 0.05  # in any one loss, since several may be to come
+SLACK_AT_RISK = 0.05  # the share of its slack that a job may lose at once, since several losses may be to come
 
 
 def write_bytes_s(job: Job, site: Site, ranks: int) -> float:
@@ -157,7 +157,7 @@ def _latency_share(job: Job, sites: dict[Site, int]) -> float:
 
 
 def note_slowdown(job: Job, sites: dict[Site, int], profile: Profile) -> None:
-    """Its ranks would also wait for each other at one site.
+    """Notes the slowdown of a spanning job, less what its ranks would wait for each other even at one site.
 
     Where that has not been measured, no more of their waiting is put down to the links than these could have caused.
     """

@@ -11,8 +11,8 @@ LEAST_GAIN = 0.35  # in jobs' worth of progress, from running one more at a site
 OVERLOAD = 1.25  # times what a site is believed to take: a margin for the estimates
 PASSES_PER_STAY = 4  # over storage: the write, both ends of the copy, and the restore
 FULLEST = 0.95  # that storage or a link can be kept busy
-CROWDED = 0.75  # of a site's slots: one that can keep fewer saved is left to the members that are ahead
-LAGGARDS = 0.7  # of the other sites' slots: so many of the members furthest behind wait for those
+CROWDED = 0.75  # a site that can keep less than this share of its slots saved is left to members that are ahead
+LAGGARDS = 0.7  # the members furthest behind wait for the other sites, until they would fill this share of them
 
 
 def set_limits(state: State) -> None:

@@ -84,7 +84,7 @@ class Demand:
             need.gang_nodes[math.ceil(slots / site.config.slots_per_node)] += round(slots)
 
     def _room(self, job: Job, site: Site) -> int:
-        """In ranks."""
+        """How many more of the job's ranks the site could be asked for."""
         if not job.can_use(site):
             return 0
         state = self._state

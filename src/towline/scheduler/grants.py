@@ -36,7 +36,7 @@ class Grants:
         """`asked_nodes`: how many it would run if it granted all that is wanted and has been asked for."""
         patience_s = WAITS_UNTIL_FULL * max(self._growing_s, self._patience_s)
         if self.most_nodes < math.inf:
-            # A site that holds all that it granted is probed instead. One that does not must be tried again whole.
+            # A site that still runs all the nodes that it granted is probed instead. Any other is tried again whole.
             belief_s = patience_s * 4.0 ** min(self._times_full, 10) if starves_a_job else math.inf
             if running_nodes < self.most_nodes and now_s - self._full_since_s > min(belief_s, LONGEST_BELIEF_S):
                 self.most_nodes, self._peak_nodes, self._stuck_since_s = math.inf, running_nodes, math.inf

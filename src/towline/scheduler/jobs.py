@@ -97,7 +97,7 @@ class Cut:
 class User:
     name: str
     weight: float = 1.0
-    due_slots: float = 0.0  # its part of those that are running
+    due_slots: float = 0.0  # the user's fair part of the running slots
     jobs: dict[Job, None] = field(default_factory=dict)
     seekers: dict[Job, None] = field(default_factory=dict)  # jobs that need a gang and have no claim
     queue: list[Job] | None = None  # the seekers in order, until they change
@@ -168,7 +168,7 @@ class Cuts:
 
     @property
     def stored(self) -> list[Cut]:
-        """Those that do not count yet, the newest last."""
+        """The cuts that are stored but do not count yet, the newest last."""
         return [*self.copying, self.held] if self.held else self.copying.copy()
 
     @property
@@ -179,7 +179,7 @@ class Cuts:
 
     @property
     def surely_stored_s(self) -> float:
-        """Likewise, but a cut may be gone if its storage has failed since."""
+        """As `stored_s`, but without a held cut whose storage has failed since, because that cut may be gone."""
         held = self.held
         is_in_doubt = held and any(site.storage.unwritable_since_s > held.asked_s for site in held.sites)
         return self.saved_s if is_in_doubt else self.stored_s

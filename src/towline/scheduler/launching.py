@@ -60,7 +60,7 @@ def _shares(job: Job, claim: Claim) -> list[Share]:
 
 
 def _is_wide(state: State, job: Job) -> bool:
-    """Such a job keeps its reservation, or it would wait for its slots all over again after each lost pilot."""
+    """A wide job keeps its reservation, or it would wait for its slots all over again after each lost pilot."""
     placed = state.placed
     return must_span(job) or job.slots * len(placed) > WIDE * sum(other.slots for other in placed)
 

@@ -35,7 +35,7 @@ def busy_sites(state: State, most: float) -> set[Site]:
 
 
 def spans_from_s(state: State, job: Job) -> float:
-    """Until then a job that one site could hold waits for one. Pilots on their way are worth waiting for."""
+    """When a job that fits one site may begin to span. Pilots on their way are worth waiting for."""
     waits_s = [site.waits.typical_s for site in job.per_node if site.queued]
     patience_s = min(2 * min(waits_s, default=math.inf), state.timing.patience_s)
     return job.wait.since_s + patience_s + 4 * costs.usual_move_s(job)
@@ -50,7 +50,7 @@ def _moves_behind(job: Job, now_s: float) -> float:
 class Placement:
     def __init__(self, state: State) -> None:
         self._state = state
-        self._reserved: dict[Job, None] = {}  # those that are waiting
+        self._reserved: dict[Job, None] = {}  # the waiting jobs that hold a reservation
         self._times: dict[Job, reservations.Reservation] = {}  # as far as this pass has needed them
         self._least_priority = 0  # of the running jobs
         self._no_room: set[tuple[object, ...]] = set()
@@ -137,11 +137,11 @@ class Placement:
         return now_s >= job.wait.retry_at_s and job in job.user.seekers
 
     def _may_displace(self, job: Job) -> bool:
-        """One that was itself displaced sits out a turn, so that no two rules can undo each other for ever."""
+        """A job that was itself displaced sits out a turn, so that no two rules can undo each other for ever."""
         return job.wait.displaced_why is None or self._state.now_s - job.wait.since_s > queue.turn_s(job)
 
     def _needs_others_slots(self, job: Job) -> bool:
-        """Not if new pilots will serve it about as soon."""
+        """Whether the job should displace others. It should not if new pilots will serve it about as soon."""
         waited_s, soon_s = self._state.now_s - job.wait.since_s, self._state.timing.idle_pilot_s
         is_provided_for = max(job.wait.slots_due_s, waited_s / 2) < soon_s and not must_span(job)
         return self._may_displace(job) and not is_provided_for
@@ -209,7 +209,7 @@ class Placement:
         return self._displace(job, safer, "it had time in hand, and gave its safer slots to job", at_once)
 
     def _barred_sites(self, job: Job, gang: Gang) -> list[Site]:
-        """Those that are reserved for a larger job, if this one would be in its way."""
+        """The sites that are reserved for a larger job, if this job would be in its way there."""
         larger = [other for other in self._reserved if other.slots > job.slots and not other.claim]
         for other in larger:
             if other not in self._times:

@@ -227,7 +227,7 @@ class Provisioning:
                 unasked -= self.request(site, int(min(nodes, unasked)), sizing.staggered(site, wall_s)).node_count
 
     def _cancel_unsavable(self, site: Site, most_nodes: int) -> None:
-        """Only requests that have hardly begun to wait."""
+        """Cancels young requests for pilots whose jobs could not all be saved within one notice."""
         young_s = self._state.now_s - site.waits.typical_s / 10
         for pilot in [each for each in site.queued.values() if each.node_count > most_nodes]:
             if pilot.requested_s > young_s:

@@ -77,7 +77,7 @@ def backfill(state: State, job: Job, gang: Gang, reservations: list[Reservation]
     overrun = [each for each in touched if ends_s >= each.at_s or each.at_s == math.inf]
     for each in overrun:
         is_worth_a_loan = job.cuts.are_possible and each.at_s - now_s > MOVES_PER_LOAN * costs.usual_move_s(job)
-        # One whose time has come has been held up by something else, such as a short wall limit, so no slot need idle.
+        # An overdue reservation is held up by something else, such as a short wall limit, so no slot need idle.
         is_stuck = job.cuts.are_possible and each.at_s <= now_s
         if job.slots > each.spare_slots and not (is_worth_a_loan or is_stuck):
             return each.sites

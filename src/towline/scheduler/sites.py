@@ -115,7 +115,7 @@ class Site:
         self.running_nodes = 0
         self.running_slots = 0
         self.free_slots = 0
-        self.jobs: dict[Job, None] = {}  # those with ranks here
+        self.jobs: dict[Job, None] = {}  # the jobs with ranks here
 
         self.wanted_slots = 0.0
         self.requests_made = 0
@@ -171,7 +171,7 @@ class Site:
 
 @dataclass(eq=False, slots=True)
 class Link:
-    """One direction."""
+    """One direction of the link between two sites."""
 
     source: Site
     target: Site
@@ -181,14 +181,14 @@ class Link:
     is_guessed: bool = True  # it has no stated bandwidth, and no link has been measured
     bandwidth: Bandwidth = field(default_factory=lambda: Bandwidth(LINK_SAMPLES))
     urgent_bytes: float = 0.0  # of the copies under way that are not periodic
-    periodic_copies: dict[Cut, float] = field(default_factory=dict)  # and the bytes of each that is
+    periodic_copies: dict[Cut, float] = field(default_factory=dict)  # the periodic copies under way, with their bytes
     messages_bytes_s: float = 0.0  # of the jobs that span it
 
     def copy_s(self, size_bytes: float) -> float:
         return size_bytes / max(self.bytes_s - self.messages_bytes_s, self.bytes_s / 4)
 
     def is_busy(self, periodic: bool) -> bool:
-        """For a copy that is periodic, or one that is not."""
+        """Whether a new copy would have to wait. Periodic copies hold up only other periodic copies."""
         size_bytes = self.urgent_bytes
         if periodic and self.periodic_copies:
             size_bytes += sum(self.periodic_copies.values())
@@ -209,7 +209,7 @@ class Storage:
     writes: dict[Cut, float] = field(default_factory=dict)  # the bytes a second that each cut under way could take
     round_s: float = 0.0  # how long it would take to write all of the site's jobs once
     inbound_bytes: float = 0.0  # of recent copies to it
-    busy_share: float = 0.0  # of its time, that those and its own jobs' restarts take
+    busy_share: float = 0.0  # the share of its time that inbound copies and its own jobs' restarts take
     quota_bytes: float = math.inf
     free_bytes: float = math.inf  # as last reported, less what has been stored since
     incoming: dict[Cut, float] = field(default_factory=dict)  # the room that is set aside for each cut and copy

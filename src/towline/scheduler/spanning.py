@@ -35,7 +35,7 @@ def _cost(job: Job, sites: dict[Site, int]) -> float:
 
 
 def is_acceptable(job: Job, sites: dict[Site, int]) -> bool:
-    """To its user. A job that has no profile yet is tried."""
+    """Whether the slowdown on these sites is within the job's `max_slowdown`. A job with no profile yet is tried."""
     most = job.spec.max_slowdown
     return most is None or len(sites) < 2 or (most > 1 and (not job.traits or costs.slowdown(job, sites) <= most))
 

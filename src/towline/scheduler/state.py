@@ -45,7 +45,7 @@ class State:
         self.instructions: list[Instruction] = []
         self.next_departure_s = math.inf
         self.silent: dict[Pilot, None] = {}
-        self.next_silence_s = math.inf  # when a job on one of those has waited long enough
+        self.next_silence_s = math.inf  # when a job on a silent pilot will have waited long enough
         self.uncounted_since_s = math.inf  # since when too few sites can store for any cut to count
         self.horizon_s = 0.0  # how long all work would take on all slots
         self.has_backlog = False  # jobs are waiting that could start at once

@@ -58,7 +58,7 @@ def well_ahead(state: State, job: Job) -> list[Job]:
 
 
 def _least_stay_s(job: Job) -> float:
-    """Before a trade. A turn may be longer than a pilot's whole life."""
+    """How long a job runs before it gives its slots up in a trade. A turn may be longer than a pilot's life."""
     return min(turn_s(job), LIFE_BEFORE_TRADE * job.stay.site.life_s if job.stay.site else math.inf)
 
 

@@ -16,7 +16,7 @@ FRESH = 0.9  # of a pilot's life
 
 
 def is_worth_rerunning(state: State, job: Job, gang: Gang | None) -> bool:
-    """On this gang, or with None on the best that could come."""
+    """Whether a new run is worth the job's held cut: on this gang, or with None on the best gang that could come."""
     if gang is None:
         return any(is_worth_asking(state, job, site) for site in job.per_node)
     if gang.deadline_s - state.now_s < least_life_s(job, gang.main_site):

@@ -15,7 +15,7 @@ from towline.scheduler.state import State
 from towline.scheduler.transfers import routes
 
 UNCOPIED_SHARE = 0.125  # of a job's run time, at most, that may be saved at one site only
-LOSSES_PER_COPY = 0.32  # of its pilots. Work at one site is lost only if a pilot and the storage both are.
+LOSSES_PER_COPY = 0.32  # a job is copied again after so many losses of its pilots are to be expected
 USUAL_UNCOPIED_S = 3600.0  # for a job that gave no estimate
 LONGEST_UNCOPIED_S = 6 * 3600.0
 COPY_TIMES_PER_INTERVAL = 20  # at least, so that no job's periodic copies take much of a link
@@ -52,7 +52,10 @@ class Copies:
                 self._unload(cut)
 
     def for_restarts(self) -> None:
-        """The job with most left to run goes first. One whose cut is worth less than the wait may do without."""
+        """Starts the copies that stopped jobs wait for, for the job with most left to run first.
+
+        A job may restart without its cut if that holds less work than the wait for the link would cost.
+        """
         state = self._state
         if self._salvaged_s < state.uncounted_since_s < math.inf:
             self._salvage()
@@ -150,7 +153,7 @@ class Copies:
         if job.can_store_here:
             is_asked_for = job.spec.checkpoint_every_s is not None
             return targets if is_asked_for or self.is_free(job, sources, targets, periodic=True) else []
-        # It is written over a link. The second copy goes on from there, and no long queue may form.
+        # The cut is written over a link, and copied on from its target, where no long queue may form.
         if not targets or not all(routes.is_clear(link, True) for link in routes.route(job, sources, targets[:1])):
             return None
         if len(targets) < 2:

@@ -61,7 +61,7 @@ class Transfers:
             self._drop(job, cut)
 
     def site_failed(self, site: Site) -> None:
-        """It is out of reach, or its storage takes no more."""
+        """The site is out of reach, or its storage takes no more cuts."""
         self.copies.avoid(site)
         if site.reachable and self._state.copies > 1:
             self.writes.cut_again(site)
@@ -76,7 +76,7 @@ class Transfers:
             if (late := cuts.replaced) and late.request == event.request and sites:
                 late.number, late.sites, cuts.held = event.cut, sites, late
             return
-        # One that was not asked for comes from before a failover, at a moment that is not known.
+        # A cut that was not asked for comes from before a failover, at a moment that is not known.
         cut = cuts.writing or Cut(self._guessed_progress_s(job), [], state.now_s, is_guessed=True)
         job.measured.size_bytes = event.size_bytes or job.measured.size_bytes
         job.measured.written_bytes = event.size_bytes if event.written_bytes is None else event.written_bytes

@@ -17,7 +17,7 @@ def wrote(state: State, job: Job, cut: Cut, event: events.CutStored) -> None:
     if gang is None or not gang.sites.keys() >= {state.sites.get(name) for name in event.sites}:
         return  # it was written over a link
     is_alone = cut.was_alone and all(len(site.storage.writes) <= 1 for site in gang.sites)
-    if is_alone or event.store_s < (measured.store_s or 0.0):  # one that queued says nothing of the next
+    if is_alone or event.store_s < (measured.store_s or 0.0):  # a write that queued says nothing of the next
         measured.store_s = blend(measured.store_s, event.store_s)
     if len(gang.sites) > 1 or not event.store_s:
         return
@@ -69,7 +69,7 @@ def believe_storage(state: State) -> None:
 
 
 def believe_links(state: State) -> None:
-    """Likewise a link that has carried nothing. An uplink is taken to carry no more than it has been seen to."""
+    """An unused link is taken to be as good as the best. An uplink is taken to carry only what it has been seen to."""
     links = [link for site in state.sites.values() for link in site.links.values()]
     measured_bytes_s = max((link.bandwidth.bytes_s for link in links), default=0.0)
     best_bytes_s = measured_bytes_s or GUESSED_BYTES_S

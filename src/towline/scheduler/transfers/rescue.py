@@ -11,7 +11,7 @@ from towline.scheduler.jobs import Job
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 
-DELAY_WEIGHT = 10  # a second by which a whole ensemble ends later, against one that a member loses
+DELAY_WEIGHT = 10  # a second by which a whole ensemble ends later counts as so many that one member loses
 AMPLE_WRITES = 20  # times its own write: with less time than this before a deadline, a cut is a rescue
 AMPLE_ROUNDS = 2  # and times the writes of all the site's jobs, which may have the same deadline
 FOLLOWING_MARGIN = 2  # times the time that a rescue is believed to need behind copies
@@ -24,7 +24,7 @@ def is_warned(job: Job) -> bool:
 
 
 def urgency(state: State, job: Job) -> Urgency:
-    """Of a departing job's cut. It cannot be raised later, so one that copies and restores could starve is a rescue."""
+    """The urgency of a departing job's cut. It cannot be raised later, so a cut near its deadline is a rescue."""
     assert job.departure and job.gang
     site = job.gang.main_site
     is_near = (

@@ -161,7 +161,7 @@ class Writes:
         return (job.done_s(self._state.now_s) - job.cuts.surely_stored_s) ** 2 * surprises_per_s > 2 * delay_s
 
     def _need(self, job: Job, site: Site) -> float:
-        """Its unsaved work, which weighs more the further the job is behind the rest of its ensemble."""
+        """The job's unsaved work, which weighs more the further the job is behind the rest of its ensemble."""
         if job.spec.checkpoint_every_s is not None:
             return math.inf
         now_s, round_s = self._state.now_s, LAG_ROUNDS * site.storage.round_s

@@ -17,7 +17,7 @@ class Costs:
     busy_write_bytes_s: float = 2e9  # while the ranks run on
     read_bytes_s: float = 5e9  # and restores, from its own site
     far_read_bytes_s: float = 0.9e9  # and from another
-    copy_share: float = 0.93  # of the bytes that a copy takes from a link, those that are the checkpoint's
+    copy_share: float = 0.93  # the share of a link's bandwidth that carries the checkpoint's own bytes
     store_s: float = 0.2  # of any cut, besides its bytes
     commit_s: float = 0.4  # of any copy, besides its bytes
     stop_s: float = 0.2

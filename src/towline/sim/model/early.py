@@ -22,7 +22,7 @@ class EarlyLaunches:
         self.read_ahead(job)
 
     def read_ahead(self, job: Job) -> None:
-        """Only free slots are used, at one site that has the cut or is being sent it."""
+        """Starts the restore, if the next slots are free and at one site, which has the cut or is being sent it."""
         if len(job.next_sites) != 1 or job.held or not job.copying or job in self._reading:
             return
         world, cut, (site,) = self._world, job.copying[-1], job.next_sites
