@@ -66,7 +66,7 @@ class _OneSite(Scheduler):
         return instructions
 
     def _split_ensembles(self) -> None:
-        """Splits each ensemble that fills the sites. A smaller ensemble does better to take the first slots that come."""
+        """Splits each ensemble that fills the sites. A smaller ensemble does better in the first slots that come."""
         for user in self.state.users.values():
             free = [job for job in user.seekers if not job.spec.sites]
             if not free or len({(job.slots, job.spec.time_s) for job in user.jobs}) > 1:

@@ -15,7 +15,7 @@ from towline.scheduler.state import State
 from towline.scheduler.transfers import routes
 
 UNCOPIED_SHARE = 0.125  # of a job's run time, at most, that may be saved at one site only
-LOSSES_PER_COPY = 0.32  # a job is copied again after so many losses of its pilots are to be expected
+LOSSES_PER_COPY = 0.35  # a job is copied again after so many losses of its pilots are to be expected
 USUAL_UNCOPIED_S = 3600.0  # for a job that gave no estimate
 LONGEST_UNCOPIED_S = 6 * 3600.0
 COPY_TIMES_PER_INTERVAL = 20  # at least, so that no job's periodic copies take much of a link
