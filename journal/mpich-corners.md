@@ -49,6 +49,15 @@ never shows it.
 
 It is the only place where Towline knows MPICH's private layout. A test hangs if a new wheel moves the flag and keeps the fault.
 
+## A communicator of one rank, made during an idup
+
+One random program in 204 hung, every time, and also with MPICH's own collectives. One rank spun in `MPI_Cart_create` on a communicator of one rank.
+An unfinished `MPI_Comm_idup` held the table of context ids, and a reduction on one rank never polls, so the idup never let go. Stock hangs too once a
+program forces that timing, but on one node its idups end too soon for it to show.
+
+With `MPI_THREAD_MULTIPLE` the loop calls `sched_yield` with its locks released, and the fabric now polls there after 1,024 yields in a row. Without threads
+the loop makes no call that the fabric sees. Finishing the idups first could deadlock a correct program, so that case still hangs, as it does under `mpiexec`.
+
 ## Host names
 
 MPI said `rank-N` and libc said the node's name, which changed at a move. Giving every rank the first node's name would keep it

@@ -44,6 +44,24 @@ async def test_communicators_may_be_duplicated_at_the_same_time(tmp_path, progra
         assert await mesh.finish() == ["done\n"] * 3
 
 
+async def test_a_rank_may_duplicate_itself_while_an_idup_is_under_way(tmp_path):
+    script = """if 1:
+        import time
+        from mpi4py import MPI
+        world = MPI.COMM_WORLD
+        kept = [world.Dup() for _ in range(70)]  # uses up the context ids that MPICH hands out at the first try
+        for polls in range(6):
+            requests = [world.Idup()[1] for _ in range(2)]
+            for _ in range(0 if world.rank else polls):
+                time.sleep(0.02), requests[1].Get_status()
+            world.rank or MPI.COMM_SELF.Dup()
+            MPI.Request.Waitall(requests)
+        print("done")
+    """
+    async with Mesh(tmp_path, spec_of(2, sys.executable, "-c", script), [("a", [0, 1])]) as mesh:
+        assert await mesh.finish() == ["done\n"] * 2
+
+
 async def test_fences_on_a_window_of_one_rank_never_sleep(tmp_path, programs):
     async with Mesh(tmp_path, spec_of(1, programs / "corners", "fences"), [("a", [0])]) as mesh:
         assert await mesh.finish() == ["done\n"]

@@ -19,3 +19,12 @@ void make_idup_nonblocking(void) {
     if (*(int *)world == MPI_COMM_WORLD && *(int *)self == MPI_COMM_SELF && world[FLAG_AT] == 1 && !self[FLAG_AT])
         world[FLAG_AT] = 0;
 }
+
+/* An unfinished MPI_Comm_idup may hold MPICH's table of context ids. A call that makes a communicator from one of a
+ * single rank then retries for ever, since it has no message to wait for and so never advances the MPI_Comm_idup.
+ * With MPI_THREAD_MULTIPLE it yields between tries, with its locks released. Otherwise it hangs, as under mpiexec. */
+void poll_if_mpich_spins(void *caller) {
+    Dl_info mpich, owner;
+    if (!dladdr(dlsym(RTLD_NEXT, "PMPIX_Stream_progress"), &mpich) || !dladdr(caller, &owner)) return;
+    if (owner.dli_fbase == mpich.dli_fbase) let_library_progress();
+}

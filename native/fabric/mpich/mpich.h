@@ -10,5 +10,6 @@ void slab_is_done(void);
 
 /* idup.c */
 void make_idup_nonblocking(void);
+void poll_if_mpich_spins(void *caller);
 
 #endif

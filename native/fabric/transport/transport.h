@@ -91,6 +91,8 @@ void progress(void);
 /* One round that never sleeps, and reads no socket but that of `peer`, which may also be ANY_PEER or NO_PEER.
  * False if the MPI library should have a turn. */
 bool progress_for(int peer);
+/* If set, it is called now and then while a thread keeps calling sched_yield from `caller`, and never polls. */
+extern void (*on_spinning)(void *caller);
 void note_send(void);
 /* `crossings`: how often a message passed between two processes for the completed op. 0 for a send, and 2 for a
  * request's answer. */

@@ -3,7 +3,7 @@
  * also never sleeps once a second thread has used MPI. In all other cases it polls, and offers its core to others. */
 #include "messages.h"
 
-enum { POLLS_PER_LOOK = 16, LOOKS_PER_YIELD_ON_OWN_CORE = 16 };
+enum { POLLS_PER_LOOK = 16, LOOKS_PER_YIELD_ON_OWN_CORE = 16, YIELDS_OF_A_SPIN = 1024 };
 enum { SHORTEST_NAP_NS = 2000000, LONGEST_NAP_NS = 50000000, SHORTEST_RETRY_NS = 20000, LONGEST_RETRY_NS = 2000000 };
 
 /* Between two polls that are nearer than this the program is taken to wait, and otherwise to compute. */
@@ -13,10 +13,12 @@ static __thread struct {
     int blocking_calls; /* that it is inside */
     bool counted;
     unsigned empty_polls;
+    unsigned yields; /* since it last polled */
     int64_t idle_since_ns; /* 0 outside a blocking call */
     int64_t counted_until_ns; /* of its present wait. 0 if it is not waiting */
 } thread;
 static int threads;
+void (*on_spinning)(void *caller);
 
 /* An exchange is a send and then a wait for a message. The scheduler charges each with a crossing between sites. */
 static bool has_sent;
@@ -77,7 +79,10 @@ void blocking_call_ends(void) {
 }
 
 /* MPICH yields after every poll of some waits, which adds a system call to each message's latency. */
-EXPORT int sched_yield(void) { return thread.blocking_calls && threads == 1 ? 0 : SYS(sched_yield); }
+EXPORT int sched_yield(void) {
+    if (on_spinning && ++thread.yields % YIELDS_OF_A_SPIN == 0) on_spinning(__builtin_return_address(0));
+    return thread.blocking_calls && threads == 1 ? 0 : SYS(sched_yield);
+}
 
 /* Across sites a rank sleeps early, to leave its core to the routers. While its messages are small it polls for longer,
  * since the routers then need little time and waking up is slow. */
@@ -106,6 +111,7 @@ static void idle(void) {
 }
 
 void progress(void) {
+    thread.yields = 0;
     bool moved = carriers_read(ANY_PEER);
     messages_relieve();
     if (messages_write() || moved)
