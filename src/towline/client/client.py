@@ -67,7 +67,8 @@ class Client:
                 "no_deployment",
             )
         self.person = find_person(self.home, user)
-        # A loop of its own lets this work inside another, as in a notebook, and keeps connections alive between calls.
+        # The client runs its own event loop in a thread. It can then be used inside another loop, as in a notebook, and
+        # its connections stay alive between calls.
         self._loop = uvloop.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="towline", daemon=True)
         self._thread.start()
@@ -88,7 +89,7 @@ class Client:
         return self._run(upload.submit(self._session, members, key or secrets.token_hex(16), progress))
 
     def check(self, job: Job) -> list[JobSpec]:
-        """A dry run: refuses what `submit` would, sends no files, and returns what each member would run."""
+        """A dry run: raises the Refusal that `submit` would, sends no files, and returns what each member would run."""
         members = expand(job, self.home.deployment)
         self._run(upload.check(self._session, members, job.key or secrets.token_hex(16)))
         return [member.spec for member in members]
@@ -97,7 +98,7 @@ class Client:
         return self._run(self._session.job(job))
 
     def jobs(self, ids: Sequence[JobId] = ()) -> list[JobStatus]:
-        """With no ids, all that the caller may see."""
+        """Returns the jobs' statuses. With no ids, it returns every job that the caller may see."""
         return self._call(api.GetJobs(ids=list(ids)), list[JobStatus])
 
     def watch(self, ids: Sequence[JobId]) -> Iterator[list[JobStatus]]:
@@ -105,7 +106,7 @@ class Client:
         return self._iterate(output.changes(self._session, ids))
 
     def wait(self, ids: Sequence[JobId], timeout_s: float | None = None) -> list[JobStatus]:
-        """Returns once all have ended, in whatever way, or raises TimeoutError."""
+        """Returns once all the jobs have ended, successfully or not, or raises TimeoutError."""
 
         async def until_ended() -> list[JobStatus]:
             # The time counts from the first answer, so that a time-out of zero asks "have they ended yet?".
@@ -157,9 +158,9 @@ class Client:
         return self._run(download.fetch(self._session, places, patterns, progress))
 
     def ls(self, job: JobId, path: str = ".", on_note: looking.Tell = lambda _: None) -> list[looking.FileStatus]:
-        """What a directory of the job holds, or the one file. For a job that runs, as it is now.
+        """Lists a directory of the job, or a single file. For a running job, the listing shows its present state.
 
-        `on_note` hears what is shown, when that is not the job's output or its present state.
+        `on_note` is called with a message when the listing is neither the job's final output nor its present state.
         """
         return self._run(looking.list_files(self._session, job, os.fsencode(path), on_note))
 
@@ -176,14 +177,14 @@ class Client:
         self._run(looking.copy_from_node(self._session, job, sent_from, folder))
 
     def update_inputs(self, job: JobId, directory: Path | str, progress: Progress | None = None) -> list[Path]:
-        """Does to the directory that was submitted what the job did to its copy.
+        """Applies the job's changes to the directory that was submitted.
 
-        A file that was also changed here meanwhile is first renamed to NAME.yours. Those new names are returned.
+        A file that the user has also changed meanwhile is first renamed to NAME.yours. Those new names are returned.
         """
         return self._run(download.update_inputs(self._session, self.status(job), Path(directory), progress))
 
     def cancel(self, ids: Sequence[JobId]) -> list[JobStatus]:
-        """Returns once they have ended. A job that runs first has its files and output saved as they stand."""
+        """Returns once the jobs have ended. A running job's files and output are first saved as they stand."""
         jobs = [job for batch in _batches(ids) for job in self._call(api.Cancel(ids=batch), list[JobStatus])]
         ended = {job.id: job for job in self.wait([job.id for job in jobs if job.state not in ENDED])}
         return [ended.get(job.id, job) for job in jobs]
@@ -194,14 +195,15 @@ class Client:
         return [job for request in requests for job in self._call(request, list[JobId])]
 
     def checkpoint(self, ids: Sequence[JobId], on_trouble: OnTrouble | None = None) -> list[JobStatus]:
-        """Returns once a checkpoint counts that holds all their work so far. `on_trouble` hears why one is late.
+        """Returns once each job has a committed checkpoint that holds all its work so far.
 
-        Raises Refusal, once the others are saved, if a job lost that work first. So does `hold`.
+        `on_trouble` is called with a job's status when there is a reason why its checkpoint is late. If a job loses
+        that work before it is saved, Refusal is raised once the other jobs are saved. `hold` does the same.
         """
         return self._until(self._steer("checkpoint", ids), lambda job: not job.saving, on_trouble)
 
     def hold(self, ids: Sequence[JobId], on_trouble: OnTrouble | None = None) -> list[JobStatus]:
-        """Returns once they are saved and their slots are free. They stay `queued` until they are released."""
+        """Returns once the jobs are saved and their slots are free. They stay `queued` until they are released."""
 
         def is_done(job: JobStatus) -> bool:
             return not job.held or (job.state == "queued" and not job.saving)
@@ -256,12 +258,16 @@ class Client:
     def remove(self, ids: Sequence[JobId]) -> None:
         """Forgets ended jobs, and deletes their data."""
         found = self._run(find_jobs(self._session, [job for job in ids if not job.isdecimal()]))
-        named = [found[job].id if job in found else job for job in ids]  # a retry must not take a second job
+        # Names are resolved to ids first, or a retry of `last` would remove a second job.
+        named = [found[job].id if job in found else job for job in ids]
         for batch in _batches(named):
             self._call(api.Remove(ids=batch), type(None))
 
     def accept_loss(self) -> None:
-        """Lets a coordinator go on whose records are older than the sites have seen. What they lack is lost."""
+        """Lets a coordinator continue although its records are older than those that the sites have seen.
+
+        Whatever the records lack is lost.
+        """
         self._call(api.AcceptLoss(), type(None))
 
     def story(self, job: JobId) -> list[StoryLine]:
@@ -271,7 +277,7 @@ class Client:
         return self._call(api.Explain(id=job), str)
 
     def usage(self, since: datetime.date | None = None) -> list[api.SlotHours]:
-        """By user, project and site, from that day in UTC."""
+        """Slot-hours by user, project and site, counted from the UTC day `since`."""
         since_day = (since - datetime.date(1970, 1, 1)).days if since else 0
         return self._call(api.GetAccounts(since_day=since_day), list[api.SlotHours])
 
@@ -296,7 +302,7 @@ class Client:
         return self._page.url
 
     def drain(self, site: str, *, draining: bool = True) -> None:
-        """Moves all jobs off a site and requests no pilots there, or ends that."""
+        """Moves all jobs off a site and stops requesting pilots there. `draining=False` puts it back in use."""
         self._call(api.Drain(site=site, draining=draining), type(None))
 
     def close(self) -> None:

@@ -33,7 +33,7 @@ async def open_snapshot(session: Session, job: JobStatus) -> AsyncIterator[tuple
     async def keep_pinned() -> None:
         while True:
             await asyncio.sleep(_PIN_S / 3)
-            with contextlib.suppress(OSError, Refusal):  # if the data goes, the reading says so
+            with contextlib.suppress(OSError, Refusal):  # if the data is collected, the read reports that
                 await session.leader.call(pin)
 
     await session.leader.call(pin)
@@ -51,7 +51,7 @@ class Fetched:
     jobs: list[JobStatus]  # each as it was when its files were read
     set_aside: list[Path]  # the new names of your files that were in the way
     written_files: int
-    present_files: int  # that were there already
+    present_files: int  # files that the directory already had
     downloaded_bytes: int
 
 
@@ -75,12 +75,12 @@ async def fetch(
 
 
 async def update_inputs(session: Session, job: JobStatus, directory: Path, progress: Progress | None) -> list[Path]:
-    """Does to the input directory what the job did to its copy. Returns the files that were set aside."""
+    """Applies the job's changes to the input directory. Returns the new names of the files that were set aside."""
     return await _write(session, Fetch(progress, mirrors=True), job, directory) if job.snapshot else []
 
 
 async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Path) -> list[Path]:
-    """Before the first checkpoint, what is committed is the inputs."""
+    """Writes the job's committed files, which are its inputs if it has no checkpoint yet."""
     if not job.inputs:
         return []
     identity = f"{job.id} {job.submitted_at} {job.inputs.root}"
@@ -91,7 +91,8 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
     version = f"{identity} {job.snapshot.root} {shared.patterns.include} {shared.patterns.exclude}"
     root = os.path.realpath(os.fsencode(directory))
     if not shared.mirrors and (count := await asyncio.to_thread(count_if_whole, root, version)) is not None:
-        shared.present_files += count  # the lists of many small files would be much of their size
+        # The trees are not downloaded, since for many small files they are a large part of the data.
+        shared.present_files += count
         return []
     async with open_snapshot(session, job) as (output_reader, snapshot):
         output = await read_tree(output_reader, snapshot.files)

@@ -29,7 +29,7 @@ _SHELL_SIGN = re.compile(r"[<>|&;`]|\$(?=[\w{(])")
 
 
 def _check_values(described: "Command | Job") -> None:
-    """The real limits are the coordinator's, but a message to it holds only 64-bit numbers."""
+    """Checks that values parse and fit the 64-bit numbers of a message. The coordinator checks the real limits."""
     for field, value in msgspec.structs.asdict(described).items():
         try:
             if field in _PARSERS and value is not None and not (value := _PARSERS[field](value)):
@@ -47,7 +47,7 @@ class Command(msgspec.Struct, forbid_unknown_fields=True):
 
     ranks: int
     command: list[str] | str
-    cores_per_rank: int | None = None  # these two take the place of the job's
+    cores_per_rank: int | None = None  # this and `memory_per_rank` override the job's values
     memory_per_rank: str | None = None
 
     def __post_init__(self) -> None:

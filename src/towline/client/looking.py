@@ -32,11 +32,12 @@ class FileStatus:
     size_bytes: int
     modified_at: float  # Unix time
     target: str | None  # of a link
-    counted: bool  # it is so in the output or the newest checkpoint. If not, a restart would take it back
+    # Whether the output or the newest checkpoint has the file in this state. If not, a restart would undo the change.
+    counted: bool
 
 
 def committed_name(job: JobStatus) -> str:
-    """What `fetch` gives."""
+    """Describes, for a message, the version of the job's files that `fetch` would write."""
     if not job.snapshot:
         return "its inputs"
     if job.state == "completed":
@@ -232,7 +233,10 @@ class FileFollower:
             raise _missing(job, self._path)
 
     async def _news(self, source: _Live | _Committed, epoch: int) -> AsyncIterator[bytes]:
-        """Within one incarnation, a file that no longer ends as it did has been written anew."""
+        """Yields the bytes added since the last call.
+
+        If the bytes last read have changed within one incarnation, the file was rewritten and is shown from its start.
+        """
         while True:
             try:
                 piece = await source.read(self._path, self._offset - len(self._overlap))

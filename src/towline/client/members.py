@@ -31,7 +31,7 @@ _OF_LOGIN_SHELLS = ("module", "ml", "source")
 
 @dataclass
 class Member:
-    spec: JobSpec  # its `inputs` and `bundle` are set once these two are stored:
+    spec: JobSpec  # its `inputs` and `bundle` are set once the directory and the bundle below are stored
     directory: Path
     bundle: dict[str, Path | bytes]
     named: Path | None = None  # the directory as the user named it, perhaps through links
@@ -168,7 +168,7 @@ def _member(
 
 
 def _refuse_empty_cells(parameters: Values, texts: list[str], code: set[Path]) -> None:
-    """An empty cell is harmless only in a column that the job does not read."""
+    """Refuses an empty cell of the parameter table if the job's commands or code name that column's variable."""
     for name in [name for name, value in parameters.items() if value is None]:
         variable = f"TOWLINE_PARAMETER_{name.upper()}"
         if any(variable in text for text in texts) or any(variable.encode() in path.read_bytes() for path in code):
@@ -176,7 +176,7 @@ def _refuse_empty_cells(parameters: Values, texts: list[str], code: set[Path]) -
 
 
 def _check_step(step: str, command: str | None, directory: Path, machine: Machine, is_judged_here: bool) -> None:
-    """Refuses a plain first word that can be no command. Anything less plain is the shell's to judge."""
+    """Refuses a step whose first word is a plain name that is not a command. Other text is left to the shell."""
     first = re.match(r"\s*([\w.+-]+)(\s|$)", command or "")
     if first and first[1].isdecimal():
         raise Refusal(f"`{step}` takes a shell command, and {first[1]!r} is a number")

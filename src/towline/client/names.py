@@ -25,7 +25,7 @@ def expand_names(word: str) -> list[str]:
 
 
 async def find_jobs(session: Session, names: Sequence[str]) -> dict[str, JobStatus]:
-    """By the names that were given. Raises Refusal for one that names no job."""
+    """Returns the jobs, keyed by the given names. Raises Refusal for a name that matches no job."""
     found = {"last": await session.job("last")} if "last" in names else {}
     ids = [name for name in dict.fromkeys(names) if name.isdecimal()]
     others = [name for name in dict.fromkeys(names) if not name.isdecimal() and name != "last"]

@@ -24,7 +24,7 @@ class _Taken:
 
 
 class Needs:
-    """What one member needs."""
+    """The jobs that one member waits for, and the files that it takes from them."""
 
     def __init__(self, needs: Sequence[str | int], input_from: Sequence[str], values: Values) -> None:
         self._values = values

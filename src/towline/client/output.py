@@ -19,7 +19,7 @@ from towline.store.api import Data
 
 _CHUNKS_AHEAD = 16
 _RETRY_S = 0.3
-_MAX_HELD_BYTES = 1 << 20  # of a line that does not end
+_MAX_HELD_BYTES = 1 << 20  # an unfinished line is shown anyway once it is this long
 
 
 @dataclass(frozen=True)

@@ -87,7 +87,7 @@ def _format(placeholder: str, value: str, form: str) -> str:
 
 
 def _refuse_unknown(placeholder: str, name: str, values: Values) -> None:
-    """Returns if the braces may well be the program's own, as in awk."""
+    """Refuses an unknown placeholder, unless the braces may well be the program's own syntax, as in awk."""
     if likely := difflib.get_close_matches(name, values, 1, cutoff=0.75):
         raise Refusal(f"there is no parameter {placeholder}. Did you mean {{{likely[0]}}}?")
     if name == "member":

@@ -24,7 +24,10 @@ def default_home() -> Path:
 
 
 def find_person(home: Home, name: str | None = None) -> Identity:
-    """The credential called `name` or $TOWLINE_USER; failing those, the login name's, the admin's or the only one."""
+    """Chooses the credential called `name` or $TOWLINE_USER.
+
+    If neither is set, it prefers the login name's credential, then the admin's, then the only one there is.
+    """
     people = home.people()
     if name := name or os.environ.get("TOWLINE_USER"):
         people = [person for person in people if person.name == name]

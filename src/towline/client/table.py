@@ -12,7 +12,7 @@ from towline.host.text import read_text
 from towline.protocol.base import Refusal
 
 _NUMBER = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)([eEdD][-+]?\d+)?")
-# What spreadsheets write, and a program would take for another number or none.
+# Values that spreadsheets write, and that a program would read as a different number or fail to read.
 _MISREAD = {
     r"[-+]?([\d.]*(,\d+)+|\d{1,3}([\s'\u2019]\d{3})+(,\d+)?)(\.\d+)?([eEdD][-+]?\d+)?": (
         "has a decimal comma or grouped digits. Write 1234.5, or 1, 2 for a list"
@@ -28,8 +28,8 @@ _LINES_SAMPLED = 20
 
 class _Row(NamedTuple):
     line: int
-    cells: list[str]  # without the empty ones at its end
-    width: int  # with them
+    cells: list[str]  # without the empty cells at the end of the row
+    width: int  # the number of cells, including those empty ones
 
 
 class _Mistake(Exception):
@@ -54,7 +54,7 @@ def read_parameters(path: Path) -> dict[int, dict[str, str | None]]:
 
 
 def _rows(text: str) -> list[_Row]:
-    """Those that are not blank."""
+    """Parses the text, and returns the rows that are not blank."""
     if stated := re.match(r'(?i)"?sep=(.)"?$', text.partition("\n")[0]):  # Excel's way to name the delimiter
         delimiter, text = stated[1], text[stated.end() :]
     else:
@@ -76,19 +76,19 @@ def _rows(text: str) -> list[_Row]:
 
 
 def _delimiter(text: str) -> str:
-    """The one that the header has most of. The header is the first line that has any, and is no comment or title."""
+    """The delimiter that is most frequent in the header, which is the first line that has one and is not a title."""
     lines = [line for line in text.split("\n", _LINES_SAMPLED)[:_LINES_SAMPLED] if line.strip() and line[0] != "#"]
     for line, below in itertools.pairwise(lines):
         delimiter = max(",;\t", key=line.count)
         if delimiter in line and delimiter in below:
             return delimiter
         if re.fullmatch(r"\s*\w+\s*", line):
-            break  # one word heads a table of one column, whose values may hold any of them
+            break  # a header of one word means one column, whose values may contain any delimiter
     return ","
 
 
 def _without_title(rows: list[_Row]) -> list[_Row]:
-    """A title is a comment, or a lone cell above a header of several."""
+    """Drops title rows above the header: comments, and single cells in a table of several columns."""
     width = rows[-1].width if rows else 0
     for index, row in enumerate(rows[:-1]):
         is_comment = row.cells[0].startswith("#") and len(row.cells) < width
@@ -149,7 +149,7 @@ def _values(names: list[str], row: _Row) -> dict[str, str | None]:
 
 
 def _refuse_stray_text(rows: list[_Row]) -> None:
-    """A row of units, or a note below the table, would run as a member."""
+    """Refuses a row of units or a note below the table, which would otherwise run as a member."""
     has_number = [any(_NUMBER.fullmatch(cell) for cell in row.cells) for row in rows]
     if len(rows) > 2 and all(has_number[1:-1]) and sum(has_number) > 1:
         for index in (0, -1):

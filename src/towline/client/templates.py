@@ -13,7 +13,7 @@ MAX_TEMPLATE_BYTES = 4 << 20
 
 
 class Templates:
-    """One serves a whole submission, so that a template that members share is read once."""
+    """A whole submission uses one instance, so that a template that members share is read once."""
 
     def __init__(self, entries: Sequence[str]) -> None:
         self._entries = entries

@@ -64,7 +64,10 @@ def _scan(members: Sequence[Member], exclude: list[Path]) -> dict[Path, Scanned]
 
 
 def _refuse_keys(scans: Iterable[Scanned], asked_for: Collection[str]) -> None:
-    """As when the input directory is a home. Sending them would leak them, and the job might miss them."""
+    """Refuses inputs that hold keys, as when the input directory is a home directory.
+
+    Sending the keys would leak them, and silently leaving them out might break the job.
+    """
     for scan in scans:
         names = ((path, path.removeprefix(scan.paths.directory)) for path in scan.inside)
         for path, name in itertools.chain(names, zip(scan.outside, scan.outside, strict=True)):
@@ -107,7 +110,10 @@ async def _store(
 
 
 def _is_listed(specs: list[JobSpec]) -> bool:
-    """Making a root durable takes several round trips and syncs, however small it is."""
+    """Whether to list the roots in a single manifest, so that they are all made durable together.
+
+    Making a root durable takes several round trips and syncs, however small it is.
+    """
     return len(roots_of(specs)) > 2
 
 

@@ -45,13 +45,13 @@ class Scope:
     """How much a job brings."""
 
     own_system: bool  # the C library, commands and Python that it would use on this machine
-    open_mpi: str | None  # an installation to use in the place of the programs' own
-    elsewhere: bool  # it may run where this machine's files are not, so it brings plug-ins and data too
+    open_mpi: str | None  # an Open MPI installation to use instead of the one that the programs were built with
+    elsewhere: bool  # whether the job may run without this machine's files, and so brings plug-ins and data too
 
 
 @dataclass(frozen=True)
 class Contents:
-    """All that decides a bundle's files. Members of an array that have the same contents share these."""
+    """Everything that determines a bundle's files. Members of an array with equal contents share one bundle."""
 
     scope: Scope
     parts: frozenset[Part]

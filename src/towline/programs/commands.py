@@ -15,7 +15,7 @@ from towline.protocol.base import Refusal
 
 MAX_SCRIPT_BYTES = 1 << 20
 _PYTHON = re.compile(r"python(3[\d.]*)?")
-# These work only with the rest of their installation, or speak for the site.
+# These commands never travel: they need the rest of their installation, or belong to the site, as `srun` does.
 _OF_THE_SITE = re.compile(
     r"(pypy|python2|ruby|julia|R|Rscript|java|node|zsh|lua|tclsh|git|ssh|scp|modulecmd|ldd|mpi\w+(\.\w+)?)[\d.]*"
     r"|(cc|c\+\+|gcc|g\+\+|gfortran|f77|f95|clang|ld|as)(-\d+)?|s(run|batch|queue|control|info|acct|cancel)|q(sub|stat|del)"
@@ -35,9 +35,10 @@ def read_script(path: Path) -> str:
 
 
 class Commands:
-    """Any word of a script may be a command. One that cannot travel is left to the site, unless it is Python.
+    """Finds the commands that a job may run, treating any word of a script as a possible command.
 
-    If the job is to use a site's commands, only those that use MPI travel.
+    A command that cannot travel is left to the site, except Python, for which the job is refused. If the job is to use
+    a site's commands, only those that use MPI travel.
     """
 
     def __init__(self, directory: Path, env: Mapping[str, str], machine: Machine, bundle: Bundle) -> None:
@@ -45,7 +46,10 @@ class Commands:
         self._carried: dict[str, str | None] = {}
 
     def add_script(self, text: str, *, is_python: bool) -> None:
-        """In Python, only the strings on a line that seems to start a process count."""
+        """Adds the commands that a script names.
+
+        In Python, only strings on lines that seem to start a process count.
+        """
         first, *lines = text.split("\n")
         lines = [line for line in (first, *lines) if not line.lstrip().startswith("#")]
         if is_python or "python" in first:
@@ -108,7 +112,7 @@ class Commands:
         return bundle.scope.own_system
 
     def _add_needs(self, path: Path) -> bool:
-        """False if the command does not travel."""
+        """Adds what the command needs to the bundle. Returns whether the command itself travels."""
         own_system = self._bundle.scope.own_system
         if path.stat().st_mode & (stat.S_ISUID | stat.S_ISGID):
             return False

@@ -33,7 +33,7 @@ class Binary:
     libraries: dict[str, Loaded] = field(default_factory=dict)  # by the name that is asked for; not glibc's or MPICH's
     missing: list[str] = field(default_factory=list)
     libc: Path | None = None
-    mpi_names: set[str] = field(default_factory=set)  # under which it asks for a library of MPICH's ABI
+    mpi_names: set[str] = field(default_factory=set)  # the names by which it asks for libraries of MPICH's ABI
 
     @property
     def uses_mpi(self) -> bool:

@@ -70,7 +70,10 @@ def holds_secret(text: str) -> bool:
 
 
 def _looks_random(value: str) -> bool:
-    """A key switches between small letters, capitals and digits far more often than the name of an experiment does."""
+    """Whether the value looks like a random key.
+
+    A key switches between small letters, capitals and digits far more often than the name of an experiment does.
+    """
     if _HEXADECIMAL.fullmatch(value):
         return True
     if not _ONE_WORD.fullmatch(value) or len(re.findall(r"[/_-]", value)) > len(value) / 10:
@@ -103,7 +106,10 @@ class Shell:
         return msgspec.msgpack.encode(settings)
 
     def refuse_secrets(self, code: Collection[Path], given: Collection[str]) -> None:
-        """Sending a secret would leak it, and holding it back would change what the program does. The user decides."""
+        """Refuses a job whose code names a variable that looks like a secret, so that the user decides about it.
+
+        Sending the secret would leak it, and holding it back would change what the program does.
+        """
         folders = {path.parent for path in code if path.suffix == ".py"} if self.secrets else ()
         for path in sorted({*code, *(module for folder in folders for module in self._modules_in(folder))}):
             for name in sorted(_named_in(path, path.stat().st_mtime_ns, self.secrets.difference(given))):
@@ -121,14 +127,17 @@ def _modules_in(folder: Path) -> list[Path]:
 
 
 def _umask() -> int:
-    """`os.umask` reads it only by changing it, which another thread might notice."""
+    """Reads the umask from /proc. `os.umask` can read it only by changing it, which another thread might notice."""
     fields = dict(line.split(b":", 1) for line in Path("/proc/self/status").read_bytes().splitlines())
     return int(fields[b"Umask"], 8)
 
 
 @functools.lru_cache(maxsize=4096)
 def _named_in(path: Path, mtime_ns: int, names: frozenset[str]) -> frozenset[str]:
-    """Fortran packs its strings with nothing between them, so in a binary any occurrence counts."""
+    """The names that occur in the file.
+
+    In a binary any substring counts, since Fortran's strings have no separators.
+    """
     if not names or not path.stat().st_size:
         return frozenset()
     with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:

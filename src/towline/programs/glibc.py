@@ -93,7 +93,10 @@ def archived_locales() -> list[str]:
 
 
 def _archived(directory: Path) -> Iterator[tuple[str, dict[str, memoryview]]]:
-    """LOCPATH reads only directories, and no tool takes a locale out of the archive. Its layout is in locarchive.h."""
+    """Yields each locale of glibc's locale archive with its files. The layout is in locarchive.h.
+
+    The archive is parsed here because LOCPATH reads only directories, and no tool extracts a locale.
+    """
     try:
         with open(directory / "locale-archive", "rb") as file:
             archive = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)

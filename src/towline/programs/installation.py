@@ -20,7 +20,7 @@ from towline.programs.mentions import Mentions
 from towline.programs.parts import Part, is_common, is_private, is_within
 from towline.protocol.software import LIBC_DATA, MACHINES_PATH, SECRET_PATH, SYSTEM_PATH
 
-# The most that goes unasked
+# Size limits on what travels with a job unless the user asks for it with --bring.
 PROGRAM_DIRECTORY_BYTES = 4 << 30  # in each directory of the installation of a job's own program
 LIBRARY_DIRECTORY_BYTES = 1 << 30  # in the libraries beside one that it needs
 DATA_BYTES = 256 << 20  # in any other directory or file
@@ -29,7 +29,7 @@ _SETTINGS_BYTES = 1 << 20
 STANDARD_DIRECTORIES = ("bin", "lib", "lib64", "libexec", "share", "etc", "plugins")
 _BELOW_A_PREFIX = re.compile(r"(.*)/(?:s?bin|lib|lib64|libexec)(?:/[^/]+){0,2}")
 _INSTALLED_DATA = re.compile(r".*/(lib|lib64|libexec|share|etc|plugins?)(/.*)?")
-# The system's libraries name these too, and mean those of the machine that they run on.
+# Paths that never travel merely because a binary names them: it means those of the machine that it runs on.
 _OF_THE_MACHINE = re.compile(
     rf"{MACHINES_PATH.pattern}|{LIBC_DATA.pattern}|/(usr/)?s?bin/.*|/usr/share/zoneinfo(/.*)?"
     r"|.*/(openmpi|pmix2?|ucx|libfabric|libibverbs|krb5|sasl2)(/.*)?"
@@ -39,11 +39,11 @@ _SECRET_FILE = re.compile(r"secret|token|passw|credential|\.(pem|key|p12|keytab)
 
 
 class Installations:
-    """Each answer is worked out once for all members of an array. `parts` compare by identity."""
+    """Caches each answer for all members of an array. A `Part` compares by identity, so they must share the objects."""
 
     def __init__(self, shell: Shell) -> None:
         self._shell = shell
-        self.environ = dict(os.environ)  # which is slow to read
+        self.environ = dict(os.environ)  # a copy, since os.environ is slow to read
         self._variables = frozenset(name for name, value in shell.env.items() if "/" in value and len(name) > 3)
         self.file = functools.cache(parts.one_file)
         self.way_to = functools.cache(parts.way_to)
@@ -112,7 +112,10 @@ class Installations:
     def named_by(
         self, named: Mentions, user: Loaded | None, directory: Path, library_path: LibraryPath, env: Mapping[str, str]
     ) -> Iterator[Part]:
-        """`user` is the binary that names them, or None for a script. Relative paths start at `directory`."""
+        """Yields the parts for the paths, variables and libraries in `named`.
+
+        `user` is the binary that names them, or None for a script. Relative paths start at `directory`.
+        """
         is_systems = bool(user and SYSTEM_PATH.match(user.path) and not user.path.startswith("/usr/local/"))
         values = (entry for name in named.variables for entry in env.get(name, "").split(":") if entry.startswith("/"))
         starts = [Path("/")] if is_systems else [directory, *([Path(user.path).parent] if user else [])]

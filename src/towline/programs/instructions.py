@@ -9,10 +9,11 @@ from pathlib import Path
 
 from towline.host.elf import is_elf
 
-# The commonest moves and arithmetic with an EVEX prefix. Data matches once in 2 GB.
+# The commonest moves and arithmetic with an EVEX prefix. Random data matches about once in 2 GB.
 _AVX512 = re.compile(rb"\x62[\x61\x71\xe1\xf1][\x7c\x7d\xfd\xfe\xff][\x08\x28\x48][\x10\x11\x28\x29\x58\x59\x6f\x7f]")
 _LEAST_MATCHES = 3
-# CPUID after its leaf has been set, or the C runtime's copy of its answer. Such code chooses as it runs.
+# Signs that a binary chooses its instructions at run time: a CPUID instruction after its leaf has been set, or the
+# symbols in which the C runtime keeps CPUID's answer.
 _ASKS = re.compile(rb"\x0f\xa2(?:(?<=\x31[\xc0\xc9]..)|(?<=\xb8[\x00-\x1f]\0\0[\x00\x80]..))", re.DOTALL)
 _ANSWERS = (b"__cpu_model", b"__intel_cpu_feature")
 

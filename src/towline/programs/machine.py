@@ -54,7 +54,7 @@ class Machine:
         return found
 
     def check_start(self, binary: Binary, mpi: Mpi, preloads: Sequence[str]) -> None:
-        """Members' copies of one program are taken to be alike."""
+        """Refuses a program that could not start. Copies with the same name, size and linkage are checked only once."""
         path = Path(binary.own.path)
         key = (path.name, path.stat().st_size, binary.own.linkage, mpi, *preloads)
         if key not in self._checked:

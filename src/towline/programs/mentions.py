@@ -41,7 +41,7 @@ def in_text(text: str, env: Mapping[str, str]) -> Mentions:
 
 
 def in_binary(path: str, variables: frozenset[str]) -> Mentions:
-    """Fortran packs its strings with nothing between them, so any occurrence of one of `variables` counts."""
+    """What a binary's constants name. Any substring counts for `variables`, as Fortran's strings have no separators."""
     data = _constants(path)
     paths = {os.fsdecode(found) for found in _path_pattern().findall(data)}
     libraries = set(map(os.fsdecode, _LIBRARY.findall(data)))
@@ -59,7 +59,10 @@ def _constants(path: str) -> bytes:
 
 
 def existing_path(mention: str, start: Path, *, is_packed: bool) -> str | None:
-    """What a mention names. If it `is_packed`, a file whose name it merely starts with will do."""
+    """The existing path that a mention names, if any.
+
+    `is_packed` means that other text may follow the path, so the longest prefix that names a file is accepted.
+    """
     path = os.path.join(start, mention)
     if not os.path.exists(path):
         path = _longest_start(path) if is_packed else ""

@@ -93,7 +93,7 @@ def open_mpi_parts(binary: Binary) -> list[Part]:
 
 @functools.cache
 def _open_mpi_parts(library: Path) -> list[Part]:
-    """The job sees a directory that has only the components that it may use, and the texts of its errors."""
+    """The parts for a directory that holds only the components that the job may use, and Open MPI's help texts."""
     files = [file for name in _COMPONENT_DIRS for file in sorted((library.parent / name).glob("mca_*.so"))]
     components = {file.name: parts.one_file(str(file)) for file in files if _COMPONENT.fullmatch(file.name)}
     links = {f"{OPEN_MPI_COMPONENTS}/{name}": part.path for name, part in components.items()}

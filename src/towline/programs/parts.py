@@ -31,14 +31,15 @@ _COMMON = {
 class Part:
     """The fields are as in `protocol.software.Software`."""
 
-    path: str  # where the links lead
+    path: str  # the real path, after following links
     sources: list[str] = field(default_factory=list)  # files, and directories that are stored with all below them
     links: dict[str, str] = field(default_factory=dict)
     whole: list[str] = field(default_factory=list)
     left_behind: list[str] = field(default_factory=list)
     listable: list[str] = field(default_factory=list)
     wrappers: dict[str, str] = field(default_factory=dict)
-    libraries: list[str] = field(default_factory=list)  # among its files: the job may load any of them
+    # The shared libraries among its files, any of which the job may load.
+    libraries: list[str] = field(default_factory=list)
     surveyed: list[str] = field(default_factory=list)  # directories that stay here, and in which the job may look
     size_bytes: int = 0
 
@@ -177,6 +178,6 @@ class _Walk:
 
 
 def is_private(path: str, umask: int) -> bool:
-    """Whether its owner has closed a file to others, though new files are open to them."""
+    """Whether the file is unreadable to other users although the umask would let them read a new file."""
     others = stat.S_IRGRP | stat.S_IROTH
     return not os.stat(path).st_mode & others and umask & others != others

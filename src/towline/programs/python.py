@@ -61,7 +61,10 @@ class Python:
 
     @functools.cached_property
     def mpi_module(self) -> Path | None:
-        """The one that decides which MPI it uses. mpi4py's wheel has one for each, and then h5py's or PETSc's does."""
+        """The extension module that shows which MPI this Python uses.
+
+        mpi4py's wheel has a module for each MPI and so shows nothing. Then h5py's or PETSc's module decides.
+        """
         for package, pattern in (("mpi4py", "MPI.*.so"), ("h5py", "h5p.*.so"), ("petsc4py", "lib/**/PETSc.*.so")):
             directory = next((path for entry in self.found.path if (path := Path(entry, package)).is_dir()), None)
             if directory and len(modules := list(directory.glob(pattern))) == 1:

@@ -70,7 +70,7 @@ class Resolver:
         return Program(ranks=ranks, argv=list(argv), executable=self._bundle.add_file(path), source="bundle")
 
     def add_command_line(self, texts: Sequence[str], *, is_python: bool = False) -> None:
-        """Takes in what these arguments or shell commands name."""
+        """Adds to the bundle what these arguments or shell commands name."""
         self._refuse_modules("\n".join(texts), "the job's command")
         self._add_mentioned(texts)
         self._commands.add_script("\n".join(["", *texts]), is_python=is_python)
@@ -88,7 +88,8 @@ class Resolver:
         for path in self._machine.binaries_in(self._directory) if may_matter else ():
             if path in self._started and self._real(path) in self.code:
                 continue
-            with contextlib.suppress(Refusal, OSError):  # a script may build its name, or never use it
+            # A broken binary that no command names is no reason to refuse the job.
+            with contextlib.suppress(Refusal, OSError):
                 if not linkage(path).is_library:
                     bundle.add_binary(self._machine.binary(path, bundle.library_path), Evidence.AMONG_INPUTS)
                     continue
@@ -103,14 +104,14 @@ class Resolver:
                 bundle.add_file(path)
                 bundle.add_needs(binary.libraries)
         if bundle.add_fonts():
-            self._commands.add("fc-list")  # by which matplotlib finds them
+            self._commands.add("fc-list")  # matplotlib runs it to find the fonts
         mpi, preloads = bundle.add_mpi(), bundle.add_preloads()
         for binary in self._programs:
             self._machine.check_start(binary, mpi, preloads)
         return mpi
 
     def _add_mentioned(self, texts: Sequence[str]) -> None:
-        """Takes in the files that these arguments or script lines name, and what those that can run need."""
+        """Adds the files that these arguments or script lines name, and what the executable ones need."""
         self._bundle.add_named_in("\n".join(texts))
         words = words_in(texts)
         paths = {self._directory / word.lstrip("/") for word in words | {word.partition("/")[2] for word in words}}
@@ -128,7 +129,10 @@ class Resolver:
                 self._add_script(path, must_name_interpreter=False)
 
     def _refuse_modules(self, text: str, what: str) -> None:
-        """`module` is a shell function. It works here, in bash, if this shell has exported it."""
+        """Refuses a call of `module` that would fail in a rank.
+
+        `module` is a shell function. It works only on this machine, in bash, and if the submitter's shell exported it.
+        """
         works_here = "BASH_FUNC_module%%" in os.environ and "bash" in text.partition("\n")[0]
         if (works_here and not self._bundle.scope.elsewhere) or _SETS_UP_MODULES.search(text):
             return

@@ -1,7 +1,7 @@
 """Lists the directories near a job, so that a node can tell a file that was left behind from one that did not exist.
 
-Only hashes of names leave this machine, but for those of commands and of the system's directories. Where the
-survey does not reach, a node takes nothing for absent.
+Names leave this machine only as hashes, except those of commands and those in the system's directories. For a directory
+that the survey does not cover, a node never assumes that a file was absent.
 """
 
 import contextlib
@@ -30,7 +30,8 @@ from towline.protocol.software import (
 )
 
 MOST_NAMES_IN_ONE = 100_000
-# For the directories around the job's own, and again for the system's. Each may take a round trip to a file server.
+# Limits on the survey: directories near the job's own, directories of the system, and the names and seconds of each
+# pass. Listing a directory may take a round trip to a file server.
 MOST_NEARBY, MOST_OF_THE_SYSTEM, MOST_NAMES, MOST_S = 1_000, 3_000, 100_000, 2.0
 _MOST_IDENTITIES = 1_000
 _SYSTEM_TREES = ("/etc", "/usr", "/var")
@@ -134,7 +135,7 @@ def survey(inputs: Collection[Path], searched: Iterable[str], trees: Iterable[st
             surveyor.visit(directory)
     wanted = (tree for tree in (*_HEADERS, *sorted(trees)) if tree not in known)
     surveyor.spread(wanted, known, MOST_OF_THE_SYSTEM, is_wanted=True)
-    # /tmp and /home are other people's too.
+    # Do not start from a top-level directory such as /tmp or /home, which holds other people's files too.
     starts = [*parents[:1], home, *(os.path.dirname(parent) for parent in parents[:1])]
     surveyor.spread((start for start in starts if start.count("/") > 1 or start == home != "/"), known, MOST_NEARBY)
     surveyor.spread(_SYSTEM_TREES, known, MOST_OF_THE_SYSTEM)

@@ -26,7 +26,8 @@ _TRANSCENDENTAL = r"a?(sin|cos|tan)h?|atan2|sincos|exp(2|10|m1)?|log(2|10|1p)?|p
 _DOUBTFUL_CALL = re.compile(
     rf"(__)?c?({_TRANSCENDENTAL})(l|f64x)(_finite|_r)?|_gfortran_.*_[rc]10"  # long double, on the x87
     r"|_ZGV[bcde][NM]\d.*"  # glibc's vector functions, which use the reciprocals
-    r"|dlm?open|system|popen|f?exec[lv]\w*|posix_spawnp?|P?MPI_Comm_spawn\w*|p?mpi_comm_spawn\w*"  # code not seen here
+    # These run code that is not checked here.
+    r"|dlm?open|system|popen|f?exec[lv]\w*|posix_spawnp?|P?MPI_Comm_spawn\w*|p?mpi_comm_spawn\w*"
     r"|_gfortran_(system|execute_command_line)\w*"
     r"|__cpu_model|__cpu_indicator_init"
 )
@@ -42,7 +43,7 @@ class _Binary:
 
 
 def suits_any_vendor(programs: Iterable[Path], libraries: Iterable[Path]) -> bool:
-    """`programs` must be all that the ranks run. A script may run anything, and so is never sure."""
+    """`programs` must be everything that the ranks run. For a script, which may run anything, the answer is no."""
     files = [*programs, *(path for path in libraries if not _RUNTIME.fullmatch(path.name))]
     binaries = [_Binary(fingerprint_of(path, version_of(path.stat())), path) for path in files]
     return bool(files) and all(check(each) for check in (_calls_are_sure, _code_is_sure) for each in binaries)

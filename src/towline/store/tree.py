@@ -73,13 +73,15 @@ Entry = Directory | File | Symlink | HardLink
 
 
 class SubmitterPaths(msgspec.Struct):
-    """Where a job's files were on the submitter's machine. All are absolute, and only the second has links in it."""
+    """Where a job's files were on the submitter's machine. Paths are absolute; only `logical_directory` has links."""
 
     directory: bytes
     logical_directory: bytes  # as the submitter's shell called it
     mode: _Mode = 0o755  # of that directory
-    targets: list[bytes] = []  # of links that lead out. One that did not exist has no entry. None lies in another
-    shared_targets: list[bytes] = []  # those that other members have too
+    # The targets of links that lead out of the directory. None lies inside another, and a target that did not exist has
+    # no entry in the tree.
+    targets: list[bytes] = []
+    shared_targets: list[bytes] = []  # the targets that other members of the array have too
     directories_on_the_way: list[bytes] = []
     links_on_the_way: list[bytes] = []
 
@@ -87,7 +89,8 @@ class SubmitterPaths(msgspec.Struct):
 class Tree(msgspec.Struct):
     entries: list[Entry]
     paths: SubmitterPaths | None = None
-    supplied: list[int] = []  # in inputs: indexes of files that were not in the directory, but filled in or taken
+    # In inputs only: the indexes of files that came from a template or another job, not from the directory.
+    supplied: list[int] = []
     # In a job's output only:
     origins: list[int] = []  # for each entry, the index of the same inode in the job's inputs, or -1
     rewritten: list[int] = []  # indexes of the files that the job renamed, or changed other than by appending
@@ -187,7 +190,7 @@ def decode_tree(payload: bytes) -> Tree:
 
 
 async def put_tree(writer: Writer, tree: Tree) -> Digest:
-    """The caller has put the chunks, and syncs the writer."""
+    """Stores the tree's manifest. The caller must have put its chunks, and must sync the writer afterwards."""
     is_small = len(tree.entries) < _IN_THREAD_FROM_ENTRIES
     payload = encode_tree(tree) if is_small else await asyncio.to_thread(encode_tree, tree)
     chunks = {extent.chunk: None for entry in tree.entries if isinstance(entry, File) for extent in entry.extents}

@@ -15,7 +15,7 @@ from towline.store.tree_scan import MAX_ENTRIES, Found, Scanned, Scanner
 
 PACKED_BELOW_BYTES = 256 << 10  # smaller files share chunks
 _READS_AT_ONCE = 4
-_TINY_FILES = 16  # reading so few takes less than handing them to a thread
+_TINY_FILES = 16  # reading this few small files is quicker than handing them to a thread
 
 Filled = Mapping[bytes, tuple[Path, bytes]]  # by path in the tree: a template, and the text that it has become
 _Version = tuple[int, int, int, int, int]

@@ -8,7 +8,7 @@ import msgspec
 
 from towline.store.tree import Directory, Entry, File, HardLink, Symlink, Tree, follow_links, is_within
 
-_NO_DIRECTORY = b"/work"  # stands in for the path of a directory whose tree does not have it
+_NO_DIRECTORY = b"/work"  # used as the directory's path when the tree does not record one
 
 Named = Directory | File | Symlink
 
@@ -45,7 +45,7 @@ class Namespace:
         return self._children.get(directory, [])
 
     def walk(self) -> Iterator[tuple[bytes, Named]]:
-        """Every path from the directory, parents first. A link is what it leads to, if the tree has that."""
+        """Yields every path below the directory, parents first. A link is followed if the tree holds its target."""
         todo = [(b"", self.directory, frozenset([self.directory]))]
         while todo:
             prefix, directory, above = todo.pop()

@@ -15,7 +15,10 @@ _SPECIAL = re.compile(rb"\*+|\?|\[[!^]?\]?[^]]*\]|.", re.DOTALL)
 
 
 def _name_expression(name: bytes) -> bytes:
-    """Each run between two stars is matched at its first place and never again, so no pattern takes long."""
+    """The regular expression for one name.
+
+    Text between two stars is matched without backtracking, to bound the time.
+    """
     runs = [b""]
     for token in _SPECIAL.findall(name):
         if token.startswith(b"*"):

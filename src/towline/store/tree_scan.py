@@ -38,7 +38,7 @@ class _Way:
     root: bytes  # the input directory, which may itself lie in one that is excluded
     directories: set[bytes]
     links: dict[bytes, Found]
-    end: bytes | None = None  # None: the way breaks off, or leads among the kernel's files
+    end: bytes | None = None  # None if the path cannot be resolved, or leads into /dev, /proc or /sys
 
 
 def _is_kernels(path: bytes) -> bool:
@@ -46,7 +46,7 @@ def _is_kernels(path: bytes) -> bool:
 
 
 class Scanner:
-    """One serves all the members of a submission, so that what they share is listed once."""
+    """All members of a submission use one scanner, so that what they share is listed once."""
 
     def __init__(self, exclude: Collection[Path] = ()) -> None:
         self._exclude = {os.path.realpath(os.fsencode(path)) for path in exclude}
@@ -178,7 +178,7 @@ def _check_count(count: int, directory: bytes) -> None:
 
 
 def mark_shared(members: Sequence[SubmitterPaths]) -> None:
-    """Notes the targets that overlap another member's target or directory. There is an item for each member."""
+    """Fills in each member's `shared_targets`: its targets that overlap another member's target or directory."""
     tops = Counter(top for paths in members for top in (paths.directory, *paths.targets))
     above_some = {parent for top in tops for parent in parents_of(top)}
     for paths in members:

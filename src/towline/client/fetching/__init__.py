@@ -4,10 +4,10 @@
     record    what earlier fetches wrote there, which tells Towline's files from the user's
     contents  tells them apart by reading, where sizes and times cannot
     plan      what to do about each path
-    transfer  brings the content that is missing into drafts
+    transfer  brings the missing content into drafts, which are temporary files
     commit    changes the directory, once all of that has arrived
 
-`destination` takes one job through these.
+`destination` takes one job through these steps. A name such as `real` means an absolute path on this machine.
 
 Rules:
 - Nothing that the user made or changed is overwritten or removed. It is left alone, or renamed to NAME.yours.

@@ -1,4 +1,4 @@
-"""Carries a plan out, once its drafts are full. Each path is looked at again, as the user may have worked meanwhile."""
+"""Carries out a plan once its drafts are filled. Each path is checked again, since the user may have changed it."""
 
 import contextlib
 import errno
@@ -38,7 +38,8 @@ class Commit:
         self._planner, self._plan, self._record = planner, plan, planner.record
         self._unlocked: dict[bytes, int] = {}  # directories that were read-only, with their modes
         self._made: set[bytes] = set()
-        self._carried: dict[bytes, bytes] = {}  # by draft: a second name, for an inode whose own may go first
+        # By draft: a temporary hard link to a file that is changed in place, whose old name may be removed first.
+        self._carried: dict[bytes, bytes] = {}
         self._changed: set[tuple[int, int]] = set()  # inodes that were changed in place, and so look edited
         self.set_aside: list[Path] = []
 
@@ -83,7 +84,7 @@ class Commit:
                         os.unlink(real)
 
     def drop_used_drafts(self) -> None:
-        """Once the record is saved. Until then they show what has been appended."""
+        """Call this after the record is saved. Until then, the drafts are needed to tell what has been appended."""
         for name in (*self._carried.values(), *(step.draft for step in self._plan.files if step.way is not Way.NEW)):
             with contextlib.suppress(OSError):
                 os.unlink(name)
@@ -129,7 +130,7 @@ class Commit:
                 self._unlocked[directory] = mode
 
     def _remove(self, real: bytes) -> None:
-        """Spares what has changed here since it was sent, and a directory that holds any such thing."""
+        """Removes the path, unless the user has changed it since submission or it is a directory that is not empty."""
         if (status := _lstat(real)) is None:
             return
         if os.path.dirname(real) in self._planner.sent:
@@ -172,14 +173,15 @@ class Commit:
         self._record.directories.add(real)
 
     def _finish_directory(self, directory: Directory) -> None:
-        """What the job did not change of a submitted directory stays as it is here."""
+        """Sets the directory's mode and time. A submitted directory keeps whichever of them the job did not change."""
         real, sent, before = directory.path, self._planner.sent.get(directory.path), self._plan.found[directory.path]
         mode, mtime_ns = directory.mode & _DIRECTORY_MODE_BITS, directory.mtime_ns
         if real not in self._made and before and sent and isinstance(sent.entry, Directory):
             mode = stat.S_IMODE(before.st_mode) if directory.mode == sent.entry.mode else mode
             mtime_ns = before.st_mtime_ns if directory.mtime_ns == sent.entry.mtime_ns else mtime_ns
         elif not self._planner.updates:
-            mode |= os.lstat(real).st_mode & stat.S_ISGID  # which it has from the folder of a shared project
+            # Keep the set-group-ID bit inherited from a shared project's folder.
+            mode |= os.lstat(real).st_mode & stat.S_ISGID
         self._unlocked.pop(real, None)
         if stat.S_IMODE(os.lstat(real).st_mode) != mode:
             os.chmod(real, mode)
@@ -261,7 +263,7 @@ def _set_attributes(real: bytes, file: File, old: File | None) -> None:
 
 @contextlib.contextmanager
 def _opened_to_write(real: bytes, flags: int) -> Iterator[int]:
-    """The job may have made a read-only file writable first."""
+    """Opens a file for writing even if it is read-only, since the job may have made its own copy writable."""
     with contextlib.ExitStack() as stack:
         if not os.access(real, os.W_OK):
             mode = stat.S_IMODE(os.lstat(real).st_mode)
@@ -294,7 +296,7 @@ def _change_in_place(step: FileStep, old: File, real: bytes) -> None:
 
 
 def _append(step: FileStep) -> None:
-    """In one write where the system allows, so that no other program's lines come in between."""
+    """Appends in a single write where the system allows, so that no other program's lines come in between."""
     if not step.needed:
         return
     with (

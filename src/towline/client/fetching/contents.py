@@ -1,4 +1,4 @@
-"""Tells the user's changes from a fetch's by reading files, where their sizes and times cannot."""
+"""Reads files to tell the user's changes from those of a fetch, where sizes and times are not enough."""
 
 import asyncio
 import contextlib
@@ -26,7 +26,7 @@ class Contents:
         self._chunks: dict[Digest, Data] = {}  # the oldest first
 
     async def is_made_of(self, real: bytes, *versions: File) -> bool:
-        """Whether each byte of the file is that of one of the versions. False if that cannot be shown."""
+        """Whether each byte of the file equals the byte at that offset in one of the versions. False if unknown."""
         with contextlib.suppress(OSError, StoreError), opened(real, os.O_RDONLY | os.O_NONBLOCK) as fd:
             size, sizes = os.fstat(fd).st_size, [version.size_bytes for version in versions]
             extents = [extent for version in versions for extent in version.extents]
@@ -38,7 +38,7 @@ class Contents:
         return False
 
     async def _matches(self, fd: int, start: int, end: int, extents: list[Extent | None]) -> bool:
-        """Whether each byte of the range is that of one of the extents. None stands for a hole."""
+        """Whether each byte of the range equals the byte at that offset in one of the extents. None is a hole."""
         if not any(extents):
             return await asyncio.to_thread(_is_zeros, fd, start, end)
         data = await asyncio.to_thread(os.pread, fd, end - start, start)
@@ -104,7 +104,7 @@ def settle_appends(record: Record) -> None:
 
 def _appended_bytes(appending: Appending) -> int:
     """How many of the job's bytes the file has. Others may have appended lines before or after the job's."""
-    if not os.path.lexists(appending.draft):  # it has become the file
+    if not os.path.lexists(appending.draft):  # the draft has been renamed to the file
         return appending.end - appending.start
     with _mapped(appending.draft) as draft, _mapped(appending.real) as file:
         lines, size = draft[appending.start :], appending.size_before
@@ -114,7 +114,7 @@ def _appended_bytes(appending: Appending) -> int:
         common = lines[: bisect_left(range(len(found)), True, key=lambda at: not lines.startswith(found[: at + 1]))]
         if size + len(common) == len(file):
             return len(common)
-        whole_pages = len(common) - (size + len(common)) % mmap.PAGESIZE  # a killed write ends on a page
+        whole_pages = len(common) - (size + len(common)) % mmap.PAGESIZE  # a killed write ends at a page boundary
         return max(common.rfind(b"\n") + 1, whole_pages)
 
 

@@ -36,14 +36,15 @@ class Fetch:
     """What the jobs of one fetch have in common."""
 
     progress: Progress | None = None
-    mirrors: bool = False  # does to the directory all that the job did to its copy, and restores nothing
+    # Apply all of the job's changes, removals too, and do not restore files that the user has removed.
+    mirrors: bool = False
     results: set[bytes] = field(default_factory=set)  # the real paths of the directories that the fetch fills
     patterns: Patterns = field(default_factory=Patterns)
     copies: LocalCopies = field(default_factory=LocalCopies)
     done_bytes: int = 0
     total_bytes: int = 0
     written_files: int = 0
-    present_files: int = 0  # that were there already
+    present_files: int = 0  # files that the directory already had
 
     def advance(self, done_bytes: int) -> None:
         self.done_bytes += done_bytes
@@ -61,9 +62,9 @@ async def write_job(
     version: str = "",
     inputs_reader: Reader | None = None,
 ) -> list[Path]:
-    """Returns the new names of the user's files that were in the way.
+    """Writes the job's files, and returns the new names of the user's files that were in the way.
 
-    `job` tells the job from every other, and `version` this choice of its files from any other.
+    `job` identifies the job uniquely. `version` identifies this snapshot of it, with the patterns that chose the files.
     """
     root = os.path.realpath(os.fsencode(directory))
     with naming(root):
@@ -142,7 +143,8 @@ async def _attempt(fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, v
         record.whole = version if _is_all_recorded(planner) else ""
         is_only_this_jobs = all(written.job == planner.job for written in record.written.values())
         if fetch.mirrors and is_only_this_jobs and not record.appended:
-            drop_record(planner.root)  # a later fetch finds the files equal, and has no lines to repeat
+            # A later fetch needs no record: it finds the files equal, and no lines were appended.
+            drop_record(planner.root)
         else:
             save_record(record)
 
@@ -155,7 +157,7 @@ async def _attempt(fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, v
         for step in plan.files:
             if step.way is not Way.APPEND:
                 fetch.copies.add(step.file, step.names[0], record.written[step.names[0]].mtime_ns)
-    except Refusal:  # such as a full disk. After an interruption or a failure of the store, the drafts are of use
+    except Refusal:  # such as a full disk. Other errors keep the drafts, so that a retry can reuse them
         if record.being_appended:
             settle_appends(record)
             save_record(record)
@@ -168,7 +170,10 @@ async def _attempt(fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, v
 
 
 def _is_all_recorded(planner: Planner) -> bool:
-    """Whether the record alone can tell that a repeat has nothing to do. A link out must be looked at each time."""
+    """Whether a repeated fetch can tell from the record alone that it has nothing to do.
+
+    It cannot if there is an absolute link, whose target must be checked each time.
+    """
     record = planner.record
     for real, item in planner.wanted.items():
         if isinstance(item.entry, Symlink) and item.entry.target.startswith(b"/"):
@@ -183,7 +188,7 @@ def _size_of(real: bytes) -> int:
 
 
 def _save_intentions(record: Record, job: str, plan: Plan) -> None:
-    """If the commit is killed, the next fetch must not take what it wrote for the user's."""
+    """Records what the commit will write, so that if it is killed the next fetch does not take that for user edits."""
     steps = [step for step in plan.files if step.way is not Way.APPEND]
     record.being_written = {link.path: Written(link, job, 0) for link in plan.links} | {
         name: Written(msgspec.structs.replace(step.file, path=name), job, step.file.mtime_ns)

@@ -23,7 +23,7 @@ class Way(enum.Enum):
 
 @dataclass
 class FileStep:
-    """One inode."""
+    """What to do for one inode, which may have several names."""
 
     file: File
     names: list[bytes]
@@ -45,7 +45,7 @@ class Plan:
 
 
 def draft_name(*parts: object) -> bytes:
-    """The same for the same content, so that a fetch that is repeated goes on with its drafts."""
+    """A name that depends only on the content, so that a repeated fetch finds and reuses its drafts."""
     return b".towline-" + blake3(msgspec.msgpack.encode(parts)).hexdigest(8).encode()
 
 
@@ -75,11 +75,11 @@ def _extents_from(file: File, start: int) -> list[Extent]:
 class Planner:
     root: bytes
     wanted: Items
-    sent: Items  # empty unless it `updates`
+    sent: Items  # what the directory held at submission; empty unless `updates` is set
     record: Record
     job: str
-    updates: bool  # it is the submitted directory
-    mirrors: bool  # what the job removed is removed here, and what the user removed stays so
+    updates: bool  # whether the destination is the directory that was submitted
+    mirrors: bool  # whether to remove what the job removed, and not to restore what the user removed
     edited: set[bytes]  # files whose content has changed, though their sizes and times have not
 
     def __post_init__(self) -> None:
@@ -90,7 +90,7 @@ class Planner:
                 self._sent_names[item.inode].append(real)
 
     def known(self, real: bytes, status: os.stat_result | None) -> File | Symlink | None:
-        """What lies there, if that is as it was sent or as a fetch left it."""
+        """The entry at the path, if it is unchanged since it was submitted or since a fetch wrote it."""
         if real in self.edited:
             return None
         written, sent = self.record.written.get(real), self.sent.get(real)
@@ -119,12 +119,15 @@ class Planner:
         return plan
 
     def _goes(self, real: bytes) -> bool:
-        """For what the job removed. It goes in any case if it is in the way of what replaces its directory."""
+        """Whether to remove a path that the job removed.
+
+        It is always removed if the job replaced a directory above it with a file or a link.
+        """
         kept = (self.wanted[parent].entry for parent in parents_of(real) if parent in self.wanted)
         return self.mirrors or not isinstance(next(kept, Directory(b"")), Directory)
 
     def _look(self, real: bytes) -> os.stat_result | None:
-        """Nothing is seen through a link that stands in the place of a directory. Parents are looked at first."""
+        """The path's status, or None if it is missing or its parent is no real directory. Look up parents first."""
         found, parent = self._plan.found, real.rpartition(b"/")[0]
         if real not in found:
             try:
@@ -178,7 +181,7 @@ class Planner:
         self._plan.files.append(step)
 
     def holds_only_fetched(self, directory: bytes) -> bool:
-        """An earlier fetch made it, and the job has since put a file in its place."""
+        """Whether the directory holds only what earlier fetches wrote, so that a file of the job may replace it."""
         todo = [directory]
         while todo:
             if stat.S_ISDIR((status := os.lstat(real := todo.pop())).st_mode) and real in self.record.directories:
@@ -188,7 +191,8 @@ class Planner:
         return True
 
     def _same_inode(self, item: Item, names: list[bytes]) -> File | None:
-        """A file here that the job's is a later state of: as it was sent, or as a fetch of the same job left it."""
+        """The earlier version of the job's file, if it is here unchanged since submission or since a fetch of this job.
+        """
         for real in sorted(self._sent_names.get(item.inode, ()), key=lambda real: real not in names):
             sent, status = self.sent[real].entry, self._look(real)
             if (
@@ -219,7 +223,8 @@ class Planner:
         return self.record.appended.get(real, {}).get(self.job, sent_bytes)
 
     def taken_on_trust(self, plan: Plan) -> list[File]:
-        """What the plan replaces, changes, removes or copies from, and knows only by its size and time."""
+        """The files that the plan replaces, changes, removes or copies from, and has recognised only by size and time.
+        """
         steps, files = plan.files, []
         entries: list[Symlink | Directory | File] = [*plan.links, *plan.directories, *plan.present]
         paths = [*plan.removals, *(entry.path for entry in entries)]

@@ -30,7 +30,7 @@ class Written(msgspec.Struct, array_like=True):
     job: str
     mtime_ns: int  # as the disk shows it, which may be coarser
     is_merged: bool = False  # the job's lines were appended to others, so the file is not `entry`
-    ctime_ns: int = 0  # no program can set it, so while it stays the file need not be read
+    ctime_ns: int = 0  # programs cannot set this time, so the file need not be read while it is unchanged
 
 
 class Appending(msgspec.Struct, array_like=True):
@@ -46,14 +46,15 @@ class Record(msgspec.Struct):
     version: int
     directory: bytes
     written: dict[bytes, Written] = {}
-    directories: set[bytes] = set()  # that fetches have made
+    directories: set[bytes] = set()  # the directories that fetches have made
     appended: dict[bytes, dict[str, int]] = {}  # by file and job: up to which size that job's lines are in it
     # Saved before the work, for the next fetch to clear up if this one is killed:
     draft_directories: list[bytes] = []
     being_written: dict[bytes, Written] = {}
     being_changed: list[tuple[File, File]] = []  # in place, from the first to the second
     being_appended: list[Appending] = []
-    whole: str = ""  # names the version of a job's files, if `written` is all of it and nothing else decides
+    # The version of a job's files that is complete here, if `written` alone can show that; otherwise empty.
+    whole: str = ""
 
 
 def is_as(entry: File | Symlink, mtime_ns: int, status: os.stat_result, real: bytes) -> bool:
@@ -77,7 +78,10 @@ def _read(path: Path) -> Record:
 
 @contextlib.asynccontextmanager
 async def taking_turns(directory: bytes) -> AsyncIterator[None]:
-    """For runs that end together. The lock is not on the directory, which the caller's own script may have locked."""
+    """Locks out other fetches to the same directory, as when several runs end together.
+
+    The lock is not on the directory itself, which the caller's own script may have locked.
+    """
     with contextlib.ExitStack() as stack:
         with contextlib.suppress(OSError):  # no place for records, or no locks there
             _folder().mkdir(0o700, parents=True, exist_ok=True)
@@ -89,7 +93,7 @@ async def taking_turns(directory: bytes) -> AsyncIterator[None]:
 
 
 def _try_lock(fd: int, byte: int) -> bool:
-    """A lock of the open file, not of the process, so that it also keeps out another client in this one."""
+    """The lock belongs to the open file, so it also keeps out another client in the same process."""
     try:
         fcntl.fcntl(fd, fcntl.F_OFD_SETLK, struct.pack("hhqqi", fcntl.F_WRLCK, os.SEEK_SET, byte, 1, 0))
     except (BlockingIOError, PermissionError):
@@ -139,7 +143,10 @@ def drop_record(directory: bytes) -> None:
 
 
 def prune_records() -> None:
-    """Drops a few whose directory is gone from a parent that is still there, and so is not merely unmounted."""
+    """Checks a few records at random, and drops those whose directory has been deleted.
+
+    A directory whose nearest existing parent is empty may merely be unmounted, so its record is kept.
+    """
     with contextlib.suppress(OSError):
         files = list(_folder().iterdir())
         for file in random.sample(files, min(len(files), _CHECKED_FOR_PRUNING)):

@@ -24,7 +24,7 @@ _Use = tuple[FileStep, Extent]
 
 @contextlib.contextmanager
 def naming(real: bytes) -> Iterator[None]:
-    """An error such as a full disk has no file's name, or that of a draft."""
+    """Reports an OSError under the file's real name. The error itself names a draft, or no file at all."""
     try:
         yield
     except OSError as error:
@@ -67,7 +67,7 @@ class _Copy:
 
 
 class LocalCopies:
-    """Where pieces lie on this machine. One serves all the jobs of a fetch, so that what they share is sent once."""
+    """Where pieces of chunks can be found in local files. All jobs of a fetch share it, so each piece is sent once."""
 
     def __init__(self) -> None:
         self._copies: dict[_Piece, _Copy] = {}
@@ -82,13 +82,14 @@ class LocalCopies:
         return piece in self._copies
 
     def claim(self, piece: _Piece, done: asyncio.Event) -> asyncio.Event:
-        """Returns the event of the job that brings the piece. That is `done`, unless another job is already at it."""
+        """Returns the event of the job that will download the piece: `done`, unless another job has claimed it first.
+        """
         if piece not in self._coming or self._coming[piece].is_set():
             self._coming[piece] = done
         return self._coming[piece]
 
     def copy_to(self, extent: Extent, fd: int) -> bool:
-        """False if the file has changed or gone."""
+        """Copies the extent from a local file. Returns False if there is none, or it has changed or gone."""
         if (copy := self._copies.get(_piece_of(extent))) is None:
             return False
         with contextlib.ExitStack() as stack:
@@ -120,12 +121,12 @@ class Transfer:
             else:
                 own.append(use)
         await self._download(own)
-        for event in awaited:  # each of those jobs claimed before this one, so none waits for it
+        for event in awaited:  # no deadlock: those jobs made their claims earlier, so none waits for this job
             await event.wait()
         await self._download(await self._copy(copied))
 
     async def _copy(self, uses: list[_Use]) -> list[_Use]:
-        """Returns those that could not be copied."""
+        """Copies extents from local files, and returns the ones that could not be copied."""
         failed = []
 
         def copy(batch: list[_Use]) -> int:
@@ -182,7 +183,7 @@ def _start(step: FileStep) -> list[Extent]:
 
 
 def _holds_chunk(fd: int, extent: Extent, size: int) -> bool:
-    """Only a whole chunk can be checked, by its name. Large files consist of those."""
+    """Whether the draft already holds the extent. Only whole chunks, as in large files, can be checked by hash."""
     if extent.chunk_offset or extent.offset + extent.length > size:
         return False
     return digest_of(os.pread(fd, extent.length, extent.offset)) == extent.chunk

@@ -32,7 +32,7 @@ class Item:
         return Item(msgspec.structs.replace(self.entry, path=path), self.inode, self.was_only_appended_to)
 
     def is_same(self, other: "Item | None") -> bool:
-        """Of two items of one path. A directory's time does not count."""
+        """Whether two items for the same path are equal, ignoring the time of a directory or a link."""
         if other is None or type(self.entry) is not type(other.entry):
             return False
         if isinstance(self.entry, File):
@@ -46,7 +46,10 @@ Items = dict[bytes, Item]  # by absolute path, parents first
 
 
 def items_of(tree: Tree, directory: bytes, inputs: Items | None = None) -> Items:
-    """Give `inputs` for a job's output. In one that the first release wrote, each changed file is a new inode."""
+    """Lists a tree by absolute path. For a job's output, pass its `inputs` too, so that inodes can be matched.
+
+    An output that the first release wrote does not record inodes, so each changed file counts as a new one.
+    """
     items: Items = {}
     rewritten = set(tree.rewritten)
 
@@ -92,7 +95,8 @@ class View:
             | {path: item for path, item in items.items() if self._target_of(path) in writable}
             for items in (self.before, self.after)
         )
-        for item in wanted.values():  # lines that follow what the job was given do not belong after the file here
+        # A file that was filled in from a template or taken from another job is not the file here, so never append.
+        for item in wanted.values():
             item.was_only_appended_to &= item.inode not in self._supplied
         changed = self._changed([path for path in self._outside() if self._target_of(path) not in writable])
         if changed:
@@ -100,9 +104,10 @@ class View:
         return sent, wanted
 
     def for_copy(self, leave_out: Collection[bytes], *, file_by_file: bool = False) -> Items:
-        """Inputs that lie in the directories to `leave_out`, and are unchanged, are earlier results.
+        """What a destination other than the submitted directory is to hold.
 
-        With `file_by_file`, a link to a directory becomes a directory, so that files can be chosen from it.
+        Unchanged inputs in the `leave_out` directories are the results of earlier fetches, and are left out. With
+        `file_by_file`, a link to a directory becomes a directory, so that files can be chosen from it.
         """
         dropped = self._earlier_results({path for path in leave_out if not is_within(self.directory, path)})
         self.after = {path: item for path, item in self.after.items() if path not in dropped}
@@ -139,7 +144,10 @@ class View:
         return is_as(sent.entry, sent.entry.mtime_ns, status, path)
 
     def _may_write(self, target: bytes) -> bool:
-        """Lines may be appended to a target that has changed, as that loses nothing."""
+        """Whether a link's target may be written.
+
+        If it has changed here, only appending is allowed: that loses nothing.
+        """
         assert self._paths
         parent, item = os.path.dirname(target), self.after.get(target)
         if not self.is_submitted_directory or target in self._paths.shared_targets:
@@ -160,7 +168,9 @@ class View:
         return dropped
 
     def _changed(self, outside: list[bytes], also: Collection[bytes] = ()) -> set[bytes]:
-        """Those of the paths that a link to this machine's own would not show as the job left them."""
+        """The outside paths that must be copied, because a link to them on this machine would not show the job's
+        version.
+        """
         changed: set[bytes] = set()
         links = {path: self._resolve(path) for path in outside if self._link_at(path)}
         fresh = [
@@ -183,7 +193,7 @@ class View:
         return follow_links(path, lambda at: link.target if (link := self._link_at(at)) else None)
 
     def _stays_inside(self, path: bytes, text: bytes) -> bool:
-        """Whether the text means the same in a copy of the directory."""
+        """Whether a link with this text leads to the same file in a copy of the directory."""
         names = [name for name in text.split(b"/") if name not in (b"", b".")]
         ups = names.count(b"..")
         is_plain = not text.startswith(b"/") and names[:ups] == [b".."] * ups
@@ -246,7 +256,7 @@ class View:
 
 
 def chosen(items: Items, root: bytes, patterns: Patterns) -> Items:
-    """Those below `root` that the patterns choose, and the directories that hold them."""
+    """The items below `root` that the patterns choose, and the directories that hold them."""
     kept: set[bytes] = set()
     for path in reversed(items):
         if path in kept or (is_within(path, root) and patterns.choose(path[len(root) + 1 :])):
