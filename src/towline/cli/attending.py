@@ -1,7 +1,7 @@
 """What `towline run` does while its jobs run: it shows their output, and acts on signals as mpiexec would.
 
-A signal never breaks off what is being done. Handlers only queue it, so that the files always come back. The exception
-is a second Ctrl-C, for a user who will not wait.
+A signal never interrupts the work in progress: handlers only queue it, so that the job's files are always brought back.
+The exception is a second Ctrl-C, for a user who will not wait.
 """
 
 import contextlib
@@ -42,7 +42,8 @@ class Attendant:
         self._events: queue.SimpleQueue[int | Callable[[], None]] = queue.SimpleQueue()  # safe inside a handler
         self._interrupted = self._cancelled = self._ended = False
         self._jobs: list[JobStatus] = []
-        self._waits: dict[JobId, tuple[str, float]] = {}  # each job that has a reason: its state, and since when
+        # For each job that reports why it waits: its state, and since when.
+        self._waits: dict[JobId, tuple[str, float]] = {}
         self._told: dict[str, float] = {}  # when each state was last explained
         self._full_since_s: float | None = None
         self._showing = threading.Thread(target=self._show_output, daemon=True)
@@ -152,7 +153,7 @@ class Attendant:
                     note(f"job {job.id} is {state}: {job.reason}")
 
     def _require_room(self) -> None:
-        """An embedded deployment has no other disk to turn to. Only a person who is watching can make room."""
+        """Gives up if an embedded deployment's only disk stays full, unless a person at a terminal can make room."""
         path = self._client.home.path
         store_is_full = any(job.state == "paused" and " is full" in (job.reason or "") for job in self._jobs)
         if not store_is_full and shutil.disk_usage(path).free >= _FULL_BELOW_BYTES:
@@ -178,6 +179,6 @@ class Attendant:
                 note(f"the files of job {job.id} could not all be rescued: {error}")
 
     def _require_daemons(self) -> None:
-        """Nobody else restarts an embedded deployment. Any other kind of deployment may just be restarting."""
+        """Gives up if an embedded deployment has stopped, since nobody will restart it."""
         if not supervisor.running_pid(self._client.home):
             raise Refusal("the deployment on this machine has been stopped")

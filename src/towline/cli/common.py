@@ -107,7 +107,7 @@ def show_live(events: Iterable[Line | Restart], *, stdout: bool, stderr_to: str 
 
 
 def _write_all(fd: int, data: bytes) -> None:
-    """Writes past Python's buffers. A thread blocked on a slow reader would hold their lock, and stop the exit."""
+    """Bypasses Python's buffers: a thread blocked on a slow reader would hold their lock and keep us from exiting."""
     rest = memoryview(data)
     while rest:
         try:

@@ -55,7 +55,7 @@ def _note_trouble(job: JobStatus) -> None:
 
 
 def _exit_if_ended(jobs: Sequence[JobStatus]) -> None:
-    """A job that has completed needs no further checkpoint."""
+    """Reports the jobs that have already ended, and exits: with 1 if any failed or was cancelled, otherwise with 0."""
     for state in ("completed", "failed", "cancelled"):
         if ended := [job.id for job in jobs if job.state == state]:
             note(f"{state} already: job{'s' * (len(ended) > 1)} {as_ranges(ended)}")

@@ -50,7 +50,7 @@ def _show_jobs(client: Client, jobs: list[JobStatus], named: bool, watch: bool, 
                 jobs = client.jobs([job.id for job in jobs if named])
             live.update(draw(), refresh=True)
     if not live.console.is_terminal:
-        click.echo()  # Live leaves its last line open there
+        click.echo()  # off a terminal, Live does not end its last line
 
 
 @click.command()

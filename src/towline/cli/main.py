@@ -58,7 +58,7 @@ def towline() -> None:
 
 
 def main() -> None:
-    # Importing makes many objects and no garbage. Looking through them again and again, and at the exit, is slow.
+    # Imports create many objects and no garbage, so collect less often, and not at exit. Both save time.
     gc.set_threshold(100_000)
     atexit.register(gc.freeze)
     fit_address_space_limit()

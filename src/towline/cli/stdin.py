@@ -1,7 +1,8 @@
 """The standard input of `towline run`. A restart replays it, so all of it is needed before the job starts.
 
-A pipe is read to its end if it has spoken, or if it is some command's output. Any other was most likely inherited from
-ssh or a test harness that will never close it, so the job starts without it, and fails should it speak after all.
+A pipe is read to its end if it already has data, or if it is some process's stdout. Any other pipe was most likely
+inherited from ssh or a test harness that will never close it. The job starts without such a pipe, and `run` fails if
+data arrives on it after all.
 """
 
 import contextlib

@@ -51,10 +51,13 @@ def holders_named(home: Home, name: str) -> list[Identity]:
 
 
 async def revoke(home: Home, holders: Sequence[Identity]) -> dict[Service, str]:
-    """A daemon, and the last admin, get a new credential. Returns the other daemons that were not reached, and why."""
+    """Revokes the credentials, and returns the other daemons that could not be told, each with the reason.
+
+    A revoked daemon gets a new credential, and so does the last admin.
+    """
     daemons = services(home.deployment)
     admins = [each for each in home.people() if each.role == "admin"]
-    if admins:  # this home's list may be from a backup
+    if admins:  # first learn the coordinators' list, since this home's may be from a backup
         coordinators = [each for each in daemons if each.kind == "coordinator"]
         await revocation_push.tell(Network(home, admins[0]), coordinators, _TELL_LIMIT_S)
     credentials.revoke(home, [home.credential(each) for each in holders])

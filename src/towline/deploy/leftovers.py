@@ -36,6 +36,6 @@ def settle_pilots(home: Home) -> dict[str, list[str]]:
 
 
 async def _cancel_all(home: Home, site: str) -> None:
-    """The supervisor has ended its own descendants. These proxies date from a supervisor that was killed."""
+    """Cancels local pilots that a killed supervisor left behind. One that stops normally ends its own."""
     provider = open_provider(home, site)
     await asyncio.gather(*(provider.cancel(pilot.id) for pilot in await provider.poll()))

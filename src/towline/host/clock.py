@@ -4,7 +4,7 @@ import time
 
 
 def now_s() -> float:
-    """Counts time spent suspended, and ignores steps of the wall clock."""
+    """A monotonic clock that includes time spent suspended, and ignores steps of the wall clock."""
     return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from functools import cache
 from pathlib import Path
 
-VENDOR_PREFIX = "vendor:"  # with the vendor's name, among the features
+VENDOR_PREFIX = "vendor:"  # followed by the vendor's name, it is listed among the features
 
 # Instructions that a compiler or a library may pick at run time, by their names in /proc/cpuinfo.
 _USER_FLAGS = frozenset(

@@ -25,7 +25,7 @@ def raise_file_limit() -> None:
 
 
 def exit_now() -> NoReturn:
-    """Once everything is closed. Python's own shutdown would spend tenths of a second freeing objects."""
+    """Call this once everything is closed. It skips Python's shutdown, which takes tenths of a second."""
     sys.stderr.flush()
     os._exit(0)
 

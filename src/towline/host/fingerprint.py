@@ -11,7 +11,10 @@ COSTLY_BYTES = 1 << 30
 
 
 def version_of(found: os.stat_result) -> Version:
-    """A large file is trusted while this stays, so it goes by the time that nothing can set back."""
+    """What must stay the same for a file to count as unchanged.
+
+    A large file is not read again while this stays the same, so it uses the ctime, which no program can set back.
+    """
     changed_ns = found.st_ctime_ns if found.st_size > COSTLY_BYTES else found.st_mtime_ns
     return found.st_dev, found.st_ino, found.st_size, changed_ns
 

@@ -10,7 +10,10 @@ _SMALL_STACK_BYTES = 1 << 20
 
 
 def fit_address_space_limit() -> None:
-    """Login nodes may allow only 2 GB, and by default each thread reserves 72 MB for its stack and its heap."""
+    """Makes threads reserve less address space if that is limited.
+
+    Login nodes may allow only 2 GB, and by default each thread reserves 72 MB for its stack and its heap.
+    """
     if resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY:
         ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 2)
         threading.stack_size(_SMALL_STACK_BYTES)

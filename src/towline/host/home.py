@@ -43,7 +43,7 @@ class Home:
         return self.credentials / f"{identity}.pem"
 
     def people(self) -> list[Identity]:
-        """Those whose credential is here, admins first."""
+        """The people whose credentials are in this home, admins first."""
         roles: tuple[Role, ...] = ("admin", "user")
         files = ((role, file) for role in roles for file in sorted(self.credentials.glob(f"{role}-*.pem")))
         return [Identity(role, file.stem.removeprefix(f"{role}-")) for role, file in files]

@@ -10,7 +10,7 @@ IN_MEMORY = ("tmpfs", "ramfs")
 
 
 def first_thread_of(cpu: int) -> int:
-    """The hardware thread that stands for its core."""
+    """The first hardware thread of this CPU's core, which identifies the core."""
     with contextlib.suppress(OSError):
         siblings = Path(f"/sys/devices/system/cpu/cpu{cpu}/topology/thread_siblings_list").read_text()
         return int(siblings.replace("-", ",").split(",")[0])

@@ -119,7 +119,10 @@ def _supervise(home: Home, chosen: Sequence[Service], temporary: bool) -> None:
 
 
 def _end_with_parent() -> None:
-    """A daemon that outlived a killed supervisor would hold its port against `up`, where `down` cannot stop it."""
+    """Has the kernel kill a daemon when its supervisor dies.
+
+    Otherwise the daemon would keep its port, so `up` would fail, and `down` could not stop it.
+    """
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
@@ -132,7 +135,10 @@ def _reap() -> list[tuple[int, int]]:
 
 
 def _end_descendants(daemons: set[int]) -> None:
-    """Pilots of the local provider become our children as their agent ends. SIGTERM would only warn them."""
+    """Ends every child process: daemons with SIGTERM, and others with SIGINT.
+
+    The local provider's pilots become our children when their agent ends, and take SIGTERM as a mere warning.
+    """
     deadline_s, asked = now_s() + _GRACE_S, set[int]()
     while children := set(map(int, Path(f"/proc/self/task/{os.getpid()}/children").read_text().split())):
         for pid in children:

@@ -48,7 +48,7 @@ async def for_each(items: Iterable[T], work: Callable[[T], Awaitable[object]], a
 
 
 async def uninterrupted(work: Coroutine[object, object, T]) -> T:
-    """Runs to its end even if the caller is cancelled, who then hears nothing of how it went."""
+    """Runs `work` to its end even if the caller is cancelled. Its result or error is then dropped."""
     task = asyncio.create_task(work)
     task.add_done_callback(lambda _: task.cancelled() or task.exception())
     return await asyncio.shield(task)
@@ -59,7 +59,7 @@ def _log_failure(error: BaseException) -> None:
 
 
 class Tasks:
-    """`on_error` hears of each task that raises."""
+    """Background tasks that are cancelled together by `close`. `on_error` gets the exception of each that fails."""
 
     def __init__(self, on_error: Callable[[BaseException], None] = _log_failure) -> None:
         self._on_error = on_error

@@ -37,15 +37,16 @@ class Unreachable(ConnectionError):
 
 
 class Revoked(Unreachable):
-    """The caller's own credential is."""
+    """The caller's own credential has been revoked."""
 
 
 class Request(msgspec.Struct, frozen=True):
     """What the caller wants of the connection.
 
-    `talk`: to talk to the one that it dialled. The others are followed by a second handshake on the same socket:
-    `relay`, with `target`, through this gateway; `introduce`, with whoever this gateway is relaying; `spare`, some
-    time later and in the other direction, because the caller is a gateway that cannot be dialled.
+    With `talk`, it wants to talk to the daemon that it dialled. Each other kind is followed by a second handshake on
+    the same socket. With `relay`, that is with `target`, through the gateway that was dialled. With `introduce`, it is
+    with whoever the calling gateway relays for. With `spare`, it comes some time later and in the other direction,
+    because the caller is a gateway that cannot be dialled.
     """
 
     kind: Literal["talk", "relay", "introduce", "spare"] = "talk"
@@ -94,7 +95,7 @@ def serial_of(certificate: Any) -> int:
 
 
 def identify(certificate: Any) -> Identity:
-    """Of a verified certificate, as `ssl` describes it."""
+    """The identity in a verified certificate, given in the form that `ssl` returns."""
     subject = dict(field for part in certificate["subject"] for field in part)
     return Identity(subject["organizationalUnitName"], subject["commonName"], subject.get("localityName", ""))
 

@@ -25,7 +25,7 @@ class Hops(Generic[H]):
         self._avoided_until_s: dict[H, float] = {}
 
     async def relay(self, hops: Sequence[H], request: Request) -> Link:
-        """Tries them in order, but last those that have lately let us down."""
+        """Tries the gateways in order, except that those which have lately failed or been slow come last."""
         left = sorted(hops, key=lambda hop: self._avoided_until_s.get(hop, 0.0) > now_s())
         while True:
             stagger_s = min(max(4 * self._usual_s, _LEAST_STAGGER_S), _MOST_STAGGER_S)

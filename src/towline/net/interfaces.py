@@ -40,7 +40,10 @@ def address_faster_than(host: str) -> str | None:
 
 
 def _speeds() -> dict[str, int]:
-    """By IPv4 address, in Mbit/s. Only hardware counts, or a bond or VLAN over it: a bridge claims any speed."""
+    """Each interface's speed in Mbit/s, by IPv4 address.
+
+    Only hardware counts, or a bond or VLAN over it, since the speed that a bridge reports means nothing.
+    """
     speeds = {}
     for _, name in socket.if_nameindex():
         device = DEVICES / name

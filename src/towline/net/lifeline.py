@@ -41,7 +41,10 @@ async def watch(network: Network, endpoint: Endpoint, instance: str) -> bool:
 
 
 async def tie(link: Link, instance: str) -> None:
-    """The holder answers only what was sent after the signing began, so no earlier FIN can follow its answer."""
+    """Starts signing, and checks that the holder is the expected proxy.
+
+    The holder answers only a signed request, so a FIN from before the signing cannot follow its answer.
+    """
     _sign(link)
     async with asyncio.timeout(link.silence_s):
         await asyncio.get_running_loop().sock_sendall(link.sock, _BEGIN)
@@ -59,14 +62,17 @@ async def ends_in_death(link: Link) -> bool:
 
 
 async def hold(link: Link, instance: str) -> None:
-    """Until the watcher hangs up. If this is cancelled, the connection lasts for as long as the process."""
+    """Holds a lifeline until the watcher hangs up.
+
+    If this is cancelled, the connection lasts until the process ends.
+    """
     anchor = os.dup(link.sock.fileno())
     await hold_while_running(link, instance)
     os.close(anchor)
 
 
 async def hold_while_running(link: Link, instance: str) -> None:
-    """For a holder that is a task: its cancellation reads as its death."""
+    """Like `hold`, for a holder that is a task and not a process: the watcher takes its cancellation for its death."""
     loop = asyncio.get_running_loop()
     with contextlib.closing(link):
         with contextlib.suppress(OSError):
@@ -84,8 +90,8 @@ def _digest(instance: str) -> bytes:
 
 
 def _sign(link: Link) -> None:
-    never_cut(sock := link.sock)  # which would look like a death
-    if sock.family == socket.AF_UNIX:  # nothing stands between the two
+    never_cut(sock := link.sock)  # a shutdown after a revocation would look like a death
+    if sock.family == socket.AF_UNIX:  # nothing on a Unix socket can forge a FIN
         return
     host = socket.inet_pton(sock.family, sock.getpeername()[0].partition("%")[0])
     address = struct.pack("=H2x" if sock.family == socket.AF_INET else "=H6x", sock.family) + host

@@ -32,7 +32,7 @@ class Link:
         self.sock.close()
 
     async def send_once(self, plain: bytes) -> None:
-        """The only message under `send_key`. The other end knows its size."""
+        """Sends the only message that may be sealed with `send_key`. The other end must know its size."""
         sealed = bytearray(len(plain) + TAG_BYTES)
         Cipher(self.send_key).seal_into(plain, sealed)
         await asyncio.get_running_loop().sock_sendall(self.sock, sealed)

@@ -35,9 +35,9 @@ def rotated(items: Sequence[T], start: int) -> list[T]:
 
 
 def gateway_order(gateways: Sequence[GatewayConfig], via: int, beside: str | None) -> list[int]:
-    """From gateway `via` on, but first any on the same host as the address `beside`.
+    """The order in which to try gateways: those on the same host as the address `beside`, and then from `via` on.
 
-    What passes a gateway on another host crosses a network card twice more.
+    Data that goes through a gateway on another host crosses a network card two more times.
     """
     host = beside and beside.rpartition(":")[0]
     indexes = rotated(range(len(gateways)), via)
@@ -122,7 +122,7 @@ class Network:
             raise Refusal(f"{self.identity} cannot listen on {address}: {error.strerror}", "cannot_listen") from None
 
     def _entries(self, site: str, via: int) -> list[str]:
-        """The gateways to ask for a relay to `site`, best first. None: dial directly."""
+        """The gateways to ask for a relay to `site`, best first. Empty if the site is to be dialled directly."""
         sites, own_site = self.deployment.sites, self.identity.site
         if site == own_site:
             return []

@@ -74,7 +74,7 @@ class Revocations:
             tell()
 
     def admits(self, sock: socket.socket, serial: int) -> bool:
-        """If so, the socket is shut down once that certificate is revoked."""
+        """Whether the certificate is not revoked. If it is revoked later, the socket is shut down."""
         if serial in self.serials:
             return False
         _peers.setdefault(sock, set()).add(serial)
@@ -95,5 +95,5 @@ _shared = functools.cache(Revocations)
 
 
 def revocations_of(home: Home) -> Revocations:
-    """One for all that a process does in that home."""
+    """The list for that home, which all of this process's connections share."""
     return _shared(list_file(home), home.authority.read_bytes())

@@ -9,7 +9,7 @@ from towline.protocol.base import Endpoint
 
 
 async def tell(network: Network, daemons: Sequence[Service], timeout_s: float) -> dict[Service, str]:
-    """Returns those that it could not reach, and why."""
+    """Returns the daemons that it could not reach, each with the reason."""
     missed: dict[Service, str] = {}
 
     async def shake_hands(daemon: Service) -> None:
@@ -24,7 +24,10 @@ async def tell(network: Network, daemons: Sequence[Service], timeout_s: float) -
 
 
 async def keep_telling(network: Network) -> None:
-    """For a coordinator: a daemon that was away may not shake hands with anyone for long after it is back."""
+    """Run by a coordinator: keeps trying until every daemon has had the newest list.
+
+    A daemon that was away might otherwise make no handshake, and so not learn of the list, for a long time.
+    """
     revocations, lease_s = network.credential.revocations, network.deployment.timing.lease_s
     number, untold = 0, list[Service]()
     while True:

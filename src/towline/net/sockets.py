@@ -76,7 +76,7 @@ def is_local(address: str) -> bool:
 
 
 def tune(sock: socket.socket) -> None:
-    """No delay for small frames, and an end to connections whose other host has vanished."""
+    """Turns off Nagle's algorithm, and turns on keep-alive so that a connection to a vanished host ends."""
     if sock.family != socket.AF_UNIX:
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
@@ -85,10 +85,10 @@ def tune(sock: socket.socket) -> None:
 
 
 def favour_bursts(sock: socket.socket) -> None:
-    """For links that carry halos. BBR paces each burst of them at its old estimate, and all but stops every 10 s.
+    """Replaces BBR with CUBIC or Reno, for links that carry halo exchanges.
 
-    Call it before connecting if you can: a socket that has once run BBR stays paced, which spreads any burst over a
-    quarter of a round trip.
+    BBR paces each burst at its old estimate of the bandwidth, and nearly stops every 10 s. Call this before connecting
+    if you can: a socket that has once run BBR stays paced, which spreads any burst over a quarter of a round trip.
     """
     with contextlib.suppress(OSError):
         if sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):

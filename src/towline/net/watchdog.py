@@ -18,14 +18,14 @@ from typing import NamedTuple
 
 log = logging.getLogger(__name__)
 
-_QUIET_S, _GONE_S = 0.5, 1.5  # of hearing nothing: when to ask, and the least after which to give up
+_QUIET_S, _GONE_S = 0.5, 1.5  # seconds of silence before probing, and the least before giving up
 _LOOK_S, _UNANSWERED_S = 0.125, 0.75
 _PROBED_SOCKETS = 4
 _TCP_INFO = struct.Struct("<3xB20xI28xI8xI156xI")
 
 
 class _State(NamedTuple):
-    """Of `struct tcp_info`."""
+    """The fields of `struct tcp_info` that show whether the other host answers."""
 
     probes: int
     unacknowledged: int
@@ -77,7 +77,7 @@ _lock = threading.Lock()
 
 
 def watch(gateway: Hashable, sock: socket.socket) -> None:
-    """Until `sock` is closed. `gateway` is any name that all sockets to the same gateway share."""
+    """Watches `sock` until it is closed. `gateway` is any name that all sockets to the same gateway share."""
     if sock.family == socket.AF_UNIX:
         return
     with _lock:
@@ -104,7 +104,7 @@ def _keep_watch() -> None:
 
 
 def hang_up(sockets: "weakref.WeakSet[socket.socket]") -> None:
-    """Their users find them ended, as if by the other side, and close them."""
+    """Shuts the sockets down. Their users see that as a hang-up by the other side, and close them."""
     while sockets:
         with contextlib.suppress(OSError, KeyError):
             sockets.pop().shutdown(socket.SHUT_RDWR)

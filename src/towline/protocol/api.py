@@ -10,7 +10,7 @@ from towline.protocol.base import Digest, JobId, Message, PilotId, Record
 from towline.protocol.jobs import JobSpec, JobStatus
 from towline.protocol.site import LimitsCheck, NodeInfo
 
-MAX_JOBS_PER_REQUEST = 5_000  # that it makes or changes, so that one commit can hold them
+MAX_JOBS_PER_REQUEST = 5_000  # jobs that one request may create or change, so that one commit can hold them
 
 
 class BeginUpload(Message):
@@ -34,7 +34,8 @@ class Submit(Message):
     key: str
     specs: list[JobSpec]
     uploaded_to: str
-    listed: bool = False  # one more manifest was uploaded, which only names `roots_of(specs)`, so they go as one
+    # Whether a manifest that lists `roots_of(specs)` was uploaded too, so that they can be made durable together.
+    listed: bool = False
     dry_run: bool = False  # only check that the jobs could be accepted; the reply is empty
 
 
@@ -103,7 +104,7 @@ class Rerun(Message):
     key: str
     ids: list[JobId]
     from_checkpoint: bool = False  # each goes on from its newest one
-    max_time_s: float | None = None  # these two take the place of the spec's
+    max_time_s: float | None = None  # this and `memory_per_rank_bytes` override the spec's values
     memory_per_rank_bytes: int | None = None
 
 
@@ -180,7 +181,7 @@ Request = (
 class SiteStatus(Record):
     name: str
     reachable: bool
-    awaited: bool = False  # not `reachable` only because the leader is new, as far as anyone knows
+    awaited: bool = False  # not `reachable` yet, but probably only because the leader is new
     draining: bool = False
     problem: str | None = None
     pilots_queued: int = 0

@@ -141,7 +141,7 @@ class Deployment(Config):
 
     @property
     def is_one_machine(self) -> bool:
-        """Only then can a pilot reach an agent that listens on a Unix socket."""
+        """Whether everything runs on one machine, as shown by agents that all listen on Unix sockets."""
         return all(agent.address.startswith("unix:") for site in self.sites.values() for agent in site.agents)
 
     @property

@@ -25,7 +25,7 @@ class Greeting(Record):
     caller: int  # both index the launch's nodes
     called: int
     purpose: str
-    early: str = ""  # of the launch. Early ones that were given up may have had the same epoch
+    early: str = ""  # the launch's `early` name, since abandoned early launches may have had the same epoch
 
 
 class Prepare(Message):
@@ -94,8 +94,9 @@ class SignalRanks(Message):
 class CatchUp(Message):
     """-> None, once every node has applied what this one has so far done to the files. The ranks run meanwhile."""
 
-    allocate_s: float = 0.0  # how long it may first spend on the buffers that their memory is about to be copied to
-    copy_to: list[str] = []  # as the Store will give it
+    # How long the node may first spend allocating the buffers that the ranks' memory will be copied to.
+    allocate_s: float = 0.0
+    copy_to: list[str] = []  # the same value as in the `Store` that follows
     urgency: Urgency = Urgency.RESTART  # likewise
 
 
@@ -104,7 +105,7 @@ class Park(Message):
 
     attempt: int
     final: bool = False
-    whole: bool = False  # name no chunk that an earlier cut put, without putting it again
+    whole: bool = False  # put every chunk again, and rely on none that an earlier cut put
 
 
 class CutStatus(Record):
@@ -142,7 +143,7 @@ class Store(Message):
 
 
 class Coming(Message):
-    """From any node to the next node: this chunk is being written at that site."""
+    """From a node to the one that its ranks are moving to: this chunk is being written at that site."""
 
     chunk: Digest
     site: str
@@ -152,7 +153,7 @@ class NodeStored(Record):
     site: str
     output: Digest
     parts: dict[str, Digest]
-    size_bytes: int  # all that the node's share reaches
+    size_bytes: int  # the size of all the data in this node's share of the cut
     written_bytes: int
 
 

@@ -11,7 +11,7 @@ from towline.protocol.base import Digest, Endpoint, JobId, Record
 PROJECT_NAME = re.compile(r"\w[\w .:/@+-]{0,79}")
 
 JobState = Literal["queued", "starting", "running", "paused", "completed", "failed", "cancelled"]
-Mpi = Literal["mpich", "intel", "openmpi4", "openmpi5"]  # "mpich" also stands for its other relatives, and for none
+Mpi = Literal["mpich", "intel", "openmpi4", "openmpi5"]  # "mpich" also covers other MPIs of its ABI, and no MPI
 ENDED: frozenset[JobState] = frozenset({"completed", "failed", "cancelled"})
 WRITABLE_VARIABLE = "TOWLINE_WRITABLE"  # names the directories outside its own that a job may change
 
@@ -27,7 +27,7 @@ class Program(Record):
     argv: list[str]
     executable: str
     source: Literal["input", "bundle", "site"] = "input"
-    cores_per_rank: int | None = None  # these two take the place of the job's
+    cores_per_rank: int | None = None  # this and `memory_per_rank_bytes` override the job's values
     memory_per_rank_bytes: int | None = None
 
 
@@ -61,7 +61,7 @@ class JobSpec(Record):
     programs: list[Program]
     inputs: Digest  # a tree: the working directory at the start
     bundle: Digest | None = None  # a tree: the programs and libraries that travel with the job (software.py)
-    software_id: str = ""  # stands for the bundle, less what differs between a submission and its repeat
+    software_id: str = ""  # a hash of the bundle that stays the same when a submission is repeated
     mpi: Mpi = "mpich"
     input_path: str = ""  # where the inputs were on the submitter's machine
     name: str = ""
@@ -76,9 +76,9 @@ class JobSpec(Record):
     markers_per_rank: int | None = None  # None: one rank writes one marker for the whole set
     marker_ranks: int | None = None  # how many ranks write markers; None: all, given `markers_per_rank`
     restart_files: str | None = None  # a glob; None: every file that such a rank writes may be a restart file
-    compiled_for: list[str] = []  # processor features that its binaries use without asking
+    compiled_for: list[str] = []  # processor features that its binaries use without a run-time check
     any_vendor: bool = False  # it may move between processors of different vendors
-    max_slowdown: float | None = None  # the most that it accepts of spanning sites
+    max_slowdown: float | None = None  # the highest slowdown that it accepts in order to span sites
     max_uncopied_s: float | None = None  # the most work that may be saved at one site only
     cores_per_rank: int = 1
     memory_per_rank_bytes: int | None = None
@@ -90,7 +90,7 @@ class JobSpec(Record):
     after: str | None = None
     success: SuccessCheck | None = None
     project: str = ""
-    needs: list[JobId] = []  # those in `input_from` too
+    needs: list[JobId] = []  # the jobs that it waits for, including those in `input_from`
     input_from: list[InputFrom] = []
     submitted_inputs: Digest | None = None  # set once `needs` are met, when `inputs` gains the files that it takes
 
@@ -104,12 +104,12 @@ class JobSpec(Record):
 
     @property
     def sizes(self) -> list[ProgramSize]:
-        """Of each program."""
+        """The size of each program."""
         return [self._size_of(program) for program in self.programs]
 
     @property
     def differing_sizes(self) -> list[ProgramSize]:
-        """Empty if all ranks get the same."""
+        """The size of each program, or an empty list if all ranks get the same cores and memory."""
         sizes = self.sizes if len(self.programs) > 1 else []
         return sizes if len({(size.cores, size.memory_bytes) for size in sizes}) > 1 else []
 
@@ -171,9 +171,9 @@ class JobStatus(Record):
     checkpoint: Stored | None = None  # the newest, unless the job has completed
     time_s: float | None = None  # the user's estimate of the run time
     saved_s: float = 0.0  # about how much of the run time its newest checkpoint holds
-    running_since_at: float | None = None  # since when it has been adding to that
+    running_since_at: float | None = None  # since when it has been doing work beyond `saved_s`
     saving: bool = False  # a checkpoint that a user asked for has yet to count
-    failed_saves: int = 0  # how many of those were given up, because the work was lost before it counted
+    failed_saves: int = 0  # how many requested checkpoints were given up, because the work was lost first
     held: bool = False
     sizes: list[ProgramSize] = []  # of each program, if they differ
     slowdown: float | None = None  # while it spans sites: how many times as long its steps are measured to take

@@ -13,7 +13,7 @@ from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.transfers import Urgency
 
-NO_SIGNAL = 0  # keeps the place of one that is no longer meant
+NO_SIGNAL = 0  # takes the place, in a list of signals, of one that is no longer to be delivered
 
 
 class Assignment(Record):
@@ -57,14 +57,14 @@ class EarlyLaunch(Message):
 class TakeCut(Message):
     """For the lead. `cut` counts up within the incarnation, and a proxy runs one cut at a time.
 
-    One that stays parked breaks off an earlier one that does not, which then gets no answer.
+    A cut with `stay_parked` interrupts an earlier cut without it. The earlier cut then gets no answer.
     """
 
     incarnation: Incarnation
     cut: int
     copy_to: list[str] = []  # the sites that will be asked to hold it, so that copying can start early
     stay_parked: bool = False  # for a move: the ranks stay still until Stop or Unpark
-    whole: bool = False  # an earlier cut is stuck or lost, so name no chunk of this incarnation without putting it
+    whole: bool = False  # an earlier cut is stuck or lost, so put every chunk again
     # For a move: the proxy that each node's ranks are to go to.
     next_nodes: list[Endpoint] = field(default=[], name="heirs")
     urgency: Urgency = Urgency.PERIODIC
@@ -124,7 +124,7 @@ class Profile(Message):
     """From the lead, now and then: what the job has measured of itself."""
 
     incarnation: Incarnation
-    exchanges_per_s: float = 0.0  # one after another, per second of computing
+    exchanges_per_s: float = 0.0  # exchanges that follow one another, per second of computing
     computing_share: float | None = None  # of its time, for the rank that waits least for messages
     sent_bytes_s: float = 0.0  # by all ranks together, also per second of computing
     cross_site_bytes_s: float = 0.0
@@ -139,7 +139,7 @@ class CutStored(Message):
     cut: int
     root: Digest
     sites: list[str]
-    size_bytes: int = 0  # all that it reaches
+    size_bytes: int = 0  # the size of all the data in the cut
     written_bytes: int | None = None  # of that, what no earlier cut had written; None: all
     pause_s: float = 0.0
     store_s: float = 0.0

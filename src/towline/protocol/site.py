@@ -30,7 +30,7 @@ class NodeInfo(Record):
     memory_bytes: int = 0
     cpu_flags: list[str] = []
     level: int = FIRST_LEVEL  # of the proxy's release
-    cores: int = 0  # whole ones that the proxy may use
+    cores: int = 0  # the physical cores that the proxy may use
     fast_address: str | None = None  # a second place where the proxy listens, on a network that only nodes share
     works_in_memory: bool = False  # its `node_path` is RAM
 
@@ -46,7 +46,7 @@ class PilotNews(Record):
     launched_ago_s: float | None = None  # since the site began to charge for its nodes, joined or not
     ends_in_s: float | None = None  # until its wall limit or, once warned, its kill
     warned: bool = False
-    silent_for_s: float | None = None  # one of its proxies, if that is so long that it may be dead
+    silent_for_s: float | None = None  # how long one of its proxies has been silent, if so long that it may be dead
     end: PilotEnd | None = None
     most_nodes: int | None = None  # it was refused for its size, and a request for no more than these may start
     detail: str = ""
@@ -60,7 +60,7 @@ class SiteHello(Message):
     reports: list[Report]
     highest_term: int
     highest_epochs: dict[JobId, int]
-    highest_promise: int = 0  # of any SiteLease
+    highest_promise: int = 0  # the highest `promise` of any SiteLease that it has had
     obeyed: tuple[int, int] = (0, 0)  # the term and revision of the newest SiteOrders
     heard_all: bool = False  # every proxy of every pilot that it or the queue knows of has joined
 
@@ -78,8 +78,9 @@ class SiteLease(Record):
     lease_s: float
     incarnations: list[Incarnation]  # all that may run at this site
     nodes: list[list[tuple[PilotId, int]]]  # for each of those, the only nodes on which it may: (pilot, index)
-    unbroken_only: bool = False  # of those, only the ones whose lease here has not ended yet
-    revision: int | None = None  # of the records when it was granted. A Launch of a later one is covered too
+    unbroken_only: bool = False  # renew only the incarnations whose lease at this site has not ended yet
+    # The records' revision when the lease was granted. The lease also covers a Launch of a later revision.
+    revision: int | None = None
     promise: int = 0  # a lone coordinator's newest revision that users were told of and that must never be lost
 
 
@@ -113,7 +114,7 @@ class ReleasePilot(Message):
 class SiteOrders(Message):
     term: int
     orders: list[RequestPilot | ReleasePilot | Order]
-    revision: int = 0  # of the records that they follow from
+    revision: int = 0  # the revision of the records from which the orders follow
 
 
 class Watch(Message):

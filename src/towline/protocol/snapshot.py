@@ -18,7 +18,7 @@ class Stream(Record):
 
 
 class RankOutput(Record):
-    rank: int  # -1 for the `before` step, and the number of ranks for the `after` step; or a guest
+    rank: int  # -1 for the `before` step, the number of ranks for the `after` step, or a spawned process's id
     stdout: Stream
     stderr: Stream
 

@@ -23,7 +23,7 @@ SOFTWARE_VERSION = 2
 SOFTWARE_FILE = "software.json"
 SURVEY_FILE = "survey.msgpack"
 COPIES = "root"
-OPEN_MPI_COMPONENTS = "/towline-open-mpi"  # as if the submitter had had such a directory
+OPEN_MPI_COMPONENTS = "/towline-open-mpi"  # a made-up path, at which the job sees Open MPI's components
 LISTINGS = "/towline-listings"  # below it, a node shows the names of directories whose files it lacks
 ICONV_LINK = "gc"  # in the run directory. Its path must be no longer than that of any system's modules
 NAME_HASH_BYTES = 8
@@ -49,7 +49,7 @@ MACHINES_PATH = re.compile(
     r"|pip\.conf|gitconfig|profile(\.d)?|bash(rc|\.bashrc|\.bash_logout|_completion(\.d)?)|csh(\.\w+)?|zsh|inputrc|shells"
     r"|terminfo|libibverbs\.d|libnl(-3)?|rdma|ucx|OpenCL|hwloc|mpich\.conf|openmpi|pmix|libfabric\.conf|slurm|munge"
     r"|pbs\.conf|towline)(/.*)?"
-    # Caches that their owners are known to make again from what they are given
+    # Caches that programs are known to rebuild from their inputs.
     r"|.*/(__pycache__|\.terminfo|\.nv|\.fontconfig|\.?cache/(fontconfig|matplotlib|pip|numba|ccache|fenics|pyop2))(/.*)?"
 )
 # These suit only the C library that they were made for.
@@ -72,13 +72,15 @@ class Software(Record):
     version: int
     loaders: dict[str, str] = {}  # paths in the bundle, by the path under which programs ask for them
     env: dict[str, str] = {}  # only for processes that run on those loaders
-    links: dict[str, str] = {}  # their text. Links that stay inside a whole directory are entries of the tree instead
-    whole: list[str] = []  # nothing else lay at or below these paths than what was brought, or is `left_behind`
+    # The text of each link, by path. Links that stay inside a whole directory are entries of the tree instead.
+    links: dict[str, str] = {}
+    # Paths that were brought whole: everything at or below them is in the bundle or in `left_behind`.
+    whole: list[str] = []
     left_behind: list[str] = []  # the tree has an empty file in the place of each
-    listable: list[str] = []  # directories that came in part, and whose listing need show no more than that
+    listable: list[str] = []  # directories that were brought in part, and whose listing may show only that part
     libraries: dict[str, str] = {}  # where the job's libraries were found, by name
     wrappers: dict[str, str] = {}  # scripts such as pyenv's that choose a Python, and the one that each chose
-    imposed: list[str] = []  # the names of those that are used whatever a search would find
+    imposed: list[str] = []  # names in `libraries` that are used whatever a search would find
     iconv_modules: str = ""  # a directory whose files glibc loads unseen, so that they are fetched together
 
 
@@ -113,7 +115,10 @@ def kind_of(entry: os.DirEntry[str]) -> int:
 
 
 def identity_of(status: os.stat_result) -> int:
-    """Tells whether a node has the submitter's very directory. The time is in it, since roots share inode numbers."""
+    """A number that shows whether a node sees the very same directory as the submitter.
+
+    It includes the time, since the roots of different file systems share inode numbers.
+    """
     return int.from_bytes(name_hash(f"{status.st_ino} {status.st_mtime_ns}")) | 2
 
 
@@ -134,7 +139,7 @@ class FirstSoftware(Record):
 
 
 def encode_software(software: Software) -> bytes:
-    """With the standard library, which keeps file names that are not UTF-8."""
+    """Uses the standard library's JSON, which can keep file names that are not UTF-8."""
     return json.dumps(msgspec.structs.asdict(software), sort_keys=True).encode()
 
 

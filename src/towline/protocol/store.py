@@ -60,9 +60,9 @@ class Collected(Record):
 
 
 class DiskAge(Record):
-    """Shows that a server's disk has been replaced by an empty or an older one."""
+    """Lets the coordinator notice that a server's disk has been replaced by an empty or an older one."""
 
-    identity: str  # drawn when its index was made
+    identity: str  # chosen at random when the server's index was made
     probes: int  # how many it has recorded
 
 
@@ -77,7 +77,7 @@ class Usage(Record):
     highest_revision: int = 0
     disks: dict[int, DiskAge] = {}  # by server
     slow: list[str] = []  # for a person: the servers that work avoids
-    unreadable: bool = False  # some of its chunks
+    unreadable: bool = False  # some of its chunks cannot be read
     failing: bool = False  # it is `full` because of an error, which freeing room would not mend
     level: int = FIRST_LEVEL  # the lowest of its servers' releases
 
@@ -90,7 +90,8 @@ class Claim(Message):
     copy_to: Sites = []
     with_doubts: bool = False  # the answer may hold IN_DOUBT
     urgency: Urgency = Urgency.RESTART  # of the copy
-    hashed_within_s: Annotated[float, msgspec.Meta(ge=0)] | None = None  # else it reads them; None: as it sees fit
+    # A chunk that was last hashed longer ago than this is read again. With None, the server decides.
+    hashed_within_s: Annotated[float, msgspec.Meta(ge=0)] | None = None
 
 
 class Put(Message):
@@ -268,7 +269,7 @@ class GetUsage(Message):
     """-> Usage, of this server. It is answered even for a leader that is refused everything else."""
 
     leader: Leader | None = None
-    spanned: Sites | None = None  # a leader's word on which sites' links carry jobs' messages
+    spanned: Sites | None = None  # from the leader: the sites whose links carry jobs' messages
 
 
 Request = (

@@ -8,7 +8,7 @@ import msgspec
 class Urgency(enum.IntEnum):
     """A lower value is served first. Within one urgency, the transfer that began first is served first."""
 
-    RESCUE = 0  # a cut that races its pilot's end
+    RESCUE = 0  # a cut that must be stored before its pilot ends
     RESTART = 1  # a job or a person stands still until the data has arrived
     MOVE = 2  # a planned move
     PERIODIC = 3  # periodic cuts and their copies

@@ -37,7 +37,7 @@ class Term(Protocol):
         """Returns only if, at some instant after the call, a quorum knew of no later term. Else raises Deposed."""
 
     async def replicated(self) -> None:
-        """Returns once this term is known to hold all that was ever replicated, and its commits so far are too.
+        """Returns once this term is known to have every replicated commit, and its own commits so far are replicated.
 
         They then survive the loss of this replica's disk or site, where the deployment makes that possible.
         """

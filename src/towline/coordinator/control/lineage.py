@@ -12,11 +12,11 @@ LINEAGE_KEY = "~lineage"  # after every other key, so that it can be read alone
 
 
 class Lineage(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """It is written with every commit."""
+    """A copy's place in the order of commits, and its checksum. Every commit rewrites it."""
 
     term: int = 0
     revision: int = 0
-    # The term and revision of the newest commit in it that was made by a term known to have lost nothing.
+    # The term and revision of this copy's newest commit by a proven term: one that is known to have lost nothing.
     proven: tuple[int, int] = (0, 0)
     checksum: int | None = None  # None in the first release's records, until their next commit
 

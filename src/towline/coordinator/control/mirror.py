@@ -40,12 +40,12 @@ async def read_all(server: Server, lineage: Lineage) -> CheckedRecords:
 
 
 class Mirror:
-    """As one term sees it."""
+    """One term's view of a mirror: what the mirror is known to hold, and the changes still to be sent to it."""
 
     def __init__(self, server: Server, base: int) -> None:
         self.server = server
         self.heard = False  # it has shown that it holds nothing which this term must keep
-        self.revision = -1  # that it is known to have, in this term
+        self.revision = -1  # the newest revision that it has acknowledged in this term
         self.in_reach = True
         self.base: int | None = base  # None: it needs a refill
         self._backlog: dict[str, bytes | None] = {}  # all that has changed since `base`

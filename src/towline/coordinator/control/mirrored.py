@@ -100,13 +100,16 @@ class MirroredStore:
         await self._local.close()
 
     def _suffice(self, found: dict[Server, Lineage], is_new: bool) -> bool:
-        """An empty mirror may have lost its disk, so it vouches for nothing unless the deployment seems to be new."""
+        """Whether enough mirrors have answered for a term to begin.
+
+        An empty mirror may have lost its disk, so its answer does not count unless the deployment seems to be new.
+        """
         is_new = is_new and not any(lineage.term for lineage in found.values())
         unsure = {each.site for each in self._servers if each not in found or not (found[each].revision or is_new)}
         return len(found) == len(self._servers) or len(unsure) < self._copies
 
     async def _survey(self, is_new: bool, damaged: set[Server]) -> dict[Server, Lineage]:
-        """Those beyond the needed ones are given a moment as well."""
+        """Asks every mirror for its lineage. Once enough have answered, it waits only briefly for the rest."""
         found: dict[Server, Lineage] = {}
         enough = asyncio.Event()
 
@@ -151,11 +154,12 @@ class MirroredTerm:
         self._first = self._lineage = first = current.lineage
         self._checksum, self._damaged = current.checksum, damaged
         self._is_proven = False
-        self._first_proven = math.inf  # the revision of its first commit since
+        self._first_proven = math.inf  # the revision of the term's first commit after it was proven
         self._overtaken = asyncio.Event()
         self._writing = asyncio.Lock()
         self._progress = asyncio.Event()
-        self._mirrors = {Mirror(server, first.revision): asyncio.Event() for server in servers}  # with its news
+        # Each with the event that wakes its sender.
+        self._mirrors = {Mirror(server, first.revision): asyncio.Event() for server in servers}
         self._witnesses = [mirror for mirror in self._mirrors if mirror.server in witnesses]
         self._tasks: list[asyncio.Task[None]] = []
 
@@ -288,5 +292,5 @@ class MirroredTerm:
         if mirror.base is not None:
             return await mirror.update(mirror.base, self._lineage.mark)
         records, lineage = await self._load_checked()
-        await mirror.refill(records, lineage.mark)  # which begins before any other commit can end
+        await mirror.refill(records, lineage.mark)  # no commit can end between the load and this
         self._damaged.discard(mirror.server)

@@ -21,7 +21,7 @@ from towline.protocol.versions import check_version
 
 SQLITE_VERSION = 1
 RETRY_S = 0.2
-# The only record of a file that has replaced a damaged one. It keeps that from passing for a new deployment's.
+# The only record in a file that has replaced a damaged one, so that the file is not taken for a new deployment's.
 _REPLACED_KEY = "replaces-a-damaged-file"
 
 log = logging.getLogger(__name__)

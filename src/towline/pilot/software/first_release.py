@@ -28,7 +28,7 @@ class FirstStarter:
         """`name` is the path as the process gave it, and `real` where that leads on this node, or empty."""
         start = Start(name, [argv0])
         if own := self._own_file(real, name):
-            with contextlib.suppress(OSError, ValueError):  # the kernel then refuses it in its usual words
+            with contextlib.suppress(OSError, ValueError):  # the kernel's exec then fails with its usual error
                 start = self._start_own(own, name if own.samefile(real or "/") else None, argv0, library_path)
         start.env = dict.fromkeys((PROGRAM_VARIABLE, COMMAND_VARIABLE, *self._software.env), "") | start.env
         return start

@@ -1,4 +1,4 @@
-"""Judges a path that the job did not bring. It may not pass as absent if the submitter had it.
+"""Decides about a path that the job did not bring. It must not appear to be absent if the submitter had it.
 
 The site's file is used if there is one. Otherwise the survey that was taken at submission decides, and where that does
 not reach, the path counts as absent only if the site is on the submitter's file system.
@@ -28,12 +28,12 @@ from towline.protocol.software import (
     name_hash,
 )
 
-# Programs look for a machine's devices and its name, and rightly do without them.
+# Paths about a machine's own devices and identity. Programs probe for them, and may rightly find them missing.
 _OF_THE_MACHINE = re.compile(
     rf"{MACHINES_PATH.pattern}|/(usr/)?s?bin/(nvidia-smi|lsb_release)"
     r"|.*/lib(cuda|nvidia-[\w-]+|amdhip64|hsa-runtime64|ze_loader|OpenCL|ibverbs|rdmacm|psm\w*|cxi|nss_\w+)\.so[\d.]*"
 )
-# A login shell prepares for the machine that it runs on.
+# A login shell's start-up files, which belong to the machine that the shell runs on.
 _LOGIN_FILE = re.compile(
     r"\.((bash_|z)?(profile|login|logout)|(bash|zsh|t?csh|ksh|input|module)rc|zshenv|lmod\.d(/.*)?)"
 )
@@ -138,14 +138,17 @@ class LeftBehind:
         return Was.NOTHING if _is_same(child, identity) else Was.UNKNOWN
 
     def sites_setting(self, path: str, *, own: bool) -> str | None:
-        """A login shell and the site's git read their settings from the site's account."""
+        """For a setting of a login shell or of the site's git, the same file in the site's own home. Otherwise None."""
         name = path.removeprefix(self._home)
         if self.is_surveyed and (_LOGIN_FILE.fullmatch(name) or (not own and _GITS_SETTING.fullmatch(name))):
             return os.path.join(os.path.expanduser("~"), name)
         return None
 
     def is_in_sites_installation(self, path: str) -> bool:
-        """A site's program, such as its Python, looks for optional files around itself and in its account's home."""
+        """Whether the path is a dot file in the site's home, or lies in software that is installed at the site.
+
+        A site's program, such as its Python, looks for optional files in those places.
+        """
         if path.startswith(os.path.expanduser("~/.")):
             return True
         prefixes = (str(prefix) for prefix in Path(path).parents[:-1] if not self._home.startswith(f"{prefix}/"))
@@ -162,9 +165,9 @@ class LeftBehind:
         raise NotBrought(path, was, self._site)
 
     def check_listing(self, path: str, sites: str | None) -> dict[bytes, int]:
-        """The job is about to list a directory that it did not bring, or else the site's in its place.
+        """Checks a listing of a directory that the job did not bring. `sites` is the site's directory there, if any.
 
-        Raises if the listing may lack some of the submitter's names, unless the survey has them: it then returns them.
+        If that may lack some of the submitter's names, it returns them from the survey, or raises if it cannot.
         """
         if not self.is_surveyed or is_of_the_machine(path):
             return {}

@@ -42,11 +42,12 @@ class Search:
     cwd: str
     own: bool
     libraries: dict[str, Library] = field(default_factory=dict)
-    replaced: set[str] = field(default_factory=set)  # names for which no run path counts
-    looked_in_job: bool = False  # so the result may change
+    # Libraries that Towline supplies or imposes, whatever a run path says.
+    replaced: set[str] = field(default_factory=set)
+    looked_in_job: bool = False  # the search looked in the job's directory, so its result may change
 
     def must_ignore_rpath(self, user: Loaded) -> bool:
-        """A DT_RPATH comes before any search path. It could lead to a site's version, or to one that is replaced."""
+        """Whether the file's DT_RPATH, which the loader tries first, could lead to a site's or a replaced library."""
         linkage = user.linkage
         return linkage.has_fixed_rpath or bool(linkage.rpath and self.replaced.intersection(linkage.needed))
 

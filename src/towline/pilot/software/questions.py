@@ -57,7 +57,7 @@ class JobSoftware:
         self._view: View | None = None
         self._starter: Starter | None = None
         self.library_dirs: list[Path] = []
-        if job and (context.launch.level >= 1 or software):  # otherwise an older process would ask, and in vain
+        if job and (context.launch.level >= 1 or software):  # at level 0, processes ask only if the job has software
             self._open_view(
                 software if isinstance(software, Software) else Software(version=SOFTWARE_VERSION), roots, job, stable
             )
@@ -85,7 +85,7 @@ class JobSoftware:
         job.follow_raw_calls(self._find_for_raw_call, [bytes(bundle / loader) for loader in software.loaders.values()])
         if software.iconv_modules:
             (context.run_dir / ICONV_LINK).symlink_to(f"{bundle}/{COPIES}{software.iconv_modules}")
-        if "GCONV_PATH" in software.env:  # no image shows that a process has read the list of modules
+        if "GCONV_PATH" in software.env:  # an image does not show whether the process has read the list of modules
             self._always_restored.append(COPIES + software.iconv_modules)
         if left_behind.is_surveyed:
             (context.run_dir / _ALL_PATHS).touch()
@@ -135,7 +135,7 @@ class JobSoftware:
             answer = await self._decide(question)
         except CannotShow as error:
             self._context.fail(str(error))
-            return  # it waits until it is killed, so it cannot go on as if the file were absent
+            return  # no answer: the process waits until it is killed, and never sees the file as absent
         except OSError as error:
             if error.errno not in _PROGRAMS_ERRORS:
                 raise

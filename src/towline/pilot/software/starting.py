@@ -117,7 +117,7 @@ class Starter:
         start = Start(file, [argv0], is_lasting=found.where != "job")
         await view.bring_for_loader(found, [])
         if not os.path.isfile(found.real) or not os.access(found.real, os.R_OK | os.X_OK):
-            return Start(file, [argv0])  # the kernel refuses it in its usual words
+            return Start(file, [argv0])  # the kernel's exec fails with its usual error
         with open(found.real, "rb") as opened:
             head = opened.read(FIRST_LINE_BYTES)
         if head.startswith(ELF_MAGIC):

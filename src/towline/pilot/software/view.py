@@ -107,7 +107,7 @@ class View:
     def peek(self, path: str, use: Use = Use.FOLLOW, *, own: bool = True) -> tuple[Found, list[str]]:
         """Resolves a path without fetching or judging it, and returns the links on the way.
 
-        `own`: not a site's program.
+        `own` is False if the caller is a site's program, and True if it is one of the job's.
         """
         path = self.shown(path)
         place, names, links = "", path.split("/"), list[str]()
@@ -173,7 +173,8 @@ class View:
         if not self._is_visible(path, own=True) or (is_sites_libc and LIBC_DATA.fullmatch(path)):
             return Was.NOTHING
         was = self._was(path)
-        is_sites_by_choice = not own and not self._has_own_system  # so only a file that is known to be missing counts
+        # Then only a file that the submitter surely had counts.
+        is_sites_by_choice = not own and not self._has_own_system
         if is_sites_by_choice and (not self._is_visible(path, own) or self.left_behind.is_in_sites_installation(path)):
             return was if was is Was.FILE else Was.NOTHING
         return was

@@ -1,9 +1,9 @@
-"""Changes who the members are.
+"""Adds and removes etcd members.
 
-A replica that comes back has its old self removed, and the new one votes only once it has caught up.
+When a replica comes back, its old member is removed, and its new member votes only once it has caught up.
 
-One that stays away is removed, and the two that are left are recorded as a pair. Every write then needs both, so either
-disk holds them all. The record is cleared, on both disks, before the third replica votes.
+When a replica stays away, its member is removed, and the two that are left are recorded as a pair. Every write then
+needs both, so either disk has every write. That record is cleared, on both disks, before the third replica votes.
 """
 
 import asyncio
@@ -59,7 +59,8 @@ class Admission:
                 return
             for member in [member for member, stays in zip(members, staying, strict=True) if not stays]:
                 await self._etcd.remove_member(member.ID)
-            # Whoever promotes a learner writes the key first. So either that learner is seen, or the swap fails.
+            # A promotion first writes the `pair` key. So if one races with this, either the check below sees the new
+            # member, or the compare-and-swap on the key's revision fails.
             _, revision = await self._etcd.pair()
             await self._etcd.barrier()
             if are_the_pair(await self._etcd.members()) == [True, True]:
@@ -96,7 +97,7 @@ class Admission:
             member = next((member for member in await self._etcd.members() if member_id == member.ID), None)
             if member is None:
                 raise Refusal("the applicant was removed")
-            if not member.name:  # it names itself through the log, which shows that it follows the log
+            if not member.name:  # a member sets its name through the Raft log, so a name shows that it has started
                 raise EtcdError("the applicant has not started")
             if member.isLearner:
                 pair, _ = await self._etcd.pair()

@@ -18,7 +18,7 @@ from towline.coordinator.control.checksum import RunningChecksum, moved
 from towline.protocol.versions import check_version
 
 ETCD_LAYOUT_VERSION = 2
-_LAYOUT_WITHOUT_CHECKSUM = 1  # its head gains one with the next commit
+_LAYOUT_WITHOUT_CHECKSUM = 1  # the head of such a store gains a checksum with the next commit
 CALL_LIMIT_S = 1.0
 _HEAD, _BARRIER, _RECORDS, _RECORDS_END = b"head", b"barrier", b"r/", b"r0"
 _PAIR = b"pair"
@@ -121,7 +121,7 @@ class Etcd:
         await self._channel.close()
 
     async def _call(self, method: Any, request: object, limit_s: float = CALL_LIMIT_S) -> Any:
-        """gRPC's own time limits are deadlines on the wall clock, which may step."""
+        """Uses asyncio's time-out, since gRPC's own limits are deadlines on the wall clock, which may step."""
         try:
             async with asyncio.timeout(limit_s):
                 return await self._call_without_limit(method, request)
@@ -143,7 +143,7 @@ class Etcd:
                 raise asyncio.CancelledError
 
     async def retry(self, attempt: Callable[[], Awaitable[T]], limit_s: float) -> T:
-        """A request that meets a change of etcd's leader is dropped without a word."""
+        """Repeats `attempt` for up to `limit_s`, since etcd silently drops requests while its leader changes."""
         loop = asyncio.get_running_loop()
         give_up_at_s = loop.time() + limit_s
         while True:
@@ -159,7 +159,7 @@ class Etcd:
         return Health(status.leader != 0, status.leader == status.header.member_id)
 
     async def head(self) -> Position | None:
-        """As a quorum has it at some instant after the call."""
+        """Reads the head as a quorum has it at some instant after the call."""
         found = (await self._call(self._kv.Range, pb.RangeRequest(key=_HEAD))).kvs
         return self._read_head(found[0].value) if found else None
 
@@ -199,9 +199,9 @@ class Etcd:
         return msgspec.msgpack.decode(found[0].value, type=dict[str, bytes | None]) if found else None
 
     async def barrier(self, limit_s: float = CALL_LIMIT_S) -> bool:
-        """Afterwards a quorum has it on disk that every earlier write was committed.
+        """Makes a dummy write, after which a quorum's disks record that every earlier write was committed.
 
-        A member's log alone does not say which of its last entries count. It learns that with the next entry.
+        A member's log alone does not say which of its last entries are committed. It learns that with the next entry.
         """
         await self._call(self._kv.Put, pb.PutRequest(key=_BARRIER), limit_s)
         return True
@@ -232,7 +232,10 @@ class Etcd:
             request.key = page.kvs[-1].key + b"\0"
 
     async def pair(self) -> tuple[set[int], int]:
-        """As this member has it, even with no quorum: the replicas' indexes, and the key's revision."""
+        """The indexes of the paired replicas, and the key's revision.
+
+        It reads this member's copy, and needs no quorum.
+        """
         found = (await self._call(self._kv.Range, pb.RangeRequest(key=_PAIR, serializable=True))).kvs
         return (set(found[0].value), found[0].mod_revision) if found else (set(), 0)
 

@@ -7,8 +7,8 @@ votes again, and the replica starts a new one in one of three ways:
 - It joins a live quorum as a learner, and is promoted once it has caught up.
 - If every replica is present and none has a member running, the one with the newest records founds a new cluster
   from them. Every acknowledged write was on a majority of the disks, so this survives the loss of any minority.
-- Two of three do the same if they were the only members when they stopped, and that can be believed even if one of
-  their disks is lost or older.
+- Two of three replicas do the same if they were the only members when they stopped, provided that the evidence for this
+  holds even if one of their disks is lost or older.
 
 A member whose records do not match their checksum stops, and its disk counts as unreadable. Each checks its records
 when it has joined, before it lets another copy them, and every hour.
@@ -47,7 +47,7 @@ log = logging.getLogger(__name__)
 
 
 def choose_founder(statuses: Mapping[int, MemberStatus | None]) -> int | None:
-    """Who may start the cluster cold, if anyone."""
+    """The index of the replica that may found a new cluster from its records, if any may."""
     present = {index: s for index, s in statuses.items() if s and s.state == "waiting"}
     if len(present) == len(statuses):
         unreadable = sum(not status.readable for status in present.values())
@@ -60,7 +60,7 @@ def choose_founder(statuses: Mapping[int, MemberStatus | None]) -> int | None:
 
 
 def _vouches(index: int, present: Mapping[int, MemberStatus]) -> bool:
-    """Whether that replica's claim to a partner shows that the two have every write, given at most one bad disk."""
+    """Whether that replica's record of a pair proves that the two have every write, given at most one bad disk."""
     own = present[index]
     if not own.readable or own.partner is None or (other := present.get(own.partner)) is None:
         return False
@@ -81,7 +81,7 @@ class Member:
         self._disk = ReplicaDisk(directory)
         self.peers = [Peer(network, other) for other in range(len(self._deployment.coordinators)) if other != index]
         self.status = MemberStatus()
-        self.etcd: Etcd | None = None  # while it votes
+        self.etcd: Etcd | None = None  # set while the member votes
         self.admission: Admission | None = None
         self._is_firsthand = False
         self._revoked = directory / "revoked.crl"
@@ -183,7 +183,10 @@ class Member:
         return etcd
 
     async def _until_leaderless(self) -> None:
-        """A learner cannot catch up once the quorum is lost, and the cold start that follows needs it to be waiting."""
+        """Returns once no replica has led etcd for a while, so that this replica gives up joining.
+
+        A learner cannot catch up without a quorum, and the cold start that follows needs this replica to be waiting.
+        """
         led_at_s = now_s()
         while now_s() - led_at_s < _LEADERLESS_JOIN_S:
             await asyncio.sleep(POLL_EVERY_S)
@@ -197,7 +200,8 @@ class Member:
         await etcd.retry(etcd.barrier, _START_LIMIT_S)
         for batch in split(salvage.records):
             await etcd.advance(None, None, batch, _START_LIMIT_S)
-        await etcd.advance(None, salvage.position, {}, _START_LIMIT_S)  # last, so that half a seed has no position
+        # Written last, so that a half-copied store has no position.
+        await etcd.advance(None, salvage.position, {}, _START_LIMIT_S)
         if len(present) == 2:  # they are still a pair, so that either may stop again at once
             await etcd.set_pair(present)
         await etcd.barrier(_START_LIMIT_S)
@@ -247,7 +251,7 @@ class Member:
         return any(peer.index in pair and peer.status and peer.status.state == "waiting" for peer in self.peers)
 
     async def _pair_off(self, etcd: Etcd, admission: Admission) -> None:
-        """Removes the third replica once both others miss it."""
+        """Removes the third replica's member once both other replicas take it to be gone."""
         while len(self.peers) == 2:
             await asyncio.sleep(2 * POLL_EVERY_S)
             for partner, third in (self.peers, self.peers[::-1]):

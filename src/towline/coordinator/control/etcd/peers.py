@@ -18,7 +18,11 @@ _STOPPED_FOR_S = 1.0
 
 
 class MemberStatus(Record):
-    """`waiting`: no member runs, and the disk is read. `founding`: about to start cold. `joining`: all else."""
+    """What a replica tells the others about its etcd member.
+
+    `waiting`: no member runs, and the records have been read from the disk. `founding`: it is about to start a new
+    cluster. `voting`: its member votes. `joining`: any other state.
+    """
 
     state: Literal["joining", "waiting", "founding", "voting"] = "joining"
     wait_id: str = ""  # new for each time that it waits
@@ -29,7 +33,7 @@ class MemberStatus(Record):
     misses: list[int] = []  # while voting: the replicas that it takes to be gone for long
     leads_etcd: bool = False
     leads: bool = False  # it holds a term
-    hears_leader: bool = False  # another replica has just told it that it holds a term
+    hears_leader: bool = False  # another replica has just told this one that it leads
 
 
 class GetStanding(Message):
@@ -37,7 +41,7 @@ class GetStanding(Message):
 
 
 class Consent(Message):
-    """From a founder. -> bool: whether it is still in that wait. If so, it no longer claims a partner."""
+    """From a founder. -> bool: whether the replica is still in that wait. If so, it gives up its claim to a partner."""
 
     wait_id: str
 
@@ -69,7 +73,10 @@ class Peer:
 
     @property
     def is_gone(self) -> bool:
-        """A guess, on which no write rests. One that is only cut off may soon be needed, so it gets longer."""
+        """Whether the replica seems gone. This is only a guess, and no write's safety depends on it.
+
+        A replica that is merely out of reach may soon be needed, so it gets longer than one that refuses connections.
+        """
         limit_s = _STOPPED_FOR_S if self._refuses else self._network.deployment.timing.patience_s
         return now_s() - self._heard_at_s > limit_s
 

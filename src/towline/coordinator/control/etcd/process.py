@@ -65,7 +65,10 @@ def _quota_bytes() -> int:
 
 
 def was_only_a_learner(directory: Path) -> bool:
-    """Whether that is why the last run alone failed: it drops every other member, and then has no voter left."""
+    """Whether the last run without peers failed because the member had never been promoted.
+
+    Such a run drops every other member, which leaves a learner with no voter.
+    """
     return b"panic: removed all voters" in (directory / _SOLO_LOG).read_bytes()
 
 
@@ -100,7 +103,7 @@ def _peer_options(peering: Peering | None) -> dict[str, object]:
 
 @contextlib.asynccontextmanager
 async def running_etcd(directory: Path, data: str, peering: Peering | None) -> AsyncIterator[Etcd]:
-    """With no `peering` it runs alone on what `data` holds, which cannot then be a member's again."""
+    """Runs etcd. With no `peering` it runs alone on `data`, which can then never serve a cluster member again."""
     options = _peer_options(peering) | {
         "data-dir": data,
         "listen-client-urls": f"unix://{_CLIENT_SOCKET}",

@@ -58,16 +58,16 @@ class ReplicaDisk:
             return set()
 
     def give_up_pair(self) -> None:
-        """Before a new cluster is founded, which may go on without this replica."""
+        """Call this before a new cluster is founded, since that cluster may go on without this replica."""
         replace_file(self._pair, b"")
 
     def forget_earlier(self) -> None:
-        """Once the member has caught up."""
+        """Deletes the records of earlier members. Call this once the new member has caught up."""
         self._salvage.unlink(missing_ok=True)
         self._discard(self._unread)
 
     def _discard(self, path: Path) -> None:
-        """A crash must not leave half of it under its own name."""
+        """Renames the directory before deleting it, so that a crash cannot leave a part of it under its own name."""
         rubbish = self.directory / "rubbish"
         shutil.rmtree(rubbish, ignore_errors=True)
         if path.exists():

@@ -30,7 +30,7 @@ from towline.net.network import Network
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
 
-_GIVE_WAY_S = 0.5  # to the replica beside etcd's leader, whose commits take one round trip fewer
+_GIVE_WAY_S = 0.5  # others wait for the replica beside etcd's leader, whose commits take one round trip fewer
 _APPLICANT_SILENCE_S = 3.0
 _Request = GetStanding | Consent | Admit | Promote
 
@@ -89,7 +89,10 @@ class EtcdStore:
             raise Refusal(str(error)) from None
 
     def _someone_leads(self) -> bool:
-        """Hearsay counts, or two replicas that cannot reach each other would take the term from each other for ever."""
+        """Whether a peer leads, or hears from a leader.
+
+        Without the second case, two replicas that cannot reach each other would take the term from each other for ever.
+        """
         return any(peer.status and (peer.status.leads or peer.status.hears_leader) for peer in self._member.peers)
 
     async def campaign(self, above: int = 0) -> EtcdTerm:
@@ -115,7 +118,8 @@ class EtcdStore:
         voters = [member for member in await etcd.members() if not member.isLearner]
         if len(voters) < majority(self._network.deployment):
             return None  # just after a cold start, when a write would be on one disk only
-        # Asked after the head was read: whoever wrote that head has been saying since before that it leads.
+        # The peers are asked after the head was read. A replica says that it leads before it writes the head, so the
+        # writer of that head is noticed here if it still leads.
         if any(s and s.leads for s in await asyncio.gather(*(p.ask() for p in self._member.peers if p.status))):
             return None
         last = old or Position()

@@ -70,7 +70,7 @@ class EtcdTerm:
         try:
             written = await self._while_held(lambda: write(self._etcd, self._position, new, changes))
         except asyncio.CancelledError:
-            self._stop("a commit was abandoned")  # or the next one would take its outcome for its own
+            self._stop("a commit was abandoned")  # or the next commit could mistake this one's outcome for its own
             raise
         if not written:
             raise self._stop("a later term has begun")
@@ -90,7 +90,7 @@ class EtcdTerm:
             pass
 
     async def replicated(self) -> None:
-        pass  # each commit is
+        pass  # etcd has replicated each commit by the time that it returns
 
     async def ended(self) -> None:
         await asyncio.wait([self._end])

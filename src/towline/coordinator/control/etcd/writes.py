@@ -1,8 +1,8 @@
 """Atomic writes of any size.
 
 etcd 3.4 accepts a transaction of over 10 MiB, but cannot read it back from its log, and so never starts again. A large
-write is therefore staged in parts, and takes effect when the head comes to count them. The parts are then applied one
-by one. Whoever finds a head that still counts parts finishes that first.
+write is therefore staged in parts, and takes effect when the head's `staged` is set to their number. The parts are then
+applied one by one. Whoever finds `staged` above zero first finishes applying the parts.
 """
 
 from collections.abc import Awaitable, Callable, Iterator
@@ -14,7 +14,7 @@ from towline.coordinator.control.etcd.client import CALL_LIMIT_S, Etcd, Position
 
 PART_BYTES, PART_KEYS = 4 << 20, 5000
 _WRITE_LIMIT_S = 15.0  # rides out a slow disk; a term ends sooner if its quorum is gone
-_BYTES_S, _KEYS_S = 2e6, 2e3  # the least that etcd is expected to take
+_BYTES_S, _KEYS_S = 2e6, 2e3  # the lowest rates expected of etcd, from which time limits are computed
 
 
 def split(changes: Changes) -> Iterator[Changes]:
@@ -55,7 +55,7 @@ async def settled_head(etcd: Etcd) -> Position | None:
 
 
 async def write(etcd: Etcd, old: Position | None, new: Position, changes: Changes) -> bool:
-    """Returns False if another write came first. After True, a cold start from any majority of disks has it."""
+    """Returns False if another write came first. After True, the write survives a cold start from any majority."""
     parts = list(split(changes))
     if len(parts) == 1:
         written = await _advance(etcd, old, new, changes)
