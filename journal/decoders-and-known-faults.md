@@ -15,7 +15,7 @@ wrong value. After those fixes, 45 s of atheris on each found nothing; it sees n
 | `channel_frames` | Messages between daemons and clients | `net/test_channel.py` | 257 |
 | `handshake_greeting` | The handshake | `net/test_routes.py` | 1,567 |
 | `revocation_list` | Revoked credentials | `net/test_revocation.py` | 1,340 |
-| `agent_memory` | `agent.json` | `site/test_memory.py` | 5,298 |
+| `agent_memory` | `agent.json` | `site/test_saved_state.py` | 5,298 |
 | `coordinator_records` | The control store and its mirrors | `coordinator/test_records.py` | 2,101 |
 | `etcd_head` | etcd's head key |  | 6,487 |
 | `etcd_salvage` | A stopped member's records |  | 25 |
@@ -46,7 +46,8 @@ wrong value. After those fixes, 45 s of atheris on each found nothing; it sees n
 Not in the list:
 
 - One typed msgspec call on bytes whose hash or seal was checked: snapshots, ranks' output, and notes between a job's nodes. The frames around them are listed.
-- The C inside a rank, which is below. The file board's table (`board.c`) has no fuzzing run: it is a hash table in shared memory, and decodes nothing.
+- The C inside a rank, which is below. The file table (`file_table.c`) has no fuzzing run: it is a hash table in shared memory, and decodes
+  nothing.
 
 ### The C that parses text inside a rank
 

@@ -14,7 +14,7 @@ or a write to a file stalled every rank for 10 to 30 s. A cut link did the same 
 | A shorter silence on every channel | It times the peer's event loop. A proxy that hashes a checkpoint on two cores would be cut off, and the redials would add to the load. |
 | A heartbeat channel to each gateway | The same flaw, moved to the gateway: one burst of handshakes would end every connection through it. It would catch a hung process, which the chosen design does not. |
 | `TCP_USER_TIMEOUT` | It also ends a connection whose window stays shut, which is ordinary back-pressure here. And one lost probe ends an idle connection. |
-| **Read `TCP_INFO`, and judge by host** | Chosen: `net/vigil.py`. The gateway's kernel answers however busy its processes are. |
+| **Read `TCP_INFO`, and judge by host** | Chosen: `net/watchdog.py`. The gateway's kernel answers however busy its processes are. |
 
 Only the last was built. A host is gone when none of a process's sockets to it has heard anything for 1.5 s, and data or a
 probe has gone unanswered for 0.75 s plus two round trips. Judging all sockets together keeps one flow's losses from counting.

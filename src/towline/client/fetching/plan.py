@@ -191,7 +191,7 @@ class Planner:
         return True
 
     def _same_inode(self, item: Item, names: list[bytes]) -> File | None:
-        """The earlier version of the job's file, if it is here unchanged since submission or since a fetch of this job."""
+        """An earlier version of the job's file that is here, unchanged since submission or a fetch of this job."""
         for real in sorted(self._sent_names.get(item.inode, ()), key=lambda real: real not in names):
             sent, status = self.sent[real].entry, self._look(real)
             if (
@@ -222,7 +222,7 @@ class Planner:
         return self.record.appended.get(real, {}).get(self.job, sent_bytes)
 
     def taken_on_trust(self, plan: Plan) -> list[File]:
-        """The files that the plan replaces, changes, removes or copies from, and has recognised only by size and time."""
+        """The files that the plan replaces, changes, removes or copies from, and knows only by size and time."""
         steps, files = plan.files, []
         entries: list[Symlink | Directory | File] = [*plan.links, *plan.directories, *plan.present]
         paths = [*plan.removals, *(entry.path for entry in entries)]

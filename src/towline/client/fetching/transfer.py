@@ -82,7 +82,7 @@ class LocalCopies:
         return piece in self._copies
 
     def claim(self, piece: _Piece, done: asyncio.Event) -> asyncio.Event:
-        """Returns the event of the job that will download the piece: `done`, unless another job has claimed it first."""
+        """Returns the event of the job that will download the piece: `done`, unless another job claimed it first."""
         if piece not in self._coming or self._coming[piece].is_set():
             self._coming[piece] = done
         return self._coming[piece]
