@@ -199,7 +199,8 @@ static int needs_no_walk(const struct stat *start, const char *path, enum use us
     return start && stays_in_mount(path, use, 0) && entry_of(start) && lies_in_mount(start->st_ino);
 }
 
-int map_path_for(int at, const char *path, enum use use, int reads, char *out, long room) {
+/* Unless the program `is_using` the path, the proxy hears nothing of it, and nothing is remembered. */
+static int walk_path(int at, const char *path, enum use use, int reads, int is_using, char *out, long room) {
     if (!has_mounts() || !path || !*path) return 0;
     const char *given = path;
     if (use != LOOKS && use != NAMES && *shim_program() && !strcmp(path, "/proc/self/exe")) path = shim_program();
@@ -210,17 +211,26 @@ int map_path_for(int at, const char *path, enum use use, int reads, char *out, l
     struct walk walk = {.shown = shown, .rest = rest + room - length - 2, .rest_start = rest, .out = out, .room = room};
     walk.reads = reads;
     walk.differs = path != given;
-    walk.may_ask = path != given || shim_asks_about_all_paths();
+    walk.may_ask = is_using && (path != given || shim_asks_about_all_paths());
     *walk.rest = '/';
     memcpy(walk.rest + 1, path, length + 1);
     shim_enter(); /* what the kernel reports holds only on this node */
-    uint64_t key = key_of_unmapped(at, given, use, reads);
+    uint64_t key = is_using ? key_of_unmapped(at, given, use, reads) : 0;
     struct stat start;
     if (*path != '/' && !SYS(newfstatat, at, "", &start, AT_EMPTY_PATH)) walk.start = &start;
     int result = needs_no_walk(walk.start, path, use) ? IN_MOUNT : map(&walk, at, *path != '/', use);
     if (result == RESOLVED && !walk.may_change && key == key_of_unmapped(at, given, use, reads)) remember(key);
     shim_leave();
     return result;
+}
+
+int map_path_for(int at, const char *path, enum use use, int reads, char *out, long room) {
+    return walk_path(at, path, use, reads, 1, out, room);
+}
+
+int leads_into_mount(const char *path, char *out, long room) {
+    int mapped = walk_path(AT_FDCWD, path, LOOKS, 0, 0, out, room);
+    return mapped > 0 && mapped & IN_MOUNT;
 }
 
 const char *link_on_disk(const char *text, char room[PATH_MAX]) {

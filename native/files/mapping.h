@@ -23,6 +23,9 @@ int map_path_for(int at, const char *path, enum use use, int reads, char *out, l
 static inline int map_path(int at, const char *path, enum use use, char *out, long room) {
     return map_path_for(at, path, use, 0, out, room);
 }
+/* For an absolute path that the program may never use, so that it cannot fail the job. If true, `out` has the real one.
+ */
+int leads_into_mount(const char *path, char *out, long room);
 /* What a new symbolic link must hold on this node's disk for the kernel to follow it rightly: `text` or `room`. */
 const char *link_on_disk(const char *text, char room[PATH_MAX]);
 /* Whether it is known already that the kernel takes all of the call's paths to the right places. */

@@ -39,8 +39,8 @@ int makes_own_calls(int fd) {
 /* A word is an absolute path, or ends in one after its first `=`. The new word is put at `*room`, which advances. */
 __attribute__((noinline)) static char *with_real_path(char *word, char **room, const char *room_end) {
     char real[PATH_MAX], *equals = strchr(word, '='), *path = *word != '/' && equals ? equals + 1 : word;
-    int mapped = *path == '/' ? map_path(AT_FDCWD, path, LOOKS, real, sizeof real) : 0;
-    if (mapped <= 0 || !(mapped & IN_MOUNT) || *room + (path - word) + strlen(real) >= room_end) return word;
+    if (*path != '/' || !leads_into_mount(path, real, sizeof real)) return word;
+    if (*room + (path - word) + strlen(real) >= room_end) return word;
     char *new_word = *room;
     *room = stpcpy(mempcpy(new_word, word, path - word), real) + 1;
     return new_word;

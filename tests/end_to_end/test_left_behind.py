@@ -91,6 +91,15 @@ def test_a_static_or_go_program_sees_what_the_submitter_had(run, top, kind):
     assert run("--", "./go") == "absent\nwent on\n"
 
 
+def test_a_path_that_a_static_program_is_given_and_never_uses_fails_nothing(run, top, monkeypatch):
+    build_reader(top, "-static")
+    write(top, {"common/overrides": "found\n", "in/name": "none"})
+    monkeypatch.setenv("SCRATCH_AREA", str(top / "common/overrides"))
+    assert run("--", "./go") == "absent\nwent on\n"
+    write(top, {"in/name": str(top / "common/overrides")})
+    assert f"--bring {top}/common/overrides," in run("--", "./go", fails=True)
+
+
 def test_a_raw_call_in_a_dynamic_program_never_finds_the_submitters_file_absent(run, top):
     build_reader(top, "-pie")
     write(top, {"common/overrides": "found\n", "in/name": str(top / "common/overrides")})
