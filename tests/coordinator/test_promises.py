@@ -508,4 +508,5 @@ def test_the_story_gives_each_checkpoints_size_pause_and_time_to_count():
     block, page = Disk.inline_below_bytes, len(pages_of(job, 0, Rank(value=0))[0])
     assert {each["size_bytes"] for each in figures} == {block + 2 * page}
     first, *later = (each["written_bytes"] for each in figures)
-    assert first == block + 2 * page and min(later) < block and set(later) <= {0, page, block, block + page}
+    assert first == block + 2 * page and min(later) < block <= max(later)
+    assert set(later) <= {0, page, block, block + page}
