@@ -102,8 +102,7 @@ def test_down_ends_a_pilot_that_an_earlier_supervisor_left(towline):
 
 def test_run_fails_with_the_remedy_when_its_temporary_disk_stays_full(towline, tmp_path):
     """One job fills the disk itself. The other leaves no room for the store's copy of its output."""
-    job = "sleep 2; head -c $1 /dev/urandom > out"
-    script = f'mount -t tmpfs -o size=100m none "$TMPDIR" && exec "$0" run -n 1 -- sh -c "{job}"'
+    script = 'mount -t tmpfs -o size=100m none "$TMPDIR" && exec "$0" run -n 1 -- sh -c "head -c $1 /dev/urandom > out"'
     runs = []
     for size in ("150M", "70M"):
         (small := tmp_path / size).mkdir()

@@ -16,6 +16,8 @@ import threading
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
+import msgspec
+
 from towline.cli.common import as_ranges, note, show_live
 from towline.client import Client
 from towline.client.session import default_home
@@ -170,7 +172,9 @@ class Attendant:
 
     def _rescue_files(self) -> None:
         """Saves the files in a new folder, so that nothing of the user's is overwritten."""
-        for job in (job for job in self._jobs if job.lead):
+        # A job can fill the disk before the coordinator has recorded that it runs.
+        jobs = (msgspec.structs.replace(job, lead=job.lead or job.starting_lead) for job in self._jobs)
+        for job in (job for job in jobs if job.lead):
             try:
                 folder = Path(tempfile.mkdtemp(prefix=f"rescued-{job.id}-", dir=self._inputs[job.id]))
                 self._client.rescue(job, self._inputs[job.id], folder)

@@ -178,6 +178,7 @@ class JobStatus(Record):
     sizes: list[ProgramSize] = []  # of each program, if they differ
     slowdown: float | None = None  # while it spans sites: how many times as long its steps are measured to take
     lead: Endpoint | None = None  # the proxy to ask for live output, while there is one
+    starting_lead: Endpoint | None = None  # the proxy that is to be `lead`, until the job is known to run
 
 
 class StoryLine(Record):

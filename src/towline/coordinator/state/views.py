@@ -98,6 +98,7 @@ class Views:
             saved_s=job.progress_s,
             running_since_at=_running_since_at(job),
             lead=run.nodes[0].endpoint if run and run.phase == "running" else None,
+            starting_lead=run.nodes[0].endpoint if run and run.phase == "starting" else None,
         )
 
     def explanation(self, job: Job) -> str:
