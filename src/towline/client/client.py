@@ -20,7 +20,7 @@ from towline.client.names import find_jobs
 from towline.client.output import Line, Restart
 from towline.client.session import Session, default_home, find_person
 from towline.host.home import Home
-from towline.host.tasks import cancel_all
+from towline.host.tasks import batches, cancel_all
 from towline.protocol import api
 from towline.protocol.base import JobId, Message, Refusal
 from towline.protocol.identity import Identity
@@ -38,8 +38,7 @@ OnTrouble = Callable[[JobStatus], object]
 
 
 def _batches(ids: Sequence[JobId]) -> list[list[JobId]]:
-    size = api.MAX_JOBS_PER_REQUEST
-    return [list(ids[start : start + size]) for start in range(0, len(ids), size)]
+    return [list(batch) for batch in batches(ids, api.MAX_JOBS_PER_REQUEST)]
 
 
 class Client:

@@ -20,6 +20,7 @@ from towline.protocol.settings import SETTINGS_FILE, ProcessSettings, decode_set
 from towline.protocol.software import COPIES, SOFTWARE_FILE, FirstSoftware, Software, decode_software
 from towline.store.api import Data, Reader
 from towline.store.tree import Directory, Entry, Extent, File, HardLink, Symlink, cut_extent, decode_tree
+from towline.store.tree_out import write_all
 
 _TREE_FILE, _DRAFTS = ".tree", ".drafts"
 _AT_ONCE = 8
@@ -195,10 +196,7 @@ class BundleFiles:
 
 
 def _write_extent(fd: int, chunk: Data, extent: Extent) -> None:
-    data, offset = cut_extent(memoryview(chunk), extent), extent.offset
-    while data:
-        written = os.pwrite(fd, data, offset)
-        data, offset = data[written:], offset + written
+    write_all(fd, cut_extent(memoryview(chunk), extent), extent.offset)
 
 
 def _write_and_close(fd: int, chunk: Data, extent: Extent) -> None:
