@@ -25,7 +25,7 @@ from towline.protocol.store import (
 from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet
-from towline.store.remote import Server
+from towline.store.remote import Quiet, Server
 
 _SHOWN_LAG_S = 2.0  # a server is then called slow even if its site has no better one
 
@@ -81,14 +81,16 @@ class StoreAdmin:
         )
 
     async def _ask_any(self, site: str, key: str, request: Message, reply: Any, prompt_tries: int = 0) -> Any:
-        """The first `prompt_tries` servers are given up on as soon as they are quiet."""
+        """The first `prompt_tries` servers are given up on as soon as they are quiet, or slower than the next."""
         servers = self._fleet.ranked(site, key)
         for tried, server in enumerate(servers, 1):
             try:
                 asking = server.call(request, reply)
-                return await (server.promptly(asking) if tried <= prompt_tries else asking)
+                is_too_slow = self._fleet.is_slow if tried < len(servers) else None
+                return await (server.promptly(asking, is_too_slow) if tried <= prompt_tries else asking)
             except StoreError as error:
-                another_may_do = error.code == "newer" or (error.code == "unreachable" and server.is_suspect())
+                is_gone = error.code == "unreachable" and server.is_suspect()
+                another_may_do = error.code == "newer" or is_gone or isinstance(error, Quiet)
                 if tried == len(servers) or not another_may_do:
                     raise
 
