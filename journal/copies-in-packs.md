@@ -42,3 +42,10 @@ the distance to the bare copy.
 
 A test that failed once in a few runs showed a real fault: an empty chunk in an S3 pack was read with no request, so it stayed "whole" after its pack had been deleted.
 
+## 25 Gbit/s is missed
+
+On the 8-core machines the disk stops even a bare copy at 17 Gbit/s, and the stores reach 11. On 32 cores, with both ends on the one machine, the bare copy gave 24 to 29 and the stores 9 to 15.
+A trace of bytes written every 0.1 s shows where the rest goes. Nothing arrives for the first 0.2 to 0.3 s, while manifests are copied and connections dialled, and the request size needs as long again to
+grow: a fifth of a copy of 3 GB. Meanwhile the source reads 10 to 30% of the chunks a second time, to confirm them. After that the best runs held 16 to 19 Gbit/s, with half of the cores idle and the disk
+busy for half to two thirds of the time. More streams doubled the context switches and gained nothing, which points at the interpreter's lock. But three server processes gained only a tenth, so the lock is not
+all of it, and what else holds the steady rate was not found.

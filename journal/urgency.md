@@ -52,6 +52,9 @@ never ended the delay. Raising the tolerance at every drop did not do either, si
 last capacity while all that is sent gets through. Tolerating the time of a few packets made three gateways on a slow link outbid each other, to a queue of 40 ms.
 Gateways do not share a link evenly: their shares stay as the first drop left them.
 
+An unpaced copy at 2 Gbit/s took 5.3 to 8.2 s, and 7.4 to 9.5 s before these changes, against 5.2 to 6.2 s paced. Its streams overflow the queue together in slow start. So the guess that pacing only
+costs a move time was wrong for such a link. Pacing every large copy is the next thing to try; at 10 Gbit/s the first climb would cost a second, and it was not measured.
+
 Holding back brought two inversions, both found by reading. Periodic fetches that a gateway held kept all of a server's places, so urgent work now gets two thirds as many again. And a move
 could need chunks that a held fetch had claimed, so it fetches those itself after a second.
 
@@ -69,4 +72,5 @@ only beside a sibling: with a fixed limit, a site whose servers are all busy wou
 
 With jobs running, one submission in eight still took 5.7 s; its cause was not traced. A server that had just become slow was known as such only after two commits, and a
 write that was already there stayed there. Now a late write makes the server time a commit, and a caller that has another choice leaves when its next probe shows that.
-The longest of sixteen was then 2.6 s.
+Of the next 64 submissions two still took 3.3 and 5.6 s, both just after the fault. The coordinator's request to confirm the inputs could also go to the slow server, which
+commits the leader's revision before anything else; that was read from the code, not traced. It now turns away too. The longest of the next 40 was 2.8 s, which is too few to rule the tail out.
