@@ -351,7 +351,7 @@ BROKEN_BUILDS = {
         "collected",
     ),
     "copies only manifests": (
-        edited(Roots, "make_durable", "await self._confirm(list(digests), request, asked_at_s)", "0"),
+        edited(Roots, "make_durable", "return await self._confirm(", "return 0 and await self._confirm("),
         random_faults,
         "whole only at",
     ),
