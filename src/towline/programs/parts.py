@@ -11,9 +11,9 @@ from towline.host.elf import SYSTEM_LIBRARY_DIRS
 from towline.host.home import Home
 from towline.programs.elf import LIBRARY_NAME
 from towline.protocol.software import SECRET_PATH
+from towline.store.tree import follow_links
 
 MOST_FILES = 500_000  # in one directory
-_MOST_LINKS = 40
 _NOT_FOR_RUNNING = re.compile(r".*(/share/(doc|man|info)|/lib[^/]*\.a|/\.git)")
 # These hold many users' or many programs' files.
 _COMMON = {
@@ -61,20 +61,14 @@ def is_common(directory: str) -> bool:
 
 def follow(path: str, links: dict[str, str]) -> str:
     """The real path. Adds the links on the way to `links`."""
-    place, names, passed = "", path.split("/"), 0
-    while names:
-        name = names.pop(0)
-        if name == "..":
-            place = place.rpartition("/")[0]
-        elif name in ("", "."):
-            continue
-        elif os.path.islink(f"{place}/{name}") and (passed := passed + 1) <= _MOST_LINKS:
-            text = links[f"{place}/{name}"] = os.readlink(f"{place}/{name}")
-            names[:0] = text.split("/")
-            place = "" if text.startswith("/") else place
-        else:
-            place = f"{place}/{name}"
-    return place or "/"
+
+    def link_at(place: bytes) -> bytes | None:
+        if not os.path.islink(place):
+            return None
+        text = links[os.fsdecode(place)] = os.readlink(os.fsdecode(place))
+        return os.fsencode(text)
+
+    return os.fsdecode(follow_links(os.fsencode(path), link_at)) or "/"
 
 
 def way_to(path: str) -> Part:
